@@ -1,0 +1,20 @@
+package io.varve.base;
+
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.dataformat.smile.SmileMapper;
+
+/** The two encodings of records: JSON for people, and Smile between nodes and on disk. */
+public final class Mappers {
+  public static final ObjectMapper JSON =
+      JsonMapper.builder()
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .build();
+
+  public static final ObjectMapper BINARY = SmileMapper.builder().build();
+
+  private Mappers() {}
+}

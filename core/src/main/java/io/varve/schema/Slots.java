@@ -1,0 +1,33 @@
+package io.varve.schema;
+
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * The 64 slots into which a table's key divides its rows. A set of slots is a bit mask.
+ *
+ * <p>Stored metadata records the slots of each segment, so these functions must never change.
+ */
+public final class Slots {
+  public static final int COUNT = Long.SIZE;
+  public static final long ALL = -1L;
+  public static final int OF_NULL = 0;
+
+  private Slots() {}
+
+  /** The slot of a long or a timestamp, of a boolean as 0 or 1, or of a double's bits. */
+  public static int of(long key) {
+    return (int) (HashCommon.murmurHash3(key) >>> 58);
+  }
+
+  public static int of(String key) {
+    return of(key.hashCode());
+  }
+
+  public static long only(int slot) {
+    return 1L << slot;
+  }
+
+  public static boolean contains(long slots, int slot) {
+    return (slots & only(slot)) != 0;
+  }
+}
