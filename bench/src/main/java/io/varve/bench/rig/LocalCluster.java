@@ -1,0 +1,178 @@
+package io.varve.bench.rig;
+
+import io.varve.base.Mappers;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A cluster of real processes on this machine, driven through {@code bin/varve} as a user would.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration COMMAND_LIMIT = Duration.ofMinutes(10);
+  private static final Duration EXIT_LIMIT = Duration.ofSeconds(60);
+  private static final int PORTS_PER_NODE = 4;
+
+  /** How many nodes of each role. */
+  public record Shape(int meta, int writers, int stores, int routers, int workers) {
+    public static final Shape DEFAULT = new Shape(3, 2, 2, 1, 1);
+
+    /** How many consecutive ports the cluster may take. */
+    public int ports() {
+      return PORTS_PER_NODE * (meta + writers + stores + routers + workers);
+    }
+  }
+
+  /** One entry of {@code cluster.json}. */
+  public record Node(String name, String role, long pid, URI http, Path dataDir) {}
+
+  private final Path dir;
+  private final Set<Long> paused = ConcurrentHashMap.newKeySet();
+
+  private LocalCluster(Path dir) {
+    this.dir = dir.toAbsolutePath();
+  }
+
+  /** Starts a cluster on free ports. */
+  public static LocalCluster up(Path dir, Shape shape) {
+    return up(dir, Processes.freePorts(shape.ports()), shape);
+  }
+
+  /** Starts a cluster whose first router listens on {@code port}. */
+  public static LocalCluster up(Path dir, int port, Shape shape) {
+    LocalCluster cluster = new LocalCluster(dir);
+    try {
+      cluster.varve(
+          "up",
+          "--detach",
+          "--port=" + port,
+          "--meta=" + shape.meta(),
+          "--writers=" + shape.writers(),
+          "--stores=" + shape.stores(),
+          "--routers=" + shape.routers(),
+          "--workers=" + shape.workers());
+      return cluster;
+    } catch (RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  /** A handle on the cluster in {@code dir}, which may or may not be running. */
+  public static LocalCluster at(Path dir) {
+    return new LocalCluster(dir);
+  }
+
+  public Path dir() {
+    return dir;
+  }
+
+  /** The folder that stands for object storage. */
+  public Path objects() {
+    return Path.of(manifest().path("objects").asString());
+  }
+
+  /** The nodes as they are listed now, with their latest process ids. */
+  public List<Node> nodes() {
+    return manifest().path("nodes").valueStream().map(LocalCluster::toNode).toList();
+  }
+
+  public List<Node> nodes(String role) {
+    return nodes().stream().filter(node -> node.role().equals(role)).toList();
+  }
+
+  public Node node(String name) {
+    return nodes().stream()
+        .filter(node -> node.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("no node is named " + name));
+  }
+
+  /** A client of the first router. */
+  public VarveClient client() {
+    return new VarveClient(nodes("router").getFirst().http());
+  }
+
+  /** Ends a node with {@code kill -9}, and returns once its ports are free again. */
+  public void kill(String name) {
+    Node node = node(name);
+    ProcessHandle.of(node.pid()).ifPresent(ProcessHandle::destroyForcibly);
+    paused.remove(node.pid());
+    Processes.await(name + " to end", EXIT_LIMIT, () -> Processes.isFree(node.http().getPort()));
+  }
+
+  /** Freezes a node, leaving its connections open. */
+  public void pause(String name) {
+    long pid = node(name).pid();
+    paused.add(pid);
+    Processes.signal(pid, "STOP");
+  }
+
+  public void resume(String name) {
+    long pid = node(name).pid();
+    Processes.signal(pid, "CONT");
+    paused.remove(pid);
+  }
+
+  /** Starts a stopped node again, on whatever its data folder holds. */
+  public void start(String name) {
+    varve("start", name);
+  }
+
+  /** Starts every stopped node again, as {@code up} does on an existing folder. */
+  public void resumeAll() {
+    varve("up", "--detach");
+  }
+
+  /** Stops every node. The folder stays. */
+  @Override
+  public void close() {
+    paused.forEach(pid -> Processes.signal(pid, "CONT"));
+    paused.clear();
+    if (Files.exists(dir.resolve("cluster.json"))) {
+      varve("down");
+    }
+  }
+
+  /** Runs {@code bin/varve} with these arguments and this cluster's {@code --dir}. */
+  public void varve(String... arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(launcher().toString());
+    command.addAll(List.of(arguments));
+    command.add("--dir=" + dir);
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    Processes.run(builder, dir.resolveSibling(dir.getFileName() + ".log"), COMMAND_LIMIT);
+  }
+
+  private JsonNode manifest() {
+    return Mappers.JSON.readTree(dir.resolve("cluster.json"));
+  }
+
+  private static Node toNode(JsonNode json) {
+    return new Node(
+        json.path("name").asString(),
+        json.path("role").asString(),
+        json.path("pid").asLong(0),
+        URI.create(json.path("http").asString()),
+        Path.of(json.path("dataDir").asString()));
+  }
+
+  /** The {@code bin/varve} of the checkout or archive that these classes were loaded from. */
+  private static Path launcher() {
+    URI code =
+        URI.create(LocalCluster.class.getProtectionDomain().getCodeSource().getLocation() + "");
+    for (Path at = Path.of(code); at != null; at = at.getParent()) {
+      if (Files.isExecutable(at.resolve("bin/varve"))) {
+        return at.resolve("bin/varve");
+      }
+    }
+    throw new IllegalStateException("found no bin/varve above " + code);
+  }
+}
