@@ -1,0 +1,42 @@
+package io.varve.query.plan;
+
+/**
+ * A function of one row's values. Equal arguments must give equal results, because the engine calls
+ * it only once for constants, and only once for each distinct string where it can.
+ */
+public interface ScalarFunction {
+  /** Sets a result of the call's type. If it sets none, the result is null. */
+  void apply(Arguments arguments, Result result);
+
+  /** If false, a null argument makes the result null without a call. */
+  default boolean acceptsNulls() {
+    return false;
+  }
+
+  /** A view of one row's arguments, valid during the call. */
+  interface Arguments {
+    int count();
+
+    boolean isNull(int index);
+
+    /** A long, a timestamp's milliseconds, or a boolean as 0 or 1. */
+    long getLong(int index);
+
+    /** A double, or a long widened to one. */
+    double getDouble(int index);
+
+    String getString(int index);
+  }
+
+  /** Where the function puts its value. */
+  interface Result {
+    /** Sets a long or a timestamp. */
+    void setLong(long value);
+
+    void setDouble(double value);
+
+    void setBoolean(boolean value);
+
+    void setString(String value);
+  }
+}

@@ -1,0 +1,180 @@
+package io.varve.query.plan;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.Period;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The division of time into the periods of a {@link Expr.TimeFloor}. Immutable.
+ *
+ * <p>A period with days or months follows the zone's calendar, so a day may last 23 or 25 hours. A
+ * period that divides an hour follows the zone's clock face. Any other is a fixed length of elapsed
+ * time. Without an origin, periods count from the zone's midnight of 1970-01-01, and weeks from the
+ * Monday before.
+ */
+public abstract sealed class TimeBuckets {
+  private static final long HOUR = 3_600_000;
+  private static final long DAY = 24 * HOUR;
+  private static final long MEAN_MONTH = 2_629_746_000L;
+  private static final LocalDateTime EPOCH = LocalDateTime.of(1970, 1, 1, 0, 0);
+
+  /** The start of the period that holds a time. */
+  public abstract long floor(long time);
+
+  /** The start of the period after the one that holds a time. */
+  public abstract long next(long time);
+
+  /** Fails with {@code SQL_INVALID} for an unknown zone or a period that is not positive. */
+  public static TimeBuckets of(String period, @Nullable Long origin, String zone) {
+    try {
+      return parse(period.toUpperCase(Locale.ROOT), origin, ZoneId.of(zone));
+    } catch (DateTimeException | ArithmeticException e) {
+      throw new VarveException(
+          ErrorCode.SQL_INVALID,
+          "Cannot divide time by period '%s' in zone '%s': %s"
+              .formatted(period, zone, e.getMessage()),
+          e);
+    }
+  }
+
+  private static TimeBuckets parse(String period, @Nullable Long origin, ZoneId zone) {
+    int split = period.indexOf('T');
+    String datePart = split < 0 ? period : period.substring(0, split);
+    Period date = split > 0 && datePart.equals("P") ? Period.ZERO : Period.parse(datePart);
+    long millis = split < 0 ? 0 : Duration.parse("P" + period.substring(split)).toMillis();
+    if (date.isNegative() || millis < 0 || (date.isZero() && millis == 0)) {
+      throw new DateTimeException("a period must be at least a millisecond long");
+    }
+    boolean weeks = datePart.endsWith("W") && date.toTotalMonths() == 0 && millis == 0;
+    LocalDateTime start = origin != null ? local(origin, zone) : EPOCH.minusDays(weeks ? 3 : 0);
+    long anchor = origin != null ? origin : instant(start, zone);
+    long length = Math.addExact(date.getDays() * DAY, millis);
+    boolean steady = zone.getRules().isFixedOffset();
+    if (date.toTotalMonths() > 0 || (!steady && !date.isZero())) {
+      return new Calendar(start, date.toTotalMonths(), length, zone);
+    }
+    return !steady && origin == null && HOUR % length == 0
+        ? new ClockFace(length, zone.getRules())
+        : new Elapsed(length, Math.floorMod(anchor, length));
+  }
+
+  private static LocalDateTime local(long time, ZoneId zone) {
+    return LocalDateTime.ofInstant(Instant.ofEpochMilli(time), zone);
+  }
+
+  private static long instant(LocalDateTime local, ZoneId zone) {
+    return local.atZone(zone).toInstant().toEpochMilli();
+  }
+
+  private static final class Elapsed extends TimeBuckets {
+    private final long length;
+    private final long phase;
+
+    Elapsed(long length, long phase) {
+      this.length = length;
+      this.phase = phase;
+    }
+
+    @Override
+    public long floor(long time) {
+      return Math.subtractExact(time, Math.floorMod(Math.subtractExact(time, phase), length));
+    }
+
+    @Override
+    public long next(long time) {
+      return Math.addExact(floor(time), length);
+    }
+  }
+
+  /** A period starts whenever the zone's clock shows a multiple of the length. */
+  private static final class ClockFace extends TimeBuckets {
+    private final long length;
+    private final ZoneRules rules;
+
+    ClockFace(long length, ZoneRules rules) {
+      this.length = length;
+      this.rules = rules;
+    }
+
+    @Override
+    public long floor(long time) {
+      long start = floorAtOffsetOf(time);
+      if (offset(start).equals(offset(time))) {
+        return start;
+      }
+      ZoneOffsetTransition change = rules.nextTransition(Instant.ofEpochMilli(start));
+      return floor(change.getInstant().toEpochMilli() - 1);
+    }
+
+    @Override
+    public long next(long time) {
+      long end = Math.addExact(floorAtOffsetOf(time), length);
+      if (offset(end).equals(offset(time))) {
+        return end;
+      }
+      long change = rules.nextTransition(Instant.ofEpochMilli(time)).getInstant().toEpochMilli();
+      return floorAtOffsetOf(change) == change ? change : next(change);
+    }
+
+    private long floorAtOffsetOf(long time) {
+      long local = Math.addExact(time, offset(time).getTotalSeconds() * 1000L);
+      return Math.subtractExact(time, Math.floorMod(local, length));
+    }
+
+    private ZoneOffset offset(long time) {
+      return rules.getOffset(Instant.ofEpochMilli(time));
+    }
+  }
+
+  /** Period n starts at the origin's local time plus n periods. */
+  private static final class Calendar extends TimeBuckets {
+    private final LocalDateTime origin;
+    private final long months;
+    private final long millis;
+    private final ZoneId zone;
+    private final long firstStart;
+
+    Calendar(LocalDateTime origin, long months, long millis, ZoneId zone) {
+      this.origin = origin;
+      this.months = months;
+      this.millis = millis;
+      this.zone = zone;
+      this.firstStart = instant(origin, zone);
+    }
+
+    @Override
+    public long floor(long time) {
+      return start(number(time));
+    }
+
+    @Override
+    public long next(long time) {
+      return start(number(time) + 1);
+    }
+
+    private long number(long time) {
+      long n = Math.floorDiv(Math.subtractExact(time, firstStart), months * MEAN_MONTH + millis);
+      while (start(n) > time) {
+        n--;
+      }
+      while (start(n + 1) <= time) {
+        n++;
+      }
+      return n;
+    }
+
+    private long start(long n) {
+      return instant(origin.plusMonths(n * months).plus(Duration.ofMillis(n * millis)), zone);
+    }
+  }
+}

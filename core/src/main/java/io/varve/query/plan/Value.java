@@ -1,0 +1,40 @@
+package io.varve.query.plan;
+
+import io.varve.schema.ColumnType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One typed constant, held the way kernels hold it.
+ *
+ * @param bits a long, epoch milliseconds, 0 or 1 for a boolean, or a double's bits
+ * @param text the value of a string
+ */
+public record Value(ColumnType type, boolean missing, long bits, @Nullable String text) {
+  public static Value nullOf(ColumnType type) {
+    return new Value(type, true, 0, null);
+  }
+
+  public static Value ofLong(long value) {
+    return new Value(ColumnType.LONG, false, value, null);
+  }
+
+  public static Value ofTimestamp(long millis) {
+    return new Value(ColumnType.TIMESTAMP, false, millis, null);
+  }
+
+  public static Value ofDouble(double value) {
+    return new Value(ColumnType.DOUBLE, false, Double.doubleToLongBits(value), null);
+  }
+
+  public static Value ofBoolean(boolean value) {
+    return new Value(ColumnType.BOOLEAN, false, value ? 1 : 0, null);
+  }
+
+  public static Value ofString(String value) {
+    return new Value(ColumnType.STRING, false, 0, value);
+  }
+
+  public double asDouble() {
+    return type == ColumnType.DOUBLE ? Double.longBitsToDouble(bits) : (double) bits;
+  }
+}
