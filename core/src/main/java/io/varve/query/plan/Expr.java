@@ -63,7 +63,7 @@ public sealed interface Expr {
   record Param(int index, ColumnType type) implements Expr {}
 
   /** With longs, division truncates, and overflow or a zero divisor is an error. */
-  record Arithmetic(Op op, Expr left, Expr right, ColumnType type) implements Expr {
+  record Arithmetic(Arithmetic.Op op, Expr left, Expr right, ColumnType type) implements Expr {
     public enum Op {
       ADD,
       SUBTRACT,
@@ -74,7 +74,7 @@ public sealed interface Expr {
   }
 
   /** Among doubles, the two zeros are equal, and NaN equals itself and exceeds all others. */
-  record Compare(Op op, Expr left, Expr right) implements Condition {
+  record Compare(Compare.Op op, Expr left, Expr right) implements Condition {
     public enum Op {
       EQ,
       NE,
@@ -84,7 +84,7 @@ public sealed interface Expr {
       GE;
 
       /** The operator that gives the same answer once the operands change places. */
-      public Op mirrored() {
+      public Compare.Op mirrored() {
         return switch (this) {
           case EQ, NE -> this;
           case LT -> GT;
