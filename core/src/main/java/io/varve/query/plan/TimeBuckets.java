@@ -9,6 +9,7 @@ import java.time.LocalDateTime;
 import java.time.Period;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 import java.util.Locale;
@@ -58,7 +59,7 @@ public abstract sealed class TimeBuckets {
     boolean weeks = datePart.endsWith("W") && date.toTotalMonths() == 0 && millis == 0;
     LocalDateTime start = origin != null ? local(origin, zone) : EPOCH.minusDays(weeks ? 3 : 0);
     long anchor = origin != null ? origin : instant(start, zone);
-    long length = Math.addExact(date.getDays() * DAY, millis);
+    long length = Math.addExact(date.get(ChronoUnit.DAYS) * DAY, millis);
     boolean steady = zone.getRules().isFixedOffset();
     if (date.toTotalMonths() > 0 || (!steady && !date.isZero())) {
       return new Calendar(start, date.toTotalMonths(), length, zone);
