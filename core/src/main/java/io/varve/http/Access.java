@@ -1,0 +1,13 @@
+package io.varve.http;
+
+/** What a route demands and a token grants. Each level includes those before it. */
+public enum Access {
+  OPEN,
+  READ,
+  WRITE,
+  ADMIN;
+
+  public boolean includes(Access other) {
+    return compareTo(other) >= 0;
+  }
+}

@@ -1,0 +1,53 @@
+package io.varve.http;
+
+import io.varve.base.VarveException;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A whole request.
+ *
+ * @param pathParameters the decoded values of the route's {@code {names}}
+ * @param headers by lower-case name
+ * @param body exactly as sent: a gzipped body is still gzipped
+ * @param access what the caller's token grants
+ * @param abandoned completes if the client hangs up before it has the response
+ */
+public record HttpRequest(
+    Map<String, String> pathParameters,
+    Map<String, String> queryParameters,
+    Map<String, String> headers,
+    byte[] body,
+    Access access,
+    CompletableFuture<Void> abandoned) {
+
+  public String path(String name) {
+    return Objects.requireNonNull(pathParameters.get(name), name);
+  }
+
+  public @Nullable String query(String name) {
+    return queryParameters.get(name);
+  }
+
+  /** A query parameter that, if given, must be a whole number from 0 up. */
+  public @Nullable Long queryNumber(String name) {
+    String text = query(name);
+    if (text != null && !text.matches("[0-9]{1,18}")) {
+      throw VarveException.badInput(
+          "'" + name + "' must be a whole number from 0 up, not '" + text + "'");
+    }
+    return text == null ? null : Long.valueOf(text);
+  }
+
+  public @Nullable String header(String name) {
+    return headers.get(name.toLowerCase(Locale.ROOT));
+  }
+
+  /** The JSON body as a record, or a 400 that names the field at fault. */
+  public <T> T json(Class<T> type) {
+    return JsonBody.parse(body, type);
+  }
+}

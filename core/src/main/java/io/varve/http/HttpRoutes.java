@@ -1,0 +1,79 @@
+package io.varve.http;
+
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The endpoints of one node. The first route added wins when several match. */
+public final class HttpRoutes {
+  private final List<Route> routes = new CopyOnWriteArrayList<>();
+
+  record Route(
+      String verb,
+      List<String> parts,
+      Access access,
+      Function<HttpRequest, CompletableFuture<HttpResponse>> handler) {
+
+    boolean matches(String[] path) {
+      if (path.length != parts.size()) {
+        return false;
+      }
+      for (int i = 0; i < path.length; i++) {
+        if (isParameter(i) ? path[i].isEmpty() : !parts.get(i).equals(path[i])) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    Map<String, String> parameters(String[] path) {
+      Map<String, String> values = new HashMap<>();
+      for (int i = 0; i < path.length; i++) {
+        if (isParameter(i)) {
+          String name = parts.get(i).substring(1, parts.get(i).length() - 1);
+          values.put(name, new QueryStringDecoder(path[i]).path());
+        }
+      }
+      return values;
+    }
+
+    private boolean isParameter(int part) {
+      return parts.get(part).startsWith("{");
+    }
+  }
+
+  /**
+   * Serves a pattern such as {@code /v1/tables/{table}}, with or without a trailing slash. The
+   * handler runs on an I/O thread and must not block. It may throw or fail its future.
+   */
+  public void add(
+      String verb,
+      String pattern,
+      Access access,
+      Function<HttpRequest, CompletableFuture<HttpResponse>> handler) {
+    routes.add(new Route(verb, List.of(split(pattern)), access, handler));
+  }
+
+  @Nullable Route find(String verb, String[] path) {
+    for (Route route : routes) {
+      if (route.verb().equals(verb) && route.matches(path)) {
+        return route;
+      }
+    }
+    return null;
+  }
+
+  List<String> verbsOf(String[] path) {
+    return routes.stream().filter(route -> route.matches(path)).map(Route::verb).toList();
+  }
+
+  /** A limit of 0 drops trailing empty parts, which makes the last slash optional. */
+  static String[] split(String path) {
+    return path.split("/", 0);
+  }
+}

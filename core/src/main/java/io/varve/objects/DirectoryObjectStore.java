@@ -1,0 +1,286 @@
+package io.varve.objects;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Objects as files under one directory, which many processes may share.
+ *
+ * <p>An upload is written and synced in a hidden folder and then renamed into place, so a crash
+ * leaves either the whole object or none.
+ */
+public final class DirectoryObjectStore implements ObjectStore {
+  private static final String UPLOADS = ".uploads";
+  private static final Duration ABANDONED_AFTER = Duration.ofHours(1);
+  private static final int MAX_REMEMBERED_FOLDERS = 10_000;
+
+  /** The JDK moves heap bytes through a native buffer of the same size, which the thread keeps. */
+  private static final int MAX_IO_BYTES = 256 * 1024;
+
+  private final Path root;
+  private final Set<Path> syncedFolders = ConcurrentHashMap.newKeySet();
+
+  private interface Contents {
+    void writeTo(FileChannel file) throws IOException;
+  }
+
+  private interface Reader<T> {
+    T read(FileChannel file) throws IOException;
+  }
+
+  public DirectoryObjectStore(Path root) {
+    this.root = root.toAbsolutePath().normalize();
+    try {
+      Files.createDirectories(this.root.resolve(UPLOADS));
+      removeAbandonedUploads();
+    } catch (IOException e) {
+      throw Keys.failed("open", root.toString(), e);
+    }
+  }
+
+  @Override
+  public void put(String key, byte[] contents) {
+    store(key, file -> write(contents, file), true);
+  }
+
+  @Override
+  public void put(String key, Path source) {
+    store(
+        key,
+        file -> {
+          try (FileChannel from = FileChannel.open(source)) {
+            copy(from, 0, from.size(), file);
+          }
+        },
+        true);
+  }
+
+  @Override
+  public boolean putIfAbsent(String key, byte[] contents) {
+    return store(key, file -> write(contents, file), false);
+  }
+
+  @Override
+  public byte[] get(String key) {
+    return read(key, 0, 0, file -> bytes(file, 0, Math.toIntExact(file.size())));
+  }
+
+  @Override
+  public byte[] get(String key, long offset, int length) {
+    return read(key, offset, length, file -> bytes(file, offset, length));
+  }
+
+  @Override
+  public void download(String key, long offset, long length, Path target) {
+    read(
+        key,
+        offset,
+        length,
+        file -> {
+          try (FileChannel to = FileChannel.open(target, CREATE, WRITE, TRUNCATE_EXISTING)) {
+            copy(file, offset, length, to);
+          }
+          return target;
+        });
+  }
+
+  @Override
+  public List<ObjectInfo> list(String prefix) {
+    int slash = prefix.lastIndexOf('/');
+    Path folder = slash < 0 ? root : pathOf(prefix.substring(0, slash));
+    try {
+      return filesUnder(folder).stream()
+          .filter(info -> info.key().startsWith(prefix) && !info.key().startsWith(UPLOADS))
+          .sorted(Comparator.comparing(ObjectInfo::key))
+          .toList();
+    } catch (IOException e) {
+      throw Keys.failed("list", prefix, e);
+    }
+  }
+
+  @Override
+  public void delete(String key) {
+    try {
+      Files.deleteIfExists(pathOf(key));
+    } catch (IOException e) {
+      throw Keys.failed("delete", key, e);
+    }
+  }
+
+  private Path pathOf(String key) {
+    return root.resolve(Keys.checked(key));
+  }
+
+  private boolean store(String key, Contents contents, boolean overwrite) {
+    Path target = pathOf(key);
+    Path upload = root.resolve(UPLOADS).resolve(UUID.randomUUID().toString());
+    try {
+      try (FileChannel file = FileChannel.open(upload, CREATE_NEW, WRITE)) {
+        contents.writeTo(file);
+        file.force(false);
+      }
+      Path folder = parentOf(target);
+      createDurably(folder);
+      boolean created = publish(upload, target, overwrite);
+      sync(folder);
+      return created;
+    } catch (IOException e) {
+      syncedFolders.clear();
+      throw Keys.failed("put", key, e);
+    } finally {
+      upload.toFile().delete();
+    }
+  }
+
+  /** A rename replaces its target, and a hard link is the one atomic step that refuses to. */
+  private static boolean publish(Path upload, Path target, boolean overwrite) throws IOException {
+    try {
+      if (overwrite) {
+        Files.move(upload, target, StandardCopyOption.ATOMIC_MOVE);
+      } else {
+        Files.createLink(target, upload);
+      }
+      return true;
+    } catch (FileAlreadyExistsException e) {
+      if (overwrite) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /** Syncs even folders that exist: another process may have made them and not synced them yet. */
+  private void createDurably(Path folder) throws IOException {
+    if (syncedFolders.contains(folder)) {
+      return;
+    }
+    Files.createDirectories(folder);
+    for (Path made = folder; made.startsWith(root); made = parentOf(made)) {
+      sync(parentOf(made));
+    }
+    if (syncedFolders.size() >= MAX_REMEMBERED_FOLDERS) {
+      syncedFolders.clear();
+    }
+    syncedFolders.add(folder);
+  }
+
+  private static Path parentOf(Path path) {
+    return Objects.requireNonNull(path.getParent());
+  }
+
+  private static void sync(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder)) {
+      channel.force(true);
+    }
+  }
+
+  private <T> T read(String key, long offset, long length, Reader<T> reader) {
+    Path path = pathOf(key);
+    try (FileChannel file = FileChannel.open(path)) {
+      if (offset + length > file.size()) {
+        throw Keys.tooShort(key, offset, length);
+      }
+      return reader.read(file);
+    } catch (IOException e) {
+      boolean absent =
+          e instanceof NoSuchFileException gone && path.toString().equals(gone.getFile());
+      // A vanished root is an outage, and must not look like proof that the object is gone.
+      throw (absent || Files.isDirectory(path)) && Files.isDirectory(root)
+          ? Keys.missing(key)
+          : Keys.failed("get", key, e);
+    }
+  }
+
+  private static void write(byte[] contents, FileChannel file) throws IOException {
+    for (int done = 0; done < contents.length; ) {
+      done +=
+          file.write(
+              ByteBuffer.wrap(contents, done, Math.min(MAX_IO_BYTES, contents.length - done)));
+    }
+  }
+
+  private static byte[] bytes(FileChannel file, long offset, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    for (int done = 0; done < length; ) {
+      int read =
+          file.read(
+              ByteBuffer.wrap(bytes, done, Math.min(MAX_IO_BYTES, length - done)), offset + done);
+      if (read < 0) {
+        throw new EOFException();
+      }
+      done += read;
+    }
+    return bytes;
+  }
+
+  private static void copy(FileChannel from, long offset, long length, FileChannel to)
+      throws IOException {
+    for (long done = 0; done < length; ) {
+      long moved = from.transferTo(offset + done, length - done, to);
+      if (moved <= 0) {
+        throw new EOFException();
+      }
+      done += moved;
+    }
+  }
+
+  private void removeAbandonedUploads() throws IOException {
+    Instant horizon = Instant.now().minus(ABANDONED_AFTER);
+    for (ObjectInfo upload : filesUnder(root.resolve(UPLOADS))) {
+      if (upload.modified().isBefore(horizon)) {
+        Files.deleteIfExists(root.resolve(upload.key()));
+      }
+    }
+  }
+
+  private List<ObjectInfo> filesUnder(Path folder) throws IOException {
+    List<ObjectInfo> found = new ArrayList<>();
+    Files.walkFileTree(
+        folder,
+        Set.of(FileVisitOption.FOLLOW_LINKS),
+        Integer.MAX_VALUE,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            String key = root.relativize(file).toString();
+            found.add(
+                new ObjectInfo(key, attributes.size(), attributes.lastModifiedTime().toInstant()));
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException e) throws IOException {
+            if (e instanceof NoSuchFileException && Files.isDirectory(root)) {
+              return FileVisitResult.CONTINUE; // Deleted meanwhile, or never written.
+            }
+            throw e;
+          }
+        });
+    return found;
+  }
+}

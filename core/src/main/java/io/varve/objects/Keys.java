@@ -1,0 +1,34 @@
+package io.varve.objects;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+
+/** The keys that every store accepts, and the failures that every store reports alike. */
+final class Keys {
+  private Keys() {}
+
+  /** Refuses keys that a directory could not hold, or that would lead out of it. */
+  static String checked(String key) {
+    for (String part : key.split("/", -1)) {
+      if (part.isEmpty() || part.startsWith(".")) {
+        throw VarveException.badInput(
+            "Object key '" + key + "' has a part that is empty or starts with a dot");
+      }
+    }
+    return key;
+  }
+
+  static VarveException missing(String key) {
+    return new VarveException(ErrorCode.NOT_FOUND, "Object " + key + " does not exist");
+  }
+
+  static VarveException tooShort(String key, long offset, long length) {
+    return new VarveException(
+        ErrorCode.DAMAGED, "Object " + key + " ends before byte " + (offset + length));
+  }
+
+  static VarveException failed(String action, String key, Exception cause) {
+    return new VarveException(
+        ErrorCode.UNAVAILABLE, "Object storage cannot " + action + " " + key + ": " + cause, cause);
+  }
+}

@@ -1,0 +1,38 @@
+package io.varve.objects;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * Blocking, thread-safe storage of whole objects under keys such as {@code a/b/c}.
+ *
+ * <p>A put that returns is durable, and readers see all of it or none. A missing object is {@code
+ * NOT_FOUND}, a range that runs past an object's end is {@code DAMAGED}, and any failure of the
+ * storage is {@code UNAVAILABLE}, after which a put or delete may or may not have happened.
+ */
+public interface ObjectStore {
+  /** One line of a listing. */
+  record ObjectInfo(String key, long size, Instant modified) {}
+
+  void put(String key, byte[] contents);
+
+  /** Uploads a copy of the file, which stays the caller's. */
+  void put(String key, Path file);
+
+  /** Whether this call created the object. Of several racing calls at most one does. */
+  boolean putIfAbsent(String key, byte[] contents);
+
+  byte[] get(String key);
+
+  byte[] get(String key, long offset, int length);
+
+  /** Writes a range to {@code target}, replacing it. A failure may leave part of it there. */
+  void download(String key, long offset, long length, Path target);
+
+  /** Every object whose key starts with {@code prefix}, in key order. */
+  List<ObjectInfo> list(String prefix);
+
+  /** Deleting a missing object succeeds. */
+  void delete(String key);
+}

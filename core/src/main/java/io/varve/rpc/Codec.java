@@ -1,0 +1,42 @@
+package io.varve.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.varve.base.Mappers;
+import java.io.OutputStream;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** How a value crosses the wire. Values are never null. */
+public interface Codec<T> {
+  void write(T value, ByteBuf out);
+
+  /** Reads what {@link #write} wrote. The buffer is freed afterwards, so copy what you keep. */
+  T read(ByteBuf in);
+
+  /** A record as length-prefixed Smile, so it may be embedded in a hand-packed message. */
+  static <T> Codec<T> of(Class<T> type) {
+    return of(
+        (value, out) -> {
+          int start = out.writerIndex();
+          OutputStream stream = new ByteBufOutputStream(out.writeInt(0));
+          Mappers.BINARY.writerFor(type).writeValue(stream, value);
+          out.setInt(start, out.writerIndex() - start - Integer.BYTES);
+        },
+        in -> Mappers.BINARY.readValue(Wire.readBytes(in, in.readInt()), type));
+  }
+
+  static <T> Codec<T> of(BiConsumer<T, ByteBuf> writer, Function<ByteBuf, T> reader) {
+    return new Codec<>() {
+      @Override
+      public void write(T value, ByteBuf out) {
+        writer.accept(value, out);
+      }
+
+      @Override
+      public T read(ByteBuf in) {
+        return reader.apply(in);
+      }
+    };
+  }
+}

@@ -1,0 +1,2 @@
+/** Binary calls between nodes, multiplexed on long-lived connections. */
+package io.varve.rpc;
