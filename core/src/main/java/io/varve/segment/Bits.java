@@ -1,0 +1,64 @@
+package io.varve.segment;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * Reads little-endian bit fields, each with one unaligned load. That is why a field is at most 57
+ * bits wide, or else exactly 64 and starts on a byte.
+ */
+final class Bits {
+  static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  static final ValueLayout.OfLong LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  static final ValueLayout.OfInt INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+  private static final int MAX_UNALIGNED_WIDTH = 57;
+
+  private Bits() {}
+
+  /** The width of the field that holds this many bits. */
+  static int fieldWidth(int bits) {
+    return bits > MAX_UNALIGNED_WIDTH ? Long.SIZE : bits;
+  }
+
+  static long mask(int width) {
+    return width == 0 ? 0 : -1L >>> -width;
+  }
+
+  static long get(MemorySegment file, long bit, int width) {
+    return width == 0 ? 0 : load(file, bit) & mask(width);
+  }
+
+  /** Decodes fields that lie {@code stride} bits apart, adding {@code base} to each. */
+  static void unpack(
+      MemorySegment file,
+      long bit,
+      int stride,
+      int width,
+      long base,
+      long[] out,
+      int from,
+      int to) {
+    if (width == 0) {
+      Arrays.fill(out, from, to, base);
+      return;
+    }
+    long mask = mask(width);
+    long at = bit;
+    for (int i = from; i < to; i++) {
+      out[i] = base + (load(file, at) & mask);
+      at += stride;
+    }
+  }
+
+  private static long load(MemorySegment file, long bit) {
+    return file.get(LONG, bit >>> 3) >>> (bit & 7);
+  }
+}

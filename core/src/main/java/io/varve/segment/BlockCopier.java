@@ -1,0 +1,80 @@
+package io.varve.segment;
+
+import io.varve.schema.ColumnType;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Copies ranges of several blocks of one table into one batch. */
+final class BlockCopier {
+  /** Some of a block's rows, as {@link RowRange}s. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Part(Block block, long[] ranges) {
+    static Part whole(Block block) {
+      return new Part(block, new long[] {RowRange.of(0, block.rows())});
+    }
+
+    int rows() {
+      int rows = 0;
+      for (long range : ranges) {
+        rows += RowRange.size(range);
+      }
+      return rows;
+    }
+  }
+
+  private final List<Part> parts;
+  private final int rows;
+  private final long[] chunk;
+
+  private BlockCopier(List<Part> parts) {
+    this.parts = parts;
+    rows = Math.toIntExact(parts.stream().mapToLong(Part::rows).sum());
+    chunk = new long[Math.min(rows, Block.ZONE_ROWS)];
+  }
+
+  static RowBatch copy(List<Part> parts) {
+    BlockCopier copier = new BlockCopier(parts);
+    List<Vector> columns = new ArrayList<>();
+    for (Part part : parts) {
+      while (columns.size() < part.block().width()) {
+        columns.add(copier.column(columns.size(), part.block().type(columns.size())));
+      }
+    }
+    return RowBatch.of(copier.rows, columns);
+  }
+
+  private Vector column(int column, ColumnType type) {
+    long[] values = new long[rows];
+    boolean nullable = parts.stream().anyMatch(part -> part.block().hasNulls(column));
+    boolean[] nulls = nullable ? new boolean[rows] : null;
+    DictionaryBuilder strings = new DictionaryBuilder();
+    int end = 0;
+    for (Part part : parts) {
+      int start = end;
+      Block block = part.block();
+      for (long range : part.ranges()) {
+        copyValues(block, column, range, values, end);
+        if (nulls != null && block.hasNulls(column)) {
+          for (int i = 0; i < RowRange.size(range); i++) {
+            nulls[end + i] = block.isNull(column, RowRange.from(range) + i);
+          }
+        }
+        end += RowRange.size(range);
+      }
+      if (type == ColumnType.STRING) {
+        new Recoder(block.dictionary(column), strings, end - start)
+            .recode(values, nulls, start, end);
+      }
+    }
+    return new Vector(type, values, nulls, strings.build());
+  }
+
+  private void copyValues(Block block, int column, long range, long[] values, int at) {
+    int size = RowRange.size(range);
+    for (int done = 0; done < size; done += chunk.length) {
+      int count = Math.min(chunk.length, size - done);
+      block.read(column, RowRange.from(range) + done, count, chunk);
+      System.arraycopy(chunk, 0, values, at + done, count);
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package io.varve.segment;
+
+/** Distinct strings, numbered from 0. */
+public interface Dictionary {
+  Dictionary EMPTY = new HeapDictionary(new String[0]);
+
+  /** Wraps strings that are all different. */
+  static Dictionary of(String... distinct) {
+    return new HeapDictionary(distinct);
+  }
+
+  int size();
+
+  String get(int code);
+
+  /** The string's code, or -1. */
+  int codeOf(String value);
+}

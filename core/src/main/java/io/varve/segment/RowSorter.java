@@ -1,0 +1,131 @@
+package io.varve.segment;
+
+import io.varve.schema.ColumnType;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A stable radix sort of rows by several columns, nulls first.
+ *
+ * <p>Columns are packed into as few 64-bit words as their ranges allow, last column lowest, so a
+ * key and a time within one hour usually take a single word and three or four passes.
+ */
+final class RowSorter {
+  private static final int MAX_DIGIT_BITS = 12;
+
+  private final int rows;
+  private int[] order;
+  private long[] words;
+  private int[] spareOrder = {};
+  private long[] spareWords = {};
+  private int usedBits;
+
+  private RowSorter(int rows) {
+    this.rows = rows;
+    order = new int[rows];
+    Arrays.setAll(order, row -> row);
+    words = new long[rows];
+  }
+
+  /** The rows' numbers in sorted order. Strings sort by their codes. */
+  static int[] order(List<Vector> columns, int rows) {
+    RowSorter sorter = new RowSorter(rows);
+    for (Vector column : columns.reversed()) {
+      sorter.addValues(column.type() == ColumnType.DOUBLE ? ordinals(column) : column);
+      sorter.addNulls(column);
+    }
+    sorter.sortByWords();
+    return sorter.order;
+  }
+
+  /** Maps a double's bits to a long that compares as {@link Double#compare} does, and back. */
+  static long ordinalOfDouble(long bits) {
+    return bits ^ ((bits >> (Long.SIZE - 1)) >>> 1);
+  }
+
+  private static Vector ordinals(Vector doubles) {
+    long[] ordinals = Arrays.stream(doubles.values()).map(RowSorter::ordinalOfDouble).toArray();
+    return new Vector(ColumnType.LONG, ordinals, doubles.nulls(), Dictionary.EMPTY);
+  }
+
+  private void addValues(Vector column) {
+    int bits = column.bounds().bits();
+    if (bits == 0) {
+      return;
+    }
+    int shift = reserve(bits);
+    long min = column.bounds().min();
+    long[] values = column.values();
+    for (int i = 0; i < rows; i++) {
+      int row = order[i];
+      words[i] |= column.isNull(row) ? 0 : (values[row] - min) << shift;
+    }
+  }
+
+  private void addNulls(Vector column) {
+    if (column.nulls() != null) {
+      long present = 1L << reserve(1);
+      for (int i = 0; i < rows; i++) {
+        words[i] |= column.isNull(order[i]) ? 0 : present;
+      }
+    }
+  }
+
+  private int reserve(int bits) {
+    if (usedBits + bits > Long.SIZE) {
+      sortByWords();
+      Arrays.fill(words, 0);
+      usedBits = 0;
+    }
+    usedBits += bits;
+    return usedBits - bits;
+  }
+
+  private void sortByWords() {
+    if (isSorted()) {
+      return;
+    }
+    if (spareOrder.length < rows) {
+      spareOrder = new int[rows];
+      spareWords = new long[rows];
+    }
+    // Few rows get narrow digits, or the counters would cost more than the rows.
+    int widest = Math.min(MAX_DIGIT_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(rows));
+    int digitBits = Math.ceilDiv(usedBits, Math.ceilDiv(usedBits, widest));
+    for (int shift = 0; shift < usedBits; shift += digitBits) {
+      distribute(shift, (1 << digitBits) - 1);
+    }
+  }
+
+  private boolean isSorted() {
+    for (int i = 1; i < rows; i++) {
+      if (Long.compareUnsigned(words[i - 1], words[i]) > 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void distribute(int shift, int mask) {
+    long[] fromWords = words;
+    int[] fromOrder = order;
+    long[] toWords = spareWords;
+    int[] toOrder = spareOrder;
+    int[] next = new int[mask + 2];
+    for (long word : fromWords) {
+      next[((int) (word >>> shift) & mask) + 1]++;
+    }
+    for (int digit = 1; digit <= mask; digit++) {
+      next[digit] += next[digit - 1];
+    }
+    for (int i = 0; i < fromWords.length; i++) {
+      int to = next[(int) (fromWords[i] >>> shift) & mask]++;
+      toWords[to] = fromWords[i];
+      toOrder[to] = fromOrder[i];
+    }
+    words = toWords;
+    order = toOrder;
+    spareWords = fromWords;
+    spareOrder = fromOrder;
+  }
+}

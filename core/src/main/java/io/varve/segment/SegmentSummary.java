@@ -1,0 +1,106 @@
+package io.varve.segment;
+
+import io.varve.schema.ColumnType;
+import io.varve.schema.Projection;
+import io.varve.schema.Slots;
+import io.varve.schema.TableSchema;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * What metadata knows of a segment: enough to skip it, to place it, and to check that a rewrite
+ * kept its rows.
+ *
+ * @param maxTime the latest row's time, inclusive
+ * @param keyColumn the column that {@code slots} refers to, or -1 with every slot set
+ * @param layout the {@link #layoutOf} the schema that it was written under
+ * @param nonNulls each column's count of values
+ * @param sums each long or timestamp column's sum modulo 2^64, and 0 for the others
+ */
+@SuppressWarnings(
+    "ArrayRecordComponent") // Metadata holds millions of these; equals compares contents.
+public record SegmentSummary(
+    long rows,
+    long minTime,
+    long maxTime,
+    int keyColumn,
+    long slots,
+    int layout,
+    long[] nonNulls,
+    long[] sums) {
+
+  public static SegmentSummary of(RowBatch batch, TableSchema schema) {
+    long[] nonNulls = new long[batch.width()];
+    long[] sums = new long[batch.width()];
+    for (int column = 0; column < batch.width(); column++) {
+      Vector vector = batch.column(column);
+      nonNulls[column] = batch.rows();
+      for (int row = 0; vector.nulls() != null && row < batch.rows(); row++) {
+        nonNulls[column] -= vector.isNull(row) ? 1 : 0;
+      }
+      if (vector.type() == ColumnType.LONG || vector.type() == ColumnType.TIMESTAMP) {
+        for (long value : vector.values()) {
+          sums[column] += value;
+        }
+      }
+    }
+    int key = schema.keyColumn();
+    long slots = key < 0 ? Slots.ALL : 0;
+    for (int row = 0; slots != Slots.ALL && row < batch.rows(); row++) {
+      slots |= Slots.only(batch.slot(key, row));
+    }
+    return new SegmentSummary(
+        batch.rows(), batch.min(0), batch.max(0), key, slots, layoutOf(schema), nonNulls, sums);
+  }
+
+  /** A fingerprint of the schema's {@code clusterBy} and projections, the same in every process. */
+  public static int layoutOf(TableSchema schema) {
+    int layout = schema.clusterBy().hashCode();
+    for (Projection each : schema.projections()) {
+      layout =
+          List.of(layout, each.granularity().millis(), each.dimensions(), each.measures())
+              .hashCode();
+    }
+    return layout;
+  }
+
+  public long nonNulls(int column) {
+    return column < nonNulls.length ? nonNulls[column] : 0;
+  }
+
+  public long sum(int column) {
+    return column < sums.length ? sums[column] : 0;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof SegmentSummary that
+        && rows == that.rows
+        && minTime == that.minTime
+        && maxTime == that.maxTime
+        && keyColumn == that.keyColumn
+        && slots == that.slots
+        && layout == that.layout
+        && Arrays.equals(nonNulls, that.nonNulls)
+        && Arrays.equals(sums, that.sums);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(rows, minTime, maxTime, slots, Arrays.hashCode(sums));
+  }
+
+  @Override
+  public String toString() {
+    return "%d rows in [%d, %d], slots %x of column %d, counts %s, sums %s"
+        .formatted(
+            rows,
+            minTime,
+            maxTime,
+            slots,
+            keyColumn,
+            Arrays.toString(nonNulls),
+            Arrays.toString(sums));
+  }
+}
