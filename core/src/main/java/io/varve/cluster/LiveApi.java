@@ -1,0 +1,72 @@
+package io.varve.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.varve.rpc.Codec;
+import io.varve.rpc.Method;
+import io.varve.rpc.Wire;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** How stores follow the rows that a writer's task has read. */
+public final class LiveApi {
+  /** The {@code afterSeq} of a first poll, which is answered at once. */
+  public static final long FROM_START = -1;
+
+  /** A poll with no news is answered after this long, to show that the task is alive. */
+  public static final Duration MAX_WAIT = Duration.ofMillis(300);
+
+  /** Fails with {@code NOT_FOUND} for a task that does not run on the node that was asked. */
+  public static final Method<LivePoll, LiveReply> POLL =
+      new Method<>(
+          "live.poll",
+          Codec.of(LivePoll::write, LivePoll::read),
+          Codec.of(LiveReply::write, LiveReply::read));
+
+  /**
+   * Asks for the chunks after {@code afterSeq}, with only the rows in {@code slots}.
+   *
+   * @param keyColumn gives each row its slot. With -1, a row has the slot of its origin.
+   */
+  public record LivePoll(long task, long afterSeq, int keyColumn, long slots) {
+    void write(ByteBuf out) {
+      out.writeLong(task).writeLong(afterSeq).writeInt(keyColumn).writeLong(slots);
+    }
+
+    static LivePoll read(ByteBuf in) {
+      return new LivePoll(in.readLong(), in.readLong(), in.readInt(), in.readLong());
+    }
+  }
+
+  /**
+   * Every chunk that the task still holds after the poll's, in order.
+   *
+   * @param seq the task's latest chunk, or 0 before its first
+   * @param gap whether some chunks after the poll's were freed
+   * @param heldFromCommit every origin still pending at this commit or later is held whole
+   * @param caughtUp false while the task reads again what its predecessor may have shown
+   */
+  public record LiveReply(
+      long seq, boolean gap, long heldFromCommit, boolean caughtUp, List<LiveChunk> chunks) {
+    void write(ByteBuf out) {
+      out.writeLong(seq).writeBoolean(gap).writeLong(heldFromCommit).writeBoolean(caughtUp);
+      Wire.writeVarInt(out, chunks.size());
+      chunks.forEach(chunk -> chunk.write(out));
+    }
+
+    static LiveReply read(ByteBuf in) {
+      return new LiveReply(
+          in.readLong(), in.readBoolean(), in.readLong(), in.readBoolean(), readChunks(in));
+    }
+
+    private static List<LiveChunk> readChunks(ByteBuf in) {
+      List<LiveChunk> chunks = new ArrayList<>();
+      for (int left = Wire.readCount(in); left > 0; left--) {
+        chunks.add(LiveChunk.read(in));
+      }
+      return chunks;
+    }
+  }
+
+  private LiveApi() {}
+}

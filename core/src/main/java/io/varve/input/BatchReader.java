@@ -1,0 +1,56 @@
+package io.varve.input;
+
+import io.varve.base.VarveException;
+import io.varve.schema.TableSchema;
+import io.varve.segment.RowBatch;
+import java.io.IOException;
+import java.util.function.LongConsumer;
+
+/** Reads a whole batch of NDJSON or CSV, gzipped or not. One bad row refuses all of it. */
+public final class BatchReader {
+  /** The most text in one batch, once unzipped. */
+  public static final int MAX_BYTES = 64 << 20;
+
+  /** The longest line or stream record. */
+  public static final int MAX_ROW_BYTES = 4 << 20;
+
+  public static final String ROW_TOO_LONG =
+      "it is longer than the limit of " + (MAX_ROW_BYTES >> 20) + " MiB for one row";
+
+  /**
+   * A batch's rows.
+   *
+   * @param digest the same for the same text, however it was compressed
+   */
+  public record Batch(RowBatch rows, long digest) {}
+
+  private BatchReader() {}
+
+  /**
+   * Reads a batch, or throws {@code BAD_INPUT} or {@code TOO_LARGE}.
+   *
+   * @param onGrowth hears of each step, in bytes, by which the rows grow, and may throw to stop
+   *     them: a small text can make many wide rows
+   */
+  public static Batch read(
+      byte[] body,
+      InputFormat format,
+      TableSchema schema,
+      TimeWindow window,
+      LongConsumer onGrowth) {
+    RowAssembler row = new RowAssembler(schema, window, onGrowth);
+    try (BatchStream text = new BatchStream(body)) {
+      switch (format) {
+        case NDJSON -> new NdjsonReader(row).read(text);
+        case CSV -> CsvRowReader.read(text, row);
+      }
+      return new Batch(row.finish(), text.digest());
+    } catch (IOException damaged) {
+      throw VarveException.badInput("The gzip data is damaged or cut short: " + damaged);
+    }
+  }
+
+  static VarveException badLine(long line, String problem) {
+    return VarveException.badInput("Bad row on line " + line + ": " + problem);
+  }
+}

@@ -1,0 +1,118 @@
+package io.varve.input;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A CSV file's header: the first row that names the time field. The separator is the one under
+ * which such a row exists.
+ *
+ * @param columns the table's column for each cell, or {@link #UNKNOWN}
+ */
+record CsvHeader(char separator, long line, int[] columns) {
+  static final int UNKNOWN = -1;
+
+  private static final char[] SEPARATORS = {',', ';', '\t', '|'};
+  private static final int MAX_TITLE_ROWS = 10;
+  private static final Pattern WORD_BREAK = Pattern.compile("[\\h_-]+");
+
+  /** Finds the header in the start of a file. The time field is the first of the field names. */
+  static CsvHeader find(String start, List<String> fieldNames) {
+    CsvHeader best = null;
+    for (char separator : SEPARATORS) {
+      CsvHeader header = find(start, separator, fieldNames);
+      if (header != null && (best == null || header.known() > best.known())) {
+        best = header;
+      }
+    }
+    if (best == null) {
+      throw BatchReader.badLine(
+          1,
+          "CSV must start with a header that names the time field "
+              + BadValue.quote(fieldNames.getFirst())
+              + ", but it starts with "
+              + BadValue.quote(start.strip().lines().findFirst().orElse("")));
+    }
+    return best;
+  }
+
+  private static @Nullable CsvHeader find(String start, char separator, List<String> fieldNames) {
+    List<CsvRecord> above = new ArrayList<>();
+    try {
+      for (CsvRecord row : dialect(separator).ofCsvRecord(start)) {
+        int[] columns = match(row.getFields(), fieldNames);
+        if (Arrays.stream(columns).anyMatch(column -> column == 0)) {
+          above.forEach(title -> requireTitle(title, columns.length));
+          requireDistinct(columns, row, fieldNames);
+          return new CsvHeader(separator, row.getStartingLineNumber(), columns);
+        }
+        above.add(row);
+        if (above.size() > MAX_TITLE_ROWS) {
+          break;
+        }
+      }
+    } catch (CsvParseException _) {
+      // Quotes are misplaced under the wrong separator.
+    }
+    return null;
+  }
+
+  /** Rows of any width pass, so that we can say which line is wrong and why. */
+  static CsvReader.CsvReaderBuilder dialect(char separator) {
+    return CsvReader.builder()
+        .fieldSeparator(separator)
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .allowUnclosedQuote(false)
+        .maxBufferSize(BatchReader.MAX_ROW_BYTES);
+  }
+
+  /** Skipping a row that might hold data would lose it silently. */
+  private static void requireTitle(CsvRecord row, int width) {
+    long filled = row.getFields().stream().filter(cell -> !cell.isBlank()).count();
+    if (filled > 1 && filled * 2 > width) {
+      throw BatchReader.badLine(
+          row.getStartingLineNumber(), "this row is above the header: move the header to the top");
+    }
+  }
+
+  private static void requireDistinct(int[] columns, CsvRecord row, List<String> fieldNames) {
+    boolean[] seen = new boolean[fieldNames.size()];
+    for (int column : columns) {
+      if (column != UNKNOWN) {
+        if (seen[column]) {
+          throw BatchReader.badLine(
+              row.getStartingLineNumber(),
+              "the header names column " + BadValue.quote(fieldNames.get(column)) + " twice");
+        }
+        seen[column] = true;
+      }
+    }
+  }
+
+  /** A cell names the column spelled exactly like it, or else one that no other cell names so. */
+  private static int[] match(List<String> cells, List<String> fieldNames) {
+    List<String> unnamed =
+        fieldNames.stream().map(name -> cells.contains(name) ? "\n" : loosely(name)).toList();
+    return cells.stream()
+        .mapToInt(cell ->
+            fieldNames.contains(cell) ? fieldNames.indexOf(cell) : unnamed.indexOf(loosely(cell)))
+        .toArray();
+  }
+
+  private static String loosely(String name) {
+    return WORD_BREAK.matcher(name).replaceAll("").strip().toLowerCase(Locale.ROOT);
+  }
+
+  private long known() {
+    return Arrays.stream(columns).filter(column -> column != UNKNOWN).count();
+  }
+}

@@ -1,0 +1,131 @@
+package io.varve.input;
+
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import io.varve.base.VarveException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.PushbackInputStream;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads CSV cells straight into columns, without making a string of each. */
+final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
+  private static final int HEADER_SEARCH_BYTES = 64 << 10;
+
+  private final RowAssembler row;
+  private final CsvHeader header;
+  private boolean blank;
+  private @Nullable BadValue badCell;
+
+  private CsvRowReader(RowAssembler row, CsvHeader header) {
+    this.row = row;
+    this.header = header;
+  }
+
+  static void read(InputStream input, RowAssembler row) throws IOException {
+    byte[] start = input.readNBytes(HEADER_SEARCH_BYTES);
+    int mark = JsonRowReader.byteOrderMarkLength(start, 0, start.length);
+    String startText = new String(start, mark, start.length - mark, StandardCharsets.UTF_8);
+    if (start.length < HEADER_SEARCH_BYTES && startText.isBlank()) {
+      return;
+    }
+    if (startText.indexOf(0) >= 0 && startText.charAt(0) == '\uFFFD') {
+      throw BatchReader.badLine(1, "the text is not UTF-8: save it as UTF-8");
+    }
+    PushbackInputStream whole = new PushbackInputStream(input, start.length);
+    whole.unread(start, mark, start.length - mark);
+    new CsvRowReader(row, CsvHeader.find(startText, row.fieldNames()))
+        .readRows(new InputStreamReader(whole, StandardCharsets.UTF_8.newDecoder()));
+  }
+
+  private void readRows(Reader text) throws IOException {
+    try (CsvReader<Boolean> rows = CsvHeader.dialect(header.separator()).build(this, text)) {
+      rows.forEach(_ -> endRow());
+    } catch (UncheckedIOException failure) {
+      if (failure.getCause() instanceof CharacterCodingException) {
+        throw BatchReader.badLine(
+            Math.max(1, getStartingLineNumber()),
+            "the text here or soon after is not UTF-8: save it as UTF-8");
+      }
+      throw failure.getCause();
+    } catch (CsvParseException malformed) {
+      Throwable cause = Objects.requireNonNullElse(malformed.getCause(), malformed);
+      if (cause instanceof VarveException refusal) {
+        throw refusal;
+      }
+      throw BatchReader.badLine(getStartingLineNumber(), "malformed CSV: " + cause.getMessage());
+    }
+  }
+
+  @Override
+  protected void handleBegin(long line) {
+    blank = true;
+    badCell = null;
+  }
+
+  @Override
+  protected void handleField(int cell, char[] text, int offset, int length, boolean quoted) {
+    if (getStartingLineNumber() <= header.line() || (length == 0 && !quoted)) {
+      return;
+    }
+    blank = blank && isBlank(text, offset, length);
+    if (cell >= header.columns().length) {
+      return;
+    }
+    int column = header.columns()[cell];
+    if (column != CsvHeader.UNKNOWN && badCell == null) {
+      try {
+        row.setText(column, text, offset, length);
+      } catch (BadValue bad) {
+        badCell = bad.inColumn(row.fieldNames().get(column));
+      }
+    }
+  }
+
+  private static boolean isBlank(char[] text, int offset, int length) {
+    for (int i = offset; i < offset + length; i++) {
+      if (!Character.isWhitespace(text[i])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  protected Boolean buildRecord() {
+    return true;
+  }
+
+  private void endRow() {
+    if (blank) {
+      row.discard();
+      return;
+    }
+    try {
+      requireWidth();
+      if (badCell != null) {
+        throw badCell;
+      }
+      row.end();
+    } catch (BadValue bad) {
+      throw BatchReader.badLine(getStartingLineNumber(), bad.getMessage());
+    }
+  }
+
+  /** A row of another width was cut off, or its cells have slipped into the wrong columns. */
+  private void requireWidth() {
+    int width = header.columns().length;
+    if (getFieldCount() != width) {
+      throw new BadValue(
+          "the row has %d cells, but the header has %d: give every cell, and quote any that holds '%c'"
+              .formatted(getFieldCount(), width, header.separator()));
+    }
+  }
+}

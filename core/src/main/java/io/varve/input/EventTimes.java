@@ -1,0 +1,105 @@
+package io.varve.input;
+
+import io.varve.base.Interval;
+import io.varve.schema.TimeSpec;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Instant;
+import java.util.Locale;
+
+/** Turns a time field's value into epoch milliseconds, rounding down, and checks its range. */
+final class EventTimes {
+  /** Wide enough for any real event, and too narrow for a time in a finer unit than declared. */
+  private static final Interval PLAUSIBLE =
+      new Interval(
+          Instant.parse("1900-01-01T00:00:00Z").toEpochMilli(),
+          Instant.parse("2200-01-01T00:00:00Z").toEpochMilli());
+
+  /** Beyond this power of ten, rounding a decimal would take unbounded time. */
+  private static final int MAX_SCALE = 100;
+
+  private final TimeSpec.Format format;
+  private final TimeWindow window;
+  private final Dates dates = new Dates();
+
+  EventTimes(TimeSpec.Format format, TimeWindow window) {
+    this.format = format;
+    this.window = window;
+  }
+
+  long fromNumber(long number) {
+    long millis =
+        switch (format) {
+          case SECONDS -> Math.clamp(number, PLAUSIBLE.start(), PLAUSIBLE.end()) * 1_000;
+          case MILLIS -> number;
+          case MICROS -> Math.floorDiv(number, 1_000);
+          case NANOS -> Math.floorDiv(number, 1_000_000);
+          case ISO -> fromText(Long.toString(number));
+        };
+    if (!PLAUSIBLE.contains(millis)) {
+      throw implausible(Long.toString(number));
+    }
+    return inWindow(millis);
+  }
+
+  long fromText(String text) {
+    if (format == TimeSpec.Format.ISO) {
+      return checked(dates.toMillis(text), text);
+    }
+    if (!Numbers.isDecimal(text)) {
+      throw BadValue.about(text, "is not a number, but the table's time format is " + formatName());
+    }
+    BigDecimal number = Numbers.toDecimal(text);
+    if (number.scale() < 0) {
+      throw BadValue.about(text, "may have lost digits in a spreadsheet: write the time in full");
+    }
+    return fromDecimal(number);
+  }
+
+  long fromDecimal(BigDecimal number) {
+    String text = number.toString();
+    if (Math.abs(number.scale()) > MAX_SCALE) {
+      throw implausible(text);
+    }
+    try {
+      long millis =
+          switch (format) {
+            case SECONDS -> floor(number, 3);
+            case MILLIS -> floor(number, 0);
+            case MICROS -> floor(number, -3);
+            case NANOS -> floor(number, -6);
+            case ISO -> dates.toMillis(text);
+          };
+      return checked(millis, text);
+    } catch (ArithmeticException _) {
+      throw implausible(text);
+    }
+  }
+
+  private static long floor(BigDecimal number, int powerOfTen) {
+    return number.scaleByPowerOfTen(powerOfTen).setScale(0, RoundingMode.FLOOR).longValueExact();
+  }
+
+  private long checked(long millis, String text) {
+    if (!PLAUSIBLE.contains(millis)) {
+      throw implausible(text);
+    }
+    return inWindow(millis);
+  }
+
+  private long inWindow(long millis) {
+    if (!window.interval().contains(millis)) {
+      throw new BadValue(Instant.ofEpochMilli(millis) + " " + window.complaint());
+    }
+    return millis;
+  }
+
+  private BadValue implausible(String text) {
+    return BadValue.about(
+        text, "is not in the years 1900 to 2199 when read in the time format " + formatName());
+  }
+
+  private String formatName() {
+    return format.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,137 @@
+package io.varve.input;
+
+import io.varve.schema.ColumnType;
+import io.varve.schema.TableSchema;
+import io.varve.segment.RowBatch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.exc.UnexpectedEndOfInputException;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.sym.PropertyNameMatcher;
+import tools.jackson.core.util.Named;
+
+/** Collects rows from JSON objects, one object at a time. It belongs to one thread. */
+public final class JsonRowReader {
+  private static final JsonFactory JSON =
+      JsonFactory.builder().disable(TokenStreamFactory.Feature.CHARSET_DETECTION).build();
+  private static final int BYTE_ORDER_MARK_BYTES = 3;
+
+  private final RowAssembler row;
+  private final PropertyNameMatcher fields;
+
+  public JsonRowReader(TableSchema schema, TimeWindow window) {
+    this(new RowAssembler(schema, window));
+  }
+
+  JsonRowReader(RowAssembler row) {
+    this.row = row;
+    List<Named> names = row.fieldNames().stream().map(Named::fromString).toList();
+    fields = JSON.constructNameMatcher(names, false);
+  }
+
+  /**
+   * Adds the row that these bytes hold, or adds nothing.
+   *
+   * @return null, or why the bytes are not a row
+   */
+  public @Nullable String add(byte[] bytes, int offset, int length) {
+    int mark = byteOrderMarkLength(bytes, offset, length);
+    try (JsonParser parser =
+        JSON.createParser(ObjectReadContext.empty(), bytes, offset + mark, length - mark)) {
+      readObject(parser);
+      row.end();
+      return null;
+    } catch (BadValue bad) {
+      row.discard();
+      return bad.getMessage();
+    } catch (JacksonException malformed) {
+      row.discard();
+      return describe(malformed, bytes, offset, length);
+    }
+  }
+
+  public RowBatch finish() {
+    return row.finish();
+  }
+
+  static int byteOrderMarkLength(byte[] bytes, int offset, int length) {
+    boolean marked =
+        length >= BYTE_ORDER_MARK_BYTES
+            && bytes[offset] == (byte) 0xef
+            && bytes[offset + 1] == (byte) 0xbb
+            && bytes[offset + 2] == (byte) 0xbf;
+    return marked ? BYTE_ORDER_MARK_BYTES : 0;
+  }
+
+  private void readObject(JsonParser parser) {
+    JsonToken first = parser.nextToken();
+    if (first != JsonToken.START_OBJECT) {
+      throw new BadValue(
+          first == null ? "it is empty" : "a row must be a JSON object, one on each line");
+    }
+    for (int column = parser.nextNameMatch(fields);
+        column != PropertyNameMatcher.MATCH_END_OBJECT;
+        column = parser.nextNameMatch(fields)) {
+      JsonToken token = parser.nextToken();
+      if (column >= 0) {
+        readField(parser, token, column);
+      } else {
+        parser.skipChildren();
+      }
+    }
+    if (parser.nextToken() != null) {
+      throw new BadValue("more follows the JSON object: write one object on each line");
+    }
+  }
+
+  private void readField(JsonParser parser, JsonToken token, int column) {
+    try {
+      row.claim(column);
+      switch (token) {
+        case VALUE_NULL -> {}
+        case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> readNumber(parser, token, column);
+        case VALUE_STRING, VALUE_TRUE, VALUE_FALSE -> readText(parser, column);
+        default -> throw new BadValue("an object or an array does not fit in a column");
+      }
+    } catch (BadValue bad) {
+      throw bad.inColumn(row.fieldNames().get(column));
+    }
+  }
+
+  private void readNumber(JsonParser parser, JsonToken token, int column) {
+    ColumnType type = row.type(column);
+    if (type != ColumnType.STRING
+        && token == JsonToken.VALUE_NUMBER_INT
+        && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
+      row.setInteger(column, parser.getLongValue());
+    } else if (type == ColumnType.LONG || type == ColumnType.TIMESTAMP) {
+      row.setDecimal(column, Numbers.toDecimal(parser.getString()));
+    } else {
+      readText(parser, column);
+    }
+  }
+
+  private void readText(JsonParser parser, int column) {
+    row.setText(
+        column, parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength());
+  }
+
+  private static String describe(JacksonException malformed, byte[] bytes, int offset, int length) {
+    if (length >= 2 && (bytes[offset] & 0xfe) == 0xfe) {
+      return "the text is not UTF-8: save it as UTF-8";
+    }
+    if (malformed instanceof UnexpectedEndOfInputException) {
+      return "the JSON object is cut short: write each one whole, on one line";
+    }
+    String where =
+        malformed.getLocation() == null
+            ? ""
+            : " at column " + malformed.getLocation().getColumnNr();
+    return "malformed JSON" + where + ": " + malformed.getOriginalMessage();
+  }
+}

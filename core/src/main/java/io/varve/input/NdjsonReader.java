@@ -1,0 +1,69 @@
+package io.varve.input;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+
+/** Cuts text into lines, and reads each one that is not blank as a JSON object. */
+final class NdjsonReader {
+  private static final int FIRST_BUFFER_BYTES = 64 << 10;
+
+  private final JsonRowReader objects;
+  private byte[] buffer = new byte[FIRST_BUFFER_BYTES];
+  private long line = 1;
+
+  NdjsonReader(RowAssembler row) {
+    objects = new JsonRowReader(row);
+  }
+
+  void read(InputStream text) throws IOException {
+    int filled = text.readNBytes(buffer, 0, buffer.length);
+    while (filled == buffer.length) {
+      int rest = filled - readWholeLines(filled);
+      System.arraycopy(buffer, filled - rest, buffer, 0, rest);
+      if (rest == buffer.length) {
+        grow();
+      }
+      filled = rest + text.readNBytes(buffer, rest, buffer.length - rest);
+    }
+    readLine(readWholeLines(filled), filled);
+  }
+
+  private void grow() {
+    if (buffer.length >= BatchReader.MAX_ROW_BYTES) {
+      throw BatchReader.badLine(line, BatchReader.ROW_TOO_LONG);
+    }
+    buffer = Arrays.copyOf(buffer, buffer.length * 2);
+  }
+
+  /** Returns where the unfinished last line starts. */
+  private int readWholeLines(int filled) {
+    byte[] bytes = buffer;
+    int start = 0;
+    for (int end = 0; end < filled; end++) {
+      if (bytes[end] == '\n') {
+        readLine(start, end);
+        line++;
+        start = end + 1;
+      }
+    }
+    return start;
+  }
+
+  private void readLine(int start, int end) {
+    String problem = isBlank(start, end) ? null : objects.add(buffer, start, end - start);
+    if (problem != null) {
+      throw BatchReader.badLine(line, problem);
+    }
+  }
+
+  private boolean isBlank(int start, int end) {
+    int mark = JsonRowReader.byteOrderMarkLength(buffer, start, end - start);
+    for (int i = start + mark; i < end; i++) {
+      if (buffer[i] != ' ' && buffer[i] != '\t' && buffer[i] != '\r') {
+        return false;
+      }
+    }
+    return true;
+  }
+}

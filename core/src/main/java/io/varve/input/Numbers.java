@@ -1,0 +1,95 @@
+package io.varve.input;
+
+import java.math.BigDecimal;
+import java.nio.CharBuffer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads numbers and booleans from text, and refuses any spelling with two possible meanings. */
+final class Numbers {
+  private static final int MAX_CHARS = 1_000;
+  private static final int DIGITS_THAT_ALWAYS_FIT = 18;
+  private static final Pattern WHOLE = Pattern.compile("([+-]?\\d++)(\\.0++)?");
+  private static final Pattern DECIMAL =
+      Pattern.compile("[+-]?(\\d++\\.?\\d*+|\\.\\d++)([eE][+-]?\\d{1,9})?");
+
+  private Numbers() {}
+
+  /** Whether the text is digits alone, perhaps after a minus, and too few to overflow. */
+  static boolean isSmallInteger(char[] text, int offset, int length) {
+    int end = offset + length;
+    int start = length > 0 && text[offset] == '-' ? offset + 1 : offset;
+    for (int i = start; i < end; i++) {
+      if (text[i] < '0' || text[i] > '9') {
+        return false;
+      }
+    }
+    return start < end && end - start <= DIGITS_THAT_ALWAYS_FIT;
+  }
+
+  /** The value of text that {@link #isSmallInteger} accepts. */
+  static long smallInteger(char[] text, int offset, int length) {
+    return Long.parseLong(CharBuffer.wrap(text), offset, offset + length, 10);
+  }
+
+  static long toLong(String text) {
+    Matcher whole = WHOLE.matcher(text);
+    if (!whole.matches()) {
+      BigDecimal value = toDecimal(text);
+      throw value.stripTrailingZeros().scale() > 0
+          ? BadValue.about(text, "is not a whole number, and the column's type is long")
+          : BadValue.about(text, "may have lost digits in a spreadsheet: write the number in full");
+    }
+    if (".000".equals(whole.group(2)) && text.length() <= "-999.000".length()) {
+      throw BadValue.about(text, "may have a thousands separator: write digits only");
+    }
+    return exactLong(toDecimal(text));
+  }
+
+  static long exactLong(BigDecimal value) {
+    try {
+      return value.longValueExact();
+    } catch (ArithmeticException _) {
+      throw value.stripTrailingZeros().scale() > 0
+          ? BadValue.about(value.toString(), "is not a whole number, and the column's type is long")
+          : BadValue.about(value.toString(), "does not fit in a long");
+    }
+  }
+
+  static double toDouble(String text) {
+    requireDecimal(text);
+    double value = Double.parseDouble(text);
+    if (Double.isInfinite(value)) {
+      throw BadValue.about(text, "does not fit in a double");
+    }
+    return value;
+  }
+
+  static BigDecimal toDecimal(String text) {
+    requireDecimal(text);
+    return new BigDecimal(text);
+  }
+
+  static boolean isDecimal(String text) {
+    return text.length() <= MAX_CHARS && DECIMAL.matcher(text).matches();
+  }
+
+  private static void requireDecimal(String text) {
+    if (!isDecimal(text)) {
+      throw BadValue.about(
+          text,
+          "is not a number: write digits, with a point for decimals and no thousands separator or"
+              + " unit, or leave it empty for null");
+    }
+  }
+
+  static boolean toBoolean(String text) {
+    if (text.equalsIgnoreCase("true") || text.equals("1")) {
+      return true;
+    }
+    if (text.equalsIgnoreCase("false") || text.equals("0")) {
+      return false;
+    }
+    throw BadValue.about(text, "is not a boolean: write true, false, 1 or 0");
+  }
+}

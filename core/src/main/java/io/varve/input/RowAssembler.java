@@ -1,0 +1,159 @@
+package io.varve.input;
+
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.TableSchema;
+import io.varve.segment.RowBatch;
+import io.varve.segment.RowBatchBuilder;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+
+/** Fits values to their columns' types. Every format goes through here, so all of them agree. */
+final class RowAssembler {
+  private static final int TIME = 0;
+  private static final int ROWS_BETWEEN_GROWTH_REPORTS = 1_024;
+
+  private final List<String> fieldNames;
+  private final ColumnType[] types;
+  private final EventTimes times;
+  private final RowBatchBuilder builder;
+  private final LongConsumer onGrowth;
+
+  /** The last attempt at a row that named each column, which saves clearing flags for each row. */
+  private final long[] claimedBy;
+
+  private long attempt = 1;
+  private boolean hasTime;
+  private long reportedBytes;
+
+  RowAssembler(TableSchema schema, TimeWindow window) {
+    this(schema, window, _ -> {});
+  }
+
+  RowAssembler(TableSchema schema, TimeWindow window, LongConsumer onGrowth) {
+    fieldNames =
+        Stream.concat(
+                Stream.of(schema.time().field()),
+                schema.columns().stream().skip(1).map(Column::name))
+            .toList();
+    types = schema.types().toArray(ColumnType[]::new);
+    times = new EventTimes(schema.time().format(), window);
+    builder = new RowBatchBuilder(schema.types());
+    claimedBy = new long[types.length];
+    this.onGrowth = onGrowth;
+  }
+
+  /** What the input calls each column. */
+  List<String> fieldNames() {
+    return fieldNames;
+  }
+
+  ColumnType type(int column) {
+    return types[column];
+  }
+
+  /** Refuses a second value for one column, since either might be the one meant. */
+  void claim(int column) {
+    if (claimedBy[column] == attempt) {
+      throw new BadValue("the field appears twice");
+    }
+    claimedBy[column] = attempt;
+  }
+
+  void setInteger(int column, long value) {
+    switch (types[column]) {
+      case LONG -> builder.putLong(column, value);
+      case TIMESTAMP -> setTime(column, times.fromNumber(value));
+      case DOUBLE -> builder.putDouble(column, (double) value);
+      case BOOLEAN, STRING -> parse(column, Long.toString(value));
+    }
+  }
+
+  /**
+   * For a long or a time that JSON wrote with a point or an exponent, where neither is in doubt.
+   */
+  void setDecimal(int column, BigDecimal value) {
+    if (types[column] == ColumnType.LONG) {
+      builder.putLong(column, Numbers.exactLong(value));
+    } else {
+      setTime(column, times.fromDecimal(value));
+    }
+  }
+
+  /** A string is kept exactly. In other columns, spaces don't count and empty text is null. */
+  void setText(int column, char[] text, int offset, int length) {
+    if (types[column] == ColumnType.STRING) {
+      requireUnicode(text, offset, length);
+      builder.putString(column, text, offset, length);
+    } else if (Numbers.isSmallInteger(text, offset, length)) {
+      setInteger(column, Numbers.smallInteger(text, offset, length));
+    } else {
+      String value = new String(text, offset, length).strip();
+      if (!value.isEmpty()) {
+        parse(column, value);
+      }
+    }
+  }
+
+  private void parse(int column, String text) {
+    switch (types[column]) {
+      case LONG -> builder.putLong(column, Numbers.toLong(text));
+      case TIMESTAMP -> setTime(column, times.fromText(text));
+      case DOUBLE -> builder.putDouble(column, Numbers.toDouble(text));
+      case BOOLEAN -> builder.putBoolean(column, Numbers.toBoolean(text));
+      case STRING -> builder.putString(column, text);
+    }
+  }
+
+  private void setTime(int column, long millis) {
+    builder.putLong(column, millis);
+    hasTime |= column == TIME;
+  }
+
+  /** JSON can escape half of a surrogate pair, which UTF-8 would store as a question mark. */
+  private static void requireUnicode(char[] text, int offset, int length) {
+    int end = offset + length;
+    for (int i = offset; i < end; i++) {
+      if (Character.isSurrogate(text[i])
+          && !(++i < end && Character.isSurrogatePair(text[i - 1], text[i]))) {
+        throw new BadValue("the string holds half of a Unicode surrogate pair");
+      }
+    }
+  }
+
+  void end() {
+    if (!hasTime) {
+      throw new BadValue("the time is missing").inColumn(fieldNames.get(TIME));
+    }
+    builder.endRow();
+    startRow();
+    if (builder.rows() % ROWS_BETWEEN_GROWTH_REPORTS == 0) {
+      reportGrowth();
+    }
+  }
+
+  void discard() {
+    builder.rollbackRow();
+    startRow();
+  }
+
+  private void startRow() {
+    attempt++;
+    hasTime = false;
+  }
+
+  private void reportGrowth() {
+    long bytes = builder.heapBytes();
+    if (bytes > reportedBytes) {
+      onGrowth.accept(bytes - reportedBytes);
+      reportedBytes = bytes;
+    }
+  }
+
+  RowBatch finish() {
+    reportGrowth();
+    return builder.build();
+  }
+}
