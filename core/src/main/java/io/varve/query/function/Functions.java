@@ -1,0 +1,50 @@
+package io.varve.query.function;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.FunctionLibrary;
+import io.varve.query.plan.ScalarFunction;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Every scalar function, by name. A name that starts with {@code $} stands for a piece of syntax,
+ * such as a typed literal, and cannot be called from SQL.
+ */
+public final class Functions {
+  public static final FunctionLibrary LIBRARY = Functions::bind;
+
+  private static final Map<String, List<Overload>> BY_NAME =
+      Stream.of(TimeFunctions.all(), StringFunctions.all(), Regexes.all(), NumberFunctions.all())
+          .flatMap(List::stream)
+          .collect(groupingBy(Overload::name));
+
+  private Functions() {}
+
+  /** A name's signatures, the narrowest first; none if there is no such function. */
+  public static List<Overload> overloads(String name) {
+    return BY_NAME.getOrDefault(name, List.of());
+  }
+
+  private static ScalarFunction bind(Expr.Call call) {
+    for (Overload overload : overloads(call.name())) {
+      if (overload.result() == call.type()) {
+        return overload.code().get();
+      }
+    }
+    throw new VarveException(
+        ErrorCode.SQL_UNSUPPORTED, "This node does not know the function " + call.name());
+  }
+
+  static VarveException invalid(String message) {
+    return new VarveException(ErrorCode.SQL_INVALID, message);
+  }
+
+  static VarveException overflow(String function) {
+    return new VarveException(ErrorCode.ARITHMETIC, "The result of " + function + " overflows");
+  }
+}

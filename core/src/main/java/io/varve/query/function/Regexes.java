@@ -1,0 +1,124 @@
+package io.varve.query.function;
+
+import static io.varve.schema.ColumnType.BOOLEAN;
+import static io.varve.schema.ColumnType.LONG;
+import static io.varve.schema.ColumnType.STRING;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.query.plan.ScalarFunction;
+import io.varve.query.plan.ScalarFunction.Arguments;
+import io.varve.query.plan.ScalarFunction.Result;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+
+/** Functions of Java regular expressions, with a bound on the work that one match may do. */
+final class Regexes {
+  /** A deadline is checked only between batches, so it could not stop one runaway match. */
+  private static final int MAX_STEPS = 1_000_000;
+
+  private Regexes() {}
+
+  static List<Overload> all() {
+    return List.of(
+        Overload.stateful(
+            "REGEXP_LIKE",
+            BOOLEAN,
+            List.of(STRING, STRING),
+            () -> matching((matcher, _, out) -> out.setBoolean(matcher.find()))),
+        Overload.stateful(
+                "REGEXP_EXTRACT",
+                STRING,
+                List.of(STRING, STRING, LONG),
+                () -> matching(Regexes::extract))
+            .requiring(2),
+        Overload.stateful(
+            "REGEXP_REPLACE",
+            STRING,
+            List.of(STRING, STRING, STRING),
+            () -> matching(Regexes::replace)));
+  }
+
+  private interface Match {
+    void apply(Matcher matcher, Arguments in, Result out);
+  }
+
+  private static ScalarFunction matching(Match code) {
+    Last<Pattern> pattern = new Last<>(Regexes::compile);
+    return (in, out) -> {
+      try {
+        code.apply(pattern.of(in.getString(1)).matcher(new Metered(in.getString(0))), in, out);
+      } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+        throw Functions.invalid("Regular expression '" + in.getString(1) + "': " + e.getMessage());
+      } catch (StackOverflowError e) {
+        throw tooCostly();
+      }
+    };
+  }
+
+  private static Pattern compile(String regex) {
+    try {
+      return Pattern.compile(regex);
+    } catch (PatternSyntaxException e) {
+      throw Functions.invalid("Bad regular expression '" + regex + "': " + e.getDescription());
+    }
+  }
+
+  private static void extract(Matcher matcher, Arguments in, Result out) {
+    int group = in.count() > 2 ? Math.clamp(in.getLong(2), -1, Integer.MAX_VALUE) : 0;
+    String found = matcher.find() ? matcher.group(group) : null;
+    if (found != null) {
+      out.setString(found);
+    }
+  }
+
+  private static void replace(Matcher matcher, Arguments in, Result out) {
+    StringBuilder result = new StringBuilder();
+    while (matcher.find()) {
+      matcher.appendReplacement(result, in.getString(2));
+      StringFunctions.checkLength(result.length(), "REGEXP_REPLACE");
+    }
+    out.setString(matcher.appendTail(result).toString());
+  }
+
+  private static VarveException tooCostly() {
+    return new VarveException(
+        ErrorCode.TOO_LARGE,
+        "A regular expression backtracks too much: the limit is " + MAX_STEPS + " steps a value");
+  }
+
+  /** Counts the characters that a matcher reads. */
+  private static final class Metered implements CharSequence {
+    private final String text;
+    private int steps;
+
+    Metered(String text) {
+      this.text = text;
+    }
+
+    @Override
+    public char charAt(int index) {
+      if (++steps > MAX_STEPS) {
+        throw tooCostly();
+      }
+      return text.charAt(index);
+    }
+
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.substring(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.varve.query.function;
+
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Period;
+import java.time.ZoneId;
+import java.util.Locale;
+
+/** An ISO 8601 period: a part that follows the calendar, and a part of elapsed time. */
+public record Span(Period date, Duration time) {
+  /** Reads a period such as {@code P1M}, {@code PT15M} or {@code P1DT12H}, or gives a 400. */
+  public static Span parse(String period) {
+    String text = period.toUpperCase(Locale.ROOT);
+    int split = text.indexOf('T');
+    try {
+      return new Span(
+          text.startsWith("PT")
+              ? Period.ZERO
+              : Period.parse(split < 0 ? text : text.substring(0, split)),
+          split < 0 ? Duration.ZERO : Duration.parse("P" + text.substring(split)));
+    } catch (DateTimeException | ArithmeticException e) {
+      throw Functions.invalid("'" + period + "' is not an ISO 8601 period like PT1H or P1D");
+    }
+  }
+
+  /** Moves a time by some of these periods, on a zone's calendar. */
+  public long shift(long millis, long steps, ZoneId zone) {
+    try {
+      Period calendar = date.isZero() ? date : date.multipliedBy(Math.toIntExact(steps));
+      return Times.in(millis, zone)
+          .plus(calendar)
+          .plus(time.multipliedBy(steps))
+          .toInstant()
+          .toEpochMilli();
+    } catch (DateTimeException | ArithmeticException e) {
+      throw Functions.overflow("TIME_SHIFT");
+    }
+  }
+}

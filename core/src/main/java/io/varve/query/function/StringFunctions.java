@@ -1,0 +1,159 @@
+package io.varve.query.function;
+
+import static io.varve.schema.ColumnType.BOOLEAN;
+import static io.varve.schema.ColumnType.LONG;
+import static io.varve.schema.ColumnType.STRING;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.query.plan.ScalarFunction.Arguments;
+import io.varve.schema.ColumnType;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+
+/** Functions of strings. As in Druid, lengths and positions count UTF-16 units, from 1. */
+final class StringFunctions {
+  /** The longest string that a function may build. A whole batch of them is held at once. */
+  static final int MAX_LENGTH = 1 << 16;
+
+  private StringFunctions() {}
+
+  static List<Overload> all() {
+    return List.of(
+        text("CONCAT", StringFunctions::concat, STRING).repeating(),
+        text("LOWER", in -> lower(in.getString(0)), STRING),
+        text("UPPER", in -> in.getString(0).toUpperCase(Locale.ROOT), STRING),
+        text("REVERSE", in -> new StringBuilder(in.getString(0)).reverse().toString(), STRING),
+        text("SUBSTRING", StringFunctions::substring, STRING, LONG, LONG).requiring(2),
+        text("LEFT", in -> in.getString(0).substring(0, count(in, "LEFT")), STRING, LONG),
+        text("RIGHT", StringFunctions::right, STRING, LONG),
+        text("LPAD", in -> pad(in, true), STRING, LONG, STRING).requiring(2),
+        text("RPAD", in -> pad(in, false), STRING, LONG, STRING).requiring(2),
+        text("BTRIM", in -> trim(in, true, true), STRING, STRING).requiring(1),
+        text("LTRIM", in -> trim(in, true, false), STRING, STRING).requiring(1),
+        text("RTRIM", in -> trim(in, false, true), STRING, STRING).requiring(1),
+        text("REPLACE", StringFunctions::replace, STRING, STRING, STRING),
+        text("REPEAT", StringFunctions::repeat, STRING, LONG),
+        Overload.of(
+            "LENGTH", LONG, List.of(STRING), (in, out) -> out.setLong(in.getString(0).length())),
+        Overload.of(
+                "STRPOS",
+                LONG,
+                List.of(STRING, STRING, LONG),
+                (in, out) -> out.setLong(position(in)))
+            .requiring(2),
+        Overload.of(
+            "CONTAINS_STRING",
+            BOOLEAN,
+            List.of(STRING, STRING),
+            (in, out) -> out.setBoolean(in.getString(0).contains(in.getString(1)))),
+        Overload.of(
+            "ICONTAINS_STRING",
+            BOOLEAN,
+            List.of(STRING, STRING),
+            (in, out) -> out.setBoolean(lower(in.getString(0)).contains(lower(in.getString(1))))));
+  }
+
+  private static Overload text(
+      String name, Function<Arguments, String> code, ColumnType... parameters) {
+    return Overload.of(
+        name, STRING, List.of(parameters), (in, out) -> out.setString(code.apply(in)));
+  }
+
+  static void checkLength(double length, String function) {
+    if (length > MAX_LENGTH) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          function + " would build a string longer than the limit of " + MAX_LENGTH);
+    }
+  }
+
+  private static String lower(String text) {
+    return text.toLowerCase(Locale.ROOT);
+  }
+
+  private static String concat(Arguments in) {
+    StringBuilder all = new StringBuilder();
+    for (int i = 0; i < in.count(); i++) {
+      checkLength(all.append(in.getString(i)).length(), "CONCAT");
+    }
+    return all.toString();
+  }
+
+  private static String substring(Arguments in) {
+    String text = in.getString(0);
+    double start = in.getLong(1) - 1.0;
+    double end = in.count() > 2 ? start + nonNegative(in.getLong(2), "SUBSTRING") : text.length();
+    int from = (int) Math.clamp(start, 0, text.length());
+    return text.substring(from, (int) Math.clamp(end, from, text.length()));
+  }
+
+  private static String right(Arguments in) {
+    String text = in.getString(0);
+    return text.substring(text.length() - count(in, "RIGHT"));
+  }
+
+  private static int count(Arguments in, String function) {
+    return (int) Math.min(nonNegative(in.getLong(1), function), in.getString(0).length());
+  }
+
+  private static long nonNegative(long length, String function) {
+    if (length < 0) {
+      throw Functions.invalid(function + " was given the negative length " + length);
+    }
+    return length;
+  }
+
+  private static String pad(Arguments in, boolean left) {
+    String function = left ? "LPAD" : "RPAD";
+    String text = in.getString(0).substring(0, count(in, function));
+    String filler = in.count() > 2 ? in.getString(2) : " ";
+    if (filler.isEmpty()) {
+      return text;
+    }
+    checkLength((double) in.getLong(1), function);
+    int missing = (int) in.getLong(1) - text.length();
+    String padding = filler.repeat(Math.ceilDiv(missing, filler.length())).substring(0, missing);
+    return left ? padding + text : text + padding;
+  }
+
+  private static String trim(Arguments in, boolean leading, boolean trailing) {
+    String text = in.getString(0);
+    String unwanted = in.count() > 1 ? in.getString(1) : " ";
+    int start = 0;
+    int end = text.length();
+    while (leading && start < end && unwanted.indexOf(text.charAt(start)) >= 0) {
+      start++;
+    }
+    while (trailing && start < end && unwanted.indexOf(text.charAt(end - 1)) >= 0) {
+      end--;
+    }
+    return text.substring(start, end);
+  }
+
+  private static String replace(Arguments in) {
+    String text = in.getString(0);
+    String target = in.getString(1);
+    if (target.isEmpty()) {
+      return text;
+    }
+    StringBuilder result = new StringBuilder();
+    int from = 0;
+    for (int at; (at = text.indexOf(target, from)) >= 0; from = at + target.length()) {
+      checkLength(result.append(text, from, at).append(in.getString(2)).length(), "REPLACE");
+    }
+    return result.append(text, from, text.length()).toString();
+  }
+
+  private static String repeat(Arguments in) {
+    int times = Math.clamp(in.getLong(1), 0, Integer.MAX_VALUE);
+    checkLength((double) times * in.getString(0).length(), "REPEAT");
+    return in.getString(0).repeat(times);
+  }
+
+  private static long position(Arguments in) {
+    int from = in.count() > 2 ? Math.clamp(in.getLong(2), 1, Integer.MAX_VALUE) : 1;
+    return in.getString(0).indexOf(in.getString(1), from - 1) + 1L;
+  }
+}

@@ -1,0 +1,158 @@
+package io.varve.query.function;
+
+import static io.varve.schema.ColumnType.LONG;
+import static io.varve.schema.ColumnType.STRING;
+import static io.varve.schema.ColumnType.TIMESTAMP;
+
+import io.varve.query.plan.ScalarFunction;
+import io.varve.query.plan.TimeBuckets;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
+import java.time.temporal.IsoFields;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Functions of times. The planner fills in omitted arguments, so each is given its zone last. */
+final class TimeFunctions {
+  private TimeFunctions() {}
+
+  static List<Overload> all() {
+    return List.of(
+        Overload.stateful(
+            "$TIMESTAMP", TIMESTAMP, List.of(STRING, STRING), () -> zoned(TimeFunctions::literal)),
+        Overload.stateful(
+            "$PARSE_TIME",
+            TIMESTAMP,
+            List.of(STRING, STRING),
+            () -> zoned(TimeFunctions::parseIso)),
+        Overload.stateful(
+            "$INTERVAL_EDGE",
+            TIMESTAMP,
+            List.of(STRING, LONG, STRING),
+            () -> zoned(TimeFunctions::intervalEdge)),
+        Overload.stateful(
+            "$MONTHS_BETWEEN",
+            LONG,
+            List.of(TIMESTAMP, TIMESTAMP, STRING),
+            () -> zoned(TimeFunctions::monthsBetween)),
+        Overload.stateful(
+            "$NEXT_PERIOD", TIMESTAMP, List.of(TIMESTAMP, STRING, STRING), NextPeriod::new),
+        Overload.stateful(
+            "TIME_PARSE", TIMESTAMP, List.of(STRING, STRING, STRING), TimeFunctions::parse),
+        Overload.stateful(
+            "TIME_FORMAT", STRING, List.of(TIMESTAMP, STRING, STRING), TimeFunctions::format),
+        Overload.stateful(
+            "TIME_SHIFT",
+            TIMESTAMP,
+            List.of(TIMESTAMP, STRING, LONG, STRING),
+            TimeFunctions::shift),
+        Overload.stateful(
+            "TIME_EXTRACT", LONG, List.of(TIMESTAMP, STRING, STRING), TimeFunctions::extract));
+  }
+
+  private interface Zoned {
+    void apply(ScalarFunction.Arguments in, ZoneId zone, ScalarFunction.Result out);
+  }
+
+  private static ScalarFunction zoned(Zoned code) {
+    Last<ZoneId> zone = new Last<>(Times::zone);
+    return (in, out) -> code.apply(in, zone.of(in.getString(in.count() - 1)), out);
+  }
+
+  private static void literal(ScalarFunction.Arguments in, ZoneId zone, ScalarFunction.Result out) {
+    out.setLong(Times.parseOrFail(in.getString(0), zone));
+  }
+
+  private static void parseIso(
+      ScalarFunction.Arguments in, ZoneId zone, ScalarFunction.Result out) {
+    Times.parse(in.getString(0), zone).ifPresent(out::setLong);
+  }
+
+  /** Edge 0 or 1 of an ISO 8601 interval, either side of which may be a period. */
+  private static void intervalEdge(
+      ScalarFunction.Arguments in, ZoneId zone, ScalarFunction.Result out) {
+    String[] sides = in.getString(0).split("/", -1);
+    if (sides.length != 2) {
+      throw Functions.invalid("'" + in.getString(0) + "' is not an interval like 2027-01-05/P1D");
+    }
+    int edge = (int) in.getLong(1);
+    out.setLong(
+        sides[edge].startsWith("P")
+            ? Span.parse(sides[edge])
+                .shift(Times.parseOrFail(sides[1 - edge], zone), edge == 0 ? -1 : 1, zone)
+            : Times.parseOrFail(sides[edge], zone));
+  }
+
+  private static void monthsBetween(
+      ScalarFunction.Arguments in, ZoneId zone, ScalarFunction.Result out) {
+    out.setLong(
+        ChronoUnit.MONTHS.between(Times.in(in.getLong(0), zone), Times.in(in.getLong(1), zone)));
+  }
+
+  private static ScalarFunction parse() {
+    Last<TimePattern> pattern = new Last<>(TimePattern::new);
+    return zoned((in, zone, out) ->
+        pattern.of(in.getString(1)).parse(in.getString(0), zone).ifPresent(out::setLong));
+  }
+
+  private static ScalarFunction format() {
+    Last<TimePattern> pattern = new Last<>(TimePattern::new);
+    return zoned(
+        (in, zone, out) -> out.setString(pattern.of(in.getString(1)).format(in.getLong(0), zone)));
+  }
+
+  private static ScalarFunction shift() {
+    Last<Span> span = new Last<>(Span::parse);
+    return zoned((in, zone, out) ->
+        out.setLong(span.of(in.getString(1)).shift(in.getLong(0), in.getLong(2), zone)));
+  }
+
+  private static ScalarFunction extract() {
+    Last<ToLongFunction<ZonedDateTime>> field = new Last<>(TimeFunctions::field);
+    return zoned((in, zone, out) ->
+        out.setLong(field.of(in.getString(1)).applyAsLong(Times.in(in.getLong(0), zone))));
+  }
+
+  private static ToLongFunction<ZonedDateTime> field(String unit) {
+    return switch (unit.toUpperCase(Locale.ROOT)) {
+      case "EPOCH" -> ZonedDateTime::toEpochSecond;
+      case "MILLISECOND" -> time -> time.getNano() / 1_000_000;
+      case "SECOND" -> ZonedDateTime::getSecond;
+      case "MINUTE" -> ZonedDateTime::getMinute;
+      case "HOUR" -> ZonedDateTime::getHour;
+      case "DAY" -> ZonedDateTime::getDayOfMonth;
+      case "DOW", "ISODOW" -> time -> time.getDayOfWeek().getValue();
+      case "DOY" -> ZonedDateTime::getDayOfYear;
+      case "WEEK" -> time -> time.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
+      case "MONTH" -> ZonedDateTime::getMonthValue;
+      case "QUARTER" -> time -> time.get(IsoFields.QUARTER_OF_YEAR);
+      case "YEAR" -> ZonedDateTime::getYear;
+      case "ISOYEAR" -> time -> time.get(IsoFields.WEEK_BASED_YEAR);
+      case "DECADE" -> time -> Math.floorDiv(time.getYear(), 10);
+      case "CENTURY" -> time -> Math.ceilDiv(time.getYear(), 100);
+      case "MILLENNIUM" -> time -> Math.ceilDiv(time.getYear(), 1000);
+      default -> throw Functions.invalid("Cannot extract the unit '" + unit + "' from a time");
+    };
+  }
+
+  /** The start of the next period. Only the time varies; a fourth argument is the origin. */
+  private static final class NextPeriod implements ScalarFunction {
+    private @Nullable TimeBuckets buckets;
+
+    @Override
+    public void apply(Arguments in, Result out) {
+      if (buckets == null) {
+        Long origin = in.count() > 3 ? in.getLong(3) : null;
+        buckets = TimeBuckets.of(in.getString(1), origin, in.getString(2));
+      }
+      try {
+        out.setLong(buckets.next(in.getLong(0)));
+      } catch (ArithmeticException e) {
+        throw Functions.overflow("TIME_CEIL");
+      }
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package io.varve.query.sql;
+
+import io.varve.schema.Column;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The tables that a query may name. */
+public interface Schemas {
+  /** A table's columns, or null if there is no such table. */
+  @Nullable List<Column> columns(Source table);
+}

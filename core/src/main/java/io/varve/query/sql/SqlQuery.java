@@ -1,0 +1,24 @@
+package io.varve.query.sql;
+
+import io.varve.base.Mappers;
+import io.varve.query.plan.Value;
+import java.util.List;
+
+/**
+ * Everything that decides what a statement means, so that a job can plan it again on another node.
+ *
+ * @param parameters the values of the statement's question marks, in order
+ * @param zone the time zone of literals, results and time functions
+ * @param now the value of {@code CURRENT_TIMESTAMP}
+ */
+public record SqlQuery(String sql, List<Value> parameters, String zone, long now) {
+  public static final String DEFAULT_ZONE = "UTC";
+
+  public static SqlQuery fromJson(String json) {
+    return Mappers.JSON.readValue(json, SqlQuery.class);
+  }
+
+  public String toJson() {
+    return Mappers.JSON.writeValueAsString(this);
+  }
+}
