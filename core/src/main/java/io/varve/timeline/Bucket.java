@@ -1,0 +1,87 @@
+package io.varve.timeline;
+
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The visible version of one {@code segmentGranularity} interval.
+ *
+ * @param version the id of the replace lock that made this version, or 0 if none did
+ * @param parentVersion the version that this one hid
+ * @param committed sorted by {@link Entry#lastCommit}, then origin
+ * @param pending sorted by origin
+ */
+public record Bucket(
+    long start, long version, long parentVersion, List<Entry> committed, List<Entry> pending) {
+  static final Order<Long, Bucket> ORDER = Order.byLong(Bucket::start);
+
+  public Bucket {
+    committed = Index.of(Entry.ORDER, committed);
+    pending = Index.of(Entry.ORDER, pending);
+  }
+
+  static Bucket empty(long start, long version) {
+    return new Bucket(start, version, 0, List.of(), List.of());
+  }
+
+  /** The entry's name in this version. */
+  public String idOf(String table, Entry entry) {
+    return id(table, version, entry);
+  }
+
+  /** The name that the entry had before it was upgraded into this version, or null. */
+  public @Nullable String parentOf(String table, Entry entry) {
+    return entry.firstVersion() == version ? null : id(table, parentVersion, entry);
+  }
+
+  private String id(String table, long ofVersion, Entry entry) {
+    return table + "_" + Instant.ofEpochMilli(start) + "_v" + ofVersion + "_" + entry.partition();
+  }
+
+  public @Nullable Entry findPending(long origin) {
+    return pendingIndex().find(new Entry.Key(0, origin));
+  }
+
+  public @Nullable Entry findCommitted(Entry.Key key) {
+    return committedIndex().find(key);
+  }
+
+  /** The entries whose rows were all committed at or before a position, in O(log n). */
+  public List<Entry> committedThrough(long commit) {
+    return committed.subList(0, countThrough(commit));
+  }
+
+  /** The other committed entries, in O(log n). */
+  public List<Entry> committedAfter(long commit) {
+    return committed.subList(countThrough(commit), committed.size());
+  }
+
+  private int countThrough(long commit) {
+    return committedIndex().rank(new Entry.Key(commit, Long.MAX_VALUE));
+  }
+
+  Index<Entry.Key, Entry> committedIndex() {
+    return Index.of(Entry.ORDER, committed);
+  }
+
+  Index<Entry.Key, Entry> pendingIndex() {
+    return Index.of(Entry.ORDER, pending);
+  }
+
+  Bucket withEntries(List<Entry> newCommitted, List<Entry> newPending) {
+    return new Bucket(start, version, parentVersion, newCommitted, newPending);
+  }
+
+  Bucket with(Entry entry) {
+    return entry.data() == null
+        ? withEntries(committed, pendingIndex().with(entry))
+        : withEntries(committedIndex().with(entry), pending);
+  }
+
+  Bucket without(Entry.Key key) {
+    return key.lastCommit() == 0
+        ? withEntries(committed, pendingIndex().without(key))
+        : withEntries(committedIndex().without(key), pending);
+  }
+}

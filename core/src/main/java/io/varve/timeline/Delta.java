@@ -1,0 +1,133 @@
+package io.varve.timeline;
+
+import io.varve.schema.TableSchema;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the timeline at commit {@code to} differs from the one at {@code from}. Readers only pass it
+ * on.
+ */
+public record Delta(
+    long from,
+    long to,
+    long nextOrigin,
+    Patch<String, TablePatch> tables,
+    Patch<Long, Node> nodes,
+    Patch<Long, Job> jobs,
+    Patch<Long, LockPatch> locks) {
+
+  /**
+   * The difference between any two timelines. It takes time proportional to its size if one was
+   * derived from the other.
+   */
+  public static Delta between(Timeline before, Timeline after) {
+    return new Delta(
+        before.commit(),
+        after.commit(),
+        after.nextOrigin(),
+        Patch.between(
+            before.tableIndex(),
+            after.tableIndex(),
+            (older, newer) -> TablePatch.between(older, newer, before)),
+        Patch.between(before.nodeIndex(), after.nodeIndex()),
+        Patch.between(before.jobIndex(), after.jobIndex()),
+        Patch.between(
+            before.lockIndex(),
+            after.lockIndex(),
+            (older, newer) -> LockPatch.between(older, newer, before)));
+  }
+
+  /** Whether only the counters moved. */
+  public boolean changesNothing() {
+    return tables.changesNothing()
+        && nodes.changesNothing()
+        && jobs.changesNothing()
+        && locks.changesNothing();
+  }
+
+  Timeline applyTo(Timeline base) {
+    if (base.commit() != from) {
+      throw new IllegalArgumentException(
+          "A delta from commit " + from + " cannot follow commit " + base.commit());
+    }
+    return new Timeline(
+        to,
+        nextOrigin,
+        tables.applyTo(base.tableIndex(), table -> table.applyTo(base)),
+        nodes.applyTo(base.nodeIndex()),
+        jobs.applyTo(base.jobIndex()),
+        locks.applyTo(base.lockIndex(), lock -> lock.applyTo(base)));
+  }
+
+  /** The schema is null if it is unchanged. */
+  record TablePatch(
+      long id,
+      String name,
+      @Nullable TableSchema schema,
+      Patch<Long, BucketPatch> buckets,
+      Patch<String, StreamView> streams,
+      Patch<Long, Task> tasks,
+      Patch<Long, Flush> flushes) {
+
+    static @Nullable TablePatch between(@Nullable TableView older, TableView newer, Timeline base) {
+      boolean known = older != null && older.id() == newer.id();
+      TableView from = startingPoint(older, newer.id(), newer.name(), newer.schema());
+      TablePatch patch =
+          new TablePatch(
+              newer.id(),
+              newer.name(),
+              known && from.schema().equals(newer.schema()) ? null : newer.schema(),
+              BucketPatch.between(from.bucketIndex(), newer.bucketIndex(), base),
+              Patch.between(from.streamIndex(), newer.streamIndex()),
+              Patch.between(from.taskIndex(), newer.taskIndex()),
+              Patch.between(from.flushIndex(), newer.flushIndex()));
+      return patch.changesNothing() ? null : patch;
+    }
+
+    private boolean changesNothing() {
+      return schema == null
+          && buckets.changesNothing()
+          && streams.changesNothing()
+          && tasks.changesNothing()
+          && flushes.changesNothing();
+    }
+
+    TableView applyTo(Timeline base) {
+      TableSchema current = schema != null ? schema : base.requireTable(name).schema();
+      TableView from = startingPoint(base.table(name), id, name, current);
+      return new TableView(
+          id,
+          name,
+          current,
+          BucketPatch.apply(buckets, from.bucketIndex(), base),
+          streams.applyTo(from.streamIndex()),
+          tasks.applyTo(from.taskIndex()),
+          flushes.applyTo(from.flushIndex()));
+    }
+
+    private static TableView startingPoint(
+        @Nullable TableView older, long id, String name, TableSchema schema) {
+      return older != null && older.id() == id
+          ? older
+          : new TableView(id, name, schema, List.of(), List.of(), List.of(), List.of());
+    }
+  }
+
+  /** The grant, without its staged output, is null if the lock was already held. */
+  record LockPatch(long id, @Nullable ReplaceLock grant, Patch<Long, BucketPatch> staged) {
+    static LockPatch between(@Nullable ReplaceLock older, ReplaceLock newer, Timeline base) {
+      ReplaceLock from = older != null ? older : newer.withStaged(List.of());
+      return new LockPatch(
+          newer.id(),
+          older == null ? from : null,
+          BucketPatch.between(from.stagedIndex(), newer.stagedIndex(), base));
+    }
+
+    ReplaceLock applyTo(Timeline base) {
+      ReplaceLock from = Objects.requireNonNull(grant != null ? grant : base.lock(id));
+      return from.withStaged(BucketPatch.apply(staged, from.stagedIndex(), base));
+    }
+  }
+}

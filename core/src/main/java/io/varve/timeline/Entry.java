@@ -1,0 +1,62 @@
+package io.varve.timeline;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One origin's place in a bucket. An upgrade keeps this very object: the bucket that holds it gives
+ * it its id and parent ({@link Bucket#idOf}, {@link Bucket#parentOf}).
+ *
+ * @param origin the identity of these rows, for life
+ * @param firstVersion the bucket's version when the origin entered it
+ * @param owner the task that allocated it, or 0 if it did not come from a stream
+ * @param data null while pending
+ * @param firstCommit the earliest append commit among its rows; 0 while pending. For a replace's
+ *     output it is the position at which the replace cut its input.
+ * @param lastCommit likewise the latest
+ */
+@JsonFormat(shape = JsonFormat.Shape.ARRAY)
+public record Entry(
+    long origin,
+    long firstVersion,
+    Source source,
+    long owner,
+    @Nullable StoredSegment data,
+    long firstCommit,
+    long lastCommit) {
+  static final Order<Key, Entry> ORDER =
+      new Order<>(
+          Entry::key,
+          (entry, key) ->
+              entry.lastCommit != key.lastCommit
+                  ? Long.compare(entry.lastCommit, key.lastCommit)
+                  : Long.compare(entry.origin, key.origin));
+
+  /** What made an origin. */
+  @JsonFormat(shape = JsonFormat.Shape.NUMBER)
+  public enum Source {
+    STREAM,
+    PUSH,
+    MERGE,
+    REPLACE
+  }
+
+  /** Finds an entry in its bucket, whatever the version. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  public record Key(long lastCommit, long origin) {}
+
+  public Key key() {
+    return new Key(lastCommit, origin);
+  }
+
+  /** The entry's number within a version. Origins are unique, so they serve. */
+  public long partition() {
+    return origin;
+  }
+
+  /** The data of a committed entry. */
+  public StoredSegment stored() {
+    return Objects.requireNonNull(data, "a pending entry has no data");
+  }
+}

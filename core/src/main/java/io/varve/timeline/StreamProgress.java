@@ -1,0 +1,14 @@
+package io.varve.timeline;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a stream has committed.
+ *
+ * @param committed for each partition, the next offset; negative while a reset is unresolved
+ * @param rejected how many bad records it has skipped
+ * @param rejectedFiles the latest files of those records, oldest first
+ */
+public record StreamProgress(
+    Map<Integer, Long> committed, long rejected, List<FileRef> rejectedFiles) {}

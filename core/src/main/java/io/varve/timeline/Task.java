@@ -1,0 +1,17 @@
+package io.varve.timeline;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One assignment of a stream's partitions to a writer.
+ *
+ * @param id the epoch: a task that moves, or whose partitions change, is replaced by a new one
+ * @param session the owner's session, or 0 while there is no writer
+ * @param partitions empty for the one task that first looks the topic up
+ * @param error why the owner cannot read some of the partitions
+ */
+public record Task(
+    long id, String stream, long session, List<Integer> partitions, @Nullable String error) {
+  static final Order<Long, Task> ORDER = Order.byLong(Task::id);
+}

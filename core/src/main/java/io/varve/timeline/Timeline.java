@@ -1,0 +1,118 @@
+package io.varve.timeline;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.Interval;
+import io.varve.base.VarveException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything visible at one commit. Whatever a later timeline did not change is the same object in
+ * both, so readers may cache by identity.
+ *
+ * @param nextOrigin every origin minted so far is lower
+ * @param tables sorted by name
+ * @param nodes sorted by session
+ * @param jobs unfinished jobs and the latest finished ones, sorted by id
+ */
+public record Timeline(
+    long commit,
+    long nextOrigin,
+    List<TableView> tables,
+    List<Node> nodes,
+    List<Job> jobs,
+    List<ReplaceLock> locks) {
+  public static final Timeline EMPTY =
+      new Timeline(0, 1, List.of(), List.of(), List.of(), List.of());
+
+  public Timeline {
+    tables = Index.of(TableView.ORDER, tables);
+    nodes = Index.of(Node.ORDER, nodes);
+    jobs = Index.of(Job.ORDER, jobs);
+    locks = Index.of(ReplaceLock.ORDER, locks);
+  }
+
+  public @Nullable TableView table(String name) {
+    return tableIndex().find(name);
+  }
+
+  /** The table, or {@code NOT_FOUND}. */
+  public TableView requireTable(String name) {
+    TableView table = table(name);
+    if (table == null) {
+      throw new VarveException(ErrorCode.NOT_FOUND, "There is no table named " + name);
+    }
+    return table;
+  }
+
+  public @Nullable Node node(long session) {
+    return nodeIndex().find(session);
+  }
+
+  public @Nullable Job job(long id) {
+    return jobIndex().find(id);
+  }
+
+  public @Nullable ReplaceLock lock(long id) {
+    return lockIndex().find(id);
+  }
+
+  /** The lock that overlaps an interval, or the first of several. */
+  public @Nullable ReplaceLock lockOver(String table, Interval interval) {
+    for (ReplaceLock lock : locks) {
+      if (lock.table().equals(table) && lock.interval().overlaps(interval)) {
+        return lock;
+      }
+    }
+    return null;
+  }
+
+  /** Whether a job is queued, its flush is over, and no lock or earlier job is in its way. */
+  public boolean claimable(Job job) {
+    JobSpec spec = job.spec();
+    TableView table = table(spec.table());
+    if (job.state() != Job.State.QUEUED || table == null || table.flushing(job.id())) {
+      return false;
+    }
+    return lockOver(spec.table(), spec.interval()) == null
+        && jobIndex().between(0L, job.id()).stream()
+            .noneMatch(earlier ->
+                !earlier.finished()
+                    && earlier.spec().table().equals(spec.table())
+                    && earlier.spec().interval().overlaps(spec.interval()));
+  }
+
+  public long pendingSegments() {
+    return tables.stream()
+        .flatMap(table -> table.buckets().stream())
+        .mapToLong(bucket -> bucket.pending().size())
+        .sum();
+  }
+
+  /** What a writer needs: nodes, and tables without their buckets. It seldom changes. */
+  public Timeline outline() {
+    List<TableView> bare = tables.stream().map(table -> table.withBuckets(List.of())).toList();
+    return new Timeline(commit, nextOrigin, bare, nodes, List.of(), List.of());
+  }
+
+  /** The timeline that a delta leads to. The delta must start at this commit. */
+  public Timeline apply(Delta delta) {
+    return delta.applyTo(this);
+  }
+
+  Index<String, TableView> tableIndex() {
+    return Index.of(TableView.ORDER, tables);
+  }
+
+  Index<Long, Node> nodeIndex() {
+    return Index.of(Node.ORDER, nodes);
+  }
+
+  Index<Long, Job> jobIndex() {
+    return Index.of(Job.ORDER, jobs);
+  }
+
+  Index<Long, ReplaceLock> lockIndex() {
+    return Index.of(ReplaceLock.ORDER, locks);
+  }
+}
