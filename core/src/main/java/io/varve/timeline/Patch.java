@@ -18,14 +18,16 @@ record Patch<K, V>(List<K> removed, List<V> put) {
   static <K, V, P> Patch<K, P> between(
       Index<K, V> before, Index<K, V> after, Describer<V, P> describer) {
     Patch<K, P> patch = new Patch<>(new ArrayList<>(0), new ArrayList<>(0));
-    before.compareWith(after, (older, newer) -> {
-      P description = newer == null ? null : describer.describe(older, newer);
-      if (description != null) {
-        patch.put.add(description);
-      } else if (newer == null) {
-        patch.removed.add(before.order().keyOf(Objects.requireNonNull(older)));
-      }
-    });
+    before.compareWith(
+        after,
+        (older, newer) -> {
+          P description = newer == null ? null : describer.describe(older, newer);
+          if (description != null) {
+            patch.put.add(description);
+          } else if (newer == null) {
+            patch.removed.add(before.order().keyOf(Objects.requireNonNull(older)));
+          }
+        });
     return patch;
   }
 
