@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The endpoints of one node. The first route added wins when several match. */
 public final class HttpRoutes {
   private final List<Route> routes = new CopyOnWriteArrayList<>();
+  private volatile boolean complete;
 
   record Route(
       String verb,
@@ -57,6 +58,15 @@ public final class HttpRoutes {
       Access access,
       Function<HttpRequest, CompletableFuture<HttpResponse>> handler) {
     routes.add(new Route(verb, List.of(split(pattern)), access, handler));
+  }
+
+  /** Until this is called, an unknown path gets 503 and not 404: its route may be yet to come. */
+  public void markComplete() {
+    complete = true;
+  }
+
+  boolean complete() {
+    return complete;
   }
 
   @Nullable Route find(String verb, String[] path) {

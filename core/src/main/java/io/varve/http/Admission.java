@@ -1,0 +1,94 @@
+package io.varve.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/** Judges a request by its head, before any of its body is held. */
+record Admission(HttpRoutes routes, Tokens tokens, Semaphore bodyBudget) {
+  /** A request that was let in. */
+  record Exchange(
+      HttpRoutes.Route route,
+      RequestBody body,
+      CompletableFuture<Void> abandoned,
+      Function<byte[], HttpRequest> withBody) {
+
+    /** Runs the handler, once the body is whole. */
+    CompletableFuture<HttpResponse> handle() {
+      try {
+        return route.handler().apply(withBody.apply(body.join()));
+      } catch (RuntimeException | StackOverflowError e) {
+        return CompletableFuture.failedFuture(e);
+      }
+    }
+  }
+
+  /** Throws the refusal, if there is one. */
+  Exchange admit(io.netty.handler.codec.http.HttpRequest head) {
+    var uri = new QueryStringDecoder(head.uri());
+    String[] path = HttpRoutes.split(uri.rawPath());
+    String verb = head.method().equals(HttpMethod.HEAD) ? "GET" : head.method().name();
+    HttpRoutes.Route route = routes.find(verb, path);
+    if (route == null) {
+      throw unknown(verb, uri.rawPath(), path);
+    }
+    Map<String, String> headers = new HashMap<>();
+    head.headers().forEach(h -> headers.put(h.getKey().toLowerCase(Locale.ROOT), h.getValue()));
+    refuseOtherSites(verb, headers);
+    Access access =
+        tokens.authorize(head.headers().get(HttpHeaderNames.AUTHORIZATION), route.access());
+    try {
+      Map<String, String> pathParameters = route.parameters(path);
+      Map<String, String> query = singleValues(uri.parameters());
+      var abandoned = new CompletableFuture<Void>();
+      return new Exchange(
+          route,
+          new RequestBody(bodyBudget, HttpUtil.getContentLength(head, -1L)),
+          abandoned,
+          body -> new HttpRequest(pathParameters, query, headers, body, access, abandoned));
+    } catch (IllegalArgumentException e) {
+      throw VarveException.badInput("Malformed URL: " + e.getMessage());
+    }
+  }
+
+  /** A web page can make a browser post to loopback, or post with a remembered Basic password. */
+  private static void refuseOtherSites(String verb, Map<String, String> headers) {
+    String site = headers.get("sec-fetch-site");
+    if (!verb.equals("GET") && ("cross-site".equals(site) || "same-site".equals(site))) {
+      throw new VarveException(ErrorCode.FORBIDDEN, "Pages from other sites may not send requests");
+    }
+  }
+
+  private static Map<String, String> singleValues(Map<String, List<String>> parameters) {
+    Map<String, String> values = new HashMap<>();
+    parameters.forEach((name, given) -> {
+      if (given.size() > 1) {
+        throw VarveException.badInput("The URL gives '" + name + "' more than once");
+      }
+      values.put(name, given.getFirst());
+    });
+    return values;
+  }
+
+  private VarveException unknown(String verb, String rawPath, String[] path) {
+    if (!routes.complete()) {
+      return new VarveException(ErrorCode.UNAVAILABLE, "This node is still starting");
+    }
+    List<String> verbs = routes.verbsOf(path);
+    return verbs.isEmpty()
+        ? new VarveException(ErrorCode.NOT_FOUND, "This node has no endpoint " + rawPath)
+        : new VarveException(
+            ErrorCode.WRONG_METHOD,
+            rawPath + " takes " + String.join(" or ", verbs) + ", not " + verb);
+  }
+}

@@ -1,0 +1,71 @@
+package io.varve.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.transport.ClusterKey;
+import io.varve.transport.Transport;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls over TCP, with a connection for each pair of peer and I/O thread. A call made on an I/O
+ * thread is sent, answered and timed out on that thread.
+ */
+public final class NettyRpc implements Rpc {
+  private record Lane(EventLoop loop, String address) {}
+
+  private final Transport transport;
+  private final @Nullable ClusterKey key;
+
+  /** An entry is read and written only on its own loop. */
+  private final Map<Lane, ClientConnection> connections = new ConcurrentHashMap<>();
+
+  public NettyRpc(Transport transport, @Nullable ClusterKey key) {
+    this.transport = transport;
+    this.key = key;
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(
+      String address, Method<Q, R> method, Q request, Duration timeout) {
+    ByteBuf frame;
+    try {
+      frame = Frames.request(method, request);
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(VarveException.of(e));
+    }
+    var result = new CompletableFuture<R>();
+    EventLoop loop = method.bulk() ? transport.bulkLoop(address) : transport.quickLoop(address);
+    Runnable start =
+        () ->
+            connection(new Lane(loop, address), method.bulk()).call(method, frame, timeout, result);
+    try {
+      if (loop.inEventLoop()) {
+        start.run();
+      } else {
+        loop.execute(start);
+      }
+    } catch (RejectedExecutionException e) {
+      result.completeExceptionally(
+          new VarveException(ErrorCode.UNAVAILABLE, "This node is stopping", e));
+    }
+    return result;
+  }
+
+  private ClientConnection connection(Lane lane, boolean bulk) {
+    ClientConnection connection = connections.get(lane);
+    if (connection == null) {
+      connection =
+          new ClientConnection(lane.loop(), lane.address(), key, () -> connections.remove(lane));
+      connections.put(lane, connection);
+      connection.open(transport, bulk);
+    }
+    return connection;
+  }
+}

@@ -1,0 +1,108 @@
+package io.varve.transport;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
+import javax.net.ssl.X509TrustManager;
+
+/**
+ * The proof that a process belongs to the cluster: both ends of every RPC and Raft connection
+ * present it in mutual TLS.
+ */
+public record ClusterKey(
+    KeyManager keyManager, TrustManager trustManager, SslContext server, SslContext client) {
+  /** PKCS #12 demands a password. The file's permissions are what protects it. */
+  public static final String STORE_PASSWORD = "varve-cluster";
+
+  private static final String PROTOCOL = "TLSv1.3";
+
+  /** Presents the store's one private key, and trusts every certificate in the store. */
+  public static ClusterKey load(Path keyStore) {
+    try {
+      KeyStore store = KeyStore.getInstance(keyStore.toFile(), STORE_PASSWORD.toCharArray());
+      var keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+      keys.init(store, STORE_PASSWORD.toCharArray());
+      var trusts = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trusts.init(store);
+      KeyManager key = keys.getKeyManagers()[0];
+      TrustManager trust = new AnyHost((X509TrustManager) trusts.getTrustManagers()[0]);
+      var server = SslContextBuilder.forServer(key).clientAuth(ClientAuth.REQUIRE);
+      var client = SslContextBuilder.forClient().keyManager(key);
+      return new ClusterKey(
+          key,
+          trust,
+          server.trustManager(trust).protocols(PROTOCOL).build(),
+          client.trustManager(trust).protocols(PROTOCOL).build());
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+      throw new VarveException(
+          ErrorCode.BAD_INPUT,
+          "Cannot read the cluster key " + keyStore + ": " + e.getMessage(),
+          e);
+    }
+  }
+
+  /** Checks the certificate but not the host name, since all nodes present the same one. */
+  private static final class AnyHost extends X509ExtendedTrustManager {
+    private final X509TrustManager trust;
+
+    AnyHost(X509TrustManager trust) {
+      this.trust = trust;
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String type)
+        throws CertificateException {
+      trust.checkClientTrusted(chain, type);
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String type, Socket socket)
+        throws CertificateException {
+      checkClientTrusted(chain, type);
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String type, SSLEngine engine)
+        throws CertificateException {
+      checkClientTrusted(chain, type);
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String type)
+        throws CertificateException {
+      trust.checkServerTrusted(chain, type);
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String type, Socket socket)
+        throws CertificateException {
+      checkServerTrusted(chain, type);
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String type, SSLEngine engine)
+        throws CertificateException {
+      checkServerTrusted(chain, type);
+    }
+
+    @Override
+    public X509Certificate[] getAcceptedIssuers() {
+      return trust.getAcceptedIssuers();
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Sockets, I/O threads and TLS, shared by RPC and HTTP. */
+package io.varve.transport;
