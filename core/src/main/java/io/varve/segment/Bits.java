@@ -20,12 +20,25 @@ final class Bits {
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
   private static final int MAX_UNALIGNED_WIDTH = 57;
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   private Bits() {}
 
   /** The width of the field that holds this many bits. */
   static int fieldWidth(int bits) {
     return bits > MAX_UNALIGNED_WIDTH ? Long.SIZE : bits;
+  }
+
+  /** The bits that a number up to {@code max} takes. */
+  static int needed(long max) {
+    return Long.SIZE - Long.numberOfLeadingZeros(max);
+  }
+
+  /** Where a hash table of this capacity starts to look for a key. Files depend on it. */
+  static int home(long key, int capacity) {
+    long hash = key * GOLDEN_RATIO;
+    hash = (hash ^ (hash >>> Integer.SIZE)) * GOLDEN_RATIO;
+    return (int) (((hash >>> Integer.SIZE) * capacity) >>> Integer.SIZE);
   }
 
   static long mask(int width) {

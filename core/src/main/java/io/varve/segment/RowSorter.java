@@ -1,6 +1,7 @@
 package io.varve.segment;
 
 import io.varve.schema.ColumnType;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -19,6 +20,11 @@ final class RowSorter {
   private int[] spareOrder = {};
   private long[] spareWords = {};
   private int usedBits;
+  private boolean manyWords;
+
+  /** Rows in sorted order, and where each run of equal ones starts in it, then the row count. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Groups(int[] order, int[] starts) {}
 
   private RowSorter(int rows) {
     this.rows = rows;
@@ -29,13 +35,41 @@ final class RowSorter {
 
   /** The rows' numbers in sorted order. Strings sort by their codes. */
   static int[] order(List<Vector> columns, int rows) {
+    return sort(columns, rows).order;
+  }
+
+  /** Sorts, and finds the runs of equal rows. */
+  static Groups group(List<Vector> columns, int rows) {
+    RowSorter sorter = sort(columns, rows);
+    IntArrayList starts = new IntArrayList();
+    for (int i = 0; i < rows; i++) {
+      if (i == 0
+          || sorter.words[i] != sorter.words[i - 1]
+          || (sorter.manyWords && sorter.differs(columns, i))) {
+        starts.add(i);
+      }
+    }
+    starts.add(rows);
+    return new Groups(sorter.order, starts.toIntArray());
+  }
+
+  private boolean differs(List<Vector> columns, int i) {
+    for (Vector column : columns) {
+      if (!column.same(order[i], order[i - 1])) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static RowSorter sort(List<Vector> columns, int rows) {
     RowSorter sorter = new RowSorter(rows);
     for (Vector column : columns.reversed()) {
       sorter.addValues(column.type() == ColumnType.DOUBLE ? ordinals(column) : column);
       sorter.addNulls(column);
     }
     sorter.sortByWords();
-    return sorter.order;
+    return sorter;
   }
 
   /** Maps a double's bits to a long that compares as {@link Double#compare} does, and back. */
@@ -76,6 +110,7 @@ final class RowSorter {
       sortByWords();
       Arrays.fill(words, 0);
       usedBits = 0;
+      manyWords = true;
     }
     usedBits += bits;
     return usedBits - bits;

@@ -1,50 +1,130 @@
 package io.varve.segment;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.List;
+import java.util.zip.CRC32C;
 
-/** An open segment. */
-@SuppressWarnings("DoNotCallSuggester") // The bodies follow.
+/**
+ * An open segment: immutable rows of one bucket, sorted by {@code clusterBy} and then time, with
+ * their rollups. It is read in place, from a mapped file or an array.
+ *
+ * <pre>
+ * segment  = "VRVS" version:i32 body contents trailer
+ * contents = {@link RawBlock raw rows} count:i32 {@link RollupBlock rollup} * count
+ * trailer  = contentsOffset:i32 contentsChecksum:i32 checksum:i32
+ * ints     = count:i32 i32 * count
+ * </pre>
+ *
+ * <p>Numbers are little-endian. The body is whatever the contents point at, by offsets from the
+ * segment's first byte, where 0 means none: pages, lanes, key directories, {@link StoredDictionary
+ * dictionaries}, and bitmaps with a set bit for each null. Each checksum is the CRC-32C of the
+ * bytes before it, the first from the start of the contents and the second from the start of the
+ * segment.
+ */
 public final class Segment {
-  private Segment() {}
+  static final int MAGIC = 'V' | 'R' << 8 | 'V' << 16 | 'S' << 24;
+  static final int VERSION = 1;
 
-  /** Reads the header. The memory must stay valid while the segment is in use. */
+  private static final int HEAD_BYTES = 2 * Integer.BYTES;
+  private static final int TRAILER_BYTES = 3 * Integer.BYTES;
+  private static final int CHECKSUM_CHUNK_BYTES = 1 << 16;
+
+  private final RawBlock raw;
+  private final List<Rollup> projections;
+
+  // Copies, so that skipping a segment touches one object.
+  private final int rows;
+  private final long minTime;
+  private final long maxTime;
+
+  private Segment(Cursor contents) {
+    raw = new RawBlock(contents);
+    Rollup[] rollups = new Rollup[contents.nextInt()];
+    for (int i = 0; i < rollups.length; i++) {
+      rollups[i] = new RollupBlock(contents, raw);
+    }
+    projections = List.of(rollups);
+    rows = raw.rows();
+    minTime = raw.min(0);
+    maxTime = raw.max(0);
+  }
+
+  /**
+   * Reads and checks the table of contents alone, or throws {@code DAMAGED}. The memory must stay
+   * valid while the segment is in use.
+   */
   public static Segment open(MemorySegment file) {
-    throw new UnsupportedOperationException();
+    long trailer = file.byteSize() - TRAILER_BYTES;
+    if (trailer < HEAD_BYTES || file.get(Bits.INT, 0) != MAGIC) {
+      throw damaged("it does not start as a segment does");
+    }
+    int version = file.get(Bits.INT, Integer.BYTES);
+    if (version != VERSION) {
+      throw damaged("its format is " + version + ", and this release reads " + VERSION);
+    }
+    int contents = file.get(Bits.INT, trailer);
+    if (contents < HEAD_BYTES
+        || contents > trailer
+        || !matches(file, contents, trailer + Integer.BYTES)) {
+      throw damaged("it is cut short, or its table of contents fails its checksum");
+    }
+    return new Segment(new Cursor(file, contents));
   }
 
   /** Checks every byte against the checksum, or throws {@code DAMAGED}. */
   public void verify() {
-    throw new UnsupportedOperationException();
+    if (!matches(raw.file, 0, sizeBytes() - Integer.BYTES)) {
+      throw damaged("its data fails its checksum");
+    }
+  }
+
+  /** Whether the checksum stored at {@code to} is that of the bytes from {@code from} up to it. */
+  private static boolean matches(MemorySegment file, long from, long to) {
+    // Copied in pieces, since CRC32C refuses memory that another thread could unmap.
+    byte[] chunk = new byte[(int) Math.min(CHECKSUM_CHUNK_BYTES, to - from)];
+    CRC32C crc = new CRC32C();
+    for (long at = from; at < to; at += chunk.length) {
+      int length = (int) Math.min(chunk.length, to - at);
+      MemorySegment.copy(file, ValueLayout.JAVA_BYTE, at, chunk, 0, length);
+      crc.update(chunk, 0, length);
+    }
+    return (int) crc.getValue() == file.get(Bits.INT, to);
+  }
+
+  private static VarveException damaged(String why) {
+    return new VarveException(ErrorCode.DAMAGED, "A segment cannot be read: " + why);
   }
 
   public int rows() {
-    throw new UnsupportedOperationException();
+    return rows;
   }
 
   public long minTime() {
-    throw new UnsupportedOperationException();
+    return minTime;
   }
 
   /** Inclusive. */
   public long maxTime() {
-    throw new UnsupportedOperationException();
+    return maxTime;
   }
 
   public long sizeBytes() {
-    throw new UnsupportedOperationException();
+    return raw.file.byteSize();
   }
 
   public Block raw() {
-    throw new UnsupportedOperationException();
+    return raw;
   }
 
-  /** The rollups, fewest rows first. */
+  /** The rollups, fewest rows first. Any of the table's projections may be missing. */
   public List<Rollup> projections() {
-    throw new UnsupportedOperationException();
+    return projections;
   }
 
   public RowBatch toBatch() {
-    throw new UnsupportedOperationException();
+    return RowBatch.concat(List.of(raw));
   }
 }

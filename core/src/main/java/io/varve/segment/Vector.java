@@ -17,7 +17,7 @@ public final class Vector {
   record Bounds(long min, long max) {
     /** The bits that a value's distance from the least takes. */
     int bits() {
-      return min >= max ? 0 : Long.SIZE - Long.numberOfLeadingZeros(max - min);
+      return min >= max ? 0 : Bits.needed(max - min);
     }
   }
 
@@ -69,6 +69,10 @@ public final class Vector {
 
   public boolean isNull(int row) {
     return nulls != null && nulls[row];
+  }
+
+  boolean same(int row, int other) {
+    return values[row] == values[other] && isNull(row) == isNull(other);
   }
 
   Bounds bounds() {
@@ -140,7 +144,7 @@ public final class Vector {
   int[] runStarts() {
     IntArrayList starts = new IntArrayList();
     for (int row = 0; row < values.length; row++) {
-      if (row == 0 || values[row] != values[row - 1] || isNull(row) != isNull(row - 1)) {
+      if (row == 0 || !same(row, row - 1)) {
         starts.add(row);
       }
     }

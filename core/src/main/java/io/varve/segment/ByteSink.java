@@ -1,0 +1,123 @@
+package io.varve.segment;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** A growing, zero-filled array of little-endian numbers and bit fields. */
+final class ByteSink {
+  private static final long MAX_BYTES = Integer.MAX_VALUE - 1024;
+
+  private byte[] bytes;
+  private int size;
+
+  ByteSink(long expectedBytes) {
+    bytes = new byte[(int) Math.min(expectedBytes, MAX_BYTES)];
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** Appends zeros, and returns where they start. */
+  int reserve(long count) {
+    long needed = size + count + Long.BYTES; // Every store is a whole long, and may reach this far.
+    if (needed > MAX_BYTES) {
+      throw new VarveException(ErrorCode.TOO_LARGE, "A segment cannot exceed 2 GiB");
+    }
+    if (needed > bytes.length) {
+      bytes = Arrays.copyOf(bytes, (int) Math.min(needed + needed / 2, MAX_BYTES));
+    }
+    int start = size;
+    size += (int) count;
+    return start;
+  }
+
+  /** Appends zeros for this many bits, and returns the position of the first bit. */
+  long reserveBits(long count) {
+    return (long) reserve(Math.ceilDiv(count, Byte.SIZE)) * Byte.SIZE;
+  }
+
+  /** Fills a reserved field that is still zero. */
+  void setBits(long bit, long value) {
+    int at = (int) (bit >>> 3);
+    Bits.LONGS.set(bytes, at, (long) Bits.LONGS.get(bytes, at) | value << (bit & 7));
+  }
+
+  void setInt(int offset, int value) {
+    setBits((long) offset * Byte.SIZE, Integer.toUnsignedLong(value));
+  }
+
+  void setLong(int offset, long value) {
+    Bits.LONGS.set(bytes, offset, value);
+  }
+
+  void addInt(int value) {
+    setInt(reserve(Integer.BYTES), value);
+  }
+
+  void addInts(List<Integer> values) {
+    addInt(values.size());
+    values.forEach(this::addInt);
+  }
+
+  void addLong(long value) {
+    setLong(reserve(Long.BYTES), value);
+  }
+
+  void add(byte[] more) {
+    int at = reserve(more.length);
+    System.arraycopy(more, 0, bytes, at, more.length);
+  }
+
+  /** Appends each value's distance from {@code base}, 0 for a null. Returns the first bit. */
+  long pack(Vector column, int from, int to, long base, int width) {
+    long firstBit = reserveBits((long) (to - from) * width);
+    if (width == 0) {
+      return firstBit;
+    }
+    long[] values = column.values();
+    int at = (int) (firstBit >>> 3);
+    long word = 0;
+    int filled = 0;
+    for (int row = from; row < to; row++) {
+      long field = column.isNull(row) ? 0 : values[row] - base;
+      word |= field << filled;
+      filled += width;
+      if (filled >= Long.SIZE) {
+        setLong(at, word);
+        at += Long.BYTES;
+        filled -= Long.SIZE;
+        word = filled == 0 ? 0 : field >>> (width - filled);
+      }
+    }
+    setLong(at, word);
+    return firstBit;
+  }
+
+  /** Appends one bit for each row, and returns their offset, or 0 if no row is null. */
+  int addNulls(Vector column) {
+    boolean[] nulls = column.nulls();
+    if (nulls == null) {
+      return 0;
+    }
+    int offset = reserve(Math.ceilDiv(nulls.length, Byte.SIZE));
+    for (int row = 0; row < nulls.length; row++) {
+      bytes[offset + (row >>> 3)] |= (byte) (nulls[row] ? 1 << (row & 7) : 0);
+    }
+    return offset;
+  }
+
+  /** The CRC-32C of everything from an offset on. */
+  int checksum(int from) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, from, size - from);
+    return (int) crc.getValue();
+  }
+
+  byte[] toArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+}

@@ -1,0 +1,115 @@
+package io.varve.segment;
+
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A hash table in the file, from a key to its rows, so that finding them costs one cache miss.
+ *
+ * <pre>
+ * contents = capacity:i32 [offset:i32 least:i64 keyWidth:i32 fromWidth:i32 sizeWidth:i32]
+ * entry    = (key - least):keyWidth from:fromWidth size:sizeWidth, padded to a byte
+ * </pre>
+ *
+ * <p>Probing is linear from {@link Bits#home}, and a size of 0 marks a free entry. A capacity of 0
+ * means that there is no table, and the key column is searched instead.
+ */
+record KeyDirectory(
+    int capacity, int offset, long least, int keyWidth, int fromWidth, int sizeWidth) {
+  /** Fewer rows lie in a cache line or two anyway. */
+  private static final int MIN_ROWS = 64;
+
+  /** More keys get a table only if they have a few rows each, lest it outgrow the data. */
+  private static final int FEW_KEYS = 1 << 16;
+
+  private static final int MIN_ROWS_PER_KEY = 4;
+
+  static @Nullable KeyDirectory read(Cursor contents) {
+    int capacity = contents.nextInt();
+    return capacity == 0
+        ? null
+        : new KeyDirectory(
+            capacity,
+            contents.nextInt(),
+            contents.nextLong(),
+            contents.nextInt(),
+            contents.nextInt(),
+            contents.nextInt());
+  }
+
+  static void writeNone(ByteSink contents) {
+    contents.addInt(0);
+  }
+
+  static void write(Vector key, ByteSink body, ByteSink contents) {
+    int rows = key.values().length;
+    int[] starts = key.runStarts();
+    int keys = starts.length - 1;
+    if (rows < MIN_ROWS || keys > Math.max(FEW_KEYS, rows / MIN_ROWS_PER_KEY)) {
+      writeNone(contents);
+      return;
+    }
+    int largest = 0;
+    for (int run = 0; run < keys; run++) {
+      largest = Math.max(largest, starts[run + 1] - starts[run]);
+    }
+    KeyDirectory table =
+        new KeyDirectory(
+            keys + keys / 2 + 1,
+            body.size(),
+            key.bounds().min(),
+            Bits.fieldWidth(key.bounds().bits()),
+            Bits.needed(rows),
+            Bits.needed(largest));
+    table.fill(key, starts, body);
+    contents.addInt(table.capacity);
+    contents.addInt(table.offset);
+    contents.addLong(table.least);
+    contents.addInt(table.keyWidth);
+    contents.addInt(table.fromWidth);
+    contents.addInt(table.sizeWidth);
+  }
+
+  private void fill(Vector key, int[] starts, ByteSink body) {
+    body.reserve((long) capacity * entryBytes());
+    boolean[] taken = new boolean[capacity];
+    for (int run = key.isNull(0) ? 1 : 0; run + 1 < starts.length; run++) {
+      long value = key.values()[starts[run]];
+      int entry = Bits.home(value, capacity);
+      while (taken[entry]) {
+        entry = next(entry);
+      }
+      taken[entry] = true;
+      long bit = bitOf(entry);
+      body.setBits(bit, value - least);
+      body.setBits(bit + keyWidth, starts[run]);
+      body.setBits(bit + keyWidth + fromWidth, starts[run + 1] - starts[run]);
+    }
+  }
+
+  long find(MemorySegment file, long key) {
+    for (int entry = Bits.home(key, capacity); ; entry = next(entry)) {
+      long bit = bitOf(entry);
+      int size = (int) Bits.get(file, bit + keyWidth + fromWidth, sizeWidth);
+      if (size == 0) {
+        return RowRange.EMPTY;
+      }
+      if (Bits.get(file, bit, keyWidth) == key - least) {
+        int from = (int) Bits.get(file, bit + keyWidth, fromWidth);
+        return RowRange.of(from, from + size);
+      }
+    }
+  }
+
+  private int next(int entry) {
+    return entry + 1 == capacity ? 0 : entry + 1;
+  }
+
+  private int entryBytes() {
+    return (keyWidth + fromWidth + sizeWidth + Byte.SIZE - 1) >>> 3;
+  }
+
+  private long bitOf(int entry) {
+    return (offset + (long) entry * entryBytes()) * Byte.SIZE;
+  }
+}

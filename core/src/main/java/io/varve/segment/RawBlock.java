@@ -1,0 +1,191 @@
+package io.varve.segment;
+
+import io.varve.schema.ColumnType;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * A segment's own rows. Each column is cut into pages of {@link #ZONE_ROWS} rows, and a page holds
+ * each value's distance from the page's least, in as few bits as the greatest needs.
+ *
+ * <pre>
+ * contents = rows:i32 {@link KeyDirectory} sortColumns:ints width:i32 column * width
+ * column   = type:i32 pageTable:i32 nulls:i32 dictionary:i32 dictionarySize:i32 min:i64 max:i64
+ * page     = min:i64 max:i64 (firstBit * 256 + width):i64       one entry of a page table
+ * </pre>
+ */
+final class RawBlock extends StoredBlock {
+  private static final int PAGE_SHIFT = Integer.numberOfTrailingZeros(ZONE_ROWS);
+  private static final int PAGE_BYTES = 3 * Long.BYTES;
+  private static final int PAGE_MAX = Long.BYTES;
+  private static final int PAGE_PLACE = 2 * Long.BYTES;
+
+  private final int[] sortColumns;
+  private final ColumnType[] types;
+  private final Dictionary[] dictionaries;
+
+  /** For each column, the offsets of its page table and of its nulls. */
+  private final int[] offsets;
+
+  /** For each column, its min and max. */
+  private final long[] bounds;
+
+  RawBlock(Cursor contents) {
+    super(contents);
+    sortColumns = contents.nextInts().stream().mapToInt(Integer::intValue).toArray();
+    types = new ColumnType[contents.nextInt()];
+    dictionaries = new Dictionary[types.length];
+    offsets = new int[2 * types.length];
+    bounds = new long[2 * types.length];
+    for (int column = 0; column < types.length; column++) {
+      types[column] = TypeCodes.typeOf(contents.nextInt());
+      offsets[2 * column] = contents.nextInt();
+      offsets[2 * column + 1] = contents.nextInt();
+      int dictionary = contents.nextInt();
+      int size = contents.nextInt();
+      dictionaries[column] =
+          size == 0 ? Dictionary.EMPTY : new StoredDictionary(file, dictionary, size);
+      bounds[2 * column] = contents.nextLong();
+      bounds[2 * column + 1] = contents.nextLong();
+    }
+  }
+
+  static void write(RowBatch batch, int[] sortColumns, ByteSink body, ByteSink contents) {
+    writeHead(sortColumns[0], batch.column(sortColumns[0]), body, contents);
+    contents.addInts(IntStream.of(sortColumns).boxed().toList());
+    contents.addInt(batch.width());
+    for (int column = 0; column < batch.width(); column++) {
+      writeColumn(batch.column(column), body, contents);
+    }
+  }
+
+  private static void writeColumn(Vector column, ByteSink body, ByteSink contents) {
+    int rows = column.values().length;
+    int table = body.reserve((long) Math.ceilDiv(rows, ZONE_ROWS) * PAGE_BYTES);
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    for (int from = 0, entry = table; from < rows; from += ZONE_ROWS, entry += PAGE_BYTES) {
+      int to = Math.min(rows, from + ZONE_ROWS);
+      Vector.Bounds page = column.bounds(from, to);
+      int width = Bits.fieldWidth(page.bits());
+      long firstBit = body.pack(column, from, to, page.min(), width);
+      body.setLong(entry, page.min());
+      body.setLong(entry + PAGE_MAX, page.max());
+      body.setLong(entry + PAGE_PLACE, firstBit << Byte.SIZE | width);
+      min = Math.min(min, page.min());
+      max = Math.max(max, page.max());
+    }
+    Dictionary strings = column.dictionary();
+    contents.addInt(TypeCodes.codeOf(column.type()));
+    contents.addInt(table);
+    contents.addInt(body.addNulls(column));
+    contents.addInt(strings.size() == 0 ? 0 : StoredDictionary.write(strings, body));
+    contents.addInt(strings.size());
+    contents.addLong(min);
+    contents.addLong(max);
+  }
+
+  @Override
+  public long get(int column, int row) {
+    return isNull(column, row) ? 0 : value(offsets[2 * column], row);
+  }
+
+  private long value(int table, int row) {
+    long page = table + (long) (row >>> PAGE_SHIFT) * PAGE_BYTES;
+    long place = file.get(Bits.LONG, page + PAGE_PLACE);
+    return file.get(Bits.LONG, page) + Bits.get(file, bitOf(place, row), widthOf(place));
+  }
+
+  private static int widthOf(long place) {
+    return (int) place & 0xFF;
+  }
+
+  private static long bitOf(long place, int row) {
+    return (place >>> Byte.SIZE) + (long) (row & (ZONE_ROWS - 1)) * widthOf(place);
+  }
+
+  @Override
+  public void read(int column, int from, int count, long[] out) {
+    if (!has(column)) {
+      Arrays.fill(out, 0, count, 0);
+      return;
+    }
+    for (int done = 0; done < count; ) {
+      int row = from + done;
+      int end = Math.min(count, done + ZONE_ROWS - (row & (ZONE_ROWS - 1)));
+      long page = pageOf(column, row >>> PAGE_SHIFT);
+      long place = file.get(Bits.LONG, page + PAGE_PLACE);
+      int width = widthOf(place);
+      Bits.unpack(file, bitOf(place, row), width, width, file.get(Bits.LONG, page), out, done, end);
+      done = end;
+    }
+    zeroNulls(nullsOffset(column), from, count, out);
+  }
+
+  @Override
+  public void gather(int column, int[] selected, int count, long[] out) {
+    if (!has(column)) {
+      Arrays.fill(out, 0, count, 0);
+      return;
+    }
+    int table = offsets[2 * column];
+    for (int i = 0; i < count; i++) {
+      out[i] = value(table, selected[i]);
+    }
+    zeroNulls(nullsOffset(column), selected, count, out);
+  }
+
+  private long pageOf(int column, int zone) {
+    return offsets[2 * column] + (long) zone * PAGE_BYTES;
+  }
+
+  @Override
+  public long zoneMin(int column, int zone) {
+    return has(column) ? file.get(Bits.LONG, pageOf(column, zone)) : Long.MAX_VALUE;
+  }
+
+  @Override
+  public long zoneMax(int column, int zone) {
+    return has(column) ? file.get(Bits.LONG, pageOf(column, zone) + PAGE_MAX) : Long.MIN_VALUE;
+  }
+
+  @Override
+  public long min(int column) {
+    return has(column) ? bounds[2 * column] : Long.MAX_VALUE;
+  }
+
+  @Override
+  public long max(int column) {
+    return has(column) ? bounds[2 * column + 1] : Long.MIN_VALUE;
+  }
+
+  @Override
+  boolean has(int column) {
+    return column < types.length;
+  }
+
+  @Override
+  int nullsOffset(int column) {
+    return offsets[2 * column + 1];
+  }
+
+  @Override
+  public int width() {
+    return types.length;
+  }
+
+  @Override
+  public ColumnType type(int column) {
+    return types[column];
+  }
+
+  @Override
+  public int sortColumn(int position) {
+    return position < sortColumns.length ? sortColumns[position] : -1;
+  }
+
+  @Override
+  public Dictionary dictionary(int column) {
+    return has(column) ? dictionaries[column] : Dictionary.EMPTY;
+  }
+}

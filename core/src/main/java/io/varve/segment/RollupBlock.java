@@ -1,0 +1,172 @@
+package io.varve.segment;
+
+import io.varve.schema.ColumnType;
+import java.util.Arrays;
+
+/**
+ * A rollup in a file. Its columns are <em>lanes</em>: bit fields at a fixed stride, each the
+ * value's distance from the lane's least, so a value's address needs no read of the file.
+ *
+ * <p>The lanes that most queries want are interleaved row by row, so that one key's few rows share
+ * a cache line. The others lie apart, where they cost a scan nothing.
+ *
+ * <pre>
+ * contents = rows:i32 {@link KeyDirectory} grain:i64 groupedBy:ints measures:ints lane * lanes
+ * lane     = min:i64 place:i64 max:i64 nulls:i32              in {@link RollupShape#laneOf} order
+ * place    = firstBit:40 stride:16 hasNulls:1 width:7         from the highest bit down
+ * </pre>
+ *
+ * <p>The time lane counts grains since the epoch.
+ */
+final class RollupBlock extends StoredBlock implements Rollup {
+  private static final int LANE_BYTES = 3 * Long.BYTES + Integer.BYTES;
+  private static final int LANE_MAX = 2 * Long.BYTES;
+  private static final int LANE_NULLS = 3 * Long.BYTES;
+  private static final int HAS_NULLS = 0x80;
+
+  private final RawBlock raw;
+  private final RollupShape shape;
+  private final int laneTable;
+
+  /** Each lane's min and place. The rest of its entry is seldom needed, and stays in the file. */
+  private final long[] lanes;
+
+  RollupBlock(Cursor contents, RawBlock raw) {
+    super(contents);
+    this.raw = raw;
+    shape = RollupShape.of(contents.nextLong(), contents.nextInts(), contents.nextInts());
+    laneTable = contents.skip(shape.lanes() * LANE_BYTES);
+    lanes = new long[2 * shape.lanes()];
+    for (int lane = 0; lane < shape.lanes(); lane++) {
+      lanes[2 * lane] = file.get(Bits.LONG, entryOf(lane));
+      lanes[2 * lane + 1] = file.get(Bits.LONG, entryOf(lane) + Long.BYTES);
+    }
+  }
+
+  static long place(long firstBit, int stride, int width, boolean hasNulls) {
+    return firstBit << 24 | (long) stride << Byte.SIZE | (hasNulls ? HAS_NULLS : 0) | width;
+  }
+
+  private static int widthOf(long place) {
+    return (int) place & (HAS_NULLS - 1);
+  }
+
+  private static int strideOf(long place) {
+    return (int) (place >>> Byte.SIZE) & 0xFFFF;
+  }
+
+  private static long bitOf(long place, int row) {
+    return (place >>> 24) + (long) row * strideOf(place);
+  }
+
+  private long entryOf(int lane) {
+    return laneTable + (long) lane * LANE_BYTES;
+  }
+
+  private int nullsOf(int lane) {
+    boolean any = (lanes[2 * lane + 1] & HAS_NULLS) != 0;
+    return any ? file.get(Bits.INT, entryOf(lane) + LANE_NULLS) : 0;
+  }
+
+  private long unitOf(int column) {
+    return column == 0 ? shape.grainMillis() : 1;
+  }
+
+  @Override
+  public long get(int column, int row) {
+    int lane = shape.laneOf(column);
+    if (lane < 0 || isSet(nullsOf(lane), row)) {
+      return 0;
+    }
+    long place = lanes[2 * lane + 1];
+    return (lanes[2 * lane] + Bits.get(file, bitOf(place, row), widthOf(place))) * unitOf(column);
+  }
+
+  @Override
+  public void read(int column, int from, int count, long[] out) {
+    int lane = shape.laneOf(column);
+    if (lane < 0) {
+      Arrays.fill(out, 0, count, 0);
+      return;
+    }
+    long place = lanes[2 * lane + 1];
+    Bits.unpack(
+        file, bitOf(place, from), strideOf(place), widthOf(place), lanes[2 * lane], out, 0, count);
+    if (column == 0) {
+      long grain = shape.grainMillis();
+      for (int i = 0; i < count; i++) {
+        out[i] *= grain;
+      }
+    }
+    zeroNulls(nullsOf(lane), from, count, out);
+  }
+
+  @Override
+  public void gather(int column, int[] selected, int count, long[] out) {
+    int lane = shape.laneOf(column);
+    if (lane < 0) {
+      Arrays.fill(out, 0, count, 0);
+      return;
+    }
+    long base = lanes[2 * lane];
+    long place = lanes[2 * lane + 1];
+    long unit = unitOf(column);
+    for (int i = 0; i < count; i++) {
+      out[i] = (base + Bits.get(file, bitOf(place, selected[i]), widthOf(place))) * unit;
+    }
+    zeroNulls(nullsOf(lane), selected, count, out);
+  }
+
+  @Override
+  public long min(int column) {
+    return has(column) ? lanes[2 * shape.laneOf(column)] * unitOf(column) : Long.MAX_VALUE;
+  }
+
+  @Override
+  public long max(int column) {
+    return has(column)
+        ? file.get(Bits.LONG, entryOf(shape.laneOf(column)) + LANE_MAX) * unitOf(column)
+        : Long.MIN_VALUE;
+  }
+
+  @Override
+  boolean has(int column) {
+    return shape.has(column);
+  }
+
+  @Override
+  int nullsOffset(int column) {
+    return nullsOf(shape.laneOf(column));
+  }
+
+  @Override
+  public RollupShape shape() {
+    return shape;
+  }
+
+  @Override
+  public int width() {
+    return raw.width();
+  }
+
+  @Override
+  public ColumnType type(int column) {
+    if (column < ROW_COUNT) {
+      return raw.type(column);
+    }
+    int measure = (column - Rollup.countOf(0)) / 4;
+    return column == ROW_COUNT || column == Rollup.countOf(measure)
+        ? ColumnType.LONG
+        : raw.type(measure);
+  }
+
+  @Override
+  public int sortColumn(int position) {
+    return shape.sortColumn(position);
+  }
+
+  @Override
+  public Dictionary dictionary(int column) {
+    return raw.dictionary(column);
+  }
+}

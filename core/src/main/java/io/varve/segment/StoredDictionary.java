@@ -1,0 +1,125 @@
+package io.varve.segment;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.ref.SoftReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A dictionary in a segment file, in {@link String#compareTo} order.
+ *
+ * <pre>
+ * dictionary = start:i32 * (size + 1)  index  utf8 * size
+ * index      = (code + 1) * (2 * size + 1), each in the bits that size takes
+ * </pre>
+ *
+ * <p>Starts are offsets in the file. The index is probed linearly from {@link Bits#home} of the
+ * string's hash code, and 0 is free.
+ */
+final class StoredDictionary implements Dictionary {
+  /** Larger dictionaries decode a string each time that it is asked for. */
+  private static final int MAX_CACHED = 1 << 14;
+
+  private final MemorySegment file;
+  private final int offset;
+  private final int size;
+
+  /** Interned, so that all segments share one copy of a string. Races only repeat work. */
+  private @Nullable SoftReference<@Nullable String[]> cache;
+
+  StoredDictionary(MemorySegment file, int offset, int size) {
+    this.file = file;
+    this.offset = offset;
+    this.size = size;
+  }
+
+  /** Appends a dictionary, and returns its offset. */
+  static int write(Dictionary strings, ByteSink body) {
+    int size = strings.size();
+    int offset = body.reserve((size + 1L) * Integer.BYTES);
+    boolean[] taken = new boolean[capacity(size)];
+    long index = body.reserveBits((long) taken.length * Bits.needed(size));
+    for (int code = 0; code < size; code++) {
+      String value = strings.get(code);
+      int entry = Bits.home(value.hashCode(), taken.length);
+      while (taken[entry]) {
+        entry = (entry + 1) % taken.length;
+      }
+      taken[entry] = true;
+      body.setBits(index + (long) entry * Bits.needed(size), code + 1L);
+      body.setInt(offset + code * Integer.BYTES, body.size());
+      body.add(value.getBytes(UTF_8));
+    }
+    body.setInt(offset + size * Integer.BYTES, body.size());
+    return offset;
+  }
+
+  private static int capacity(int size) {
+    return 2 * size + 1;
+  }
+
+  @Override
+  public int size() {
+    return size;
+  }
+
+  @Override
+  public String get(int code) {
+    if (size > MAX_CACHED) {
+      return decode(code);
+    }
+    SoftReference<@Nullable String[]> reference = cache;
+    @Nullable String[] known = reference == null ? null : reference.get();
+    if (known == null) {
+      known = new String[size];
+      cache = new SoftReference<>(known);
+    }
+    String value = known[code];
+    if (value == null) {
+      value = decode(code).intern();
+      known[code] = value;
+    }
+    return value;
+  }
+
+  @Override
+  public int codeOf(String value) {
+    long index = (offset + (size + 1L) * Integer.BYTES) * Byte.SIZE;
+    int width = Bits.needed(size);
+    int capacity = capacity(size);
+    for (int entry = Bits.home(value.hashCode(), capacity); ; entry = (entry + 1) % capacity) {
+      int code = (int) Bits.get(file, index + (long) entry * width, width) - 1;
+      if (code < 0 || holds(code, value)) {
+        return code;
+      }
+    }
+  }
+
+  /** Compares ASCII in place, and decodes anything else. */
+  private boolean holds(int code, String value) {
+    int start = start(code);
+    int length = start(code + 1) - start;
+    for (int i = 0; i < length; i++) {
+      byte next = file.get(ValueLayout.JAVA_BYTE, (long) start + i);
+      if (next < 0) {
+        return decode(code).equals(value);
+      }
+      if (i == value.length() || next != value.charAt(i)) {
+        return false;
+      }
+    }
+    return length == value.length();
+  }
+
+  private String decode(int code) {
+    byte[] utf8 = new byte[start(code + 1) - start(code)];
+    MemorySegment.copy(file, ValueLayout.JAVA_BYTE, start(code), utf8, 0, utf8.length);
+    return new String(utf8, UTF_8);
+  }
+
+  private int start(int code) {
+    return file.get(Bits.INT, offset + (long) code * Integer.BYTES);
+  }
+}
