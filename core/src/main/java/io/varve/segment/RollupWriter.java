@@ -3,7 +3,6 @@ package io.varve.segment;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** Lays out a rollup's lanes as {@link RollupBlock} describes. */

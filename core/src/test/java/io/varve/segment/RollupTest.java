@@ -98,7 +98,7 @@ class RollupTest {
     }
     boolean real = rollup.type(Rollup.sumOf(measure)) == ColumnType.DOUBLE;
     Comparator<Long> order =
-        real ? Comparator.comparing(Double::longBitsToDouble) : Comparator.naturalOrder();
+        real ? Comparator.comparingDouble(Double::longBitsToDouble) : Comparator.naturalOrder();
     long sum =
         real
             ? Double.doubleToLongBits(
