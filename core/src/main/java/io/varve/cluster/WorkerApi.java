@@ -1,0 +1,37 @@
+package io.varve.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.varve.input.InputFormat;
+import io.varve.rpc.Codec;
+import io.varve.rpc.Method;
+import io.varve.rpc.Wire;
+import io.varve.timeline.Outcome;
+
+/** What routers ask of workers. */
+public final class WorkerApi {
+  /**
+   * Stages one part of a replace from outside. Any worker takes any part, and a repeat counts once.
+   */
+  public static final Method<Part, Outcome.Staged> PART =
+      Method.bulk("worker.part", Codec.of(Part::write, Part::read), Codec.of(Outcome.Staged.class));
+
+  /** A request's body as the client sent it, gzipped or not. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record Part(long lock, long part, InputFormat format, byte[] body) {
+    private void write(ByteBuf out) {
+      out.writeLong(lock).writeLong(part);
+      Wire.writeString(out, format.name());
+      Wire.writeBytes(out, body);
+    }
+
+    private static Part read(ByteBuf in) {
+      return new Part(
+          in.readLong(),
+          in.readLong(),
+          InputFormat.valueOf(Wire.readString(in)),
+          Wire.readBytes(in));
+    }
+  }
+
+  private WorkerApi() {}
+}
