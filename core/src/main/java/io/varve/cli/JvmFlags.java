@@ -1,0 +1,92 @@
+package io.varve.cli;
+
+import io.varve.cluster.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** How a node's JVM is sized and tuned. */
+record JvmFlags(Role role, long heapMebibytes, int cores) {
+  private static final String EXTRA_OPTIONS = "VARVE_JAVA_OPTS";
+
+  /** The rest is left to the page cache, from which stores serve. */
+  private static final int ALONE_PERCENT = 40;
+
+  private static final int ALONE_CAP_FACTOR = 4;
+  private static final long MIN_DIRECT_MEBIBYTES = 768;
+
+  /** The part of a machine's memory that all of a role's heaps share, and one heap's bounds. */
+  private record Share(int percent, long minMebibytes, long maxMebibytes) {
+    static Share of(Role role) {
+      return switch (role) {
+        case META -> new Share(12, 384, 4096);
+        case WRITER -> new Share(24, 160, 2048);
+        case STORE -> new Share(22, 512, 8192);
+        case ROUTER -> new Share(8, 512, 4096);
+        case WORKER -> new Share(10, 512, 8192);
+      };
+    }
+  }
+
+  /** For one of {@code count} nodes of a role, on a machine that runs the whole cluster. */
+  static JvmFlags sharing(Role role, int count, Machine machine) {
+    Share share = Share.of(role);
+    long heap = machine.mebibytes() * share.percent() / 100 / count;
+    // Thread pools follow the cores that a JVM sees, so a crowd of JVMs must each see few.
+    int cores = Math.min(machine.cores(), Math.max(2, 2 * machine.cores() / count));
+    return new JvmFlags(role, Math.clamp(heap, share.minMebibytes(), share.maxMebibytes()), cores);
+  }
+
+  /** For a node with a machine to itself. */
+  static JvmFlags alone(Role role, Machine machine) {
+    Share share = Share.of(role);
+    long heap = machine.mebibytes() * ALONE_PERCENT / 100;
+    long cap = share.maxMebibytes() * ALONE_CAP_FACTOR;
+    return new JvmFlags(role, Math.clamp(heap, share.minMebibytes(), cap), machine.cores());
+  }
+
+  /** The user's own options come last, so they win. In them, {@code %n} is the node's name. */
+  List<String> options(String name, Map<String, String> environment) {
+    List<String> extra =
+        Stream.of(EXTRA_OPTIONS, EXTRA_OPTIONS + "_" + role.name())
+            .map(variable -> environment.getOrDefault(variable, ""))
+            .flatMap(Pattern.compile("\\s+")::splitAsStream)
+            .filter(option -> !option.isEmpty())
+            .map(option -> option.replace("%n", name))
+            .toList();
+    List<String> options = new ArrayList<>();
+    if (extra.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
+      options.add("-Xms" + Math.min(heapMebibytes, Math.max(96, heapMebibytes / 8)) + "m");
+      options.add("-Xmx" + heapMebibytes + "m");
+    }
+    if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      options.addAll(collector());
+    }
+    options.addAll(
+        List.of(
+            "-XX:MaxDirectMemorySize=" + Math.max(heapMebibytes, MIN_DIRECT_MEBIBYTES) + "m",
+            "-XX:ActiveProcessorCount=" + cores,
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:+UseCompactObjectHeaders",
+            // A write to the mapped statistics file can stall a collection on a busy disk.
+            "-XX:+PerfDisableSharedMem",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-Dio.netty.leakDetection.level=disabled"));
+    options.addAll(extra);
+    return options;
+  }
+
+  private List<String> collector() {
+    return switch (role) {
+      // Queries and commits wait on these. The regular cycle unmaps files that are no longer used.
+      case STORE, ROUTER -> List.of("-XX:+UseZGC", "-XX:ZCollectionIntervalMajor=30");
+      case META -> List.of("-XX:+UseZGC");
+      case WRITER -> List.of(cores <= 2 ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
+      // The parallel collector's full pauses could outlast a worker's lease.
+      case WORKER -> List.of("-XX:+UseG1GC");
+    };
+  }
+}

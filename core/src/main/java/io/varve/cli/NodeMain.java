@@ -1,0 +1,96 @@
+package io.varve.cli;
+
+import io.varve.base.Mappers;
+import io.varve.base.VarveException;
+import io.varve.cluster.NodeConfig;
+import io.varve.cluster.NodeContext;
+import io.varve.cluster.NodeServer;
+import io.varve.cluster.RoleNode;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's process. It skips the command-line library, which would slow every start. */
+public final class NodeMain {
+  /** Set when standard input is a pipe from a launcher that the node must not outlive. */
+  static final String ATTACHED = "varve.attached";
+
+  private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
+  private static final Duration DRAIN_LIMIT = Duration.ofSeconds(30);
+
+  private NodeMain() {}
+
+  /** Takes a {@link NodeFile} as JSON. */
+  public static void main(String[] args) throws InterruptedException {
+    if (Boolean.getBoolean(ATTACHED)) {
+      Thread.ofPlatform().daemon().name("launcher-watch").start(NodeMain::endWithLauncher);
+    }
+    try {
+      run(Mappers.JSON.readValue(args[0], NodeFile.class));
+    } catch (VarveException refusal) {
+      LOG.error("Cannot start: {}", refusal.getMessage());
+      System.exit(1);
+    }
+  }
+
+  /** Runs the node until the process ends. */
+  static void run(NodeFile file) throws InterruptedException {
+    Thread.setDefaultUncaughtExceptionHandler(NodeMain::die);
+    NodeConfig config = file.toConfig();
+    NodeServer node = NodeServer.start(config, file.loadSecrets(), NodeMain::startRole);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
+    LOG.info("{} is listening on {}", config.name(), config.httpAddress());
+    Thread.currentThread().join();
+  }
+
+  /** Starts the role that the context's configuration names. */
+  public static RoleNode startRole(NodeContext context) {
+    return switch (context.config().role()) {
+      case META -> notBuilt();
+
+      case WRITER -> notBuilt();
+
+      case STORE -> notBuilt();
+
+      case ROUTER -> notBuilt();
+
+      case WORKER -> notBuilt();
+    };
+  }
+
+  private static RoleNode notBuilt() {
+    throw VarveException.badInput("This build lacks that role");
+  }
+
+  private static void stop(NodeServer node) {
+    LOG.info("Stopping");
+    // Parts that are closing may trip over each other, which must not cut the stop short.
+    Thread.setDefaultUncaughtExceptionHandler((_, e) -> LOG.warn("Failure while stopping", e));
+    node.drain(DRAIN_LIMIT);
+    node.close();
+  }
+
+  /** The cluster survives a dead node, but not one that lives on with a broken thread. */
+  private static void die(Thread thread, Throwable failure) {
+    try {
+      LOG.error(
+          "Exiting, because thread {} failed. It is safe to start this node again.",
+          thread.getName(),
+          failure);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  private static void endWithLauncher() {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      LOG.warn("The pipe from the launcher broke", e);
+    }
+    LOG.info("Exiting, because the launcher has");
+    Runtime.getRuntime().halt(0);
+  }
+}
