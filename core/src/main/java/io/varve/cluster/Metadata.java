@@ -1,0 +1,41 @@
+package io.varve.cluster;
+
+import io.varve.timeline.Command;
+import io.varve.timeline.Outcome;
+import io.varve.timeline.Positions;
+import io.varve.timeline.StreamProgress;
+import io.varve.timeline.Timeline;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The metadata service as other roles see it.
+ *
+ * <p>Each call finds the leader and retries by itself for 8 s, then fails with {@code NO_QUORUM}.
+ * Reads reflect everything acknowledged before they were made. Futures may end on an I/O thread, so
+ * what follows them must not block.
+ */
+public interface Metadata {
+  /**
+   * A refusal is an outcome, not a failure. After {@code NO_QUORUM} the command may or may not take
+   * effect, and the same command may be submitted again to find out.
+   */
+  CompletableFuture<Outcome> submit(Command command);
+
+  /** Like {@link #submit(Command)}, but a refusal fails the future. */
+  default <T extends Outcome> CompletableFuture<T> submit(Command command, Class<T> success) {
+    return submit(command).thenApply(outcome -> outcome.expect(success));
+  }
+
+  /** The latest commit. {@link TimelineFeed#await} it to read jobs, locks or tables as of now. */
+  CompletableFuture<Long> latestCommit();
+
+  CompletableFuture<Positions> positions(String table);
+
+  /** What was committed when a replace lock was granted. */
+  CompletableFuture<Positions> positionsAt(long lock);
+
+  CompletableFuture<StreamProgress> progress(String table, String stream);
+
+  /** The timeline that a running replace reads. */
+  CompletableFuture<Timeline> input(long lock);
+}
