@@ -1,0 +1,87 @@
+package io.varve.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.varve.rpc.Codec;
+import io.varve.rpc.Empty;
+import io.varve.rpc.Method;
+import io.varve.rpc.Rpc;
+import io.varve.timeline.Node;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What other nodes ask of a store. */
+public final class StoreApi {
+  /** A status request with no news is answered after this long, to show that the store is alive. */
+  public static final Duration STATUS_WAIT = Duration.ofMillis(500);
+
+  private static final Codec<Long> LONG =
+      Codec.of((value, out) -> out.writeLong(value), ByteBuf::readLong);
+
+  public static final Method<ScanRequest, ScanReply> SCAN =
+      new Method<>(
+          "store.scan",
+          Codec.of(ScanRequest::write, ScanRequest::read),
+          Codec.of(ScanReply::write, ScanReply::read));
+
+  /** Stops the scans of the query with this id. */
+  public static final Method<Long, Empty> CANCEL = new Method<>("store.cancel", LONG, Empty.CODEC);
+
+  /** Answered once the store serves a commit other than the given one. */
+  public static final Method<Long, Status> STATUS =
+      new Method<>("store.status", LONG, Codec.of(Status::write, Status::read));
+
+  /** Answered once the store has loaded those of the segments that lie in its slots. */
+  public static final Method<Warm, Empty> WARM =
+      Method.bulk("store.warm", Codec.of(Warm.class), Empty.CODEC);
+
+  private static final Duration WARM_WAIT = Duration.ofSeconds(20);
+
+  /**
+   * What a store can answer quickly.
+   *
+   * @param commit its latest snapshot, or -1 before its first
+   * @param slots the slots that it follows
+   * @param warmSlots those of them whose segments it has loaded
+   * @param partial whether it has lost touch with a writer
+   * @param draining whether it is about to stop
+   */
+  public record Status(long commit, long slots, long warmSlots, boolean partial, boolean draining) {
+    public static final Status UNKNOWN = new Status(-1, 0, 0, false, false);
+
+    void write(ByteBuf out) {
+      out.writeLong(commit).writeLong(slots).writeLong(warmSlots);
+      out.writeBoolean(partial).writeBoolean(draining);
+    }
+
+    static Status read(ByteBuf in) {
+      return new Status(
+          in.readLong(), in.readLong(), in.readLong(), in.readBoolean(), in.readBoolean());
+    }
+  }
+
+  /** Segments that are about to be committed to a table. */
+  public record Warm(String table, List<StoredSegment> segments) {}
+
+  private StoreApi() {}
+
+  public static List<Node> stores(Timeline timeline) {
+    return timeline.nodes().stream().filter(node -> node.role().equals(Node.STORE)).toList();
+  }
+
+  /**
+   * Has stores load segments before their commit makes queries need them. The wait is bounded, and
+   * the future never fails: a store that missed this loads them afterwards.
+   */
+  public static CompletableFuture<Void> warm(
+      Rpc rpc, Timeline timeline, String table, List<StoredSegment> segments) {
+    Warm warm = new Warm(table, segments);
+    return CompletableFuture.allOf(
+        stores(timeline).stream()
+            .map(store -> rpc.call(store.rpc(), WARM, warm, WARM_WAIT))
+            .map(reply -> reply.exceptionally(_ -> Empty.INSTANCE))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+}

@@ -1,0 +1,15 @@
+package io.varve.router.scatter;
+
+import io.varve.segment.RowBatch;
+import java.util.List;
+
+/**
+ * A stage's rows, and what they rest on.
+ *
+ * @param commit the snapshot that it was planned on
+ * @param stale whether the router could not confirm that this snapshot is current
+ * @param partial whether some live rows may be missing
+ * @param nodes the stores whose replies it is made of
+ */
+public record Answer(
+    RowBatch rows, long commit, boolean stale, boolean partial, List<String> nodes) {}

@@ -1,0 +1,27 @@
+package io.varve.router.scatter;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to run a query.
+ *
+ * @param minCommit the oldest snapshot that will do
+ * @param live whether to count rows that are not committed yet
+ * @param replace a running replace, to read exactly the rows that it will hide
+ * @param fastPaths false to read raw rows only, for comparing answers
+ * @param cancellation completed when nobody wants the answer any more
+ */
+public record QueryOptions(
+    long minCommit,
+    boolean live,
+    @Nullable Long replace,
+    Duration timeout,
+    boolean fastPaths,
+    CompletableFuture<?> cancellation) {
+
+  public static QueryOptions within(Duration timeout) {
+    return new QueryOptions(0, true, null, timeout, true, new CompletableFuture<>());
+  }
+}

@@ -1,0 +1,26 @@
+package io.varve.router.scatter;
+
+import io.varve.timeline.Timeline;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What a router's endpoints need from the cluster behind it. */
+public interface QueryRunner {
+  /**
+   * Runs one stage over one table.
+   *
+   * @param planner makes the scan for the chosen snapshot. It may be called again with a newer one,
+   *     on an I/O thread, and what it throws fails the query.
+   */
+  CompletableFuture<Answer> run(QueryOptions options, Function<Timeline, TableScan> planner);
+
+  /** The snapshot that a query would be planned on now, or null before there is one. */
+  @Nullable Timeline serving();
+
+  /** Whether an answer given now would be marked stale. */
+  boolean stale();
+
+  /** Ends when this router's queries see a commit, or after a bounded wait. It never fails. */
+  CompletableFuture<Void> observe(long commit);
+}

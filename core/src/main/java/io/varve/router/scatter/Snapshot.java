@@ -1,0 +1,57 @@
+package io.varve.router.scatter;
+
+import io.varve.base.Interval;
+import io.varve.cluster.BucketArray;
+import io.varve.cluster.ScanReply;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** A timeline to plan on, with the coverage that replies must show for each of its buckets. */
+record Snapshot(Timeline timeline, Map<Long, BucketArray<Long>> coverages) {
+  static final Snapshot EMPTY = new Snapshot(Timeline.EMPTY, Map.of());
+
+  long commit() {
+    return timeline.commit();
+  }
+
+  /** The snapshot of another timeline, in time proportional to the buckets that differ. */
+  Snapshot advancedTo(Timeline next) {
+    Map<Long, BucketArray<Long>> advanced = new HashMap<>();
+    for (TableView table : next.tables()) {
+      TableView earlier = timeline.table(table.name());
+      if (earlier == null || earlier.id() != table.id()) {
+        earlier = table.withBuckets(List.of());
+      }
+      SortedMap<Long, Optional<Long>> changes = new TreeMap<>();
+      table.forEachChangedBucket(
+          earlier,
+          (before, after) ->
+              changes.put(
+                  Objects.requireNonNullElse(after, before).start(),
+                  Optional.ofNullable(after).map(ScanReply::coverageOf)));
+      advanced.put(table.id(), coveragesOf(table).with(changes));
+    }
+    return new Snapshot(next, advanced);
+  }
+
+  long coverage(TableView table, Interval interval) {
+    long sum = 0;
+    for (long bucket :
+        coveragesOf(table).overlapping(interval, table.schema().segmentGranularity())) {
+      sum += bucket;
+    }
+    return sum;
+  }
+
+  private BucketArray<Long> coveragesOf(TableView table) {
+    BucketArray<Long> known = coverages.get(table.id());
+    return known == null ? BucketArray.empty() : known;
+  }
+}

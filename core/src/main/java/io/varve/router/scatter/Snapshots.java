@@ -1,0 +1,182 @@
+package io.varve.router.scatter;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.Loop;
+import io.varve.base.VarveException;
+import io.varve.cluster.TimelineFeed;
+import io.varve.rpc.Rpc;
+import io.varve.schema.Slots;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the snapshot that queries are planned on: the latest that stores have loaded, which is
+ * normally a few milliseconds behind the feed and never much more than a second.
+ */
+final class Snapshots {
+  /** How long to wait for the second copy of each slot, without which there is no hedging. */
+  private static final Duration WAIT_FOR_ALL = Duration.ofMillis(60);
+
+  private static final Duration WAIT_FOR_ANY = Duration.ofSeconds(1);
+  private static final Duration STALE_AFTER = Duration.ofSeconds(2);
+  private static final Duration TICK = Duration.ofMillis(50);
+
+  /** A gap this long between ticks means that the process was paused. */
+  private static final Duration PAUSE = Duration.ofMillis(500);
+
+  private record Arrived(Timeline timeline, long atNanos) {}
+
+  /** Everything acknowledged before a time is at or below a commit. */
+  private record Confirmation(long commit, long atNanos) {}
+
+  private record Waiter(long minCommit, long deadlineNanos, CompletableFuture<Snapshot> snapshot) {}
+
+  private final Loop loop;
+  private final TimelineFeed feed;
+  private final Stores stores;
+  private final Deque<Arrived> arrived = new ArrayDeque<>();
+  private final Deque<Confirmation> confirmations = new ArrayDeque<>();
+  private List<Waiter> waiters = new ArrayList<>();
+  private volatile @Nullable Snapshot serving;
+  private volatile long servingConfirmedAt;
+  private volatile long tickedAt;
+  private volatile long awakeSince;
+
+  Snapshots(Loop loop, Rpc rpc, TimelineFeed feed) {
+    this.loop = loop;
+    this.feed = feed;
+    stores = new Stores(loop, rpc, this::advance);
+    awakeSince = loop.nanos();
+    tickedAt = awakeSince;
+    servingConfirmedAt = awakeSince - 2 * STALE_AFTER.toNanos();
+    feed.subscribe(timeline -> loop.execute(() -> accept(timeline)));
+    loop.schedule(TICK, this::tick);
+  }
+
+  Stores stores() {
+    return stores;
+  }
+
+  @Nullable Snapshot serving() {
+    return serving;
+  }
+
+  /** How long ago the snapshot being served was last known to be current. */
+  Duration age() {
+    return Duration.ofNanos(loop.nanos() - servingConfirmedAt);
+  }
+
+  /** Read this before {@link #serving}, which is then at least as fresh. */
+  boolean stale() {
+    return loop.nanos() - servingConfirmedAt > STALE_AFTER.toNanos();
+  }
+
+  /** The snapshot to plan on, as soon as it holds a commit and has had its chance to be fresh. */
+  CompletableFuture<Snapshot> await(long minCommit, Duration timeout) {
+    Snapshot usable = usable(minCommit);
+    if (usable != null) {
+      return CompletableFuture.completedFuture(usable);
+    }
+    Waiter waiter =
+        new Waiter(minCommit, loop.nanos() + timeout.toNanos(), new CompletableFuture<>());
+    loop.execute(() -> offer(waiter));
+    return waiter.snapshot;
+  }
+
+  private @Nullable Snapshot usable(long minCommit) {
+    boolean catchingUp = stale() && mayCatchUp();
+    Snapshot snapshot = serving;
+    return snapshot == null || snapshot.commit() < minCommit || catchingUp ? null : snapshot;
+  }
+
+  /** After a start or a pause the leader has had no time to answer, or stores none to load. */
+  private boolean mayCatchUp() {
+    long now = loop.nanos();
+    return now - tickedAt > PAUSE.toNanos()
+        || now - awakeSince < STALE_AFTER.toNanos()
+        || now - feed.confirmedAtNanos() < STALE_AFTER.toNanos();
+  }
+
+  private void accept(Timeline timeline) {
+    stores.follow(timeline);
+    arrived.add(new Arrived(timeline, loop.nanos()));
+    advance();
+  }
+
+  private void tick() {
+    long now = loop.nanos();
+    if (now - tickedAt > PAUSE.toNanos()) {
+      awakeSince = now;
+    }
+    tickedAt = now;
+    advance();
+    loop.schedule(TICK, this::tick);
+  }
+
+  private void advance() {
+    Timeline next = null;
+    while (!arrived.isEmpty() && due(arrived.getFirst())) {
+      next = arrived.removeFirst().timeline;
+    }
+    Snapshot snapshot = serving;
+    if (next != null) {
+      snapshot = (snapshot == null ? Snapshot.EMPTY : snapshot).advancedTo(next);
+      serving = snapshot;
+    }
+    noteConfirmation();
+    while (snapshot != null
+        && !confirmations.isEmpty()
+        && confirmations.getFirst().commit <= snapshot.commit()) {
+      servingConfirmedAt = Math.max(servingConfirmedAt, confirmations.removeFirst().atNanos);
+    }
+    List<Waiter> waiting = waiters;
+    waiters = new ArrayList<>();
+    waiting.forEach(this::offer);
+  }
+
+  private void noteConfirmation() {
+    long confirmedAt = feed.confirmedAtNanos();
+    Timeline confirmed = feed.current();
+    long latest = confirmations.isEmpty() ? servingConfirmedAt : confirmations.getLast().atNanos;
+    if (confirmed != null && confirmedAt > latest) {
+      confirmations.add(new Confirmation(confirmed.commit(), confirmedAt));
+    }
+  }
+
+  private boolean due(Arrived snapshot) {
+    long commit = snapshot.timeline.commit();
+    long waited = loop.nanos() - snapshot.atNanos;
+    return waited > WAIT_FOR_ANY.toNanos()
+        || (stores.slotsAt(commit) == Slots.ALL
+            && (waited > WAIT_FOR_ALL.toNanos() || stores.allAt(commit)));
+  }
+
+  private void offer(Waiter waiter) {
+    Snapshot usable = usable(waiter.minCommit);
+    if (usable != null) {
+      waiter.snapshot.complete(usable);
+    } else if (loop.nanos() < waiter.deadlineNanos) {
+      waiters.add(waiter);
+    } else {
+      waiter.snapshot.completeExceptionally(timedOut(waiter));
+    }
+  }
+
+  private VarveException timedOut(Waiter waiter) {
+    Snapshot snapshot = serving;
+    if (snapshot == null || snapshot.commit() >= waiter.minCommit) {
+      return new VarveException(
+          ErrorCode.UNAVAILABLE, "This router is still catching up with the timeline.");
+    }
+    return new VarveException(
+        ErrorCode.TIMEOUT,
+        "Commit %d did not become visible in time. This router is at commit %d."
+            .formatted(waiter.minCommit, snapshot.commit()));
+  }
+}

@@ -1,0 +1,130 @@
+package io.varve.router.scatter;
+
+import io.varve.base.Loop;
+import io.varve.cluster.ScanReply;
+import io.varve.cluster.ScanRequest;
+import io.varve.cluster.StoreApi;
+import io.varve.cluster.StoreApi.Status;
+import io.varve.rpc.Rpc;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** A router's calls to one store, and what they have shown of it. */
+final class StoreLink {
+  /**
+   * A store that has work and says nothing at all for this long is probably paused. Hedging on
+   * silence, not on one slow reply, spares a busy cluster from running its heavy queries twice.
+   */
+  private static final Duration SILENCE = Duration.ofMillis(15);
+
+  private static final Duration STATUS_TIMEOUT = StoreApi.STATUS_WAIT.multipliedBy(3);
+  private static final Duration STATUS_RETRY = Duration.ofMillis(100);
+
+  /** How well the store has been answering, best first. */
+  enum Health {
+    ANSWERING,
+    SILENT,
+    UNREACHABLE
+  }
+
+  private record Call(
+      long sentAtNanos, CompletableFuture<?> reply, Consumer<StoreLink> onSilence) {}
+
+  final String name;
+  private final String address;
+  private final Loop loop;
+  private final Rpc rpc;
+  private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger outstanding = new AtomicInteger();
+  private volatile Status status = Status.UNKNOWN;
+  private volatile Health health = Health.UNREACHABLE;
+  private volatile long heardAtNanos;
+
+  /** Told after each status request, with the least time to wait before the next. */
+  interface Watcher {
+    void statusEnded(StoreLink link, Duration atLeast);
+  }
+
+  StoreLink(String name, String address, Loop loop, Rpc rpc) {
+    this.name = name;
+    this.address = address;
+    this.loop = loop;
+    this.rpc = rpc;
+  }
+
+  String address() {
+    return address;
+  }
+
+  Status status() {
+    return status;
+  }
+
+  Health health() {
+    return health;
+  }
+
+  int outstanding() {
+    return outstanding.get();
+  }
+
+  /** Asks once for news, and tells the watcher on the loop. */
+  void askStatus(Watcher watcher) {
+    long known = health == Health.UNREACHABLE ? Long.MIN_VALUE : status.commit();
+    loop.await(
+        rpc.call(address, StoreApi.STATUS, known, STATUS_TIMEOUT),
+        latest -> {
+          status = latest;
+          heard();
+          watcher.statusEnded(this, Duration.ZERO);
+        },
+        _ -> {
+          health = Health.UNREACHABLE;
+          watcher.statusEnded(this, STATUS_RETRY);
+        });
+  }
+
+  /** {@code onSilence} runs again and again while this call is waiting on a silent store. */
+  CompletableFuture<ScanReply> scan(ScanRequest request, Consumer<StoreLink> onSilence) {
+    Duration timeout = Duration.ofMillis(request.query().timeoutMillis());
+    outstanding.incrementAndGet();
+    CompletableFuture<ScanReply> reply = rpc.call(address, StoreApi.SCAN, request, timeout);
+    calls.add(new Call(loop.nanos(), reply, onSilence));
+    return reply.whenComplete((_, failure) -> {
+      outstanding.decrementAndGet();
+      if (failure == null) {
+        heard();
+      }
+    });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A scan that misses this stops at its deadline.
+  void cancel(long query) {
+    rpc.call(address, StoreApi.CANCEL, query, STATUS_TIMEOUT);
+  }
+
+  /** Looks for silence. Tells whether any call is waiting. */
+  boolean watch() {
+    calls.removeIf(call -> call.reply.isDone());
+    Call oldest = calls.peek();
+    if (oldest == null) {
+      return false;
+    }
+    if (loop.nanos() - Math.max(oldest.sentAtNanos, heardAtNanos) > SILENCE.toNanos()) {
+      if (health == Health.ANSWERING) {
+        health = Health.SILENT;
+      }
+      calls.forEach(call -> call.onSilence.accept(this));
+    }
+    return true;
+  }
+
+  private void heard() {
+    heardAtNanos = loop.nanos();
+    health = Health.ANSWERING;
+  }
+}

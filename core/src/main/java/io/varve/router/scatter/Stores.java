@@ -1,0 +1,163 @@
+package io.varve.router.scatter;
+
+import io.varve.base.Loop;
+import io.varve.cluster.StoreApi;
+import io.varve.cluster.StoreApi.Status;
+import io.varve.router.scatter.StoreLink.Health;
+import io.varve.rpc.Rpc;
+import io.varve.timeline.Node;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** The stores that a router knows, and the choice among them. */
+@SuppressWarnings("ReferenceEquality") // What a snapshot did not change is the same object.
+final class Stores {
+  private static final Duration WATCH_EVERY = Duration.ofMillis(5);
+
+  /** A router asks each store for news at most this often, and less often when there are many. */
+  private static final Duration STATUS_SPACING = Duration.ofMillis(4);
+
+  /** Some slots of a query, and the store that is to scan them. */
+  record Leg(StoreLink store, long slots) {
+    /** Whether the store has these slots at hand. If not, it needs the table's view. */
+    boolean followed() {
+      return (slots & ~store.status().slots()) == 0;
+    }
+  }
+
+  private final Loop loop;
+  private final Rpc rpc;
+  private final Runnable onStatus;
+  private final List<StoreLink> links = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean watching = new AtomicBoolean();
+  private List<Node> nodes = List.of();
+  private List<String> listed = List.of();
+
+  Stores(Loop loop, Rpc rpc, Runnable onStatus) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.onStatus = onStatus;
+  }
+
+  /** Links to new stores. One that has lost its session is kept for as long as it answers. */
+  void follow(Timeline timeline) {
+    if (timeline.nodes() == nodes) {
+      return;
+    }
+    nodes = timeline.nodes();
+    listed = StoreApi.stores(timeline).stream().map(Node::rpc).toList();
+    for (Node store : StoreApi.stores(timeline)) {
+      if (links.stream().noneMatch(link -> link.address().equals(store.rpc()))) {
+        StoreLink link = new StoreLink(store.name(), store.rpc(), loop, rpc);
+        links.add(link);
+        link.askStatus(this::statusEnded);
+      }
+    }
+  }
+
+  /** The slots that an answering store has published at a commit. */
+  long slotsAt(long commit) {
+    long slots = 0;
+    for (StoreLink link : links) {
+      Status status = link.status();
+      slots |= link.health() == Health.ANSWERING && status.commit() >= commit ? status.slots() : 0;
+    }
+    return slots;
+  }
+
+  /** Whether every answering store that takes queries has published a commit. */
+  boolean allAt(long commit) {
+    for (StoreLink link : links) {
+      Status status = link.status();
+      if (link.health() == Health.ANSWERING
+          && status.warmSlots() != 0
+          && status.commit() < commit) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Divides slots among few and good stores, or gives null if all are to be avoided. */
+  @Nullable List<Leg> route(long slots, long commit, Collection<StoreLink> avoided) {
+    List<Leg> legs = new ArrayList<>(1);
+    for (long left = slots; left != 0; left &= ~legs.getLast().slots()) {
+      Leg leg = bestFor(left, commit, avoided);
+      if (leg == null) {
+        return null;
+      }
+      legs.add(leg);
+    }
+    return legs;
+  }
+
+  /** Makes sure that silence is looked for, once a call has been made. */
+  void watch() {
+    if (!watching.get() && watching.compareAndSet(false, true)) {
+      loop.schedule(WATCH_EVERY, this::lookForSilence);
+    }
+  }
+
+  private @Nullable Leg bestFor(long left, long commit, Collection<StoreLink> avoided) {
+    long slot = Long.lowestOneBit(left);
+    StoreLink best = null;
+    long bestRank = Long.MAX_VALUE;
+    for (StoreLink link : links) {
+      long rank = ((long) drawbacks(link, slot, commit) << Integer.SIZE) + link.outstanding();
+      if (rank < bestRank && !avoided.contains(link)) {
+        best = link;
+        bestRank = rank;
+      }
+    }
+    if (best == null) {
+      return null;
+    }
+    Status status = best.status();
+    if ((status.warmSlots() & slot) != 0) {
+      return new Leg(best, left & status.warmSlots());
+    }
+    return new Leg(best, (status.slots() & slot) != 0 ? left & status.slots() : slot);
+  }
+
+  /** One bit for each reason not to ask a store, the gravest highest. */
+  private static int drawbacks(StoreLink link, long slot, long commit) {
+    Status status = link.status();
+    return (link.health() == Health.UNREACHABLE ? 1 << 6 : 0)
+        | ((status.slots() & slot) == 0 ? 1 << 5 : 0)
+        | (link.health() == Health.SILENT ? 1 << 4 : 0)
+        | (status.commit() < commit ? 1 << 3 : 0)
+        | (status.partial() ? 1 << 2 : 0)
+        | ((status.warmSlots() & slot) == 0 ? 1 << 1 : 0)
+        | (status.draining() ? 1 : 0);
+  }
+
+  private void statusEnded(StoreLink link, Duration atLeast) {
+    if (link.health() == Health.UNREACHABLE && !listed.contains(link.address())) {
+      // Its calls must still be hedged.
+      if (link.outstanding() == 0) {
+        links.remove(link);
+        return;
+      }
+    }
+    Duration spacing = STATUS_SPACING.multipliedBy(Math.ceilDiv(links.size(), 4));
+    loop.schedule(atLeast.plus(spacing), () -> link.askStatus(this::statusEnded));
+    onStatus.run();
+  }
+
+  private void lookForSilence() {
+    watching.set(false);
+    boolean waiting = false;
+    for (StoreLink link : links) {
+      waiting |= link.watch();
+    }
+    if (waiting) {
+      watch();
+    }
+  }
+}

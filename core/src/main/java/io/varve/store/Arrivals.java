@@ -1,0 +1,124 @@
+package io.varve.store;
+
+import io.varve.base.Loop;
+import io.varve.segment.RowBatch;
+import io.varve.timeline.Entry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Brings a table's committed origins to where they are best read: small appends into the tail, and
+ * all else into the cache. Whatever fails here is left to the query that needs it.
+ */
+final class Arrivals {
+  /** A larger append has enough rows to pay for being a file of its own. */
+  private static final int MAX_FRESH_ROWS = 32_768;
+
+  /** Bounds what one snapshot may add to the tail, such as a store's first. */
+  private static final int MAX_ROWS_AT_ONCE = 2_000_000;
+
+  /** A smaller origin costs less in the tail than as a file, so it waits there for its merge. */
+  private static final int MIN_SETTLED_ROWS = 1_024;
+
+  private static final int ROUNDS_BEFORE_SETTLING = 10;
+
+  /** Keeps a file until the snapshot that names it is published and holds it. */
+  private static final Duration HOLD = Duration.ofSeconds(2);
+
+  private final Surroundings around;
+  private final Loop loop;
+  private final SegmentCache cache;
+  private final Tail tail;
+  private final Share share;
+  private final Consumer<Entry> onMoved;
+
+  /** {@code onMoved} is told when an entry has a better place to be read than before. */
+  Arrivals(
+      Surroundings around, SegmentCache cache, Tail tail, Share share, Consumer<Entry> onMoved) {
+    this.around = around;
+    this.loop = around.loop();
+    this.cache = cache;
+    this.tail = tail;
+    this.share = share;
+    this.onMoved = onMoved;
+  }
+
+  /**
+   * Starts to load entries. The future ends when they are loaded or have failed.
+   *
+   * @param background whether there may be so many files that the future should not wait for them
+   */
+  CompletableFuture<?> load(List<Entry> entries, boolean background) {
+    Map<String, List<Entry>> packs = new LinkedHashMap<>();
+    List<CachedSegment> files = new ArrayList<>();
+    long room = tail.full() ? 0 : MAX_ROWS_AT_ONCE;
+    for (Entry entry : entries) {
+      long rows = entry.stored().summary().rows();
+      if (tail.whole(entry) != null) {
+        continue;
+      }
+      if (appended(entry) && rows <= Math.min(room, MAX_FRESH_ROWS)) {
+        room -= rows;
+        packs.computeIfAbsent(entry.stored().file().key(), _ -> new ArrayList<>()).add(entry);
+      } else {
+        files.add(cache.hold(entry.stored().file()));
+      }
+    }
+    List<CompletableFuture<?>> loads = new ArrayList<>();
+    packs.values().forEach(pack -> loads.add(readIntoTail(pack)));
+    for (CachedSegment file : files) {
+      if (background) {
+        cache.preload(file);
+      } else {
+        loads.add(cache.load(file));
+      }
+    }
+    if (!files.isEmpty()) {
+      loop.schedule(HOLD, () -> files.forEach(cache::release));
+    }
+    return CompletableFuture.allOf(loads.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /**
+   * Loads the files of origins that have waited long for a merge, and then retires their copies.
+   */
+  void settle() {
+    for (FreshOrigin copy : tail.copies()) {
+      Entry entry = copy.committed;
+      boolean worthIt = copy.rows >= MIN_SETTLED_ROWS || tail.full();
+      if (entry != null && worthIt && ++copy.age % ROUNDS_BEFORE_SETTLING == 0) {
+        CachedSegment file = cache.hold(entry.stored().file());
+        loop.await(
+            cache.load(file),
+            _ -> {
+              copy.settled = true;
+              onMoved.accept(entry);
+              cache.release(file);
+            },
+            _ -> cache.release(file));
+      }
+    }
+  }
+
+  private CompletableFuture<?> readIntoTail(List<Entry> pack) {
+    return CompletableFuture.supplyAsync(
+            () -> PackReader.read(around.objects(), pack, share), around.loaders())
+        .thenAcceptAsync(batches -> addToTail(pack, batches), loop);
+  }
+
+  private void addToTail(List<Entry> pack, List<RowBatch> batches) {
+    for (int i = 0; i < pack.size(); i++) {
+      tail.addWhole(pack.get(i), batches.get(i));
+      onMoved.accept(pack.get(i));
+    }
+  }
+
+  private static boolean appended(Entry entry) {
+    return entry.source() == Entry.Source.STREAM || entry.source() == Entry.Source.PUSH;
+  }
+}

@@ -1,0 +1,21 @@
+package io.varve.store;
+
+import io.varve.segment.Segment;
+import io.varve.timeline.FileRef;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A segment's place in the {@link SegmentCache}, whose lock guards the fields that change. */
+final class CachedSegment {
+  final FileRef file;
+  int holders;
+  long releasedAtNanos;
+  @Nullable CompletableFuture<Segment> loading;
+
+  /** Set once it is loaded and verified. Scans read it without the lock. */
+  volatile @Nullable Segment segment;
+
+  CachedSegment(FileRef file) {
+    this.file = file;
+  }
+}

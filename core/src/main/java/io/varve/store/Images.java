@@ -1,0 +1,85 @@
+package io.varve.store;
+
+import io.varve.base.Loop;
+import io.varve.cluster.StoreApi.Status;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The table images of the last few seconds' commits. The loop publishes, and any thread reads. */
+final class Images {
+  /** Longer than a router that hears from metadata stays on a snapshot that has a successor. */
+  private static final Duration KEEP_SUPERSEDED = Duration.ofSeconds(2);
+
+  private record Superseded(long commit, long atNanos) {}
+
+  private record Waiter(Predicate<Status> wanted, CompletableFuture<Status> answer) {}
+
+  private final Loop loop;
+  private final Map<Long, Map<Long, TableImage>> byCommit = new ConcurrentHashMap<>();
+  private final Deque<Superseded> superseded = new ArrayDeque<>();
+  private List<Waiter> waiters = new ArrayList<>();
+  private volatile Status status = Status.UNKNOWN;
+  private volatile long tailBytes;
+
+  Images(Loop loop) {
+    this.loop = loop;
+  }
+
+  Status status() {
+    return status;
+  }
+
+  long tailBytes() {
+    return tailBytes;
+  }
+
+  @Nullable TableImage find(long commit, long table) {
+    return byCommit.getOrDefault(commit, Map.of()).get(table);
+  }
+
+  /** The first status that is wanted, or whatever it is after the wait. */
+  CompletableFuture<Status> await(Predicate<Status> wanted, Duration wait) {
+    CompletableFuture<Status> answer = new CompletableFuture<>();
+    Runnable give = () -> answer.complete(status);
+    if (wanted.test(status)) {
+      give.run();
+    } else {
+      loop.execute(() -> offer(new Waiter(wanted, answer)));
+      loop.schedule(wait, give);
+    }
+    return answer;
+  }
+
+  void publish(Status next, Map<Long, TableImage> tables, long bytesInTails) {
+    long now = loop.nanos();
+    byCommit.put(next.commit(), tables);
+    if (next.commit() != status.commit()) {
+      superseded.add(new Superseded(status.commit(), now));
+    }
+    status = next;
+    tailBytes = bytesInTails;
+    while (!superseded.isEmpty()
+        && now - superseded.getFirst().atNanos > KEEP_SUPERSEDED.toNanos()) {
+      byCommit.remove(superseded.removeFirst().commit);
+    }
+    List<Waiter> waiting = waiters;
+    waiters = new ArrayList<>();
+    waiting.forEach(this::offer);
+  }
+
+  private void offer(Waiter waiter) {
+    if (waiter.wanted.test(status)) {
+      waiter.answer.complete(status);
+    } else if (!waiter.answer.isDone()) {
+      waiters.add(waiter);
+    }
+  }
+}

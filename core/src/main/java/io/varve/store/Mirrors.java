@@ -1,0 +1,116 @@
+package io.varve.store;
+
+import io.varve.cluster.LiveCut;
+import io.varve.timeline.Node;
+import io.varve.timeline.Task;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The mirrors of all a table's tasks. */
+@SuppressWarnings("ReferenceEquality") // What a snapshot did not change is the same object.
+final class Mirrors {
+  private final TaskMirror.Target target;
+  private final TreeMap<Long, TaskMirror> byTask = new TreeMap<>();
+  private List<Task> followed = List.of();
+
+  Mirrors(TaskMirror.Target target) {
+    this.target = target;
+  }
+
+  /** Starts on the tasks that a new snapshot brings. */
+  void follow(List<Task> tasks, LongFunction<@Nullable Node> nodeOfSession) {
+    if (tasks == followed) {
+      return;
+    }
+    Set<String> streamsWithReaders = new HashSet<>();
+    followed.stream().filter(Mirrors::reads).forEach(task -> streamsWithReaders.add(task.stream()));
+    for (Task task : tasks) {
+      if (!reads(task) || byTask.containsKey(task.id())) {
+        continue;
+      }
+      TaskMirror mirror = new TaskMirror(target, task.id());
+      byTask.put(task.id(), mirror);
+      if (streamsWithReaders.contains(task.stream())) {
+        mirror.expectRows();
+      }
+      Node writer = nodeOfSession.apply(task.session());
+      if (writer != null) {
+        mirror.start(writer.rpc());
+      }
+    }
+    followed = tasks;
+  }
+
+  /** Stops on the tasks that neither a published snapshot nor the latest one has. */
+  void retain(List<Task> published) {
+    if (byTask.size() > followed.size() || published != followed) {
+      Set<Long> kept = new HashSet<>();
+      published.forEach(task -> kept.add(task.id()));
+      followed.forEach(task -> kept.add(task.id()));
+      byTask.entrySet().removeIf(mirror -> stopUnless(kept, mirror));
+    }
+  }
+
+  void stop() {
+    byTask.values().forEach(TaskMirror::stop);
+  }
+
+  void expectRows(long task) {
+    TaskMirror mirror = byTask.get(task);
+    if (mirror != null) {
+      mirror.expectRows();
+    }
+  }
+
+  /** The tasks whose writers had freed some of a snapshot's live rows before they were copied. */
+  LongSet withHoles(long commit) {
+    LongSet tasks = new LongArraySet();
+    byTask.forEach((task, mirror) -> {
+      if (!mirror.covers(commit)) {
+        tasks.add(task.longValue());
+      }
+    });
+    return tasks;
+  }
+
+  boolean firstAnswerDueSince(long nanos) {
+    return byTask.values().stream().anyMatch(mirror -> mirror.firstAnswerDueSince(nanos));
+  }
+
+  LiveCut cut() {
+    return new LiveCut(
+        byTask.keySet().stream().mapToLong(Long::longValue).toArray(),
+        byTask.values().stream().mapToLong(TaskMirror::seq).toArray());
+  }
+
+  /** The time until which answers at a commit hold the live rows of all its tasks. */
+  long wholeUntilNanos(List<Task> tasks, long commit) {
+    long until = Long.MAX_VALUE;
+    for (Task task : tasks) {
+      if (reads(task)) {
+        TaskMirror mirror = byTask.get(task.id());
+        until = Math.min(until, mirror == null ? Long.MIN_VALUE : mirror.wholeUntilNanos(commit));
+      }
+    }
+    return until;
+  }
+
+  private static boolean stopUnless(Set<Long> kept, Map.Entry<Long, TaskMirror> mirror) {
+    boolean unwanted = !kept.contains(mirror.getKey());
+    if (unwanted) {
+      mirror.getValue().stop();
+    }
+    return unwanted;
+  }
+
+  private static boolean reads(Task task) {
+    return !task.partitions().isEmpty();
+  }
+}

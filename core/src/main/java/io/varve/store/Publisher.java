@@ -1,0 +1,153 @@
+package io.varve.store;
+
+import io.varve.base.Loop;
+import io.varve.cluster.StoreApi;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns each timeline snapshot into table images, once what it adds has been loaded. Routers plan
+ * on what stores have published, so a commit does not make queries wait for a fetch.
+ */
+@SuppressWarnings("ReferenceEquality") // These are things, not values.
+final class Publisher {
+  /** A snapshot is published after this long even if it has not loaded. Scans then fetch. */
+  private static final Duration MAX_LOAD_WAIT = Duration.ofMillis(300);
+
+  /** Gathers the chunks that writers send at about the same time. */
+  private static final Duration NEWS_DELAY = Duration.ofMillis(5);
+
+  private record Prepared(
+      Timeline timeline,
+      long slots,
+      Map<Long, TableReplica> replicas,
+      CompletableFuture<?> loaded,
+      long atNanos) {}
+
+  private final Surroundings around;
+  private final Loop loop;
+  private final SegmentCache cache;
+  private final SlotClaim claim;
+  private final Images images;
+  private final StagedFiles staged;
+  private final Deque<Prepared> queue = new ArrayDeque<>();
+  private Map<Long, TableReplica> replicas = Map.of();
+  private @Nullable Prepared current;
+  private long warmSlots;
+  private boolean newsDue;
+
+  Publisher(Surroundings around, SegmentCache cache, SlotClaim claim, Images images) {
+    this.around = around;
+    this.loop = around.loop();
+    this.cache = cache;
+    this.claim = claim;
+    this.images = images;
+    staged = new StagedFiles(cache);
+  }
+
+  void accept(Timeline timeline) {
+    long slots = claim.slotsAt(timeline);
+    Map<Long, TableReplica> next = new LinkedHashMap<>();
+    List<CompletableFuture<?>> loads = new ArrayList<>();
+    for (TableView table : timeline.tables()) {
+      Share share = new Share(table.schema().keyColumn(), slots);
+      TableReplica replica = replicas.get(table.id());
+      if (replica == null || !replica.share().equals(share)) {
+        replica = new TableReplica(around, cache, share, this::republishSoon);
+      }
+      next.put(table.id(), replica);
+      loads.add(replica.prepare(table, timeline::node));
+    }
+    staged.follow(timeline, slots);
+    replicas = next;
+    CompletableFuture<?> loaded =
+        CompletableFuture.allOf(loads.toArray(CompletableFuture<?>[]::new));
+    queue.add(new Prepared(timeline, slots, next, loaded, loop.nanos()));
+    advance();
+    if (!queue.isEmpty()) {
+      loop.await(loaded, _ -> advance(), _ -> advance());
+      loop.schedule(MAX_LOAD_WAIT, this::advance);
+    }
+  }
+
+  /** The share of a table that is followed now, or null for a table that is not known. */
+  @Nullable Share shareOf(String tableName) {
+    TableView table = current == null ? null : current.timeline.table(tableName);
+    TableReplica replica = table == null ? null : replicas.get(table.id());
+    return replica == null ? null : replica.share();
+  }
+
+  /** Upkeep, for once a second. */
+  void settle() {
+    replicas.values().forEach(TableReplica::settle);
+    republishSoon();
+  }
+
+  private void advance() {
+    while (!queue.isEmpty() && ready(queue.getFirst())) {
+      Prepared previous = current;
+      Prepared next = queue.removeFirst();
+      publish(next);
+      if (previous != null) {
+        previous.replicas.forEach((table, replica) -> {
+          if (next.replicas.get(table) != replica) {
+            replica.close();
+          }
+        });
+      }
+    }
+  }
+
+  private boolean ready(Prepared snapshot) {
+    long horizon = loop.nanos() - MAX_LOAD_WAIT.toNanos();
+    return snapshot.atNanos <= horizon
+        || (snapshot.loaded.isDone()
+            && snapshot.replicas.values().stream().noneMatch(r -> r.firstAnswerDueSince(horizon)));
+  }
+
+  private void republishSoon() {
+    if (!newsDue) {
+      newsDue = true;
+      loop.schedule(NEWS_DELAY, this::republish);
+    }
+  }
+
+  private void republish() {
+    advance();
+    if (current != null) {
+      publish(current);
+    }
+    newsDue = false;
+  }
+
+  private void publish(Prepared snapshot) {
+    current = snapshot;
+    Timeline timeline = snapshot.timeline;
+    Map<Long, TableImage> tables = new HashMap<>();
+    long tailBytes = 0;
+    for (TableView table : timeline.tables()) {
+      TableReplica replica = Objects.requireNonNull(snapshot.replicas.get(table.id()));
+      tables.put(table.id(), replica.publish(table, timeline.commit(), timeline.nextOrigin()));
+      tailBytes += replica.tailBytes();
+    }
+    warmSlots = cache.preloading() ? warmSlots & snapshot.slots : snapshot.slots;
+    long now = loop.nanos();
+    boolean partial = tables.values().stream().anyMatch(image -> image.partialAt(now));
+    images.publish(
+        new StoreApi.Status(
+            timeline.commit(), snapshot.slots, warmSlots, partial, claim.draining()),
+        tables,
+        tailBytes);
+  }
+}

@@ -1,0 +1,100 @@
+package io.varve.store;
+
+import io.varve.base.Loop;
+import io.varve.cluster.Placement;
+import io.varve.cluster.StoreApi;
+import io.varve.rpc.Rpc;
+import io.varve.timeline.Node;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The slots that this store follows: its place among the stores, and after a change also its
+ * earlier slots, until the stores that take them over have loaded them.
+ */
+@SuppressWarnings("ReferenceEquality") // What a snapshot did not change is the same object.
+final class SlotClaim {
+  private static final Duration CHECK_EVERY = Duration.ofSeconds(1);
+
+  private final Loop loop;
+  private final Rpc rpc;
+  private final String self;
+  private final CompletableFuture<Void> handedOver = new CompletableFuture<>();
+  private List<Node> nodes = List.of();
+  private Map<String, Long> placement = Map.of();
+  private long slots;
+  private boolean draining;
+
+  SlotClaim(Loop loop, Rpc rpc, String self) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.self = self;
+  }
+
+  boolean draining() {
+    return draining;
+  }
+
+  /** Ends when other stores have loaded this one's slots, once the timeline shows it draining. */
+  CompletableFuture<Void> handedOver() {
+    return handedOver;
+  }
+
+  long slotsAt(Timeline timeline) {
+    if (timeline.nodes() != nodes || placement.isEmpty()) {
+      nodes = timeline.nodes();
+      place(StoreApi.stores(timeline));
+    }
+    return slots;
+  }
+
+  private void place(List<Node> stores) {
+    // Without a session, as when there is no quorum, it still takes its place.
+    Set<String> names = new TreeSet<>(Set.of(self));
+    stores.forEach(store -> names.add(store.name()));
+    stores.stream().filter(Node::draining).forEach(store -> names.remove(store.name()));
+    draining = !names.contains(self);
+    Map<String, Long> next = Placement.of(names);
+    if (next.equals(placement)) {
+      return;
+    }
+    placement = next;
+    slots |= next.getOrDefault(self, 0L);
+    if (draining || slots != next.getOrDefault(self, 0L)) {
+      letGoWhenWarm(next, stores.stream().filter(store -> names.contains(store.name())).toList());
+    }
+  }
+
+  private void letGoWhenWarm(Map<String, Long> awaited, List<Node> stores) {
+    if (awaited != placement) {
+      return;
+    }
+    List<CompletableFuture<Boolean>> answers =
+        stores.stream()
+            .map(store -> isWarm(store, awaited.getOrDefault(store.name(), 0L)))
+            .toList();
+    Runnable again = () -> loop.schedule(CHECK_EVERY, () -> letGoWhenWarm(awaited, stores));
+    loop.await(
+        CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> true),
+        _ -> {
+          if (awaited != placement || !answers.stream().allMatch(CompletableFuture::join)) {
+            again.run();
+          } else if (draining) {
+            handedOver.complete(null);
+          } else {
+            slots = awaited.getOrDefault(self, 0L);
+          }
+        },
+        _ -> again.run());
+  }
+
+  private CompletableFuture<Boolean> isWarm(Node store, long itsSlots) {
+    return rpc.call(store.rpc(), StoreApi.STATUS, Long.MIN_VALUE, CHECK_EVERY)
+        .thenApply(status -> (itsSlots & ~status.warmSlots()) == 0);
+  }
+}

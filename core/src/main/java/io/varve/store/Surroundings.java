@@ -1,0 +1,35 @@
+package io.varve.store;
+
+import io.varve.base.Loop;
+import io.varve.objects.ObjectStore;
+import io.varve.rpc.Rpc;
+import java.util.concurrent.Executor;
+
+/**
+ * What a store is built on. A process gives it real threads and sockets, and a simulation its own.
+ *
+ * @param loaders runs what blocks on object storage or the disk
+ * @param quickScans runs the start of each scan, which for most is all of it
+ * @param longScans runs the rest, in slices
+ * @param lanes how many threads one scan may use
+ */
+public record Surroundings(
+    Loop loop,
+    Rpc rpc,
+    ObjectStore objects,
+    LocalCopies copies,
+    Executor loaders,
+    Executor quickScans,
+    Executor longScans,
+    int lanes,
+    Bounds bounds) {
+
+  /**
+   * How much a store may hold.
+   *
+   * @param cacheBytes copies of segments
+   * @param tailBytes fresh rows of one table
+   * @param scanBytes the working memory of one scan
+   */
+  public record Bounds(long cacheBytes, long tailBytes, long scanBytes) {}
+}

@@ -1,0 +1,25 @@
+package io.varve.store;
+
+import io.varve.cluster.BucketArray;
+import io.varve.cluster.LiveCut;
+import io.varve.schema.TableSchema;
+import java.util.List;
+
+/**
+ * All that a scan needs of one table at one commit. It never changes, so scans take no lock.
+ *
+ * @param cut how far each task's live rows reach
+ * @param wholeUntilNanos after this time, live rows may be missing
+ */
+record TableImage(
+    TableSchema schema,
+    long slots,
+    BucketArray<BucketImage> buckets,
+    List<TailSlice> tail,
+    LiveCut cut,
+    long wholeUntilNanos) {
+
+  boolean partialAt(long nanos) {
+    return nanos > wholeUntilNanos;
+  }
+}

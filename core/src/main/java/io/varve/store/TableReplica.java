@@ -1,0 +1,202 @@
+package io.varve.store;
+
+import io.varve.cluster.BucketArray;
+import io.varve.cluster.ScanReply;
+import io.varve.store.FreshOrigin.Visibility;
+import io.varve.timeline.Bucket;
+import io.varve.timeline.Entry;
+import io.varve.timeline.Node;
+import io.varve.timeline.TableView;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store's share of one table, kept in step with the timeline.
+ *
+ * <p>Each snapshot is first prepared, which starts to load what it adds, and later published, which
+ * gives each of its origins exactly one place to be read. Both happen in commit order, on the loop.
+ */
+@SuppressWarnings("ReferenceEquality") // What a snapshot did not change is the same object.
+final class TableReplica {
+  private final Share share;
+  private final SegmentCache cache;
+  private final Tail tail;
+  private final Mirrors mirrors;
+  private final Arrivals arrivals;
+  private final Runnable onNews;
+
+  private @Nullable TableView prepared;
+  private @Nullable TableView published;
+  private BucketArray<BucketImage> images = BucketArray.empty();
+  private final SortedSet<Long> outdated = new TreeSet<>();
+  private @Nullable TableImage latest;
+
+  /** {@code onNews} is told when publishing the same snapshot again would show more. */
+  TableReplica(Surroundings around, SegmentCache cache, Share share, Runnable onNews) {
+    this.share = share;
+    this.cache = cache;
+    this.onNews = onNews;
+    tail = new Tail(around.bounds().tailBytes());
+    mirrors =
+        new Mirrors(
+            new TaskMirror.Target(around.loop(), around.rpc(), tail, share, this::noteNews));
+    arrivals = new Arrivals(around, cache, tail, share, this::moved);
+  }
+
+  Share share() {
+    return share;
+  }
+
+  long tailBytes() {
+    return tail.bytes();
+  }
+
+  /** Starts to load what a snapshot adds. The future ends when that is done or has failed. */
+  CompletableFuture<?> prepare(TableView table, LongFunction<@Nullable Node> nodeOfSession) {
+    followWriters(table, nodeOfSession);
+    List<Entry> added = new ArrayList<>();
+    table.forEachChangedBucket(
+        orEmpty(prepared, table),
+        (before, after) -> {
+          if (after != null) {
+            for (Entry entry : after.committed()) {
+              if (share.overlaps(entry)
+                  && (before == null || before.findCommitted(entry.key()) == null)) {
+                added.add(entry);
+              }
+            }
+          }
+        });
+    boolean cold = prepared == null;
+    prepared = table;
+    return arrivals.load(added, cold);
+  }
+
+  /** Starts to copy the live rows of a snapshot's tasks. */
+  void followWriters(TableView table, LongFunction<@Nullable Node> nodeOfSession) {
+    mirrors.follow(table.tasks(), nodeOfSession);
+    table.forEachChangedBucket(
+        orEmpty(prepared, table),
+        (_, after) -> {
+          if (after != null) {
+            after.pending().forEach(entry -> mirrors.expectRows(entry.owner()));
+          }
+        });
+  }
+
+  /** Whether a task that has rows was first asked for them after the given time, in vain so far. */
+  boolean firstAnswerDueSince(long nanos) {
+    return mirrors.firstAnswerDueSince(nanos);
+  }
+
+  /**
+   * Freezes a prepared snapshot, with the live rows that have arrived.
+   *
+   * @param nextOrigin the snapshot knows of every origin below this
+   */
+  TableImage publish(TableView table, long commit, long nextOrigin) {
+    if (latest != null && table == published && table.tasks().isEmpty()) {
+      return latest;
+    }
+    table.forEachChangedBucket(
+        orEmpty(published, table),
+        (before, after) -> outdated.add(Objects.requireNonNullElse(after, before).start()));
+    published = table;
+    SortedMap<Long, Optional<BucketImage>> changes = new TreeMap<>();
+    for (long start : outdated) {
+      Optional<BucketImage> old = images.at(start);
+      old.ifPresent(image -> image.fresh().forEach(copy -> copy.visibility = Visibility.HIDDEN));
+      changes.put(start, Optional.ofNullable(table.bucket(start)).map(this::resolve));
+      old.ifPresent(this::releaseFiles);
+    }
+    if (!outdated.isEmpty()) {
+      tail.dropHidden(commit, nextOrigin);
+    }
+    outdated.clear();
+    images = images.with(changes);
+    mirrors.retain(table.tasks());
+    latest =
+        new TableImage(
+            table.schema(),
+            share.slots(),
+            images,
+            tail.freeze(table.schema(), mirrors.withHoles(commit)),
+            mirrors.cut(),
+            mirrors.wholeUntilNanos(table.tasks(), commit));
+    return latest;
+  }
+
+  /** Moves origins that no merge has taken from the tail to their files. */
+  void settle() {
+    arrivals.settle();
+  }
+
+  void close() {
+    mirrors.stop();
+    images.values().forEach(this::releaseFiles);
+    images = BucketArray.empty();
+  }
+
+  private void noteNews() {
+    latest = null;
+    onNews.run();
+  }
+
+  private void moved(Entry entry) {
+    if (published != null) {
+      long time = entry.stored().summary().minTime();
+      outdated.add(published.schema().segmentGranularity().floor(time));
+      noteNews();
+    }
+  }
+
+  private BucketImage resolve(Bucket bucket) {
+    long coverage = 0;
+    List<CachedSegment> files = new ArrayList<>();
+    LongArrayList fileSlots = new LongArrayList();
+    List<FreshOrigin> fresh = new ArrayList<>();
+    for (Entry entry : bucket.committed()) {
+      coverage += ScanReply.coverageOf(entry.origin());
+      if (!share.overlaps(entry)) {
+        continue;
+      }
+      FreshOrigin copy = tail.whole(entry);
+      if (copy == null || copy.settled) {
+        files.add(cache.hold(entry.stored().file()));
+        fileSlots.add(share.slotsOf(entry));
+      } else {
+        copy.visibility = Visibility.COMMITTED;
+        copy.committed = entry;
+        fresh.add(copy);
+      }
+    }
+    for (Entry entry : bucket.pending()) {
+      coverage += ScanReply.coverageOf(entry.origin());
+      FreshOrigin copy = tail.live(entry.origin(), entry.owner());
+      copy.visibility = Visibility.LIVE;
+      fresh.add(copy);
+    }
+    return new BucketImage(
+        coverage, files.toArray(CachedSegment[]::new), fileSlots.toLongArray(), fresh);
+  }
+
+  private void releaseFiles(BucketImage image) {
+    for (CachedSegment file : image.files()) {
+      cache.release(file);
+    }
+  }
+
+  private static TableView orEmpty(@Nullable TableView earlier, TableView table) {
+    return earlier == null ? table.withBuckets(List.of()) : earlier;
+  }
+}

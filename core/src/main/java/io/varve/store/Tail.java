@@ -1,0 +1,159 @@
+package io.varve.store;
+
+import io.varve.cluster.LiveChunk;
+import io.varve.schema.TableSchema;
+import io.varve.segment.RowBatch;
+import io.varve.store.FreshOrigin.Visibility;
+import io.varve.timeline.Entry;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table's fresh rows: live ones, and committed ones that no merge has taken yet.
+ *
+ * <p>They belong to thousands of small origins, but lie in about a dozen blocks sorted by key, so a
+ * scan's cost follows its own rows and not the number of writers. Only the store's loop calls this.
+ */
+final class Tail {
+  /** Blocks of like size are merged when there are this many. */
+  private static final int FAN_IN = 4;
+
+  /** Larger blocks are left alone: their rows will soon be merged into a segment. */
+  private static final int MAX_MERGED_ROWS = 32_768;
+
+  /** Blocks up to this size all count as alike. */
+  private static final int SMALL_ROWS = 2_048;
+
+  private final long maxBytes;
+  private final Long2ObjectMap<FreshOrigin> mirrored = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<FreshOrigin> fetched = new Long2ObjectLinkedOpenHashMap<>();
+  private final List<TailBlock> arrived = new ArrayList<>();
+  private List<TailBlock> blocks = new ArrayList<>();
+  private long bytes;
+
+  Tail(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  /** While it is full, writers are not polled and committed origins are served from their files. */
+  boolean full() {
+    return bytes >= maxBytes;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  List<FreshOrigin> copies() {
+    List<FreshOrigin> copies = new ArrayList<>(mirrored.values());
+    copies.addAll(fetched.values());
+    return copies;
+  }
+
+  /** The copy that a pending origin's chunks fill. */
+  FreshOrigin live(long origin, long task) {
+    return mirrored.computeIfAbsent(origin, _ -> new FreshOrigin(origin, task));
+  }
+
+  /** A copy of a committed origin to which every one of its rows has come, if there is one. */
+  @Nullable FreshOrigin whole(Entry entry) {
+    FreshOrigin copy = mirrored.get(entry.origin());
+    boolean whole = copy != null && copy.rows == entry.stored().summary().rows();
+    return whole ? copy : fetched.get(entry.origin());
+  }
+
+  void addChunk(long task, LiveChunk chunk) {
+    List<TailBlock.Tag> tags = new ArrayList<>();
+    for (int run = 0; run < chunk.origins().length; run++) {
+      FreshOrigin copy = live(chunk.origins()[run], task);
+      copy.rows += chunk.totals()[run];
+      tags.add(new TailBlock.Tag(copy, chunk.seq(), chunk.ends()[run] - chunk.start(run)));
+    }
+    add(TailBlock.ofRuns(chunk.rows(), tags));
+  }
+
+  /** Takes a committed origin's rows from its file. */
+  void addWhole(Entry entry, RowBatch rows) {
+    if (whole(entry) == null) {
+      FreshOrigin copy = new FreshOrigin(entry.origin(), 0);
+      copy.rows = entry.stored().summary().rows();
+      copy.committed = entry;
+      fetched.put(entry.origin(), copy);
+      add(TailBlock.ofRuns(rows, List.of(new TailBlock.Tag(copy, 0, rows.rows()))));
+    }
+  }
+
+  /** Drops the copies that a snapshot knows of and does not count, since no later one will. */
+  void dropHidden(long commit, long nextOrigin) {
+    mirrored.values().removeIf(copy -> dropIfHidden(copy, copy.origin < nextOrigin));
+    fetched
+        .values()
+        .removeIf(copy ->
+            dropIfHidden(copy, Objects.requireNonNull(copy.committed).lastCommit() <= commit));
+  }
+
+  private static boolean dropIfHidden(FreshOrigin copy, boolean known) {
+    copy.dropped = known && copy.visibility == Visibility.HIDDEN;
+    return copy.dropped;
+  }
+
+  /** Sorts what has arrived, and freezes what is visible now. */
+  List<TailSlice> freeze(TableSchema schema, LongSet tasksWithHoles) {
+    if (!arrived.isEmpty()) {
+      blocks.add(TailBlock.merge(arrived, schema));
+      arrived.clear();
+    }
+    tidy(schema);
+    List<TailSlice> slices = new ArrayList<>();
+    bytes = 0;
+    for (TailBlock block : blocks) {
+      bytes += block.rows().heapBytes();
+      TailSlice slice = TailSlice.of(block, tasksWithHoles);
+      if (slice != null) {
+        slices.add(slice);
+      }
+    }
+    return slices;
+  }
+
+  private void add(TailBlock block) {
+    if (block.size() > 0) {
+      arrived.add(block);
+      bytes += block.rows().heapBytes();
+    }
+  }
+
+  /** Frees dropped rows once they are most of a block, and merges blocks of like size. */
+  private void tidy(TableSchema schema) {
+    List<TailBlock> tidied = new ArrayList<>();
+    Map<Integer, List<TailBlock>> tiers = new TreeMap<>();
+    for (TailBlock block : blocks) {
+      int kept = block.keptRows();
+      if (kept == 0) {
+        continue;
+      }
+      TailBlock lean = kept * 2 < block.size() ? TailBlock.merge(List.of(block), schema) : block;
+      (kept > MAX_MERGED_ROWS ? tidied : tiers.computeIfAbsent(tier(kept), _ -> new ArrayList<>()))
+          .add(lean);
+    }
+    for (List<TailBlock> tier : tiers.values()) {
+      tidied.addAll(tier.size() < FAN_IN ? tier : List.of(TailBlock.merge(tier, schema)));
+    }
+    blocks = tidied;
+  }
+
+  private static int tier(int rows) {
+    int tier = 0;
+    for (int bound = SMALL_ROWS; rows > bound; bound *= FAN_IN) {
+      tier++;
+    }
+    return tier;
+  }
+}
