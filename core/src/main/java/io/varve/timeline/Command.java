@@ -218,8 +218,7 @@ public sealed interface Command {
 
   /**
    * Condemns those of the listed objects that nothing refers to. List only objects that were
-   * uploaded over ten minutes ago: earlier uploads of their sessions can no longer be committed.
-   * {@link Outcome.Done}.
+   * uploaded over ten minutes ago, since no commit can name them afterwards. {@link Outcome.Done}.
    */
   record CondemnOrphans(List<String> keys) implements Command {}
 

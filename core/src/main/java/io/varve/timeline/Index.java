@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.RandomAccess;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +70,11 @@ final class Index<K, V> extends AbstractList<V> implements RandomAccess {
     return new Slice(from, to);
   }
 
+  @Override
+  public Spliterator<V> spliterator() {
+    return Spliterators.spliterator(this, Spliterator.ORDERED | Spliterator.IMMUTABLE);
+  }
+
   @Nullable V find(K key) {
     IndexNode node = root;
     while (!node.leaf) {
@@ -108,15 +115,6 @@ final class Index<K, V> extends AbstractList<V> implements RandomAccess {
   Index<K, V> without(K key) {
     IndexNode changed = change(root, key, null);
     return changed == root ? this : new Index<>(order, changed.asRoot());
-  }
-
-  /** A copy of at most {@code limit} elements, which drops those with the lowest keys. */
-  Index<K, V> keepLast(int limit) {
-    Index<K, V> kept = this;
-    while (kept.size() > limit) {
-      kept = kept.without(order.keyOf(kept.getFirst()));
-    }
-    return kept;
   }
 
   Order<K, V> order() {

@@ -30,9 +30,12 @@ public final class ObjectKeys {
       return null;
     }
     try {
-      return new Upload(
-          Long.parseLong(key, PREFIX.length(), dash, 10),
-          Long.parseLong(key, dash + 1, key.length(), 10));
+      Upload upload =
+          new Upload(
+              Long.parseLong(key, PREFIX.length(), dash, 10),
+              Long.parseLong(key, dash + 1, key.length(), 10));
+      // Another spelling of the same numbers is another object.
+      return of(upload.session(), upload.number()).equals(key) ? upload : null;
     } catch (NumberFormatException _) {
       return null;
     }

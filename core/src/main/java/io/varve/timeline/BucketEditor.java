@@ -1,0 +1,96 @@
+package io.varve.timeline;
+
+import io.varve.base.Interval;
+import io.varve.schema.TableSchema;
+import io.varve.segment.SegmentSummary;
+import java.time.Instant;
+import java.util.List;
+
+/** Changes the buckets of one table. Nothing reaches the state before {@link #save}. */
+final class BucketEditor {
+  static final int MAX_SEGMENTS_A_COMMAND = 100_000;
+
+  /** Keeps bucket arithmetic clear of overflow. */
+  private static final long MAX_TIME = 1L << 62;
+
+  private final State state;
+  private final TableView table;
+  private Index<Long, Bucket> buckets;
+
+  BucketEditor(State state, String table) {
+    this.state = state;
+    this.table = state.table(table);
+    this.buckets = this.table.bucketIndex();
+  }
+
+  /** The start of the one bucket that holds a segment's rows. */
+  static long bucketOf(TableSchema schema, StoredSegment segment) {
+    SegmentSummary summary = segment.summary();
+    Interval bucket = schema.segmentGranularity().bucketOf(requireInRange(summary.minTime()));
+    if (summary.rows() <= 0 || !bucket.contains(summary.maxTime())) {
+      throw Refusal.invalid("A segment must hold rows of exactly one bucket, not " + summary);
+    }
+    return bucket.start();
+  }
+
+  private static long requireInRange(long time) {
+    if (time < -MAX_TIME || time > MAX_TIME) {
+      throw Refusal.invalid("The time " + time + " is out of range");
+    }
+    return time;
+  }
+
+  long bucketOf(StoredSegment segment) {
+    return bucketOf(table.schema(), segment);
+  }
+
+  void requireIn(long bucket, StoredSegment segment) {
+    if (bucketOf(segment) != bucket) {
+      throw Refusal.invalid(
+          "A segment of " + Instant.ofEpochMilli(bucket) + " holds rows of another bucket");
+    }
+  }
+
+  /** The bucket, or an empty one at the version where it was left. */
+  Bucket open(long start) {
+    Bucket bucket = buckets.find(start);
+    if (bucket != null) {
+      return bucket;
+    }
+    if (table.schema().segmentGranularity().floor(requireInRange(start)) != start) {
+      throw Refusal.invalid(Instant.ofEpochMilli(start) + " is not the start of a bucket");
+    }
+    TableBook.Replaced replaced = state.book(table.name()).replacedIndex().find(start);
+    return Bucket.empty(start, replaced == null ? 0 : replaced.version());
+  }
+
+  void put(Bucket bucket) {
+    boolean empty = bucket.committed().isEmpty() && bucket.pending().isEmpty();
+    buckets = empty ? buckets.without(bucket.start()) : buckets.with(bucket);
+  }
+
+  void dropPending(TaskBook.Allocation allocation) {
+    put(open(allocation.bucket()).without(new Entry.Key(0, allocation.origin())));
+  }
+
+  /**
+   * Makes a new version of a bucket: the output, what was committed after the cut, and every
+   * pending entry. The last two are upgraded simply by being in it.
+   *
+   * @return the entries that it hides
+   */
+  List<Entry> replace(long start, long version, long cut, List<Entry> output) {
+    Bucket old = open(start);
+    Bucket next = new Bucket(start, version, old.version(), output, old.pending());
+    for (Entry carried : old.committedAfter(cut)) {
+      next = next.with(carried);
+    }
+    put(next);
+    state.put(state.book(table.name()).with(new TableBook.Replaced(start, version, state.commit)));
+    return old.committedThrough(cut);
+  }
+
+  void save() {
+    state.put(state.table(table.name()).withBuckets(buckets));
+  }
+}

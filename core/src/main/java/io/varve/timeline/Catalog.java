@@ -1,0 +1,177 @@
+package io.varve.timeline;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The metadata state machine. The same commands and times give the same state on every replica.
+ *
+ * <p>One thread applies commands. {@link #image} may be called, and its result used, on any.
+ */
+public final class Catalog {
+  /**
+   * The most that the lease clock advances in one step. A longer gap is an outage or a jump of the
+   * calendar, during which nobody could have renewed a lease or finished a query.
+   */
+  static final long MAX_CLOCK_STEP_MILLIS = 2_000;
+
+  /** Each incarnation numbers its commits and origins from a multiple of 2^46. */
+  private static final int INCARNATION_SHIFT = 46;
+
+  private static final int FILES_SWEPT_A_TICK = 2_048;
+
+  private final State state;
+  private final FileRules files;
+  private final TaskRules tasks;
+  private final StreamRules streams;
+  private final FlushRules flushes;
+  private final AppendRules appends;
+  private final PushRules pushes;
+  private final MergeRules merges;
+  private final LockRules locks;
+  private final ReplaceRules replaces;
+  private final JobRules jobs;
+  private final SessionRules sessions;
+  private final TableRules tables;
+  private volatile CatalogImage image;
+
+  /** What a batch of commands did: one outcome for each, and one delta for them all. */
+  public record Applied(List<Outcome> outcomes, Delta delta, Timeline timeline) {}
+
+  public Catalog() {
+    this(new CatalogImage(new State()));
+  }
+
+  public Catalog(CatalogImage from) {
+    image = from;
+    state = from.thaw();
+    files = new FileRules(state);
+    tasks = new TaskRules(state);
+    streams = new StreamRules(state, tasks, files);
+    flushes = new FlushRules(state);
+    appends = new AppendRules(state, tasks, streams, flushes, files);
+    pushes = new PushRules(state, files);
+    merges = new MergeRules(state, files);
+    locks = new LockRules(state, files);
+    replaces = new ReplaceRules(state, locks, files);
+    jobs = new JobRules(state, locks, flushes);
+    sessions = new SessionRules(state, tasks, jobs, files);
+    tables = new TableRules(state, streams, jobs, files);
+  }
+
+  /** The state after the latest batch. */
+  public CatalogImage image() {
+    return image;
+  }
+
+  public Timeline timeline() {
+    return image.timeline();
+  }
+
+  /** Applies one log entry: commands, and the leader's calendar time when it wrote them. */
+  public Applied apply(long wallMillis, List<? extends Command> commands) {
+    Timeline before = timeline();
+    advanceClock(wallMillis);
+    List<Outcome> outcomes = new ArrayList<>(commands.size());
+    for (Command command : commands) {
+      state.commit++;
+      outcomes.add(
+          command instanceof Command.Identified identified ? once(identified) : attempt(command));
+    }
+    image = new CatalogImage(state);
+    return new Applied(outcomes, Delta.between(before, timeline()), timeline());
+  }
+
+  private void advanceClock(long wallMillis) {
+    long step = wallMillis - state.wallMillis;
+    state.wallMillis = wallMillis;
+    state.now += Math.clamp(step, 0, MAX_CLOCK_STEP_MILLIS);
+    if (step > MAX_CLOCK_STEP_MILLIS) {
+      locks.renewAll();
+    }
+  }
+
+  private Outcome once(Command.Identified command) {
+    Memory.Memo first = state.requests.find(command.request());
+    if (first != null) {
+      return first.outcome();
+    }
+    Outcome outcome = attempt(command);
+    state.requests = state.requests.with(command.request(), 0, outcome);
+    return outcome;
+  }
+
+  private Outcome attempt(Command command) {
+    return state.attempt(() -> decide(command));
+  }
+
+  private Outcome decide(Command command) {
+    return switch (command) {
+      case Command.PutTable put -> tables.put(put.table(), put.schema());
+      case Command.DropTable drop -> tables.drop(drop.table());
+      case Command.PutStream put -> streams.put(put.table(), put.stream(), put.spec());
+      case Command.DeleteStream delete -> streams.delete(delete.table(), delete.stream());
+      case Command.ResetStream reset ->
+          streams.reset(reset.table(), reset.stream(), reset.offsets());
+      case Command.OpenSession open -> sessions.open(open);
+      case Command.DrainSession drain -> sessions.drain(drain.session());
+      case Command.CloseSession close -> sessions.close(close.session());
+      case Command.StartTask start -> streams.startTask(start);
+      case Command.ReportTask report -> tasks.report(report.task(), report.error());
+      case Command.Allocate allocate -> appends.allocate(allocate);
+      case Command.CommitAppend commit -> appends.commit(commit);
+      case Command.Push push -> pushes.push(push);
+      case Command.Merge merge -> merges.merge(merge);
+      case Command.RequestFlush flush -> flushes.request(flush.table());
+      case Command.LockReplace lock -> locks.lock(lock);
+      case Command.RenewReplace renew -> locks.renew(renew.lock());
+      case Command.BeginPart begin -> replaces.beginPart(begin);
+      case Command.AbandonPart abandon -> replaces.abandonPart(abandon);
+      case Command.StagePart stage -> replaces.stagePart(stage);
+      case Command.CommitReplace commit -> replaces.commit(commit);
+      case Command.AbortReplace abort -> locks.abort(abort.lock(), abort.reason(), abort.retry());
+      case Command.SubmitJob submit -> jobs.submit(submit.spec());
+      case Command.ClaimJob claim -> jobs.claim(claim.job(), claim.session());
+      case Command.ReportProgress report -> jobs.progress(report.lock(), report.fraction());
+      case Command.CancelJob cancel -> jobs.cancel(cancel.job());
+      case Command.Tick _ -> tick();
+      case Command.RenewLeases _ -> locks.renewAll();
+      case Command.CondemnOrphans orphans -> files.condemnOrphans(orphans.keys());
+      case Command.ConfirmDeleted deleted -> files.confirmDeleted(deleted.through());
+      case Command.KeepBackup keep -> files.keepBackup(keep.commit(), keep.nextOrigin());
+      case Command.DropBackup drop -> files.dropBackup(drop.commit());
+    };
+  }
+
+  private Outcome tick() {
+    state.ticks++;
+    locks.expire();
+    boolean more = false;
+    for (TableView table : state.tables) {
+      flushes.expire(table);
+      pushes.forgetIdle(table.name());
+      more |= tables.applyRetention(table);
+    }
+    more |= files.sweep(FILES_SWEPT_A_TICK);
+    more |= files.forgetDeleted(FILES_SWEPT_A_TICK);
+    return new Outcome.Ticked(more);
+  }
+
+  /** See {@link CatalogImage#restored}. */
+  CatalogImage reincarnate(long commitFloor) {
+    // The lost history may have dropped any other backup, and deleted files of rejected records.
+    state.files.backups =
+        Index.empty(state.files.backups.order())
+            .with(new FileBook.Hold(state.commit, state.nextId));
+    state.tables.forEach(table ->
+        table.streams().forEach(stream -> streams.dropRejectFiles(table.name(), stream.name())));
+    long incarnation = (Math.max(state.commit, commitFloor) >> INCARNATION_SHIFT) + 1;
+    state.commit = incarnation << INCARNATION_SHIFT;
+    state.nextId = state.commit;
+    state.restoredAt = state.commit;
+    state.locks.forEach(
+        lock -> locks.abort(lock.id(), "metadata was restored from a backup", true));
+    sessions.closeAll();
+    return new CatalogImage(state);
+  }
+}

@@ -1,0 +1,130 @@
+package io.varve.timeline;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog at one commit. It never changes, so any thread may read it or write it out. */
+public final class CatalogImage {
+  private final State state;
+  private final Timeline timeline;
+
+  CatalogImage(State live) {
+    state = live.copy();
+    timeline = state.timeline();
+  }
+
+  State thaw() {
+    return state.copy();
+  }
+
+  /**
+   * Reads what {@link #writeTo} wrote, which must be the rest of the stream. Fails with {@code
+   * DAMAGED}.
+   */
+  public static CatalogImage readFrom(InputStream in) throws IOException {
+    return new CatalogImage(Snapshots.read(in));
+  }
+
+  /** Writes a snapshot, and leaves the stream open. */
+  public void writeTo(OutputStream out) throws IOException {
+    Snapshots.write(thaw(), out);
+  }
+
+  /**
+   * This backup as the start of a new incarnation, with no session, lock or pending segment, and
+   * with commits and origins above any that the lost history can have issued.
+   *
+   * @param commitFloor any commit of the latest incarnation that has existed
+   */
+  public CatalogImage restored(long commitFloor) {
+    return new Catalog(this).reincarnate(commitFloor);
+  }
+
+  public Timeline timeline() {
+    return timeline;
+  }
+
+  /** A table's positions now, or {@code NOT_FOUND}. */
+  public Positions positions(String table) {
+    return LockPositions.of(0, timeline.requireTable(table), state.book(table)).positions();
+  }
+
+  /**
+   * The positions at a lock's grant. They are kept while it is held, and for the latest ended
+   * locks.
+   */
+  public @Nullable Positions positionsAt(long lock) {
+    LockPositions kept = state.lockPositions.find(lock);
+    return kept == null ? null : kept.positions();
+  }
+
+  /** What a stream has committed, or {@code NOT_FOUND}. */
+  public StreamProgress progress(String table, String name) {
+    StreamView stream = timeline.requireTable(table).stream(name);
+    if (stream == null) {
+      throw new VarveException(
+          ErrorCode.NOT_FOUND, "Table " + table + " has no stream named " + name);
+    }
+    TableBook book = state.book(table);
+    return new StreamProgress(
+        book.offsets(stream), book.rejects(name).count(), book.rejects(name).files());
+  }
+
+  /**
+   * What a running replace reads: every table's committed rows at the grant, and in the locked
+   * interval exactly those that it will hide. Fails with {@code NOT_FOUND} once the lock has ended.
+   */
+  public Timeline input(long lockId) {
+    ReplaceLock lock = state.locks.find(lockId);
+    Timeline pinned = state.pinned.find(lockId);
+    if (lock == null || pinned == null) {
+      throw new VarveException(ErrorCode.NOT_FOUND, "Replace " + lockId + " is not running");
+    }
+    List<TableView> tables =
+        pinned.tables().stream().map(table -> committedPart(table, lock)).toList();
+    return new Timeline(lockId, pinned.nextOrigin(), tables, List.of(), List.of(), List.of());
+  }
+
+  private static TableView committedPart(TableView table, ReplaceLock lock) {
+    List<Bucket> buckets = new ArrayList<>();
+    for (Bucket bucket : table.buckets()) {
+      boolean locked =
+          table.name().equals(lock.table()) && lock.interval().contains(bucket.start());
+      List<Entry> entries = locked ? bucket.committedThrough(lock.cut()) : bucket.committed();
+      if (!entries.isEmpty()) {
+        buckets.add(bucket.withEntries(entries, List.of()));
+      }
+    }
+    return new TableView(
+        table.id(), table.name(), table.schema(), buckets, List.of(), List.of(), List.of());
+  }
+
+  /** The oldest condemned objects whose deletion has not been confirmed. */
+  public List<Condemned> condemned(int limit) {
+    return state.files.condemned.between(state.files.deletedThrough + 1, Long.MAX_VALUE).stream()
+        .limit(limit)
+        .map(doomed ->
+            new Condemned(doomed.place(), ObjectKeys.of(doomed.session(), doomed.number())))
+        .toList();
+  }
+
+  /**
+   * Whether an object is an upload that is neither referred to nor condemned, so it may be an
+   * orphan.
+   */
+  public boolean unaccounted(String key) {
+    ObjectKeys.Upload upload = ObjectKeys.parse(key);
+    return upload != null && !state.files.references.has(upload);
+  }
+
+  /** The commits of the backups whose files are kept, oldest first. */
+  public List<Long> backups() {
+    return state.files.backups.stream().map(FileBook.Hold::commit).toList();
+  }
+}

@@ -1,0 +1,83 @@
+package io.varve.timeline;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import java.util.List;
+
+/**
+ * The part of the {@link State} that says which objects are still needed. See {@link FileRules}.
+ */
+final class FileBook {
+  /** The holder of segments that only wait for their grace to pass. */
+  static final long NO_HOLDER = -1;
+
+  private static final Order<ObjectKeys.Upload, References> REFERENCES =
+      new Order<>(
+          References::upload,
+          (file, key) ->
+              file.session() != key.session()
+                  ? Long.compare(file.session(), key.session())
+                  : Long.compare(file.number(), key.number()));
+  private static final Order<Place, Hidden> HIDDEN =
+      new Order<>(
+          Hidden::place,
+          (hidden, key) ->
+              hidden.place().holder() != key.holder()
+                  ? Long.compare(hidden.place().holder(), key.holder())
+                  : Long.compare(hidden.place().number(), key.number()));
+
+  /** How many segments name an object. At zero it is condemned. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record References(long session, long number, int count) {
+    ObjectKeys.Upload upload() {
+      return new ObjectKeys.Upload(session, number);
+    }
+  }
+
+  /** One segment's reference to an object. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Use(long origin, long session, long number) {}
+
+  /** A place in the queue of one holder, which is the commit of a lock or a backup. */
+  record Place(long holder, long number) {}
+
+  /** Segments that left the timeline at a commit, and at a time on the lease clock. */
+  record Hidden(Place place, long commit, long at, List<Use> uses) {}
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Doomed(long place, long at, long session, long number) {}
+
+  /** A session's uploads with lower numbers can no longer be committed. */
+  record Floor(long session, long number) {}
+
+  /** A past timeline whose files must stay. */
+  record Hold(long commit, long nextOrigin) {
+    boolean needs(Hidden hidden, Use use) {
+      return use.origin() < nextOrigin && commit < hidden.commit();
+    }
+  }
+
+  Index<ObjectKeys.Upload, References> references = Index.empty(REFERENCES);
+  Index<Place, Hidden> hidden = Index.empty(HIDDEN);
+  Index<Long, Doomed> condemned = Index.empty(Order.byLong(Doomed::place));
+  Index<Long, Floor> floors = Index.empty(Order.byLong(Floor::session));
+  Index<Long, Hold> backups = Index.empty(Order.byLong(Hold::commit));
+
+  /** Numbers the hidden and the condemned. */
+  long nextPlace = 1;
+
+  long deletedThrough;
+
+  /** The latest commit some of whose hidden segments have been let go. */
+  long sweptThrough;
+
+  void become(FileBook other) {
+    references = other.references;
+    hidden = other.hidden;
+    condemned = other.condemned;
+    floors = other.floors;
+    backups = other.backups;
+    nextPlace = other.nextPlace;
+    deletedThrough = other.deletedThrough;
+    sweptThrough = other.sweptThrough;
+  }
+}

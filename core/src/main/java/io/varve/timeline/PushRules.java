@@ -1,0 +1,130 @@
+package io.varve.timeline;
+
+import io.varve.timeline.TableBook.Producer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Pushed batches. They have no pending stage, so they are visible only once their commit wins. */
+final class PushRules {
+  static final long IDLE_MILLIS = Duration.ofDays(7).toMillis();
+
+  private static final int MAX_PRODUCERS_A_TABLE = 250_000;
+  private static final int MAX_PRODUCER_CHARS = 200;
+  private static final int PRODUCERS_CHECKED_A_TICK = 16;
+
+  private final State state;
+  private final FileRules files;
+
+  PushRules(State state, FileRules files) {
+    this.state = state;
+    this.files = files;
+  }
+
+  Outcome push(Command.Push command) {
+    if (state.table(command.table()).id() != command.tableId()) {
+      throw Refusal.conflict(
+          "Table " + command.table() + " was dropped and created again during the append");
+    }
+    // A batch without a producer has only its object to tell it from a very late copy of itself.
+    for (Command.Batch batch : command.batches()) {
+      if (batch.producer() == null
+          && batch.segments().stream().anyMatch(segment -> files.known(segment.file()))) {
+        throw new Refusal(
+            Outcome.Reason.FORGOTTEN, "An earlier command already named this batch's object");
+      }
+    }
+    List<Outcome> outcomes = new ArrayList<>();
+    for (Command.Batch batch : command.batches()) {
+      outcomes.add(state.attempt(() -> push(command.table(), batch)));
+    }
+    return new Outcome.Each(outcomes);
+  }
+
+  private Outcome push(String table, Command.Batch batch) {
+    Refusal.limit(
+        batch.segments().size(), BucketEditor.MAX_SEGMENTS_A_COMMAND, "buckets in one batch");
+    long rows = batch.segments().stream().mapToLong(segment -> segment.summary().rows()).sum();
+    String id = batch.producer();
+    if (id != null) {
+      Producer known = state.book(table).producerIndex().find(id);
+      if (known != null && batch.seq() >= 0 && batch.seq() < known.nextSeq()) {
+        requireSameContents(known, batch);
+        return new Outcome.Pushed(known.lastCommit(), rows, true);
+      }
+      advance(table, id, known, batch);
+    }
+    BucketEditor buckets = new BucketEditor(state, table);
+    for (StoredSegment segment : batch.segments()) {
+      files.refer(segment.file());
+      Bucket bucket = buckets.open(buckets.bucketOf(segment));
+      buckets.put(
+          bucket.with(
+              new Entry(
+                  state.nextId++,
+                  bucket.version(),
+                  Entry.Source.PUSH,
+                  0,
+                  segment,
+                  state.commit,
+                  state.commit)));
+    }
+    buckets.save();
+    return new Outcome.Pushed(state.commit, rows, false);
+  }
+
+  /** Only the first and the latest hash are kept. A batch between them is taken for a late copy. */
+  private static void requireSameContents(Producer producer, Command.Batch batch) {
+    if ((batch.seq() == producer.nextSeq() - 1 && batch.hash() != producer.lastHash())
+        || (batch.seq() == 0 && batch.hash() != producer.firstHash())) {
+      throw Refusal.conflict(
+          "Producer "
+              + producer.id()
+              + " already sent batch "
+              + batch.seq()
+              + " with other contents: the expected seq is "
+              + producer.nextSeq());
+    }
+  }
+
+  private void advance(String table, String id, @Nullable Producer known, Command.Batch batch) {
+    if (id.isEmpty() || id.length() > MAX_PRODUCER_CHARS || batch.seq() < 0) {
+      throw Refusal.invalid(
+          "A producer's id has 1 to "
+              + MAX_PRODUCER_CHARS
+              + " characters, and its seq starts at 0");
+    }
+    long expected = known == null ? 0 : known.nextSeq();
+    if (batch.seq() != expected) {
+      throw Refusal.conflict(
+          "Producer "
+              + id
+              + " sent batch "
+              + batch.seq()
+              + ", but the expected seq is "
+              + expected);
+    }
+    long firstHash = known == null ? batch.hash() : known.firstHash();
+    TableBook book = state.book(table);
+    List<Producer> producers =
+        book.producerIndex()
+            .with(new Producer(id, expected + 1, firstHash, batch.hash(), state.commit, state.now));
+    Refusal.limit(producers.size(), MAX_PRODUCERS_A_TABLE, "producers on one table in 7 days");
+    state.put(book.withProducers(producers));
+  }
+
+  /** Looks at the next few producers in turn. */
+  void forgetIdle(String table) {
+    TableBook book = state.book(table);
+    int count = book.producers().size();
+    for (int i = 0; i < Math.min(count, PRODUCERS_CHECKED_A_TICK); i++) {
+      Producer producer =
+          book.producers().get(Math.floorMod(state.ticks * PRODUCERS_CHECKED_A_TICK + i, count));
+      if (state.now - producer.seenAt() > IDLE_MILLIS) {
+        TableBook current = state.book(table);
+        state.put(current.withProducers(current.producerIndex().without(producer.id())));
+      }
+    }
+  }
+}

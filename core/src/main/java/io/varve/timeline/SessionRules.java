@@ -1,0 +1,60 @@
+package io.varve.timeline;
+
+/** Sessions. The metadata leader watches heartbeats outside the log, and logs only the endings. */
+final class SessionRules {
+  private final State state;
+  private final TaskRules tasks;
+  private final JobRules jobs;
+  private final FileRules files;
+
+  SessionRules(State state, TaskRules tasks, JobRules jobs, FileRules files) {
+    this.state = state;
+    this.tasks = tasks;
+    this.jobs = jobs;
+    this.files = files;
+  }
+
+  Outcome open(Command.OpenSession command) {
+    state.nodes.stream().filter(node -> node.name().equals(command.name())).forEach(this::remove);
+    state.nodes =
+        state.nodes.with(
+            new Node(
+                state.commit,
+                command.name(),
+                command.role(),
+                command.http(),
+                command.rpc(),
+                false));
+    tasks.balance();
+    return state.done();
+  }
+
+  Outcome drain(long session) {
+    Node node = state.node(session);
+    state.nodes =
+        state.nodes.with(
+            new Node(session, node.name(), node.role(), node.http(), node.rpc(), true));
+    tasks.balance();
+    return state.done();
+  }
+
+  Outcome close(long session) {
+    Node node = state.nodes.find(session);
+    if (node != null) {
+      remove(node);
+      tasks.balance();
+    }
+    return state.done();
+  }
+
+  void closeAll() {
+    state.nodes.forEach(this::remove);
+    tasks.balance();
+  }
+
+  private void remove(Node node) {
+    state.nodes = state.nodes.without(node.session());
+    jobs.sessionClosed(node);
+    files.sessionClosed(node.session());
+  }
+}

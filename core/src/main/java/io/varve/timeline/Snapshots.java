@@ -1,0 +1,113 @@
+package io.varve.timeline;
+
+import io.varve.base.Mappers;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+
+/** Writes and reads a {@link State}. One method lists the fields for both directions. */
+final class Snapshots {
+  private static final int MAGIC = 0x56564341; // "VVCA"
+
+  private Snapshots() {}
+
+  /** Writes a value and gives it back, or reads one in its place. */
+  private interface Channel {
+    <T> T value(T value, Class<T> type);
+
+    default long number(long number) {
+      return value(number, Long.class);
+    }
+
+    <T> List<T> list(List<T> values, Class<T> type);
+
+    default <K, V> Index<K, V> index(Index<K, V> index, Class<V> type) {
+      return Index.of(index.order(), list(index, type));
+    }
+  }
+
+  static void write(State state, OutputStream out) throws IOException {
+    Envelope.write(out, MAGIC, generator -> transfer(state, new Writing(generator)));
+  }
+
+  static State read(InputStream in) throws IOException {
+    return Envelope.read(in, MAGIC, parser -> transfer(new State(), new Reading(parser)));
+  }
+
+  private static State transfer(State state, Channel channel) {
+    state.commit = channel.number(state.commit);
+    state.nextId = channel.number(state.nextId);
+    state.restoredAt = channel.number(state.restoredAt);
+    state.wallMillis = channel.number(state.wallMillis);
+    state.now = channel.number(state.now);
+    state.ticks = channel.number(state.ticks);
+    state.tables = channel.index(state.tables, TableView.class);
+    state.nodes = channel.index(state.nodes, Node.class);
+    state.jobs = channel.index(state.jobs, Job.class);
+    state.locks = channel.index(state.locks, ReplaceLock.class);
+    state.tableBooks = channel.index(state.tableBooks, TableBook.class);
+    state.taskBooks = channel.index(state.taskBooks, TaskBook.class);
+    state.lockBooks = channel.index(state.lockBooks, LockBook.class);
+    state.lockPositions = channel.index(state.lockPositions, LockPositions.class);
+    state.requests = channel.value(state.requests, Memory.class);
+    state.endedTasks = channel.value(state.endedTasks, Memory.class);
+    state.endedLocks = channel.value(state.endedLocks, Memory.class);
+    transferPinned(state, channel);
+    transferFiles(state.files, channel);
+    return state;
+  }
+
+  /** A pinned timeline shares most of the current one, on disk and again once it is read. */
+  private static void transferPinned(State state, Channel channel) {
+    Timeline current = state.timeline();
+    List<Delta> deltas =
+        state.pinned.stream().map(pinned -> Delta.between(current, pinned)).toList();
+    state.pinned =
+        Index.of(
+            state.pinned.order(),
+            channel.list(deltas, Delta.class).stream().map(current::apply).toList());
+  }
+
+  private static void transferFiles(FileBook files, Channel channel) {
+    files.references = channel.index(files.references, FileBook.References.class);
+    files.hidden = channel.index(files.hidden, FileBook.Hidden.class);
+    files.condemned = channel.index(files.condemned, FileBook.Doomed.class);
+    files.floors = channel.index(files.floors, FileBook.Floor.class);
+    files.backups = channel.index(files.backups, FileBook.Hold.class);
+    files.nextPlace = channel.number(files.nextPlace);
+    files.deletedThrough = channel.number(files.deletedThrough);
+    files.sweptThrough = channel.number(files.sweptThrough);
+  }
+
+  private record Writing(JsonGenerator generator) implements Channel {
+    @Override
+    public <T> T value(T value, Class<T> type) {
+      generator.writePOJO(value);
+      return value;
+    }
+
+    @Override
+    public <T> List<T> list(List<T> values, Class<T> type) {
+      generator.writePOJO(values);
+      return values;
+    }
+  }
+
+  private record Reading(JsonParser parser) implements Channel {
+    @Override
+    public <T> T value(T value, Class<T> type) {
+      parser.nextToken();
+      return parser.readValueAs(type);
+    }
+
+    @Override
+    public <T> List<T> list(List<T> values, Class<T> type) {
+      parser.nextToken();
+      return parser.readValueAs(
+          Mappers.BINARY.getTypeFactory().constructCollectionType(List.class, type));
+    }
+  }
+}

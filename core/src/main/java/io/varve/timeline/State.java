@@ -1,0 +1,129 @@
+package io.varve.timeline;
+
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/**
+ * The whole state of the catalog. Every field holds an immutable value, so a copy is a snapshot.
+ * {@link Snapshots} lists the fields too.
+ */
+final class State {
+  /** At 5,000 commands a second this is 13 s, which outlasts a client's retries. */
+  private static final int REMEMBERED_REQUESTS = 65_536;
+
+  private static final int REMEMBERED_ENDINGS = 4_096;
+
+  long commit;
+
+  /** The next origin or task id. */
+  long nextId = 1;
+
+  /** The first commit of this incarnation. */
+  long restoredAt;
+
+  /** The leader's calendar time. Only retention reads it. */
+  long wallMillis;
+
+  /** The lease clock: milliseconds during which the log was being written. */
+  long now;
+
+  long ticks;
+
+  Index<String, TableView> tables = Index.empty(TableView.ORDER);
+  Index<Long, Node> nodes = Index.empty(Node.ORDER);
+  Index<Long, Job> jobs = Index.empty(Job.ORDER);
+  Index<Long, ReplaceLock> locks = Index.empty(ReplaceLock.ORDER);
+
+  Index<String, TableBook> tableBooks = Index.empty(TableBook.ORDER);
+  Index<Long, TaskBook> taskBooks = Index.empty(TaskBook.ORDER);
+  Index<Long, LockBook> lockBooks = Index.empty(LockBook.ORDER);
+  Index<Long, LockPositions> lockPositions = Index.empty(LockPositions.ORDER);
+
+  /** For each lock, the tables at its grant. */
+  Index<Long, Timeline> pinned = Index.empty(Order.byLong(Timeline::commit));
+
+  Memory requests = Memory.of(REMEMBERED_REQUESTS);
+  Memory endedTasks = Memory.of(REMEMBERED_ENDINGS);
+  Memory endedLocks = Memory.of(REMEMBERED_ENDINGS);
+
+  final FileBook files = new FileBook();
+
+  State copy() {
+    State copy = new State();
+    copy.become(this);
+    return copy;
+  }
+
+  private void become(State other) {
+    commit = other.commit;
+    nextId = other.nextId;
+    restoredAt = other.restoredAt;
+    wallMillis = other.wallMillis;
+    now = other.now;
+    ticks = other.ticks;
+    tables = other.tables;
+    nodes = other.nodes;
+    jobs = other.jobs;
+    locks = other.locks;
+    tableBooks = other.tableBooks;
+    taskBooks = other.taskBooks;
+    lockBooks = other.lockBooks;
+    lockPositions = other.lockPositions;
+    pinned = other.pinned;
+    requests = other.requests;
+    endedTasks = other.endedTasks;
+    endedLocks = other.endedLocks;
+    files.become(other.files);
+  }
+
+  /** Runs a step wholly or not at all. */
+  Outcome attempt(Supplier<Outcome> step) {
+    State before = copy();
+    try {
+      return step.get();
+    } catch (Refusal refusal) {
+      become(before);
+      return refusal.outcome();
+    } catch (RuntimeException bug) {
+      // Every replica fails alike, and would fail again on replaying its log.
+      become(before);
+      return new Outcome.Refused(Outcome.Reason.BUG, "The catalog failed: " + bug);
+    }
+  }
+
+  Outcome.Done done() {
+    return new Outcome.Done(commit);
+  }
+
+  Timeline timeline() {
+    return new Timeline(commit, nextId, tables, nodes, jobs, locks);
+  }
+
+  TableView table(String name) {
+    TableView table = tables.find(name);
+    if (table == null) {
+      throw Refusal.notFound("There is no table named " + name);
+    }
+    return table;
+  }
+
+  TableBook book(String table) {
+    return Objects.requireNonNull(tableBooks.find(table));
+  }
+
+  Node node(long session) {
+    Node node = nodes.find(session);
+    if (node == null) {
+      throw new Refusal(Outcome.Reason.EXPIRED, "Session " + session + " has ended");
+    }
+    return node;
+  }
+
+  void put(TableView table) {
+    tables = tables.with(table);
+  }
+
+  void put(TableBook book) {
+    tableBooks = tableBooks.with(book);
+  }
+}

@@ -1,0 +1,253 @@
+package io.varve.timeline;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Streams: their definitions, their topics' identity, and where each partition starts. */
+final class StreamRules {
+  private static final int MAX_PARTITIONS = 10_000;
+  private static final int MAX_STREAMS_A_TABLE = 100;
+  private static final int KEPT_REJECT_FILES = 100;
+
+  private final State state;
+  private final TaskRules tasks;
+  private final FileRules files;
+
+  StreamRules(State state, TaskRules tasks, FileRules files) {
+    this.state = state;
+    this.tasks = tasks;
+    this.files = files;
+  }
+
+  StreamView stream(String table, String name) {
+    StreamView stream = state.table(table).stream(name);
+    if (stream == null) {
+      throw Refusal.notFound("Table " + table + " has no stream named " + name);
+    }
+    return stream;
+  }
+
+  Outcome put(String table, String name, StreamSpec spec) {
+    Definitions.requireName("stream", name);
+    if (spec.topic().isBlank() || spec.tasks() < 1) {
+      throw Refusal.invalid("A stream needs a topic and at least one task");
+    }
+    StreamView old = state.table(table).stream(name);
+    if (old == null || !old.spec().equals(spec)) {
+      // The topic's id is kept, so that a namesake in another cluster is noticed.
+      String topicId =
+          old != null && old.spec().topic().equals(spec.topic()) ? old.topicId() : null;
+      restart(table, new StreamView(name, spec, StreamView.State.STARTING, topicId, 0, null));
+      Refusal.limit(
+          state.table(table).streams().size(), MAX_STREAMS_A_TABLE, "streams on one table");
+    }
+    return state.done();
+  }
+
+  Outcome delete(String name, String stream) {
+    stream(name, stream);
+    tasks.retireIf(name, task -> task.stream().equals(stream));
+    TableView table = state.table(name);
+    state.put(table.withStreams(table.streamIndex().without(stream)));
+    dropRejectFiles(name, stream);
+    TableBook book = state.book(name);
+    state.put(book.withRejects(book.rejectIndex().without(stream)));
+    tasks.balance();
+    return state.done();
+  }
+
+  Outcome reset(String table, String name, Map<Integer, Long> offsets) {
+    StreamView stream = stream(table, name);
+    String topicId = stream.topicId();
+    if (offsets.isEmpty()) {
+      restart(
+          table, new StreamView(name, stream.spec(), StreamView.State.RESETTING, null, 0, null));
+      return state.done();
+    }
+    if (topicId == null || stream.state() != StreamView.State.RUNNING) {
+      throw Refusal.conflict(
+          "Stream " + name + " is not reading a topic: reset it without naming partitions");
+    }
+    new TreeMap<>(offsets)
+        .forEach((partition, offset) -> {
+          if (partition < 0
+              || partition >= stream.partitions()
+              || offset < Command.ResetStream.EARLIEST) {
+            throw Refusal.invalid(
+                "Stream " + name + " has no offset " + offset + " in partition " + partition);
+          }
+          state.put(state.book(table).withOffset(topicId, partition, offset));
+        });
+    tasks.retireIf(
+        table,
+        task ->
+            task.stream().equals(name)
+                && !Collections.disjoint(task.partitions(), offsets.keySet()));
+    update(table, stream);
+    return state.done();
+  }
+
+  Outcome startTask(Command.StartTask command) {
+    TaskBook book = tasks.book(command.task());
+    String table = book.table();
+    Task task = tasks.task(book);
+    StreamView stream = stream(table, task.stream());
+    int partitions = command.ranges().size();
+    String obstacle = obstacleToReading(table, stream, command);
+    if (obstacle != null) {
+      update(
+          table,
+          new StreamView(
+              stream.name(),
+              stream.spec(),
+              StreamView.State.FAILED,
+              stream.topicId(),
+              stream.partitions(),
+              obstacle));
+    } else if (partitions > stream.partitions()) {
+      pinNewPartitions(table, stream, command);
+      update(
+          table,
+          new StreamView(
+              stream.name(),
+              stream.spec(),
+              StreamView.State.RUNNING,
+              command.topicId(),
+              partitions,
+              null));
+    }
+    // Returned and not thrown, because what the task found out must stay.
+    return state.taskBooks.has(task.id())
+        ? new Outcome.TaskStarted(resolveOffsets(table, task, command))
+        : TaskRules.fenced(task.id()).outcome();
+  }
+
+  private @Nullable String obstacleToReading(
+      String table, StreamView stream, Command.StartTask command) {
+    String topic = stream.spec().topic();
+    if (stream.topicId() != null && !stream.topicId().equals(command.topicId())) {
+      return "Topic "
+          + topic
+          + " was recreated, or is in another cluster: its id changed from "
+          + stream.topicId()
+          + " to "
+          + command.topicId()
+          + ". Reset the stream to read the new topic from its start";
+    }
+    if (command.ranges().size() > MAX_PARTITIONS) {
+      return "Topic " + topic + " has more than " + MAX_PARTITIONS + " partitions";
+    }
+    for (StreamView other : state.table(table).streams()) {
+      if (other.state() == StreamView.State.RUNNING
+          && !other.name().equals(stream.name())
+          && command.topicId().equals(other.topicId())) {
+        return "Stream " + other.name() + " already reads topic " + topic + " into this table";
+      }
+    }
+    return null;
+  }
+
+  /**
+   * A partition that appears in a known topic may hold records already, so it starts at its first.
+   */
+  private void pinNewPartitions(String table, StreamView stream, Command.StartTask command) {
+    boolean atEnd =
+        stream.state() == StreamView.State.STARTING
+            && stream.topicId() == null
+            && stream.spec().startAt() == StreamSpec.StartAt.LATEST;
+    TableBook book = state.book(table);
+    for (int partition = 0; partition < command.ranges().size(); partition++) {
+      Command.OffsetRange range = command.ranges().get(partition);
+      if (book.offset(command.topicId(), partition) == null) {
+        book =
+            book.withOffset(
+                command.topicId(), partition, atEnd ? range.latest() : range.earliest());
+      }
+    }
+    state.put(book);
+  }
+
+  /** A task's offsets, with those that a reset left as earliest or latest made definite. */
+  private Map<Integer, Long> resolveOffsets(String table, Task task, Command.StartTask command) {
+    Map<Integer, Long> offsets = new TreeMap<>();
+    for (int partition : task.partitions()) {
+      if (partition >= command.ranges().size()) {
+        throw Refusal.conflict("Kafka did not list partition " + partition + ": ask it again");
+      }
+      long offset = Objects.requireNonNull(state.book(table).offset(command.topicId(), partition));
+      if (offset < 0) {
+        Command.OffsetRange range = command.ranges().get(partition);
+        offset = offset == Command.ResetStream.LATEST ? range.latest() : range.earliest();
+        state.put(state.book(table).withOffset(command.topicId(), partition, offset));
+      }
+      offsets.put(partition, offset);
+    }
+    return offsets;
+  }
+
+  void countRejected(String table, String stream, long count, @Nullable FileRef file) {
+    TableBook book = state.book(table);
+    TableBook.Rejects old = book.rejects(stream);
+    List<FileRef> kept = new ArrayList<>(old.files());
+    if (file != null) {
+      files.refer(file);
+      kept.add(file);
+    }
+    if (kept.size() > KEPT_REJECT_FILES) {
+      files.release(kept.removeFirst());
+    }
+    state.put(
+        book.withRejects(
+            book.rejectIndex().with(new TableBook.Rejects(stream, old.count() + count, kept))));
+  }
+
+  void dropRejectFiles(String table, String stream) {
+    TableBook book = state.book(table);
+    TableBook.Rejects old = book.rejects(stream);
+    old.files().forEach(files::release);
+    state.put(
+        book.withRejects(
+            book.rejectIndex().with(new TableBook.Rejects(stream, old.count(), List.of()))));
+  }
+
+  private void restart(String table, StreamView stream) {
+    tasks.retireIf(table, task -> task.stream().equals(stream.name()));
+    update(table, stream);
+  }
+
+  /** Stores a stream and gives it the tasks that it needs, keeping those that already fit. */
+  private void update(String name, StreamView stream) {
+    TableView table = state.table(name);
+    state.put(table.withStreams(table.streamIndex().with(stream)));
+    Set<List<Integer>> missing = partitionGroups(stream);
+    for (Task task : table.tasks()) {
+      if (task.stream().equals(stream.name()) && !missing.remove(task.partitions())) {
+        tasks.retire(task.id());
+      }
+    }
+    missing.forEach(partitions -> tasks.create(name, stream.name(), 0, partitions));
+    tasks.balance();
+  }
+
+  private static Set<List<Integer>> partitionGroups(StreamView stream) {
+    Set<List<Integer>> groups = new LinkedHashSet<>();
+    if (stream.state() != StreamView.State.FAILED) {
+      int count = Math.clamp(stream.partitions(), 1, stream.spec().tasks());
+      for (int first = 0; first < count; first++) {
+        groups.add(
+            IntStream.iterate(first, next -> next < stream.partitions(), next -> next + count)
+                .boxed()
+                .toList());
+      }
+    }
+    return groups;
+  }
+}

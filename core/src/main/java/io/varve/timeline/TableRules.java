@@ -1,0 +1,82 @@
+package io.varve.timeline;
+
+import io.varve.base.Interval;
+import io.varve.schema.TableSchema;
+import java.time.Duration;
+import java.util.List;
+
+/** Creating, altering and dropping tables, and retention. */
+final class TableRules {
+  private static final int MAX_TABLES = 10_000;
+  private static final int BUCKETS_EXPIRED_A_TICK = 256;
+
+  private final State state;
+  private final StreamRules streams;
+  private final JobRules jobs;
+  private final FileRules files;
+
+  TableRules(State state, StreamRules streams, JobRules jobs, FileRules files) {
+    this.state = state;
+    this.streams = streams;
+    this.jobs = jobs;
+    this.files = files;
+  }
+
+  Outcome put(String name, TableSchema wanted) {
+    Definitions.requireName("table", name);
+    Definitions.requireValid(wanted);
+    TableView old = state.tables.find(name);
+    if (old == null) {
+      Refusal.limit(state.tables.size() + 1, MAX_TABLES, "tables");
+      state.put(
+          new TableView(state.commit, name, wanted, List.of(), List.of(), List.of(), List.of()));
+      state.put(TableBook.empty(name));
+    } else {
+      TableSchema schema = Definitions.alter(old.schema(), wanted);
+      if (!schema.equals(old.schema())) {
+        state.put(
+            new TableView(
+                old.id(), name, schema, old.buckets(), old.streams(), old.tasks(), old.flushes()));
+      }
+    }
+    return state.done();
+  }
+
+  Outcome drop(String name) {
+    state.table(name).streams().forEach(stream -> streams.delete(name, stream.name()));
+    jobs.tableDropped(name);
+    state.table(name).buckets().forEach(bucket -> files.hideInBulk(bucket.committed()));
+    state.tables = state.tables.without(name);
+    state.tableBooks = state.tableBooks.without(name);
+    return state.done();
+  }
+
+  /**
+   * Replaces with nothing the unlocked buckets that lie wholly behind the horizon. Says whether
+   * more may be due.
+   */
+  boolean applyRetention(TableView table) {
+    Duration retention = table.schema().retention();
+    if (retention == null) {
+      return false;
+    }
+    long horizon =
+        table.schema().segmentGranularity().floor(state.wallMillis - retention.toMillis());
+    Timeline timeline = state.timeline();
+    List<Bucket> expired =
+        table.bucketIndex().between(Long.MIN_VALUE, horizon).stream()
+            .filter(bucket -> !bucket.committed().isEmpty())
+            .filter(bucket ->
+                timeline.lockOver(table.name(), new Interval(bucket.start(), bucket.start() + 1))
+                    == null)
+            .limit(BUCKETS_EXPIRED_A_TICK)
+            .toList();
+    if (!expired.isEmpty()) {
+      BucketEditor buckets = new BucketEditor(state, table.name());
+      expired.forEach(bucket ->
+          files.hideInBulk(buckets.replace(bucket.start(), state.commit, state.commit, List.of())));
+      buckets.save();
+    }
+    return expired.size() == BUCKETS_EXPIRED_A_TICK;
+  }
+}
