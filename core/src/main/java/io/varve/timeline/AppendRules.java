@@ -33,7 +33,8 @@ final class AppendRules {
     if (command.seq() <= book.allocate().seq()) {
       return book.allocate().repeat(command.seq());
     }
-    Outcome outcome = state.attempt(() -> new Edit(book).apply(command.buckets(), List.of(), List.of()));
+    Outcome outcome =
+        state.attempt(() -> new Edit(book).apply(command.buckets(), List.of(), List.of()));
     put(tasks.book(book.id()).withAllocate(new Answer(command.seq(), outcome)));
     return outcome;
   }
@@ -61,7 +62,8 @@ final class AppendRules {
   private Outcome commit(TaskBook book, Command.CommitAppend command) {
     Task task = tasks.task(book);
     command.advances().forEach(advance -> advance(book.table(), task, advance));
-    Outcome outcome = new Edit(book).apply(command.successors(), command.segments(), command.unused());
+    Outcome outcome =
+        new Edit(book).apply(command.successors(), command.segments(), command.unused());
     if (command.rejected() > 0) {
       streams.countRejected(
           book.table(), task.stream(), command.rejected(), command.rejectedFile());
@@ -105,7 +107,10 @@ final class AppendRules {
     }
 
     Outcome apply(List<Long> newBuckets, List<Command.Sealed> segments, List<Long> unused) {
-      Refusal.limit(allocations.size() + newBuckets.size() - segments.size() - unused.size(), MAX_PENDING_A_TASK, "pending segments for one task");
+      Refusal.limit(
+          allocations.size() + newBuckets.size() - segments.size() - unused.size(),
+          MAX_PENDING_A_TASK,
+          "pending segments for one task");
       Outcome outcome = new Outcome.Allocated(state.commit, state.nextId);
       // Minting goes first, so that a bucket is not emptied only to be opened again.
       newBuckets.forEach(this::mint);
@@ -119,7 +124,9 @@ final class AppendRules {
     private void mint(long start) {
       Bucket bucket = buckets.open(start);
       long origin = state.nextId++;
-      buckets.put(bucket.with(new Entry(origin, bucket.version(), Entry.Source.STREAM, book.id(), null, 0, 0)));
+      buckets.put(
+          bucket.with(
+              new Entry(origin, bucket.version(), Entry.Source.STREAM, book.id(), null, 0, 0)));
       allocations = allocations.with(new Allocation(origin, start));
     }
 
