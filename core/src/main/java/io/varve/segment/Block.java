@@ -35,6 +35,31 @@ public interface Block {
   /** Decodes the first {@code count} of {@code rows} into the start of {@code out}. */
   void gather(int column, int[] rows, int count, long[] out);
 
+  /**
+   * Lists which of {@code count} rows, starting at {@code from}, hold a value from {@code low} to
+   * {@code high}, and returns how many do. A null row may be listed only if 0 is in that range.
+   *
+   * @param work room for {@code count} values
+   */
+  default int select(
+      int column, int from, int count, long low, long high, int[] rows, long[] work) {
+    read(column, from, count, work);
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      rows[kept] = from + i;
+      kept += oneIfWithin(work[i], low, high);
+    }
+    return kept;
+  }
+
+  /** 1 if a value is in a range that is not empty, else 0, without a branch to mispredict. */
+  static int oneIfWithin(long value, long low, long high) {
+    long offset = value - low;
+    long span = high - low;
+    long borrow = (~span & offset) | (~(span ^ offset) & (span - offset));
+    return (int) (~borrow >>> 63);
+  }
+
   /** False promises that no row is null, so that a kernel need not ask again. */
   boolean hasNulls(int column);
 

@@ -1,6 +1,9 @@
 package io.varve.query.plan;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.base.ErrorCode;
+import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -16,7 +19,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The division of time into the periods of a {@link Expr.TimeFloor}. Immutable.
+ * The division of time into the periods of a {@link Expr.TimeFloor}. Thread-safe.
  *
  * <p>A period with days or months follows the zone's calendar, so a day may last 23 or 25 hours. A
  * period that divides an hour follows the zone's clock face. Any other is a fixed length of elapsed
@@ -28,12 +31,29 @@ public abstract sealed class TimeBuckets {
   private static final long DAY = 24 * HOUR;
   private static final long MEAN_MONTH = 2_629_746_000L;
   private static final LocalDateTime EPOCH = LocalDateTime.of(1970, 1, 1, 0, 0);
+  private static final int MAX_SHARED = 1024;
+  private static final Cache<Key, TimeBuckets> SHARED =
+      Caffeine.newBuilder().maximumSize(MAX_SHARED).executor(Runnable::run).build();
 
   /** The start of the period that holds a time. */
   public abstract long floor(long time);
 
   /** The start of the period after the one that holds a time. */
   public abstract long next(long time);
+
+  /** The period that holds a time. */
+  public Interval bucketOf(long time) {
+    return new Interval(floor(time), next(time));
+  }
+
+  /** The division that an expression floors by, shared by all queries that use it. */
+  public static TimeBuckets of(Expr.TimeFloor floor) {
+    return SHARED.get(
+        new Key(floor.period(), floor.origin(), floor.zone()),
+        key -> of(key.period(), key.origin(), key.zone()));
+  }
+
+  private record Key(String period, @Nullable Long origin, String zone) {}
 
   /** Fails with {@code SQL_INVALID} for an unknown zone or a period that is not positive. */
   public static TimeBuckets of(String period, @Nullable Long origin, String zone) {
@@ -62,10 +82,12 @@ public abstract sealed class TimeBuckets {
     long length = Math.addExact(date.get(ChronoUnit.DAYS) * DAY, millis);
     boolean steady = zone.getRules().isFixedOffset();
     if (date.toTotalMonths() > 0 || (!steady && !date.isZero())) {
-      return new Calendar(start, date.toTotalMonths(), length, zone);
+      long months = date.toTotalMonths();
+      long usual = Math.addExact(Math.multiplyExact(months, MEAN_MONTH), length);
+      return new Remembering(new Calendar(start, months, length, zone), usual);
     }
     return !steady && origin == null && HOUR % length == 0
-        ? new ClockFace(length, zone.getRules())
+        ? new Remembering(new ClockFace(length, zone.getRules()), length)
         : new Elapsed(length, Math.floorMod(anchor, length));
   }
 
@@ -94,6 +116,57 @@ public abstract sealed class TimeBuckets {
     @Override
     public long next(long time) {
       return Math.addExact(floor(time), length);
+    }
+
+    @Override
+    public Interval bucketOf(long time) {
+      long start = floor(time);
+      return new Interval(start, Math.addExact(start, length));
+    }
+  }
+
+  /**
+   * Keeps recent periods, since a zone's rules are slow to consult. Threads share the array without
+   * a lock: its entries are immutable, and losing one only repeats the work.
+   */
+  private static final class Remembering extends TimeBuckets {
+    private static final int SIZE = 1024;
+
+    private final TimeBuckets source;
+    private final long usualLength;
+    private final @Nullable Interval[] recent = new Interval[SIZE];
+
+    Remembering(TimeBuckets source, long usualLength) {
+      this.source = source;
+      this.usualLength = usualLength;
+    }
+
+    @Override
+    public long floor(long time) {
+      return bucketOf(time).start();
+    }
+
+    @Override
+    public long next(long time) {
+      return bucketOf(time).end();
+    }
+
+    @Override
+    public Interval bucketOf(long time) {
+      int slot = slotOf(time);
+      for (int back = 0; back < 2; back++) {
+        Interval known = recent[(slot - back) & (SIZE - 1)];
+        if (known != null && known.contains(time)) {
+          return known;
+        }
+      }
+      Interval bucket = source.bucketOf(time);
+      recent[slotOf(bucket.start())] = bucket;
+      return bucket;
+    }
+
+    private int slotOf(long time) {
+      return (int) Math.floorDiv(time, usualLength) & (SIZE - 1);
     }
   }
 

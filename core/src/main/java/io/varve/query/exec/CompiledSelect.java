@@ -1,0 +1,137 @@
+package io.varve.query.exec;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.Interval;
+import io.varve.base.VarveException;
+import io.varve.query.exec.group.Grouper;
+import io.varve.query.exec.kernel.Bindings;
+import io.varve.query.exec.read.Exprs;
+import io.varve.query.exec.read.ReadPlan;
+import io.varve.query.exec.read.Span;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.FunctionLibrary;
+import io.varve.query.plan.Params;
+import io.varve.query.plan.Select;
+import io.varve.query.plan.SortKey;
+import io.varve.query.plan.Value;
+import io.varve.schema.ColumnType;
+import io.varve.segment.Block;
+import io.varve.segment.RowBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A stage that is ready to run with any constants. Thread-safe, and worth caching. */
+public final class CompiledSelect {
+  private final Select select;
+  private final FunctionLibrary functions;
+  private final ReadPlan fast;
+  private final ReadPlan plain;
+  private final int[] groupColumns;
+
+  private CompiledSelect(Select select, int width, FunctionLibrary functions) {
+    this.select = select;
+    this.functions = functions;
+    fast = new ReadPlan(select, width, true);
+    plain = new ReadPlan(select, width, false);
+    List<Expr> results = new ArrayList<>(select.outputs());
+    select.order().stream().map(SortKey::expr).forEach(results::add);
+    if (select.having() != null) {
+      results.add(select.having());
+    }
+    groupColumns = Exprs.columns(results).keySet().stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  /** Compiles a stage over rows of the {@code input} types. */
+  public static CompiledSelect compile(
+      Select select, List<ColumnType> input, FunctionLibrary functions) {
+    if (select.groupBy().size() > Grouper.MAX_KEYS) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE, "GROUP BY has more than " + Grouper.MAX_KEYS + " keys");
+    }
+    TypeCheck.check(select, input);
+    return new CompiledSelect(select, input.size(), functions);
+  }
+
+  /** The value of an expression that reads no column. */
+  public static Value evaluate(Expr constant, Params params, FunctionLibrary functions) {
+    return new Bindings(params, functions).valueOf(constant);
+  }
+
+  public Select select() {
+    return select;
+  }
+
+  /** The times of the rows that the filter can pass. It may be empty. */
+  public Interval timeRange(Params params) {
+    Span window = fast.pushdown().window(bind(params));
+    if (window == null) {
+      return Interval.ALL;
+    }
+    long end = window.high() == Long.MAX_VALUE ? Long.MAX_VALUE : window.high() + 1;
+    return window.isEmpty() ? new Interval(0, 0) : new Interval(window.low(), end);
+  }
+
+  /** The slots of the rows that the filter can pass. There may be none. */
+  public long slots(Params params, int keyColumn) {
+    return fast.pushdown().slots(bind(params), keyColumn);
+  }
+
+  /**
+   * Whether each group's rows share one value of a column. Scans that divide the rows by that
+   * column then hold whole groups, and may use {@link Scan#writeWholeGroups}.
+   */
+  public boolean groupsBy(int column) {
+    for (Expr key : select.groupBy()) {
+      Expr.ColumnRef plainKey = Exprs.asColumn(key);
+      // The two zeros of a double are one group, but lie in different slots.
+      if (plainKey != null && plainKey.index() == column && key.type() != ColumnType.DOUBLE) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether a scan can skip more if it gets the newest segments first, instead of the oldest. */
+  public boolean prefersNewestFirst() {
+    return ordersRowsByTime() && select.order().getFirst().descending();
+  }
+
+  boolean ordersRowsByTime() {
+    return !select.grouped()
+        && !select.order().isEmpty()
+        && Exprs.isTime(select.order().getFirst().expr());
+  }
+
+  public Scan open(Params params, Limits limits) {
+    return new Scan(this, bind(params), limits, null);
+  }
+
+  /**
+   * Opens a scan that hands its result to {@code sink} in pieces, the last at {@link Scan#finish}.
+   * Unless the stage groups or sorts, it holds only one piece, however many rows there are.
+   */
+  public Scan stream(Params params, Limits limits, Consumer<RowBatch> sink) {
+    return new Scan(this, bind(params), limits, sink);
+  }
+
+  /** Runs the whole stage on one block, such as the result of the stage before. */
+  public RowBatch run(Params params, Limits limits, Block input) {
+    Scan scan = open(params, limits);
+    scan.add(input);
+    return scan.finish();
+  }
+
+  private Bindings bind(Params params) {
+    return new Bindings(params, functions);
+  }
+
+  ReadPlan readPlan(boolean fastPaths) {
+    return fastPaths ? fast : plain;
+  }
+
+  /** The keys and aggregates that HAVING, the outputs and ORDER BY read, in ascending order. */
+  int[] groupColumns() {
+    return groupColumns;
+  }
+}

@@ -1,0 +1,78 @@
+package io.varve.query.exec;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+
+/**
+ * What one scan may spend. It checks after every few thousand rows, and fails at the first excess.
+ *
+ * @param deadlineNanos a reading of {@link System#nanoTime}, or {@link #NO_DEADLINE}
+ * @param maxBytes the memory for groups, distinct values, sketches and collected rows
+ * @param maxRows the most rows in a result that is not streamed
+ * @param fastPaths false turns off projections and all pruning, to check that they change no answer
+ */
+public record Limits(
+    long deadlineNanos,
+    long maxBytes,
+    int maxGroups,
+    int maxRows,
+    BooleanSupplier cancelled,
+    boolean fastPaths) {
+  public static final long NO_DEADLINE = Long.MAX_VALUE;
+  public static final long DEFAULT_MAX_BYTES = 256L << 20;
+  public static final int DEFAULT_MAX_GROUPS = 2_000_000;
+  public static final int DEFAULT_MAX_ROWS = 1_000_000;
+
+  public static final Limits NONE =
+      new Limits(
+          NO_DEADLINE, Long.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE, () -> false, true);
+
+  /** The default limits, with a deadline that starts now. */
+  public static Limits within(Duration timeout) {
+    return new Limits(
+        System.nanoTime() + timeout.toNanos(),
+        DEFAULT_MAX_BYTES,
+        DEFAULT_MAX_GROUPS,
+        DEFAULT_MAX_ROWS,
+        () -> false,
+        true);
+  }
+
+  public Limits cancelledBy(BooleanSupplier signal) {
+    return new Limits(deadlineNanos, maxBytes, maxGroups, maxRows, signal, fastPaths);
+  }
+
+  public Limits withoutFastPaths() {
+    return new Limits(deadlineNanos, maxBytes, maxGroups, maxRows, cancelled, false);
+  }
+
+  void check(long bytes, int groups, long rows) {
+    if (cancelled.getAsBoolean()) {
+      throw new VarveException(ErrorCode.CANCELLED, "The query was cancelled");
+    }
+    if (deadlineNanos != NO_DEADLINE && System.nanoTime() - deadlineNanos > 0) {
+      throw new VarveException(ErrorCode.TIMEOUT, "The query ran past its timeout");
+    }
+    if (groups > maxGroups) {
+      throw tooLarge(
+          "The query has more than " + maxGroups + " groups: narrow its filter, or group by less");
+    }
+    if (rows > maxRows) {
+      throw tooLarge(
+          "The result has more than " + maxRows + " rows: narrow its filter, or add a LIMIT");
+    }
+    if (bytes > maxBytes) {
+      throw tooLarge(
+          "The query needs more than "
+              + maxBytes
+              + " bytes of memory: narrow its filter, group by less,"
+              + " or count distinct values approximately");
+    }
+  }
+
+  private static VarveException tooLarge(String message) {
+    return new VarveException(ErrorCode.TOO_LARGE, message);
+  }
+}

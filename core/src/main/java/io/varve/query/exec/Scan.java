@@ -1,0 +1,201 @@
+package io.varve.query.exec;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.varve.query.exec.kernel.Bindings;
+import io.varve.query.exec.kernel.Scratch;
+import io.varve.query.exec.kernel.StringPool;
+import io.varve.query.exec.kernel.Workspace;
+import io.varve.query.exec.read.InputReader;
+import io.varve.query.exec.read.Span;
+import io.varve.query.exec.read.Tags;
+import io.varve.schema.Slots;
+import io.varve.segment.Block;
+import io.varve.segment.RowBatch;
+import io.varve.segment.Segment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a stage: add rows and other scans' partial results in any order, then end it with
+ * {@link #finish}, {@link #writePartial} or {@link #writeWholeGroups}.
+ *
+ * <p>One thread at a time may use it. It copies what it needs from a segment before {@code add}
+ * returns. A scan that failed or is no longer wanted is simply dropped.
+ */
+public final class Scan {
+  private final CompiledSelect stage;
+  private final Limits limits;
+  private final Workspace workspace;
+  private final Results results;
+  private @Nullable InputReader reader;
+  private int keyColumn = -1;
+  private long slots = Slots.ALL;
+  private long segments;
+  private long blocks;
+  private ScanStats earlier = ScanStats.NONE;
+  private boolean ended;
+
+  Scan(CompiledSelect stage, Bindings bindings, Limits limits, @Nullable Consumer<RowBatch> sink) {
+    this.stage = stage;
+    this.limits = limits;
+    workspace = new Workspace(bindings, new StringPool(), Scratch.borrow());
+    results = new Results(stage, workspace, limits, sink);
+  }
+
+  /**
+   * From now on, takes only the rows whose key lies in these slots. Without a key column (-1) it
+   * takes all. A change starts a new reader, so add the inputs of one restriction together.
+   */
+  public void restrictTo(int column, long wanted) {
+    long effective = column < 0 ? Slots.ALL : wanted;
+    if (effective != slots || (column != keyColumn && effective != Slots.ALL)) {
+      retireReader();
+      keyColumn = column;
+      slots = effective;
+    }
+  }
+
+  public void add(Segment segment) {
+    read(segment, results.usefulTimes(), 0, 1);
+  }
+
+  /**
+   * Adds one of {@code parts} equal shares of a segment's work. Together they add each row once.
+   */
+  public void add(Segment segment, int part, int parts) {
+    // Every share must divide the same ranges, whatever its own scan has learned to skip.
+    read(segment, parts == 1 ? results.usefulTimes() : Span.ALL, part, parts);
+  }
+
+  private void read(Segment segment, Span useful, int part, int parts) {
+    segments += part == 0 ? 1 : 0;
+    reader().read(segment, useful, part, parts);
+    flushIfRowsCount();
+  }
+
+  public void add(Block block) {
+    read(block, null);
+  }
+
+  /** Adds the rows whose tag is visible. The others raise no error. */
+  public void add(Block block, int[] tagOfRow, boolean[] visibleTags) {
+    read(block, new Tags(tagOfRow, visibleTags));
+  }
+
+  private void read(Block block, @Nullable Tags tags) {
+    blocks++;
+    reader().read(block, tags);
+    flushIfRowsCount();
+  }
+
+  /** A LIMIT on plain rows can stop the scan, but only once they have reached it. */
+  private void flushIfRowsCount() {
+    if (!stage.select().grouped()) {
+      reader().flush();
+    }
+  }
+
+  /** How many rows adding a segment would look at. It seeks, but decodes nothing. */
+  public long cost(Segment segment) {
+    return reader().cost(segment);
+  }
+
+  public long cost(Block block) {
+    return reader().cost(block);
+  }
+
+  /** Whether a LIMIT is reached, so that more input would change nothing. */
+  public boolean done() {
+    return results.full();
+  }
+
+  /** Adds all that another scan of the same stage and constants has found, and ends that scan. */
+  public void merge(Scan other) {
+    ByteBuf partial = Unpooled.buffer();
+    try {
+      other.writePartial(partial);
+      mergePartial(partial);
+    } finally {
+      partial.release();
+    }
+  }
+
+  /** Adds what another scan wrote. */
+  public void mergePartial(ByteBuf in) {
+    requireOpen();
+    earlier = earlier.plus(ScanStats.read(in));
+    results.merge(in);
+  }
+
+  /** Ends the scan, writing what it found for {@link #mergePartial}. */
+  public void writePartial(ByteBuf out) {
+    retireReader();
+    earlier.write(out);
+    results.write(out);
+    end();
+  }
+
+  /**
+   * As {@link #writePartial}, for a scan that has seen all the rows of each of its groups: it is
+   * the only scan, or see {@link CompiledSelect#groupsBy}. It applies HAVING and the LIMIT first,
+   * so a top-N sends N rows instead of every group.
+   */
+  public void writeWholeGroups(ByteBuf out) {
+    retireReader();
+    results.closeGroups();
+    writePartial(out);
+  }
+
+  /** Ends the scan with its result. A streaming scan's rows all go to its sink instead. */
+  public RowBatch finish() {
+    retireReader();
+    RowBatch rows = results.finish();
+    end();
+    return rows;
+  }
+
+  /** What it has read so far. It may be asked after the end. */
+  public ScanStats stats() {
+    if (reader == null) {
+      return earlier;
+    }
+    List<ScanStats.ProjectionUse> uses = new ArrayList<>();
+    reader.forEachProjection((shape, rows) ->
+        uses.add(new ScanStats.ProjectionUse(shape.grainMillis(), shape.groupedBy(), rows)));
+    return earlier.plus(new ScanStats(segments, blocks, reader.rawRows(), uses));
+  }
+
+  private InputReader reader() {
+    requireOpen();
+    if (reader == null) {
+      reader =
+          new InputReader(stage.readPlan(limits.fastPaths()), workspace, results, keyColumn, slots);
+    }
+    return reader;
+  }
+
+  private void retireReader() {
+    requireOpen();
+    if (reader != null) {
+      reader.flush();
+      earlier = stats();
+      reader = null;
+      segments = 0;
+      blocks = 0;
+    }
+  }
+
+  private void end() {
+    ended = true;
+    workspace.scratch().release();
+  }
+
+  private void requireOpen() {
+    if (ended) {
+      throw new IllegalStateException("The scan has ended");
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package io.varve.query.exec.group;
+
+import io.netty.buffer.ByteBuf;
+import io.varve.query.exec.kernel.Cells;
+import io.varve.query.exec.kernel.KeptStrings;
+import io.varve.query.exec.kernel.Kernel;
+import io.varve.query.exec.kernel.Workspace;
+import io.varve.query.plan.Expr;
+import io.varve.schema.ColumnType;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The keys of every group, as tuples of longs: first a word with a null flag for each key, then the
+ * keys, where a null is 0 and a string is its kept id.
+ */
+final class GroupKeys {
+  private static final long[] NO_NULLS = new long[Cells.CAPACITY];
+
+  private final List<Expr> keys;
+  private final Workspace workspace;
+  private final KeptStrings kept;
+  private final GroupTable table;
+  private final long[][] words;
+  private final long[][] buffers;
+
+  GroupKeys(List<Expr> keys, Workspace workspace, KeptStrings kept) {
+    this.keys = keys;
+    this.workspace = workspace;
+    this.kept = kept;
+    table = new GroupTable(keys.size() + 1);
+    words = new long[keys.size() + 1][];
+    buffers = new long[keys.size() + 1][];
+    Arrays.setAll(buffers, _ -> workspace.scratch().cells().values);
+  }
+
+  /** Without keys there is always one group. */
+  int groups() {
+    return keys.isEmpty() ? 1 : table.size();
+  }
+
+  int capacity() {
+    return keys.isEmpty() ? 1 : table.capacity();
+  }
+
+  long bytes() {
+    return table.bytes();
+  }
+
+  private boolean isString(int key) {
+    return keys.get(key).type() == ColumnType.STRING;
+  }
+
+  void assign(List<Kernel> kernels, int rows, Assignment assignment) {
+    if (keys.isEmpty()) {
+      assignment.assignAll(rows);
+      return;
+    }
+    words[0] = NO_NULLS;
+    int firstVarying = 1;
+    for (int key = 0; key < keys.size(); key++) {
+      Cells cells = kernels.get(key).evaluate(rows, null);
+      words[key + 1] = cells.values;
+      if (isString(key)) {
+        kept.keep(cells.values, cells.nulls, rows, buffers[key + 1], 0);
+        words[key + 1] = buffers[key + 1];
+      }
+      if (cells.nulls != null) {
+        flagNulls(key, cells.nulls, rows);
+        firstVarying = 0;
+      }
+    }
+    assignment.assign(table, words, firstVarying, rows);
+  }
+
+  private void flagNulls(int key, boolean[] nulls, int rows) {
+    for (int row = 0; row < rows; row++) {
+      buffers[0][row] = words[0][row] | (nulls[row] ? 1L << key : 0);
+      buffers[key + 1][row] = nulls[row] ? 0 : words[key + 1][row];
+    }
+    words[0] = buffers[0];
+    words[key + 1] = buffers[key + 1];
+  }
+
+  private static boolean isNull(long flags, int key) {
+    return (flags >>> key & 1) != 0;
+  }
+
+  /** Puts one key of {@code count} groups at the start of {@code out}, whose nulls are unset. */
+  void load(int key, int from, int count, Cells out) {
+    boolean text = isString(key);
+    for (int i = 0; i < count; i++) {
+      boolean missing = isNull(table.word(from + i, 0), key);
+      if (missing || out.nulls != null) {
+        out.writableNulls(i)[i] = missing;
+      }
+      long value = table.word(from + i, key + 1);
+      out.values[i] = text && !missing ? workspace.strings().idOf(kept.pool().text(value)) : value;
+    }
+  }
+
+  void write(ByteBuf out) {
+    out.writeIntLE(table.size());
+    for (int group = 0; group < table.size(); group++) {
+      for (int position = 0; position < words.length; position++) {
+        out.writeLongLE(table.word(group, position));
+      }
+    }
+  }
+
+  /** Adds the groups that another scan wrote, and returns our number for each. */
+  int[] merge(ByteBuf in, int[] stringIds) {
+    int[] groups = new int[in.readIntLE()];
+    int[] numbers = new int[Math.min(groups.length, Cells.CAPACITY)];
+    for (int from = 0; from < groups.length; from += Cells.CAPACITY) {
+      int count = Math.min(groups.length - from, Cells.CAPACITY);
+      for (int row = 0; row < count; row++) {
+        readTuple(in, stringIds, row);
+      }
+      table.number(buffers, Assignment.EVERY_ROW, count, numbers);
+      System.arraycopy(numbers, 0, groups, from, count);
+    }
+    return keys.isEmpty() ? new int[] {0} : groups;
+  }
+
+  private void readTuple(ByteBuf in, int[] stringIds, int row) {
+    long flags = in.readLongLE();
+    buffers[0][row] = flags;
+    for (int key = 0; key < keys.size(); key++) {
+      long value = in.readLongLE();
+      buffers[key + 1][row] = isString(key) && !isNull(flags, key) ? stringIds[(int) value] : value;
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package io.varve.query.exec.group;
+
+import io.netty.buffer.ByteBuf;
+import io.varve.query.exec.kernel.Cells;
+import io.varve.query.exec.kernel.KeptStrings;
+import io.varve.query.exec.kernel.Kernel;
+import io.varve.query.exec.kernel.Kernels;
+import io.varve.query.exec.kernel.StringPool;
+import io.varve.query.exec.kernel.Workspace;
+import io.varve.query.plan.Aggregate;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
+import io.varve.rpc.Wire;
+import io.varve.schema.ColumnType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/** The groups of one scan. Raw rows, projections' rows and other scans' groups all add to them. */
+public final class Grouper {
+  /** A group's null flags share one word. */
+  public static final int MAX_KEYS = Long.SIZE;
+
+  private final Select select;
+  private final Workspace workspace;
+  private final KeptStrings kept;
+  private final GroupKeys keys;
+  private final Assignment assignment;
+  private final List<Accumulator> accumulators = new ArrayList<>();
+  private int capacity;
+
+  public Grouper(Select select, Workspace workspace, boolean findRuns) {
+    this.select = select;
+    this.workspace = workspace;
+    kept = new KeptStrings(workspace.strings());
+    keys = new GroupKeys(select.groupBy(), workspace, kept);
+    assignment = new Assignment(workspace.scratch(), findRuns);
+    for (Aggregate aggregate : select.aggregates()) {
+      accumulators.add(accumulatorOf(aggregate));
+    }
+    makeRoom();
+  }
+
+  private Accumulator accumulatorOf(Aggregate aggregate) {
+    ColumnType type = aggregate.argumentType();
+    boolean text = type == ColumnType.STRING;
+    boolean max = aggregate.kind() == Aggregate.Kind.MAX;
+    return switch (aggregate.kind()) {
+      case COUNT -> distinctIfAsked(aggregate, new Count());
+      case SUM -> distinctIfAsked(aggregate, sumOf(type));
+      case AVG -> distinctIfAsked(aggregate, new Average(sumOf(type), new Count()));
+      case MIN, MAX ->
+          text
+              ? new StringExtreme(workspace.strings(), max)
+              : new NumberExtreme(type == ColumnType.DOUBLE, max);
+      case APPROX_COUNT_DISTINCT -> new Sketches.DistinctCount(text ? workspace.strings() : null);
+      case APPROX_QUANTILE ->
+          distinctIfAsked(aggregate, new Sketches.Quantile(type, aggregate.fraction()));
+    };
+  }
+
+  private static Sum sumOf(ColumnType type) {
+    return type == ColumnType.DOUBLE ? new DoubleSum() : new LongSum();
+  }
+
+  private Accumulator distinctIfAsked(Aggregate aggregate, Accumulator inner) {
+    boolean text = aggregate.argumentType() == ColumnType.STRING;
+    return aggregate.distinct()
+        ? new Distinct(inner, text ? kept : null, workspace.scratch())
+        : inner;
+  }
+
+  private void makeRoom() {
+    if (capacity < keys.capacity()) {
+      capacity = keys.capacity();
+      for (Accumulator accumulator : accumulators) {
+        accumulator.grow(capacity);
+      }
+    }
+  }
+
+  /** Returns what adds a batch of so many rows, from the inputs that {@code kernels} read. */
+  public IntConsumer feed(Kernels kernels, List<AggregateInput> inputs) {
+    List<Kernel> keyKernels = new ArrayList<>();
+    for (Expr key : select.groupBy()) {
+      keyKernels.add(kernels.buildCanonical(key));
+    }
+    List<OperandKernels> operands = new ArrayList<>();
+    for (int i = 0; i < inputs.size(); i++) {
+      operands.add(
+          new OperandKernels(
+              select.aggregates().get(i), inputs.get(i), kernels, workspace.scratch()));
+    }
+    return rows -> {
+      keys.assign(keyKernels, rows, assignment);
+      makeRoom();
+      for (int i = 0; i < operands.size(); i++) {
+        accumulators.get(i).add(assignment, operands.get(i).evaluate(rows));
+      }
+    };
+  }
+
+  public int groups() {
+    return keys.groups();
+  }
+
+  public long bytes() {
+    long bytes = keys.bytes() + kept.pool().bytes();
+    for (Accumulator accumulator : accumulators) {
+      bytes += accumulator.bytes();
+    }
+    return bytes;
+  }
+
+  /** Puts a column of {@code count} groups in {@code out}. The keys precede the aggregates. */
+  public void load(int column, int from, int count, Cells out) {
+    out.nulls = null;
+    int aggregate = column - select.groupBy().size();
+    if (aggregate < 0) {
+      keys.load(column, from, count, out);
+    } else {
+      accumulators.get(aggregate).results(from, count, out);
+    }
+  }
+
+  public void write(ByteBuf out) {
+    StringPool strings = kept.pool();
+    out.writeIntLE(strings.size());
+    for (int id = 0; id < strings.size(); id++) {
+      Wire.writeString(out, strings.text(id));
+    }
+    keys.write(out);
+    for (Accumulator accumulator : accumulators) {
+      accumulator.write(groups(), out);
+    }
+  }
+
+  /** Adds the groups that another scan of the same stage wrote. */
+  public void merge(ByteBuf in) {
+    int[] stringIds = new int[in.readIntLE()];
+    for (int i = 0; i < stringIds.length; i++) {
+      stringIds[i] = kept.pool().idOf(Wire.readString(in));
+    }
+    var renumbering = new Accumulator.Renumbering(keys.merge(in, stringIds), stringIds);
+    makeRoom();
+    for (Accumulator accumulator : accumulators) {
+      accumulator.merge(in, renumbering);
+    }
+  }
+}

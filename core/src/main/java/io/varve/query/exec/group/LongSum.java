@@ -1,0 +1,134 @@
+package io.varve.query.exec.group;
+
+import io.netty.buffer.ByteBuf;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.query.exec.kernel.Cells;
+import java.util.Arrays;
+
+/**
+ * An exact SUM of longs. A total is {@code wraps * 2^64 + sums}, so it may pass beyond a long and
+ * come back, and the outcome doesn't depend on the order of rows or on how they were divided.
+ */
+final class LongSum implements Sum {
+  private static final int UNSEEN = 0;
+  private static final int FITS = 1;
+  private static final int WRAPPED = 2;
+
+  private long[] sums = {};
+  private boolean[] seen = {};
+
+  /** Empty until a sum first wraps. */
+  private long[] wraps = {};
+
+  @Override
+  public void grow(int capacity) {
+    sums = Arrays.copyOf(sums, capacity);
+    seen = Arrays.copyOf(seen, capacity);
+  }
+
+  @Override
+  public void add(Assignment groups, Operands operands) {
+    long[] values = operands.values();
+    long[] factors = operands.factors();
+    if (factors != null || operands.skip() != null) {
+      int[] groupOfRow = groups.groupOfRow();
+      for (int row = 0; row < groups.rows(); row++) {
+        if (operands.takes(row)) {
+          addProduct(groupOfRow[row], values[row], factors == null ? 1 : factors[row]);
+        }
+      }
+      return;
+    }
+    long[] sumsOfRuns = groups.sumsOfRuns(values);
+    if (sumsOfRuns != null) {
+      addEach(groups.groupOfRun(), sumsOfRuns, groups.runs());
+    } else {
+      addEach(groups.groupOfRow(), values, groups.rows());
+    }
+  }
+
+  private void addEach(int[] groups, long[] values, int count) {
+    for (int i = 0; i < count; i++) {
+      addTo(groups[i], values[i]);
+    }
+  }
+
+  private void addTo(int group, long value) {
+    long before = sums[group];
+    long after = before + value;
+    sums[group] = after;
+    seen[group] = true;
+    if (((before ^ after) & (value ^ after)) < 0) {
+      wrap(group, value < 0 ? -1 : 1);
+    }
+  }
+
+  private void addProduct(int group, long value, long factor) {
+    long low = value * factor;
+    addTo(group, low);
+    long beyond = Math.multiplyHigh(value, factor) - (low >> 63);
+    if (beyond != 0) {
+      wrap(group, beyond);
+    }
+  }
+
+  private void wrap(int group, long times) {
+    if (wraps.length < sums.length) {
+      wraps = Arrays.copyOf(wraps, sums.length);
+    }
+    wraps[group] += times;
+  }
+
+  private long wrapsOf(int group) {
+    return group < wraps.length ? wraps[group] : 0;
+  }
+
+  @Override
+  public double asDouble(int group) {
+    return wrapsOf(group) * 0x1p64 + (double) sums[group];
+  }
+
+  @Override
+  public void write(int groups, ByteBuf out) {
+    for (int group = 0; group < groups; group++) {
+      int state = !seen[group] ? UNSEEN : wrapsOf(group) == 0 ? FITS : WRAPPED;
+      out.writeByte(state).writeLongLE(sums[group]);
+      if (state == WRAPPED) {
+        out.writeLongLE(wraps[group]);
+      }
+    }
+  }
+
+  @Override
+  public void merge(ByteBuf in, Renumbering renumbering) {
+    for (int group : renumbering.groups()) {
+      int state = in.readByte();
+      long sum = in.readLongLE();
+      if (state != UNSEEN) {
+        addTo(group, sum);
+      }
+      if (state == WRAPPED) {
+        wrap(group, in.readLongLE());
+      }
+    }
+  }
+
+  @Override
+  public void results(int from, int count, Cells out) {
+    for (int group = from; group < from + count; group++) {
+      if (wrapsOf(group) != 0) {
+        throw new VarveException(
+            ErrorCode.ARITHMETIC,
+            "BIGINT overflow in SUM, which is about " + asDouble(group) + ": cast to DOUBLE first");
+      }
+    }
+    System.arraycopy(sums, from, out.values, 0, count);
+    out.nullUnless(seen, from, count);
+  }
+
+  @Override
+  public long bytes() {
+    return (long) sums.length * (Long.BYTES + 1) + (long) wraps.length * Long.BYTES;
+  }
+}

@@ -1,0 +1,175 @@
+package io.varve.query.exec.kernel;
+
+import io.varve.query.plan.ScalarFunction;
+import io.varve.schema.ColumnType;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls a function for each row. If the only argument that varies is a string, it calls it once for
+ * each distinct string instead.
+ */
+final class CallKernel implements Kernel, ScalarFunction.Arguments, ScalarFunction.Result {
+  private static final int NO_ARGUMENT = -1;
+  private static final byte UNKNOWN = 0;
+  private static final byte KNOWN = 1;
+  private static final byte KNOWN_NULL = 2;
+
+  private final ScalarFunction function;
+  private final List<Kernel> arguments;
+  private final List<ColumnType> types;
+  private final StringPool strings;
+  private final Cells out;
+  private final Cells[] inputs;
+  private final int memoArgument;
+
+  private byte[] memoStates = {};
+  private long[] memoValues = {};
+  private int memoEpoch;
+
+  private int currentRow;
+  private boolean resultMissing;
+  private long result;
+
+  CallKernel(
+      ScalarFunction function,
+      List<Kernel> arguments,
+      List<ColumnType> types,
+      StringPool strings,
+      Cells out) {
+    this.function = function;
+    this.arguments = arguments;
+    this.types = types;
+    this.strings = strings;
+    this.out = out;
+    this.inputs = new Cells[arguments.size()];
+    this.memoArgument = soleVaryingString(arguments, types);
+  }
+
+  private static int soleVaryingString(List<Kernel> arguments, List<ColumnType> types) {
+    int found = NO_ARGUMENT;
+    for (int i = 0; i < arguments.size(); i++) {
+      if (!(arguments.get(i) instanceof Constant)) {
+        if (found != NO_ARGUMENT || types.get(i) != ColumnType.STRING) {
+          return NO_ARGUMENT;
+        }
+        found = i;
+      }
+    }
+    return found;
+  }
+
+  @Override
+  public Cells evaluate(int rows, boolean @Nullable [] skip) {
+    for (int i = 0; i < inputs.length; i++) {
+      inputs[i] = arguments.get(i).evaluate(rows, skip);
+    }
+    if (memoArgument != NO_ARGUMENT) {
+      prepareMemo();
+    }
+    boolean[] nulls = out.writableNulls(0);
+    boolean anyNull = false;
+    for (int row = 0; row < rows; row++) {
+      if (skip == null || !skip[row]) {
+        computeOrRecall(row);
+        out.values[row] = result;
+        nulls[row] = resultMissing;
+        anyNull |= resultMissing;
+      }
+    }
+    out.nulls = anyNull ? nulls : null;
+    return out;
+  }
+
+  private void prepareMemo() {
+    if (memoEpoch != strings.epoch()) {
+      memoEpoch = strings.epoch();
+      Arrays.fill(memoStates, UNKNOWN);
+    }
+    if (memoStates.length < strings.size()) {
+      memoStates = Arrays.copyOf(memoStates, 2 * strings.size());
+      memoValues = Arrays.copyOf(memoValues, memoStates.length);
+    }
+  }
+
+  private void computeOrRecall(int row) {
+    if (memoArgument == NO_ARGUMENT || inputs[memoArgument].isNull(row)) {
+      compute(row);
+      return;
+    }
+    int id = (int) inputs[memoArgument].values[row];
+    if (memoStates[id] == UNKNOWN) {
+      compute(row);
+      memoStates[id] = resultMissing ? KNOWN_NULL : KNOWN;
+      memoValues[id] = result;
+    } else {
+      resultMissing = memoStates[id] == KNOWN_NULL;
+      result = memoValues[id];
+    }
+  }
+
+  private void compute(int row) {
+    currentRow = row;
+    resultMissing = true;
+    if (function.acceptsNulls() || !anyArgumentIsNull()) {
+      function.apply(this, this);
+    }
+  }
+
+  private boolean anyArgumentIsNull() {
+    for (Cells input : inputs) {
+      if (input.isNull(currentRow)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public int count() {
+    return inputs.length;
+  }
+
+  @Override
+  public boolean isNull(int index) {
+    return inputs[index].isNull(currentRow);
+  }
+
+  @Override
+  public long getLong(int index) {
+    return inputs[index].values[currentRow];
+  }
+
+  @Override
+  public double getDouble(int index) {
+    long bits = getLong(index);
+    return types.get(index) == ColumnType.DOUBLE ? Double.longBitsToDouble(bits) : (double) bits;
+  }
+
+  @Override
+  public String getString(int index) {
+    return strings.text(getLong(index));
+  }
+
+  @Override
+  public void setLong(long value) {
+    result = value;
+    resultMissing = false;
+  }
+
+  @Override
+  public void setDouble(double value) {
+    setLong(Double.doubleToRawLongBits(value));
+  }
+
+  @Override
+  public void setBoolean(boolean value) {
+    setLong(value ? 1 : 0);
+  }
+
+  @Override
+  public void setString(String value) {
+    setLong(strings.idOf(value));
+  }
+}

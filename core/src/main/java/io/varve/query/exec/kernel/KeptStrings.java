@@ -1,0 +1,47 @@
+package io.varve.query.exec.kernel;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Strings that outlive their batch, such as group keys. They get ids of their own, so that the
+ * scan's pool can forget the many strings that only pass through.
+ */
+public final class KeptStrings {
+  private final StringPool passing;
+  private final StringPool kept = new StringPool();
+
+  /** By passing id: the kept id plus one, or 0. */
+  private int[] known = {};
+
+  private int epoch;
+
+  public KeptStrings(StringPool passing) {
+    this.passing = passing;
+  }
+
+  public StringPool pool() {
+    return kept;
+  }
+
+  /** Writes the kept id of each passing id, and 0 for the rows that {@code skip} flags. */
+  public void keep(long[] ids, boolean @Nullable [] skip, int rows, long[] out, int at) {
+    if (epoch != passing.epoch()) {
+      epoch = passing.epoch();
+      Arrays.fill(known, 0);
+    }
+    if (known.length < passing.size()) {
+      known = Arrays.copyOf(known, 2 * passing.size());
+    }
+    for (int row = 0; row < rows; row++) {
+      out[at + row] = skip != null && skip[row] ? 0 : keep((int) ids[row]);
+    }
+  }
+
+  private int keep(int id) {
+    if (known[id] == 0) {
+      known[id] = kept.idOf(passing.text(id)) + 1;
+    }
+    return known[id] - 1;
+  }
+}

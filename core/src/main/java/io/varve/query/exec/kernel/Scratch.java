@@ -1,0 +1,85 @@
+package io.varve.query.exec.kernel;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The batch-sized arrays of one scan. A finished scan leaves them to the next on its thread, so
+ * that a small query neither allocates nor clears any. They are handed out with old contents.
+ */
+public final class Scratch {
+  private static final int MAX_IDLE_PER_THREAD = 4;
+  private static final int MAX_KEPT_VECTORS = 128;
+  private static final ThreadLocal<ArrayDeque<Scratch>> IDLE =
+      ThreadLocal.withInitial(ArrayDeque::new);
+
+  private final Shelf<Cells> vectors;
+  private final Shelf<int[]> ints;
+  private final Shelf<boolean[]> masks;
+  private final CodeMemo codeMemo = new CodeMemo();
+
+  private Scratch(int rows) {
+    vectors = new Shelf<>(() -> new Cells(rows));
+    ints = new Shelf<>(() -> new int[rows + 1]);
+    masks = new Shelf<>(() -> new boolean[rows]);
+  }
+
+  public static Scratch borrow() {
+    Scratch idle = IDLE.get().poll();
+    return idle != null ? idle : new Scratch(Cells.CAPACITY);
+  }
+
+  static Scratch forOneRow() {
+    return new Scratch(1);
+  }
+
+  /** Ends the borrower's use of every array. If it is never called, the collector takes them. */
+  public void release() {
+    ArrayDeque<Scratch> idle = IDLE.get();
+    if (idle.size() < MAX_IDLE_PER_THREAD && vectors.taken <= MAX_KEPT_VECTORS) {
+      vectors.taken = 0;
+      ints.taken = 0;
+      masks.taken = 0;
+      idle.push(this);
+    }
+  }
+
+  public Cells cells() {
+    Cells vector = vectors.take();
+    vector.nulls = null;
+    return vector;
+  }
+
+  /** One int for each row, and one more. */
+  public int[] ints() {
+    return ints.take();
+  }
+
+  public boolean[] mask() {
+    return masks.take();
+  }
+
+  /** The one memo that all of a scan's readers share. */
+  public CodeMemo codeMemo() {
+    return codeMemo;
+  }
+
+  private static final class Shelf<T> {
+    private final Supplier<T> maker;
+    private final List<T> items = new ArrayList<>();
+    private int taken;
+
+    Shelf(Supplier<T> maker) {
+      this.maker = maker;
+    }
+
+    T take() {
+      if (taken == items.size()) {
+        items.add(maker.get());
+      }
+      return items.get(taken++);
+    }
+  }
+}

@@ -1,0 +1,4 @@
+package io.varve.query.exec.kernel;
+
+/** What all the kernels of one scan share. */
+public record Workspace(Bindings bindings, StringPool strings, Scratch scratch) {}

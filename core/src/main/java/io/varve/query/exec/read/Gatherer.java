@@ -1,0 +1,177 @@
+package io.varve.query.exec.read;
+
+import io.varve.query.exec.kernel.Batch;
+import io.varve.query.exec.kernel.Cells;
+import io.varve.query.exec.kernel.CodeMemo;
+import io.varve.query.exec.kernel.StringPool;
+import io.varve.query.exec.kernel.Workspace;
+import io.varve.segment.Block;
+import io.varve.segment.Dictionary;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fills batches from the rows of one kind of block. A batch takes rows from as many blocks as it
+ * has room for, so a query that finds a few rows in each of many segments still runs its kernels on
+ * full batches.
+ */
+final class Gatherer {
+  /** A range this long is worth a batch of its own, which saves copying it. */
+  private static final int OWN_BATCH_ROWS = Cells.CAPACITY / 4;
+
+  /** Up to this many rows, single reads beat setting up a decoding loop. */
+  private static final int SINGLE_READ_ROWS = 2;
+
+  private final Batch batch;
+  private final IntConsumer consumer;
+  private final Input[] inputs;
+  private final StringPool strings;
+  private final CodeMemo memo;
+  private final long[] work;
+  private final boolean[] workNulls;
+  private int size;
+  private long earliest = Long.MIN_VALUE;
+  private boolean timeless;
+
+  /** The rows that were looked at, whether or not they passed. */
+  long rowsRead;
+
+  private static final class Input {
+    final int source;
+    final boolean text;
+    final Cells cells;
+    @Nullable Dictionary dictionary;
+    int epoch;
+    long memoBase;
+
+    Input(int source, boolean text, Cells cells) {
+      this.source = source;
+      this.text = text;
+      this.cells = cells;
+    }
+  }
+
+  Gatherer(Reading reading, Workspace workspace, RowSink sink) {
+    batch = new Batch(workspace, reading.indexes(), reading.residual());
+    consumer = sink.feed(reading, batch);
+    inputs = new Input[reading.indexes().length];
+    for (int i = 0; i < inputs.length; i++) {
+      Cells cells = batch.column(reading.indexes()[i]);
+      inputs[i] = new Input(reading.sources()[i], reading.strings()[i], cells);
+    }
+    strings = workspace.strings();
+    memo = workspace.scratch().codeMemo();
+    work = workspace.scratch().cells().values;
+    workNulls = workspace.scratch().mask();
+  }
+
+  /**
+   * Says what the next rows' times become. Each is raised to {@code earliestTime}, as a
+   * projection's bucket may start before its rows do. If {@code allAlike}, each is that time and
+   * none is read.
+   */
+  void standIn(long earliestTime, boolean allAlike) {
+    earliest = earliestTime;
+    timeless = allAlike;
+  }
+
+  /** Adds {@code count} rows: those listed, or else those that follow {@code from}. */
+  void add(Block block, int from, int @Nullable [] rows, int count) {
+    if (count >= OWN_BATCH_ROWS || size + count > Cells.CAPACITY) {
+      flush();
+    }
+    for (Input input : inputs) {
+      boolean time = input.source == Exprs.TIME && earliest != Long.MIN_VALUE;
+      if (time && timeless) {
+        Arrays.fill(input.cells.values, size, size + count, earliest);
+      } else {
+        readValues(block, input, from, rows, count);
+        if (time) {
+          raise(input.cells.values, count);
+        }
+      }
+      if (input.cells.nulls != null || (!time && block.hasNulls(input.source))) {
+        readNulls(block, input, from, rows, count);
+      }
+      if (input.text) {
+        recode(block.dictionary(input.source), input, count);
+      }
+    }
+    size += count;
+  }
+
+  private void readValues(Block block, Input input, int from, int @Nullable [] rows, int count) {
+    long[] values = input.cells.values;
+    if (count <= SINGLE_READ_ROWS) {
+      for (int i = 0; i < count; i++) {
+        values[size + i] = block.get(input.source, rows == null ? from + i : rows[i]);
+      }
+      return;
+    }
+    long[] target = size == 0 ? values : work;
+    if (rows == null) {
+      block.read(input.source, from, count, target);
+    } else {
+      block.gather(input.source, rows, count, target);
+    }
+    if (size > 0) {
+      System.arraycopy(work, 0, values, size, count);
+    }
+  }
+
+  private void raise(long[] times, int count) {
+    for (int i = size; i < size + count; i++) {
+      if (times[i] < earliest) {
+        times[i] = earliest;
+      }
+    }
+  }
+
+  private void readNulls(Block block, Input input, int from, int @Nullable [] rows, int count) {
+    if (rows == null) {
+      block.readNulls(input.source, from, count, workNulls);
+    } else {
+      block.gatherNulls(input.source, rows, count, workNulls);
+    }
+    System.arraycopy(workNulls, 0, input.cells.writableNulls(size), size, count);
+  }
+
+  /** Turns a block's codes into the scan's ids, looking each distinct code up once. */
+  @SuppressWarnings("ReferenceEquality") // Codes mean the same only in the very same dictionary.
+  private void recode(Dictionary dictionary, Input input, int count) {
+    if (input.dictionary != dictionary || input.epoch != strings.epoch()) {
+      input.dictionary = dictionary;
+      input.epoch = strings.epoch();
+      input.memoBase = memo.claim(input.source, dictionary.size());
+    }
+    long[] values = input.cells.values;
+    boolean[] nulls = input.cells.nulls;
+    for (int i = size; i < size + count; i++) {
+      if (nulls == null || !nulls[i]) {
+        long tag = input.memoBase + values[i];
+        int id = memo.get(tag);
+        if (id == CodeMemo.ABSENT) {
+          id = strings.idOf(dictionary.get((int) values[i]));
+          memo.put(tag, id);
+        }
+        values[i] = id;
+      }
+    }
+  }
+
+  /** Runs the kernels on the rows gathered so far. */
+  void flush() {
+    if (size == 0) {
+      return;
+    }
+    int passed = batch.filter(size);
+    size = 0;
+    if (passed > 0) {
+      consumer.accept(passed);
+    }
+    for (Input input : inputs) {
+      input.cells.nulls = null;
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package io.varve.query.exec.read;
+
+import io.varve.query.exec.kernel.Workspace;
+import io.varve.query.exec.read.BlockReader.Part;
+import io.varve.schema.Slots;
+import io.varve.segment.Block;
+import io.varve.segment.Rollup;
+import io.varve.segment.RollupShape;
+import io.varve.segment.Segment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one scan's segments and blocks, each from the source that costs least. */
+public final class InputReader {
+  /** Strings that only passed through are forgotten once they take this much. */
+  private static final long MAX_PASSING_STRING_BYTES = 4 << 20;
+
+  private static final int TIME_FILTER = 1;
+
+  private final ReadPlan plan;
+  private final Workspace workspace;
+  private final RowSink sink;
+  private final @Nullable Span window;
+  private final NumberFilter timeFilter = new NumberFilter(Exprs.TIME, Span.ALL);
+  private final int slotColumn;
+  private final int filters;
+  private final BlockReader reader;
+  private final TimeCuts cuts;
+  private final Source raw;
+  private final List<Source> projections = new ArrayList<>();
+
+  /** Raw rows, or all the projections of one shape, which may be of no use. */
+  private final class Source {
+    final @Nullable RollupShape shape;
+    final @Nullable Reading reading;
+    @Nullable Gatherer gatherer;
+
+    Source(@Nullable RollupShape shape, @Nullable Reading reading) {
+      this.shape = shape;
+      this.reading = reading;
+    }
+
+    Gatherer gatherer() {
+      if (gatherer == null) {
+        gatherer = new Gatherer(Objects.requireNonNull(reading), workspace, sink);
+      }
+      return gatherer;
+    }
+  }
+
+  /** It reads only the rows whose {@code keyColumn} lies in {@code slots}. */
+  public InputReader(ReadPlan plan, Workspace workspace, RowSink sink, int keyColumn, long slots) {
+    this.plan = plan;
+    this.workspace = workspace;
+    this.sink = sink;
+    Pushdown pushdown = plan.pushdown();
+    window = pushdown.window(workspace.bindings());
+    List<ColumnFilter> all = new ArrayList<>(List.of(timeFilter));
+    all.addAll(pushdown.filters(workspace.bindings()));
+    boolean restricted =
+        slots != Slots.ALL && (pushdown.slots(workspace.bindings(), keyColumn) & ~slots) != 0;
+    slotColumn = restricted ? keyColumn : -1;
+    if (restricted) {
+      all.add(new SlotFilter(keyColumn, slots));
+    }
+    filters = (1 << all.size()) - 1;
+    reader = new BlockReader(new RowFinder(all, workspace.scratch()), sink, this::checkpoint);
+    cuts = new TimeCuts(plan.timeUses(), workspace.bindings());
+    raw = new Source(null, plan.raw());
+  }
+
+  /** Reads a segment's rows within the {@code useful} times, or one of several parts of them. */
+  public void read(Segment segment, Span useful, int partIndex, int parts) {
+    Part part = new Part(partIndex, parts);
+    cover(
+        segment,
+        useful,
+        (rollup, first, last) -> {
+          Gatherer out = (rollup == null ? raw : sourceOf(rollup.shape())).gatherer();
+          boolean allAlike = plan.fast() && cuts.after(first) > last;
+          out.standIn(rollup != null || allAlike ? first : Long.MIN_VALUE, allAlike);
+          int active = filtersFor(segment, rollup, first, last);
+          reader.read(rollup == null ? segment.raw() : rollup, active, part, null, out);
+        });
+  }
+
+  public void read(Block block, @Nullable Tags tags) {
+    raw.gatherer().standIn(Long.MIN_VALUE, false);
+    reader.read(block, filtersForWindow(), Part.WHOLE, tags, raw.gatherer());
+  }
+
+  /** How many rows reading a segment would look at. */
+  public long cost(Segment segment) {
+    long[] rows = {0};
+    cover(
+        segment,
+        Span.ALL,
+        (rollup, first, last) -> {
+          int active = filtersFor(segment, rollup, first, last);
+          rows[0] += reader.cost(rollup == null ? segment.raw() : rollup, active);
+        });
+    return rows[0];
+  }
+
+  public long cost(Block block) {
+    return reader.cost(block, filtersForWindow());
+  }
+
+  private void cover(Segment segment, Span useful, SegmentCover.Spans spans) {
+    Span wanted = window == null ? useful : useful.intersect(window);
+    long first = Math.max(wanted.low(), segment.minTime());
+    long last = Math.min(wanted.high(), segment.maxTime());
+    if (first > last) {
+      return;
+    }
+    // A row's slot may depend on its exact time, which projections lack.
+    if (plan.usesProjections() && slotColumn != Exprs.TIME) {
+      new SegmentCover(cuts, shape -> sourceOf(shape).reading != null, spans)
+          .cover(segment, first, last);
+    } else {
+      spans.accept(null, first, last);
+    }
+  }
+
+  /** Aims the time filter at a span, and returns the filters that its rows need. */
+  private int filtersFor(Segment segment, @Nullable Rollup rollup, long first, long last) {
+    if (first == segment.minTime() && last == segment.maxTime()) {
+      return filters & ~TIME_FILTER;
+    }
+    long grain = rollup == null ? 1 : rollup.shape().grainMillis();
+    timeFilter.setRange(first - Math.floorMod(first, grain), last);
+    return filters;
+  }
+
+  private int filtersForWindow() {
+    if (window == null) {
+      return filters & ~TIME_FILTER;
+    }
+    timeFilter.setRange(window.low(), window.high());
+    return filters;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal shapes are one object.
+  private Source sourceOf(RollupShape shape) {
+    for (int i = 0; i < projections.size(); i++) {
+      if (projections.get(i).shape == shape) {
+        return projections.get(i);
+      }
+    }
+    boolean tellsSlots = slotColumn < 0 || shape.has(slotColumn);
+    projections.add(new Source(shape, tellsSlots ? plan.of(shape) : null));
+    return projections.getLast();
+  }
+
+  private void checkpoint() {
+    if (workspace.strings().bytes() > MAX_PASSING_STRING_BYTES) {
+      flush();
+      workspace.strings().forget();
+    }
+    sink.checkLimits();
+  }
+
+  /** Sends on the rows that are waiting for their batch to fill. */
+  public void flush() {
+    flush(raw);
+    projections.forEach(InputReader::flush);
+  }
+
+  private static void flush(Source source) {
+    if (source.gatherer != null) {
+      source.gatherer.flush();
+    }
+  }
+
+  /** The raw rows looked at so far. */
+  public long rawRows() {
+    return raw.gatherer == null ? 0 : raw.gatherer.rowsRead;
+  }
+
+  /** Tells how many rows were looked at in each shape of projection that was used. */
+  public void forEachProjection(ObjLongConsumer<RollupShape> consumer) {
+    for (Source source : projections) {
+      if (source.shape != null && source.gatherer != null) {
+        consumer.accept(source.shape, source.gatherer.rowsRead);
+      }
+    }
+  }
+}

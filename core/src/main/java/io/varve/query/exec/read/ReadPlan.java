@@ -1,0 +1,96 @@
+package io.varve.query.exec.read;
+
+import io.varve.query.exec.group.AggregateInput;
+import io.varve.query.plan.Aggregate;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
+import io.varve.query.plan.SortKey;
+import io.varve.segment.RollupShape;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** What can be decided about reading a stage's input before its constants are known. */
+public final class ReadPlan {
+  private final Select select;
+  private final int width;
+  private final boolean fast;
+  private final Pushdown pushdown;
+  private final Reading raw;
+  private final TimeCuts.Uses timeUses;
+  private final Map<RollupShape, Optional<Reading>> byShape = new ConcurrentHashMap<>();
+
+  /** Unless it is {@code fast}, the plan hands every raw row to the kernels. */
+  public ReadPlan(Select select, int width, boolean fast) {
+    this.select = select;
+    this.width = width;
+    this.fast = fast;
+    pushdown = fast ? Pushdown.of(select.filter()) : Pushdown.none(select.filter());
+    List<AggregateInput> inputs = select.aggregates().stream().map(AggregateInput::of).toList();
+    raw = reading(inputs, IntUnaryOperator.identity());
+    timeUses = new TimeCuts.Uses(exprs(inputs));
+  }
+
+  private List<Expr> exprs(List<AggregateInput> aggregates) {
+    List<Expr> exprs = new ArrayList<>(select.groupBy());
+    if (pushdown.residual() != null) {
+      exprs.add(pushdown.residual());
+    }
+    aggregates.forEach(aggregate -> exprs.addAll(aggregate.exprs()));
+    if (!select.grouped()) {
+      exprs.addAll(select.outputs());
+      select.order().stream().map(SortKey::expr).forEach(exprs::add);
+    }
+    return exprs;
+  }
+
+  private Reading reading(List<AggregateInput> aggregates, IntUnaryOperator sourceOf) {
+    return Reading.of(exprs(aggregates), sourceOf, pushdown.residual(), aggregates);
+  }
+
+  public Pushdown pushdown() {
+    return pushdown;
+  }
+
+  boolean fast() {
+    return fast;
+  }
+
+  Reading raw() {
+    return raw;
+  }
+
+  TimeCuts.Uses timeUses() {
+    return timeUses;
+  }
+
+  boolean usesProjections() {
+    return fast && select.grouped() && !timeUses.exact();
+  }
+
+  /** How to read projections of a shape, or null if they lack something that the stage needs. */
+  @Nullable Reading of(RollupShape shape) {
+    return byShape.computeIfAbsent(shape, this::rewrite).orElse(null);
+  }
+
+  private Optional<Reading> rewrite(RollupShape shape) {
+    RollupRewriter rewriter = new RollupRewriter(shape, width);
+    if (!pushdown.columns().stream().allMatch(shape::has)
+        || !exprs(List.of()).stream().allMatch(rewriter::readsOnlyDimensions)) {
+      return Optional.empty();
+    }
+    List<AggregateInput> inputs = new ArrayList<>();
+    for (Aggregate aggregate : select.aggregates()) {
+      AggregateInput input = rewriter.rewrite(aggregate);
+      if (input == null) {
+        return Optional.empty();
+      }
+      inputs.add(input);
+    }
+    return Optional.of(reading(inputs, rewriter::sourceOf));
+  }
+}

@@ -1,0 +1,16 @@
+package io.varve.query.exec.read;
+
+import io.varve.query.exec.kernel.Batch;
+import java.util.function.IntConsumer;
+
+/** Where a reader's batches go. */
+public interface RowSink {
+  /** Returns what takes so many rows of a batch that is filled according to {@code reading}. */
+  IntConsumer feed(Reading reading, Batch batch);
+
+  /** Whether more rows are of no use. */
+  boolean full();
+
+  /** Called after every few thousand rows of work, so that a limit can end it by throwing. */
+  void checkLimits();
+}

@@ -1,0 +1,92 @@
+package io.varve.query.exec.read;
+
+import io.varve.segment.Rollup;
+import io.varve.segment.RollupShape;
+import io.varve.segment.Segment;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides the part of a segment inside a window into spans of time, each answered by the smallest
+ * projection that is exact for it, or else by raw rows.
+ *
+ * <p>A projection's bucket is exact unless an end of the window or a {@link TimeCuts cut} falls
+ * among the times that the segment has in it. Such a bucket is handed to a finer projection.
+ */
+final class SegmentCover {
+  /** Takes the spans in order. Both ends are included; no rollup means raw rows. */
+  interface Spans {
+    void accept(@Nullable Rollup rollup, long first, long last);
+  }
+
+  private final TimeCuts cuts;
+  private final Predicate<RollupShape> usable;
+  private final Spans spans;
+  private List<Rollup> rollups = List.of();
+  private long minTime;
+  private long maxTime;
+
+  // Neighbouring spans of one source are joined here before they are handed on.
+  private @Nullable Rollup heldRollup;
+  private long heldFirst;
+  private long heldLast;
+  private boolean holding;
+
+  SegmentCover(TimeCuts cuts, Predicate<RollupShape> usable, Spans spans) {
+    this.cuts = cuts;
+    this.usable = usable;
+    this.spans = spans;
+  }
+
+  /** {@code first} and {@code last} lie within the segment's own times. */
+  void cover(Segment segment, long first, long last) {
+    rollups = segment.projections();
+    minTime = segment.minTime();
+    maxTime = segment.maxTime();
+    holding = false;
+    cover(0, Long.MAX_VALUE, first, last);
+    spans.accept(heldRollup, heldFirst, heldLast);
+  }
+
+  private void cover(int fromIndex, long finerThan, long first, long last) {
+    for (int index = fromIndex; index < rollups.size(); index++) {
+      RollupShape shape = rollups.get(index).shape();
+      if (shape.grainMillis() < finerThan && usable.test(shape)) {
+        coverWith(index, shape.grainMillis(), first, last);
+        return;
+      }
+    }
+    emit(null, first, last);
+  }
+
+  private void coverWith(int index, long grain, long first, long last) {
+    long at = first;
+    while (at <= last) {
+      long alike = Math.min(last, cuts.after(at) - 1);
+      boolean startsBucket = at == minTime || at % grain == 0;
+      long exact = alike == maxTime ? alike : alike - Math.floorMod(alike + 1, grain);
+      if (startsBucket && exact >= at) {
+        emit(rollups.get(index), at, exact);
+        at = exact + 1;
+      } else {
+        long endOfBucket = Math.min(last, at - Math.floorMod(at, grain) + grain - 1);
+        cover(index + 1, grain, at, endOfBucket);
+        at = endOfBucket + 1;
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A segment has one object for each projection.
+  private void emit(@Nullable Rollup rollup, long first, long last) {
+    if (!holding || rollup != heldRollup) {
+      if (holding) {
+        spans.accept(heldRollup, heldFirst, heldLast);
+      }
+      holding = true;
+      heldRollup = rollup;
+      heldFirst = first;
+    }
+    heldLast = last;
+  }
+}

@@ -1,0 +1,115 @@
+package io.varve.query.exec.read;
+
+import io.varve.query.exec.kernel.Bindings;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Value;
+import io.varve.schema.Slots;
+import io.varve.segment.Block;
+import io.varve.segment.Dictionary;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Comparisons and IN lists on a column of strings, turned into codes for each block. Equality and
+ * IN are exact. A range only narrows the rows of a sort column, whose codes are in order, so the
+ * kernels must still test it.
+ */
+final class TextFilter extends ValueFilter {
+  private final String @Nullable [] texts;
+  private @Nullable String least;
+  private @Nullable String greatest;
+
+  TextFilter(int column, List<Expr> terms, Bindings bindings) {
+    super(column);
+    Set<String> allowed = null;
+    for (Expr term : terms) {
+      Set<String> listed = new LinkedHashSet<>();
+      for (Value candidate : candidates(term, bindings)) {
+        listed.add(candidate.text());
+      }
+      if (term instanceof Expr.Compare compare && !settles(term) && !listed.isEmpty()) {
+        bound(compare.op(), listed.iterator().next());
+      } else if (allowed == null) {
+        allowed = listed;
+      } else {
+        allowed.retainAll(listed);
+      }
+    }
+    texts = allowed == null ? null : allowed.toArray(String[]::new);
+  }
+
+  /** Whether the filter applies a term exactly. */
+  static boolean settles(Expr term) {
+    return !(term instanceof Expr.Compare compare) || compare.op() == Expr.Compare.Op.EQ;
+  }
+
+  private void bound(Expr.Compare.Op op, String text) {
+    if (op == Expr.Compare.Op.GT || op == Expr.Compare.Op.GE) {
+      least = text;
+    } else {
+      greatest = text;
+    }
+  }
+
+  @Override
+  Verdict bind(Block block) {
+    Dictionary dictionary = block.dictionary(column);
+    if (texts == null) {
+      if (!isSorted(block)) {
+        return Verdict.ALL;
+      }
+      setRange(
+          least == null ? 0 : firstAtLeast(dictionary, least),
+          greatest == null ? dictionary.size() : firstAtLeast(dictionary, greatest));
+    } else if (texts.length == 1) {
+      int code = dictionary.codeOf(texts[0]);
+      setRange(Math.max(code, 0), code);
+    } else {
+      setMembers(
+          Arrays.stream(texts)
+              .mapToLong(dictionary::codeOf)
+              .filter(c -> c >= 0)
+              .sorted()
+              .toArray());
+    }
+    return judge(block, block.min(column), block.max(column));
+  }
+
+  private boolean isSorted(Block block) {
+    for (int position = 0; block.sortColumn(position) >= 0; position++) {
+      if (block.sortColumn(position) == column) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static int firstAtLeast(Dictionary sorted, String text) {
+    int from = 0;
+    int to = sorted.size();
+    while (from < to) {
+      int middle = (from + to) >>> 1;
+      if (sorted.get(middle).compareTo(text) < 0) {
+        from = middle + 1;
+      } else {
+        to = middle;
+      }
+    }
+    return from;
+  }
+
+  @Override
+  long slots() {
+    if (texts == null) {
+      return Slots.ALL;
+    }
+    long slots = 0;
+    for (String text : texts) {
+      slots |= Slots.only(Slots.of(text));
+    }
+    return slots;
+  }
+}

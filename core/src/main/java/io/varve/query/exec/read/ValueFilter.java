@@ -1,0 +1,134 @@
+package io.varve.query.exec.read;
+
+import io.varve.query.exec.kernel.Bindings;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Value;
+import io.varve.segment.Block;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the non-null values or codes in a range, and perhaps only some members of it. */
+abstract class ValueFilter extends ColumnFilter {
+  /** Members in a range up to this wide are looked up in a bitmap. */
+  private static final int MAX_BITMAP_RANGE = 1 << 16;
+
+  long low;
+  long high;
+
+  /** In ascending order. Null if the whole range passes. */
+  long @Nullable [] members;
+
+  private long @Nullable [] bitmap;
+
+  ValueFilter(int column) {
+    super(column);
+  }
+
+  /** The slots of the values that can pass. */
+  abstract long slots();
+
+  final void setRange(long newLow, long newHigh) {
+    low = newLow;
+    high = newHigh;
+    members = null;
+  }
+
+  /** {@code sorted} has no duplicates. */
+  final void setMembers(long[] sorted) {
+    if (sorted.length == 0) {
+      setRange(1, 0);
+      return;
+    }
+    setRange(sorted[0], sorted[sorted.length - 1]);
+    members = high - low == sorted.length - 1 ? null : sorted;
+    bitmap = null;
+  }
+
+  /** Judges rows by the bounds of their values. */
+  final Verdict judge(Block block, long min, long max) {
+    if (Math.max(low, min) > Math.min(high, max)) {
+      return Verdict.NONE;
+    }
+    boolean all = low <= min && max <= high && members == null && !block.hasNulls(column);
+    return all ? Verdict.ALL : Verdict.SOME;
+  }
+
+  @Override
+  final Verdict judgeZone(Block block, int zone) {
+    return judge(block, block.zoneMin(column, zone), block.zoneMax(column, zone));
+  }
+
+  @Override
+  final int select(Block block, int from, int count, int[] rows, long[] work) {
+    int kept = block.select(column, from, count, low, high, rows, work);
+    return withoutNulls(block, rows, onlyMembers(block, rows, kept, work));
+  }
+
+  @Override
+  final int refine(Block block, int[] rows, int count, long[] work) {
+    block.gather(column, rows, count, work);
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      rows[kept] = rows[i];
+      kept += Block.oneIfWithin(work[i], low, high);
+    }
+    return withoutNulls(block, rows, onlyMembers(block, rows, kept, work));
+  }
+
+  private int onlyMembers(Block block, int[] rows, int count, long[] work) {
+    long[] wanted = members;
+    if (wanted == null) {
+      return count;
+    }
+    block.gather(column, rows, count, work);
+    long[] bits = Long.compareUnsigned(high - low, MAX_BITMAP_RANGE) < 0 ? bitmapOf(wanted) : null;
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      rows[kept] = rows[i];
+      int offset = (int) (work[i] - low);
+      kept +=
+          bits != null
+              ? (int) (bits[offset / Long.SIZE] >>> offset) & 1
+              : ~Arrays.binarySearch(wanted, work[i]) >>> 31;
+    }
+    return kept;
+  }
+
+  private long[] bitmapOf(long[] wanted) {
+    if (bitmap == null) {
+      bitmap = new long[(int) (high - low) / Long.SIZE + 1];
+      for (long member : wanted) {
+        bitmap[(int) (member - low) / Long.SIZE] |= 1L << (member - low);
+      }
+    }
+    return bitmap;
+  }
+
+  /** A null reads as 0, so it can have slipped through only if 0 is in the range. */
+  private int withoutNulls(Block block, int[] rows, int count) {
+    if (low > 0 || high < 0 || !block.hasNulls(column)) {
+      return count;
+    }
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      rows[kept] = rows[i];
+      kept += block.isNull(column, rows[i]) ? 0 : 1;
+    }
+    return kept;
+  }
+
+  /** The non-null constants of an {@code =} or an IN. */
+  static List<Value> candidates(Expr term, Bindings bindings) {
+    List<Expr> operands = term.children();
+    List<Value> values = new ArrayList<>();
+    for (Expr candidate : operands.subList(1, operands.size())) {
+      Value value = bindings.valueOf(candidate);
+      if (!value.missing()) {
+        values.add(value);
+      }
+    }
+    return values;
+  }
+}

@@ -1,0 +1,202 @@
+package io.varve.query.exec.rows;
+
+import io.netty.buffer.ByteBuf;
+import io.varve.query.exec.kernel.Batch;
+import io.varve.query.exec.kernel.Cells;
+import io.varve.query.exec.kernel.Kernel;
+import io.varve.query.exec.kernel.Workspace;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
+import io.varve.query.plan.SortKey;
+import io.varve.segment.RowBatch;
+import io.varve.segment.Vector;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects a stage's outputs, with its sort keys beside them. It holds at most about twice the rows
+ * that OFFSET and LIMIT can reach. Rows that tie on every sort key are ordered by their outputs, so
+ * the answer doesn't depend on the order in which they arrived.
+ */
+public final class RowCollector {
+  private final Select select;
+  private final Workspace workspace;
+
+  /** The outputs, then the sort keys that are not among them. */
+  private final List<Expr> exprs;
+
+  private final List<RowColumn> columns = new ArrayList<>();
+  private final @Nullable Cutoff cutoff;
+  private long toSkip;
+  private long wanted;
+  private int size;
+  private boolean sorted = true;
+
+  public RowCollector(Select select, Workspace workspace, boolean cutEarly) {
+    this.select = select;
+    this.workspace = workspace;
+    exprs = new ArrayList<>(select.outputs());
+    for (SortKey key : select.order()) {
+      if (!exprs.contains(key.expr())) {
+        exprs.add(key.expr());
+      }
+    }
+    for (Expr expr : exprs) {
+      columns.add(new RowColumn(expr.type(), workspace.strings()));
+    }
+    toSkip = select.offset();
+    wanted = select.limit() == 0 ? 0 : toSkip + Math.min(select.limit(), Long.MAX_VALUE - toSkip);
+    cutoff =
+        cutEarly && ordered() && wanted > 0 && wanted < Integer.MAX_VALUE
+            ? new Cutoff(
+                select.order().getFirst(),
+                wanted,
+                workspace.strings(),
+                workspace.scratch().cells().values)
+            : null;
+  }
+
+  public boolean ordered() {
+    return !select.order().isEmpty();
+  }
+
+  /** Returns what adds so many rows of a batch. */
+  public IntConsumer feed(Batch batch) {
+    List<Kernel> kernels = batch.kernels().buildAll(exprs);
+    if (cutoff == null) {
+      return rows -> append(kernels, ordered() ? rows : Math.clamp(wanted - size, 0, rows));
+    }
+    Cutoff cut = cutoff;
+    Kernel firstKey = kernels.get(exprs.indexOf(select.order().getFirst().expr()));
+    int[] selected = workspace.scratch().ints();
+    return rows -> {
+      int count = cut.select(firstKey.evaluate(rows, null), rows, selected);
+      append(kernels, batch.retain(selected, count, rows));
+    };
+  }
+
+  private void append(List<Kernel> kernels, int rows) {
+    if (rows > 0) {
+      for (int i = 0; i < columns.size(); i++) {
+        columns.get(i).append(kernels.get(i).evaluate(rows, null), rows);
+      }
+      added(rows);
+    }
+  }
+
+  private void added(int rows) {
+    size += rows;
+    sorted = !ordered();
+    if ((size - Cells.CAPACITY) / 2 > wanted) {
+      trim();
+    }
+  }
+
+  /** Whether no further row could change the result. */
+  public boolean full() {
+    return wanted == 0 || (!ordered() && size >= wanted);
+  }
+
+  /** If the first sort key is a long: the least value that a further row could use. */
+  public long lowestUseful() {
+    return cutoff == null ? Long.MIN_VALUE : cutoff.lowest();
+  }
+
+  public long highestUseful() {
+    return cutoff == null ? Long.MAX_VALUE : cutoff.highest();
+  }
+
+  /** How many rows the result would have now. */
+  public long resultRows() {
+    return Math.max(0, Math.min(size, wanted) - toSkip);
+  }
+
+  public int heldRows() {
+    return size;
+  }
+
+  public long bytes() {
+    long bytes = 0;
+    for (RowColumn column : columns) {
+      bytes += column.bytes();
+    }
+    return bytes;
+  }
+
+  /** Sorts the rows, and drops those beyond the limit. */
+  private void trim() {
+    if (sorted && size <= wanted) {
+      return;
+    }
+    int[] order = new int[size];
+    Arrays.setAll(order, row -> row);
+    if (!sorted) {
+      IntArrays.mergeSort(order, comparator());
+    }
+    size = (int) Math.min(size, wanted);
+    int[] kept = Arrays.copyOf(order, size);
+    for (RowColumn column : columns) {
+      column.retain(kept);
+    }
+    sorted = true;
+  }
+
+  private IntComparator comparator() {
+    List<IntComparator> terms = new ArrayList<>();
+    for (SortKey key : select.order()) {
+      terms.add(columns.get(exprs.indexOf(key.expr())).comparator(key));
+    }
+    for (int i = 0; i < select.outputs().size(); i++) {
+      terms.add(columns.get(i).comparator(SortKey.of(exprs.get(i), false)));
+    }
+    IntComparator[] all = terms.toArray(IntComparator[]::new);
+    return (a, b) -> {
+      int result = 0;
+      for (int i = 0; result == 0 && i < all.length; i++) {
+        result = all[i].compare(a, b);
+      }
+      return result;
+    };
+  }
+
+  /** Writes the rows that could be in the result, for {@link #merge}. */
+  public void write(ByteBuf out) {
+    if (size > wanted) {
+      trim();
+    }
+    slice(columns.size(), 0).write(out);
+  }
+
+  public void merge(ByteBuf in) {
+    RowBatch rows = RowBatch.read(in);
+    for (int i = 0; i < columns.size(); i++) {
+      columns.get(i).append(rows.column(i));
+    }
+    added(rows.rows());
+  }
+
+  /** Hands over the result's rows so far. Unordered, later rows continue where these end. */
+  public RowBatch drain() {
+    trim();
+    int skipped = (int) Math.min(toSkip, size);
+    RowBatch rows = slice(select.outputs().size(), skipped);
+    toSkip -= skipped;
+    wanted -= size;
+    size = 0;
+    columns.forEach(RowColumn::clear);
+    return rows;
+  }
+
+  private RowBatch slice(int width, int from) {
+    List<Vector> vectors = new ArrayList<>(width);
+    for (RowColumn column : columns.subList(0, width)) {
+      vectors.add(column.slice(from, size));
+    }
+    return RowBatch.of(size - from, vectors);
+  }
+}
