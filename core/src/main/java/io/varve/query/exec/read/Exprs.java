@@ -67,7 +67,8 @@ public final class Exprs {
       return compare;
     }
     return isConstant(compare.left())
-        ? new Expr.Compare(compare.op().mirrored(), /* left= */ compare.right(), /* right= */ compare.left())
+        ? new Expr.Compare(
+            compare.op().mirrored(), /* left= */ compare.right(), /* right= */ compare.left())
         : null;
   }
 
