@@ -3,6 +3,7 @@ package io.varve.segment;
 import io.varve.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Copies ranges of several blocks of one table into one batch. */
 final class BlockCopier {
@@ -23,27 +24,35 @@ final class BlockCopier {
   }
 
   private final List<Part> parts;
+  private final List<ColumnType> types = new ArrayList<>();
   private final int rows;
   private final long[] chunk;
 
-  private BlockCopier(List<Part> parts) {
+  BlockCopier(List<Part> parts) {
     this.parts = parts;
     rows = Math.toIntExact(parts.stream().mapToLong(Part::rows).sum());
     chunk = new long[Math.min(rows, Block.ZONE_ROWS)];
-  }
-
-  static RowBatch copy(List<Part> parts) {
-    BlockCopier copier = new BlockCopier(parts);
-    List<Vector> columns = new ArrayList<>();
     for (Part part : parts) {
-      while (columns.size() < part.block().width()) {
-        columns.add(copier.column(columns.size(), part.block().type(columns.size())));
+      while (types.size() < part.block().width()) {
+        types.add(part.block().type(types.size()));
       }
     }
-    return RowBatch.of(copier.rows, columns);
   }
 
-  private Vector column(int column, ColumnType type) {
+  int rows() {
+    return rows;
+  }
+
+  int width() {
+    return types.size();
+  }
+
+  RowBatch toBatch() {
+    return RowBatch.of(rows, IntStream.range(0, width()).mapToObj(this::column).toList());
+  }
+
+  Vector column(int column) {
+    ColumnType type = types.get(column);
     long[] values = new long[rows];
     boolean nullable = parts.stream().anyMatch(part -> part.block().hasNulls(column));
     boolean[] nulls = nullable ? new boolean[rows] : null;

@@ -2,6 +2,7 @@ package io.varve.segment;
 
 import io.netty.buffer.ByteBuf;
 import io.varve.schema.ColumnType;
+import io.varve.schema.Granularity;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -10,6 +11,8 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +51,7 @@ public final class RowBatch implements Block {
 
   /** All the rows of one table's blocks, in order, as wide as the widest. */
   public static RowBatch concat(List<? extends Block> blocks) {
-    return BlockCopier.copy(blocks.stream().map(BlockCopier.Part::whole).toList());
+    return new BlockCopier(blocks.stream().map(BlockCopier.Part::whole).toList()).toBatch();
   }
 
   /** Reads what {@link #write} wrote. */
@@ -70,6 +73,24 @@ public final class RowBatch implements Block {
 
   public RowBatch slice(int from, int to) {
     return take(IntStream.range(from, to).toArray());
+  }
+
+  /** The rows of each bucket, by its start, in their present order. */
+  public SortedMap<Long, RowBatch> byBucket(Granularity granularity) {
+    SortedMap<Long, RowBatch> buckets = new TreeMap<>();
+    if (rows > 0 && granularity.floor(min(0)) == granularity.floor(max(0))) {
+      buckets.put(granularity.floor(min(0)), this);
+      return buckets;
+    }
+    long[] starts = Arrays.stream(columns[0].values()).map(granularity::floor).toArray();
+    RowSorter.Groups groups =
+        RowSorter.group(List.of(Vector.of(ColumnType.TIMESTAMP, starts)), rows);
+    for (int group = 0; group + 1 < groups.starts().length; group++) {
+      int[] members =
+          Arrays.copyOfRange(groups.order(), groups.starts()[group], groups.starts()[group + 1]);
+      buckets.put(starts[members[0]], take(members));
+    }
+    return buckets;
   }
 
   /** The rows' numbers in stable order of {@code clusterBy}, then time. */

@@ -81,7 +81,8 @@ public final class SegmentMerger {
 
   /** Computes one output. Safe to call from many threads. */
   public EncodedSegment write(int output) {
-    return SegmentWriter.write(schema, BlockCopier.copy(partsOf(cuts.get(output))));
+    BlockCopier rows = new BlockCopier(partsOf(cuts.get(output)));
+    return SegmentWriter.write(schema, rows.rows(), rows.width(), rows::column);
   }
 
   private List<BlockCopier.Part> partsOf(Cut cut) {

@@ -1,10 +1,13 @@
 package io.varve.segment;
 
 import io.varve.schema.TableSchema;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Turns rows into the bytes that {@link Segment} describes. */
 public final class SegmentWriter {
@@ -17,29 +20,47 @@ public final class SegmentWriter {
 
   /** Sorts and encodes at least one row, all of one bucket, with the rollups that pay. */
   public static EncodedSegment write(TableSchema schema, RowBatch rows) {
-    RowBatch sorted = prepare(schema, rows);
-    return encode(schema, sorted, RollupChooser.choose(schema, sorted));
+    return write(schema, rows.rows(), rows.width(), rows::column);
   }
 
   /** As {@link #write}, for a segment that will be merged before rollups could repay their cost. */
   public static EncodedSegment writeWithoutRollups(TableSchema schema, RowBatch rows) {
-    return encode(schema, prepare(schema, rows), List.of());
+    return encode(schema, sort(schema, rows.rows(), rows.width(), rows::column), List.of());
   }
 
-  private static RowBatch prepare(TableSchema schema, RowBatch rows) {
-    if (rows.rows() == 0) {
+  /** Asks for one column at a time, so that a merge never holds its rows twice. */
+  static EncodedSegment write(
+      TableSchema schema, int rows, int width, IntFunction<Vector> columns) {
+    RowBatch sorted = sort(schema, rows, width, columns);
+    return encode(schema, sorted, RollupChooser.choose(schema, sorted));
+  }
+
+  private static RowBatch sort(
+      TableSchema schema, int rows, int width, IntFunction<Vector> columns) {
+    if (rows == 0) {
       throw new IllegalArgumentException("A segment needs a row");
     }
-    if (!schema.segmentGranularity().bucketOf(rows.min(0)).contains(rows.max(0))) {
-      throw new IllegalArgumentException(
-          "Times " + rows.min(0) + " and " + rows.max(0) + " are in different buckets");
+    IntFunction<Vector> prepared =
+        column ->
+            column < width
+                ? columns.apply(column).withSortedDictionary()
+                : Vector.ofNulls(schema.columns().get(column).type(), rows);
+    Map<Integer, Vector> keys = new LinkedHashMap<>();
+    for (int column : RowBatch.sortColumnsOf(schema)) {
+      keys.put(column, prepared.apply(column));
     }
-    RowBatch sorted = rows.sorted(schema);
-    List<Vector> columns =
-        IntStream.range(0, sorted.width())
-            .mapToObj(column -> sorted.column(column).withSortedDictionary())
-            .toList();
-    return RowBatch.of(sorted.rows(), columns);
+    int[] order = RowSorter.order(List.copyOf(keys.values()), rows);
+    List<Vector> taken = new ArrayList<>();
+    for (int column = 0; column < Math.max(width, schema.columns().size()); column++) {
+      Vector key = keys.remove(column);
+      taken.add((key == null ? prepared.apply(column) : key).take(order));
+    }
+    RowBatch sorted = RowBatch.of(rows, taken);
+    if (!schema.segmentGranularity().bucketOf(sorted.min(0)).contains(sorted.max(0))) {
+      throw new IllegalArgumentException(
+          "Times " + sorted.min(0) + " and " + sorted.max(0) + " are in different buckets");
+    }
+    return sorted;
   }
 
   private static EncodedSegment encode(
