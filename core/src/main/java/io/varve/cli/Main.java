@@ -19,6 +19,10 @@ import picocli.CommandLine.Command;
       DownCommand.class,
       NodeCommand.class,
       SecretsCommand.class,
+      VerifyCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
+      MoveReplicaCommand.class,
     })
 public final class Main {
   private Main() {}

@@ -98,7 +98,7 @@ public record NodeFile(
     return name;
   }
 
-  private static void checkReplica(String name, @Nullable String address) {
+  static void checkReplica(String name, @Nullable String address) {
     checkedName(name);
     if (address == null || !address.matches("[^/\\s]+:[0-9]{1,5}")) {
       throw VarveException.badInput("Replica " + name + " needs HOST:PORT, not '" + address + "'");

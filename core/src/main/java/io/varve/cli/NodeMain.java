@@ -6,6 +6,7 @@ import io.varve.cluster.NodeConfig;
 import io.varve.cluster.NodeContext;
 import io.varve.cluster.NodeServer;
 import io.varve.cluster.RoleNode;
+import io.varve.meta.MetaNode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -48,7 +49,7 @@ public final class NodeMain {
   /** Starts the role that the context's configuration names. */
   public static RoleNode startRole(NodeContext context) {
     return switch (context.config().role()) {
-      case META -> notBuilt();
+      case META -> MetaNode.start(context);
 
       case WRITER -> notBuilt();
 

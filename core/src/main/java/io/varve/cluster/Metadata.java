@@ -31,7 +31,7 @@ public interface Metadata {
 
   CompletableFuture<Positions> positions(String table);
 
-  /** What was committed when a replace lock was granted. */
+  /** What was committed when a replace lock was granted. {@code NOT_FOUND} long after it ended. */
   CompletableFuture<Positions> positionsAt(long lock);
 
   CompletableFuture<StreamProgress> progress(String table, String stream);

@@ -1,0 +1,54 @@
+package io.varve.cli;
+
+import io.varve.cluster.MetaAdmin;
+import io.varve.cluster.NodeConfig;
+import io.varve.cluster.Role;
+import io.varve.objects.ObjectStore;
+import io.varve.objects.ObjectStores;
+import io.varve.rpc.NettyRpc;
+import io.varve.transport.Transport;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Names the cluster whose metadata a command works on: a local one, or that of a node's file. */
+final class MetaTarget {
+  @Mixin final ClusterDirOption folder = new ClusterDirOption();
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "Any node's config file, for a cluster on several machines.")
+  @Nullable Path config;
+
+  /** A command's work, which returns its exit code. */
+  interface Work {
+    int run(NodeConfig node, ObjectStore objects, MetaAdmin metadata);
+  }
+
+  int connect(Work work) {
+    NodeFile file = nodeFile();
+    NodeConfig node = file.toConfig();
+    ObjectStore objects = ObjectStores.open(node.objects());
+    try (Transport transport = new Transport(1);
+        MetaAdmin metadata =
+            new MetaAdmin(
+                node.metaRpcAddresses(),
+                objects,
+                new NettyRpc(transport, file.loadSecrets().clusterKey()))) {
+      return work.run(node, objects, metadata);
+    }
+  }
+
+  private NodeFile nodeFile() {
+    if (config == null) {
+      ClusterFile cluster = new ClusterFolder(folder.dir).read();
+      return cluster.configOf(cluster.nodes(Role.META).getFirst());
+    }
+    NodeCommand node = new NodeCommand();
+    node.config = config;
+    node.role = Role.ROUTER; // A file that all roles share names none, and any will do here.
+    return node.merged();
+  }
+}

@@ -1,0 +1,131 @@
+package io.varve.cluster;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.Loop;
+import io.varve.base.VarveException;
+import io.varve.cluster.MetaApi.Changes;
+import io.varve.cluster.MetaApi.Poll;
+import io.varve.cluster.MetaApi.PollMode;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a {@link FeedState} current: from the leader, or while there is none, from anyone. */
+final class FeedFollower {
+  private static final Logger LOG = LoggerFactory.getLogger(FeedFollower.class);
+  private static final Duration WAIT_FOR_LEADER = Duration.ofSeconds(2);
+  private static final Duration RETRY = Duration.ofMillis(100);
+
+  private final boolean outline;
+  private final LeaderLink link;
+  private final LastKnownTimeline others;
+  private final Loop loop;
+  private final Executor blocking;
+  private final FeedState state;
+  private boolean lookingAround;
+
+  /**
+   * @param outline whether to follow only {@link Timeline#outline}
+   */
+  FeedFollower(
+      boolean outline, LeaderLink link, LastKnownTimeline others, Loop loop, Executor blocking) {
+    this.outline = outline;
+    this.link = link;
+    this.others = others;
+    this.loop = loop;
+    this.blocking = blocking;
+    this.state = new FeedState(loop, _ -> hurry());
+  }
+
+  FeedState state() {
+    return state;
+  }
+
+  void poll() {
+    long asked = loop.nanos();
+    loop.await(
+        ask(PollMode.HELD),
+        answer -> {
+          if (answer.reply().gap()) {
+            String leader = others.replicas().addressOf(answer.replica());
+            loop.await(
+                inBackground(() -> others.fetch(leader, outline)), this::resume, this::retry);
+          } else {
+            state.apply(answer.reply(), asked);
+            poll();
+          }
+        },
+        this::retry);
+  }
+
+  private CompletableFuture<LeaderLink.From<Changes>> ask(PollMode mode) {
+    Poll poll = new Poll(state.commit(), outline, mode);
+    return link.call(MetaApi.POLL, poll, MetaApi.POLL_HOLD, WAIT_FOR_LEADER);
+  }
+
+  /** An outline's poll is held through commits that leave it alone, so a waiter asks apart. */
+  private void hurry() {
+    if (outline) {
+      long asked = loop.nanos();
+      loop.await(ask(PollMode.NOW), answer -> state.apply(answer.reply(), asked), _ -> {});
+    }
+  }
+
+  private void resume(Timeline snapshot) {
+    state.offer(snapshot);
+    poll();
+  }
+
+  private void retry(VarveException failure) {
+    if (failure.code() != ErrorCode.NO_QUORUM) {
+      LOG.warn("Could not follow the timeline, and will try again: {}", failure.getMessage());
+    } else if (!outline && !lookingAround) {
+      lookingAround = true;
+      long after = state.commit();
+      loop.await(inBackground(() -> lookAround(after)), this::finishLooking, this::failLooking);
+    }
+    loop.schedule(RETRY, this::poll);
+  }
+
+  /** Returns what to do, on the loop, with whatever newer it found. */
+  private Runnable lookAround(long after) {
+    if (after < 0) {
+      Timeline found = others.find();
+      return found == null ? () -> {} : () -> startFrom(found);
+    }
+    LastKnownTimeline.Holder best = others.bestReplica();
+    if (best == null || best.commit() <= after) {
+      return () -> {};
+    }
+    Poll poll = new Poll(after, false, PollMode.UNCONFIRMED);
+    Changes changes = others.rpc().call(best.address(), MetaApi.POLL, poll, WAIT_FOR_LEADER).join();
+    if (!changes.gap()) {
+      return () -> state.apply(changes, 0);
+    }
+    Timeline snapshot = others.fetch(best.address(), false);
+    return () -> state.offer(snapshot);
+  }
+
+  private void startFrom(Timeline found) {
+    LOG.warn("No metadata quorum: starting from commit {}, the newest to be had", found.commit());
+    state.offer(found);
+  }
+
+  private void finishLooking(Runnable update) {
+    lookingAround = false;
+    update.run();
+  }
+
+  private void failLooking(VarveException failure) {
+    lookingAround = false;
+    LOG.warn("No metadata quorum, and no other source of the timeline: {}", failure.getMessage());
+  }
+
+  private <T> CompletableFuture<T> inBackground(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(work, blocking);
+  }
+}

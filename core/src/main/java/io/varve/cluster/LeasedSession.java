@@ -1,0 +1,131 @@
+package io.varve.cluster;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.Loop;
+import io.varve.base.VarveException;
+import io.varve.timeline.Command;
+import io.varve.timeline.ObjectKeys;
+import io.varve.timeline.Outcome;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a session open by heartbeats, and opens another when one is lost. */
+final class LeasedSession implements Session {
+  private static final Logger LOG = LoggerFactory.getLogger(LeasedSession.class);
+  private static final Duration HEARTBEAT_EVERY = Duration.ofMillis(400);
+
+  private final NodeConfig node;
+  private final Metadata metadata;
+  private final LeaderLink link;
+  private final Loop loop;
+  private final List<LongConsumer> listeners = new ArrayList<>();
+  private final AtomicLong uploads = new AtomicLong();
+  private volatile long id = NONE;
+  private volatile boolean leaving;
+
+  LeasedSession(NodeConfig node, Metadata metadata, LeaderLink link, Loop loop) {
+    this.node = node;
+    this.metadata = metadata;
+    this.link = link;
+    this.loop = loop;
+  }
+
+  void open() {
+    open(
+        new Command.OpenSession(
+            ThreadLocalRandom.current().nextLong(),
+            node.name(),
+            node.role().label(),
+            node.httpAddress(),
+            node.rpcAddress()));
+  }
+
+  private void open(Command command) {
+    if (leaving) {
+      return;
+    }
+    loop.await(
+        metadata.submit(command, Outcome.Done.class),
+        done -> {
+          become(done.commit());
+          heartbeat();
+        },
+        failure -> {
+          LOG.warn("Could not register with metadata yet: {}", failure.getMessage());
+          boolean unknown = failure.code() == ErrorCode.NO_QUORUM;
+          loop.schedule(HEARTBEAT_EVERY, unknown ? () -> open(command) : this::open);
+        });
+  }
+
+  private void heartbeat() {
+    loop.await(
+        link.call(MetaApi.HEARTBEAT, id),
+        stillOpen -> {
+          if (stillOpen) {
+            loop.schedule(HEARTBEAT_EVERY, this::heartbeat);
+          } else {
+            lose();
+          }
+        },
+        _ -> loop.schedule(HEARTBEAT_EVERY, this::heartbeat));
+  }
+
+  private void lose() {
+    if (!leaving) {
+      LOG.warn("Session {} has ended: this node was silent too long, or its name is in use", id);
+    }
+    become(NONE);
+    open();
+  }
+
+  private void become(long session) {
+    id = session;
+    listeners.forEach(listener -> listener.accept(session));
+  }
+
+  @Override
+  public long id() {
+    return id;
+  }
+
+  @Override
+  public void subscribe(LongConsumer listener) {
+    loop.execute(() -> {
+      listeners.add(listener);
+      if (id != NONE) {
+        listener.accept(id);
+      }
+    });
+  }
+
+  @Override
+  public String nextObjectKey() {
+    long session = id;
+    if (session == NONE) {
+      throw new VarveException(
+          ErrorCode.NO_QUORUM, node.name() + " is not registered with metadata just now");
+    }
+    return ObjectKeys.of(session, uploads.incrementAndGet());
+  }
+
+  @Override
+  public CompletableFuture<?> drain() {
+    return leave(new Command.DrainSession(id));
+  }
+
+  CompletableFuture<?> close() {
+    return leave(new Command.CloseSession(id));
+  }
+
+  private CompletableFuture<?> leave(Command command) {
+    leaving = true;
+    return id == NONE ? CompletableFuture.completedFuture(null) : metadata.submit(command);
+  }
+}

@@ -1,0 +1,150 @@
+package io.varve.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.varve.rpc.Codec;
+import io.varve.rpc.Empty;
+import io.varve.rpc.Method;
+import io.varve.rpc.Wire;
+import io.varve.timeline.Outcome;
+import io.varve.timeline.Positions;
+import io.varve.timeline.StreamProgress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The calls that metadata replicas answer. Unless noted, only the leader does, and the others fail
+ * with {@code NO_QUORUM}. Roles use them through {@link MetaClient}.
+ */
+public final class MetaApi {
+  public static final int MAX_COMMAND_BYTES = 12 << 20;
+
+  /** How long a client keeps trying one call. */
+  public static final Duration RETRY_FOR = Duration.ofSeconds(8);
+
+  /** How long a poll of the feed is held while nothing changes. */
+  public static final Duration POLL_HOLD = Duration.ofMillis(500);
+
+  static final Codec<byte[]> BYTES =
+      Codec.of((bytes, out) -> Wire.writeBytes(out, bytes), Wire::readBytes);
+  private static final Codec<Long> LONG =
+      Codec.of((value, out) -> out.writeLong(value), ByteBuf::readLong);
+  private static final Codec<Boolean> BOOLEAN =
+      Codec.of((value, out) -> out.writeBoolean(value), ByteBuf::readBoolean);
+
+  /** Takes a command in {@code Mappers.BINARY}, which enters the log as it is. */
+  public static final Method<byte[], Outcome> SUBMIT =
+      new Method<>("meta.submit", BYTES, Codec.of(Outcome.class));
+
+  public static final Method<byte[], Outcome> SUBMIT_LARGE =
+      Method.bulk("meta.submitLarge", BYTES, Codec.of(Outcome.class));
+
+  /** Renews a session's lease, and says whether it is still open. */
+  public static final Method<Long, Boolean> HEARTBEAT =
+      new Method<>("meta.heartbeat", LONG, BOOLEAN);
+
+  public static final Method<Empty, Long> LATEST_COMMIT =
+      new Method<>("meta.latestCommit", Empty.CODEC, LONG);
+
+  public static final Method<String, Positions> POSITIONS =
+      Method.of("meta.positions", String.class, Positions.class);
+
+  public static final Method<Long, Positions> POSITIONS_AT =
+      new Method<>("meta.positionsAt", LONG, Codec.of(Positions.class));
+
+  public static final Method<StreamName, StreamProgress> PROGRESS =
+      Method.of("meta.progress", StreamName.class, StreamProgress.class);
+
+  /** Offers a replace lock's input. */
+  public static final Method<Long, Transfers.Ticket> INPUT =
+      new Method<>("meta.input", LONG, Codec.of(Transfers.Ticket.class));
+
+  /** Backs metadata up now, and returns the backup's commit. */
+  public static final Method<Empty, Long> BACKUP = new Method<>("meta.backup", Empty.CODEC, LONG);
+
+  /** Any replica answers. */
+  public static final Method<Empty, MetaStatus.Replica> STATUS =
+      new Method<>("meta.status", Empty.CODEC, Codec.of(MetaStatus.Replica.class));
+
+  /** Any replica answers, and so does any node that follows the whole timeline. */
+  public static final Method<Empty, Holding> HOLDING =
+      new Method<>("meta.holding", Empty.CODEC, Codec.of(Holding.class));
+
+  /** Offers the whole timeline, or with true its outline. Answered as {@link #HOLDING} is. */
+  public static final Method<Boolean, Transfers.Ticket> SNAPSHOT =
+      new Method<>("meta.snapshot", BOOLEAN, Codec.of(Transfers.Ticket.class));
+
+  public static final Method<Poll, Changes> POLL =
+      new Method<>(
+          "meta.poll", Codec.of(Poll::write, Poll::read), Codec.of(Changes::write, Changes::read));
+
+  private MetaApi() {}
+
+  public record StreamName(String table, String stream) {}
+
+  /**
+   * The latest timeline that a node can give.
+   *
+   * @param commit -1 if it has none
+   */
+  public record Holding(long commit, State state) {
+    /** How that compares with what was acknowledged. */
+    public enum State {
+      COMPLETE,
+      /** It is still reading its disk, so ask again. */
+      LOADING,
+      UNKNOWN
+    }
+  }
+
+  /** How a poll is to be answered. */
+  public enum PollMode {
+    /** By the leader, as soon as something changes. */
+    HELD,
+    /** By the leader, at once. */
+    NOW,
+    /** By any replica, at once, with no word on freshness. */
+    UNCONFIRMED
+  }
+
+  /** Asks for the changes after a commit, to the whole timeline or to its outline. */
+  public record Poll(long after, boolean outline, PollMode mode) {
+    private void write(ByteBuf out) {
+      out.writeLong(after).writeBoolean(outline).writeByte(mode.ordinal());
+    }
+
+    private static Poll read(ByteBuf in) {
+      return new Poll(in.readLong(), in.readBoolean(), PollMode.values()[in.readByte()]);
+    }
+  }
+
+  /**
+   * The changes up to a commit. Between two deltas only the commit number and next origin moved.
+   *
+   * @param gap whether they are no longer held, so that the asker needs a snapshot
+   * @param confirmedNanos when these were last known to be all, counted from the poll's arrival; or
+   *     {@link #UNCONFIRMED}
+   * @param deltas each in {@code Mappers.BINARY}
+   */
+  public record Changes(
+      boolean gap, long commit, long nextOrigin, long confirmedNanos, List<byte[]> deltas) {
+    public static final long UNCONFIRMED = Long.MIN_VALUE;
+    public static final Changes GAP = new Changes(true, 0, 0, UNCONFIRMED, List.of());
+
+    private void write(ByteBuf out) {
+      out.writeBoolean(gap).writeLong(commit).writeLong(nextOrigin).writeLong(confirmedNanos);
+      Wire.writeVarInt(out, deltas.size());
+      deltas.forEach(delta -> Wire.writeBytes(out, delta));
+    }
+
+    private static Changes read(ByteBuf in) {
+      Changes changes =
+          new Changes(
+              in.readBoolean(), in.readLong(), in.readLong(), in.readLong(), new ArrayList<>());
+      for (int left = Wire.readCount(in); left > 0; left--) {
+        changes.deltas.add(Wire.readBytes(in));
+      }
+      return changes;
+    }
+  }
+}

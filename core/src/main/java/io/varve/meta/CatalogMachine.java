@@ -1,0 +1,72 @@
+package io.varve.meta;
+
+import io.varve.base.Mappers;
+import io.varve.cluster.StoredImages;
+import io.varve.meta.log.Machine;
+import io.varve.timeline.Catalog;
+import io.varve.timeline.CatalogImage;
+import io.varve.timeline.Command;
+import io.varve.timeline.Outcome;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+
+/** Runs the catalog on the log. What it decides goes to the feed first, and then to the askers. */
+final class CatalogMachine implements Machine {
+  private final StoredImages beginnings;
+  private final Feed feed;
+  private final Proposer proposer;
+  private Catalog catalog = new Catalog();
+
+  CatalogMachine(StoredImages beginnings, Feed feed, Proposer proposer) {
+    this.beginnings = beginnings;
+    this.feed = feed;
+    this.proposer = proposer;
+  }
+
+  @Override
+  public Change begin(long incarnation) {
+    return adopt(incarnation == 0 ? new Catalog().image() : beginnings.read(incarnation));
+  }
+
+  @Override
+  public Change load(InputStream in) throws IOException {
+    return adopt(CatalogImage.readFrom(in));
+  }
+
+  private Change adopt(CatalogImage image) {
+    catalog = new Catalog(image);
+    return new Change(image.timeline().commit(), () -> feed.reset(image));
+  }
+
+  @Override
+  public Change apply(byte[] bytes) {
+    if (bytes.length == 0) {
+      return new Change(catalog.image().timeline().commit(), () -> {});
+    }
+    LogEntry entry = LogEntry.decode(bytes);
+    List<Command> commands = entry.commands().stream().map(CatalogMachine::decode).toList();
+    if (commands.isEmpty()) {
+      return new Change(
+          catalog.image().timeline().commit(), () -> proposer.answer(entry.token(), List.of()));
+    }
+    Catalog.Applied applied = catalog.apply(entry.wallMillis(), commands);
+    CatalogImage image = catalog.image();
+    List<Outcome> outcomes = applied.outcomes();
+    return new Change(
+        applied.timeline().commit(),
+        () -> {
+          feed.publish(image, applied.delta());
+          proposer.answer(entry.token(), outcomes);
+        });
+  }
+
+  static Command decode(byte[] command) {
+    return Mappers.BINARY.readValue(command, Command.class);
+  }
+
+  @Override
+  public Image image() {
+    return catalog.image()::writeTo;
+  }
+}

@@ -1,0 +1,60 @@
+package io.varve.meta;
+
+import io.varve.timeline.Node;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * When the leader last heard from each session. It is never replicated: a new leader starts every
+ * lease afresh, and so does one that could not have heard.
+ */
+final class Leases {
+  /** A longer gap between checks means that the silence was ours. */
+  static final Duration MAX_CHECK_GAP = Duration.ofMillis(400);
+
+  private final Duration writerLease;
+  private final Duration otherLease;
+  private Map<Long, Long> heardNanos = new HashMap<>();
+  private long checkedNanos;
+
+  /**
+   * @param writerLease short, since a dead writer's partitions wait for it
+   * @param otherLease longer, since a false alarm moves cached files or restarts a job
+   */
+  Leases(Duration writerLease, Duration otherLease) {
+    this.writerLease = writerLease;
+    this.otherLease = otherLease;
+  }
+
+  synchronized void heard(long session, long nanos) {
+    heardNanos.put(session, nanos);
+  }
+
+  synchronized void renewAll() {
+    heardNanos.clear();
+  }
+
+  /** The nodes whose leases have run out. Each gets another, in case closing its session fails. */
+  synchronized List<Node> expire(List<Node> open, long nanos) {
+    if (nanos - checkedNanos > MAX_CHECK_GAP.toNanos()) {
+      renewAll();
+    }
+    checkedNanos = nanos;
+    Map<Long, Long> kept = new HashMap<>();
+    List<Node> expired = new ArrayList<>();
+    for (Node node : open) {
+      long heard = heardNanos.getOrDefault(node.session(), nanos);
+      Duration lease = node.role().equals(Node.WRITER) ? writerLease : otherLease;
+      if (nanos - heard > lease.toNanos()) {
+        expired.add(node);
+      } else {
+        kept.put(node.session(), heard);
+      }
+    }
+    heardNanos = kept;
+    return expired;
+  }
+}

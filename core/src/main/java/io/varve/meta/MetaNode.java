@@ -1,0 +1,115 @@
+package io.varve.meta;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.varve.base.Clock;
+import io.varve.base.ThreadLoop;
+import io.varve.base.VarveException;
+import io.varve.cluster.MetaApi;
+import io.varve.cluster.NodeConfig;
+import io.varve.cluster.NodeContext;
+import io.varve.cluster.ReplicaAddresses;
+import io.varve.cluster.RoleNode;
+import io.varve.cluster.StoredImages;
+import io.varve.meta.log.LogSettings;
+import io.varve.meta.log.ReplicatedLog;
+import io.varve.meta.log.Witness;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** One metadata replica, put together. */
+public final class MetaNode implements RoleNode {
+  private final ThreadLoop commands = new ThreadLoop("meta-commands");
+  private final ThreadLoop polls = new ThreadLoop("meta-feed");
+  private final ThreadLoop backing = new ThreadLoop("meta-backup");
+  private final ThreadLoop reaping = new ThreadLoop("meta-reaper");
+  private final ReplicatedLog log;
+
+  private MetaNode(NodeContext node, ReplicaAddresses replicas) {
+    NodeConfig config = node.config();
+    LogSettings settings =
+        new LogSettings(
+            config.name(),
+            replicas.names(),
+            config.dataDir(),
+            Duration.ofMillis(positive(config, "meta.electionMillis", 350)),
+            positive(config, "meta.snapshotBytes", 8 << 20));
+    log = new ReplicatedLog(settings, new Witness(node.objects(), Clock.SYSTEM), replicas::call);
+  }
+
+  public static RoleNode start(NodeContext node) {
+    NodeConfig config = node.config();
+    if (!config.meta().containsKey(config.name())) {
+      throw VarveException.badInput(
+          config.name() + " is not one of the metadata replicas " + config.meta().keySet());
+    }
+    MetaNode meta =
+        new MetaNode(
+            node, new ReplicaAddresses(config.metaRpcAddresses(), node.objects(), node.rpc()));
+    meta.run(node);
+    return meta;
+  }
+
+  private void run(NodeContext node) {
+    NodeConfig config = node.config();
+    Feed feed = new Feed(log, polls);
+    Proposer proposer = new Proposer(log, commands, new SplittableRandom());
+    Leases leases =
+        new Leases(
+            Duration.ofMillis(positive(config, "meta.writerLeaseMillis", 2000)),
+            Duration.ofMillis(positive(config, "meta.leaseMillis", 4000)));
+    Backups backups =
+        new Backups(
+            new Leader(log, feed, proposer),
+            StoredImages.backups(node.objects()),
+            config.dataDir().resolve("backup.draft"),
+            Duration.ofSeconds(positive(config, "meta.backupSeconds", 60)),
+            positive(config, "meta.backupsKept", 2),
+            backing);
+    Reaper reaper = new Reaper(new Leader(log, feed, proposer), node.objects(), reaping);
+    new MetaService(node, log, feed, proposer, leases).serve();
+    node.rpcServer().serve(MetaApi.BACKUP, _ -> backups.takeNow());
+    measure(node.metrics(), feed, backups, reaper);
+    log.start(
+        new CatalogMachine(StoredImages.beginnings(node.objects()), feed, proposer),
+        node.rpcServer());
+    new Timekeeper(log, feed, proposer, leases, commands).start();
+    backups.start();
+    reaper.start();
+  }
+
+  private static long positive(NodeConfig config, String key, long fallback) {
+    long value = config.setting(key, fallback);
+    if (value <= 0) {
+      throw VarveException.badInput("Setting " + key + " must be above 0, not " + value);
+    }
+    return value;
+  }
+
+  private void measure(MeterRegistry metrics, Feed feed, Backups backups, Reaper reaper) {
+    Gauge.builder("varve.meta.leader", () -> log.reign() == null ? 0 : 1)
+        .description("1 on the replica that leads")
+        .register(metrics);
+    Gauge.builder("varve.meta.commit", feed::commit)
+        .description("The latest commit that this replica knows to be acknowledged")
+        .register(metrics);
+    Gauge.builder("varve.meta.backup.age", backups::ageSeconds)
+        .description("On the leader, the age of the latest metadata backup")
+        .baseUnit("seconds")
+        .register(metrics);
+    metrics.more().counter("varve.meta.files.deleted", List.of(), reaper, Reaper::deleted);
+  }
+
+  @Override
+  public boolean ready() {
+    return log.isInQuorum();
+  }
+
+  @Override
+  public void close() {
+    List.of(backing, reaping).forEach(ThreadLoop::close);
+    log.close();
+    List.of(commands, polls).forEach(ThreadLoop::close);
+  }
+}

@@ -1,0 +1,175 @@
+package io.varve.meta;
+
+import io.micrometer.core.instrument.Timer;
+import io.varve.base.Clock;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.cluster.MetaApi;
+import io.varve.cluster.MetaApi.Holding;
+import io.varve.cluster.MetaStatus;
+import io.varve.cluster.NodeContext;
+import io.varve.cluster.Transfers;
+import io.varve.cluster.Transfers.Ticket;
+import io.varve.meta.log.Log;
+import io.varve.meta.log.ReplicatedLog;
+import io.varve.rpc.Method;
+import io.varve.rpc.RpcServer;
+import io.varve.timeline.CatalogImage;
+import io.varve.timeline.Outcome;
+import io.varve.timeline.Positions;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/** Answers {@link MetaApi}. */
+final class MetaService {
+  /** After this long, a replica says that it is loading rather than keep the asker waiting. */
+  private static final Duration SETTLE_WAIT = Duration.ofSeconds(1);
+
+  private final NodeContext node;
+  private final ReplicatedLog log;
+  private final Feed feed;
+  private final Proposer proposer;
+  private final Leases leases;
+  private final Transfers transfers;
+  private final Timer commitTime;
+  private @Nullable Ticket sharedSnapshot;
+
+  MetaService(NodeContext node, ReplicatedLog log, Feed feed, Proposer proposer, Leases leases) {
+    this.node = node;
+    this.log = log;
+    this.feed = feed;
+    this.proposer = proposer;
+    this.leases = leases;
+    this.transfers = new Transfers(node.rpcServer());
+    this.commitTime =
+        Timer.builder("varve.meta.commit.time")
+            .description("From a command's arrival at the leader to its acknowledgement")
+            .publishPercentileHistogram()
+            .minimumExpectedValue(Duration.ofMillis(1))
+            .maximumExpectedValue(MetaApi.RETRY_FOR)
+            .register(node.metrics());
+  }
+
+  void serve() {
+    RpcServer server = node.rpcServer();
+    server.serve(MetaApi.SUBMIT, this::submit);
+    server.serve(MetaApi.SUBMIT_LARGE, this::submit);
+    server.serve(MetaApi.HEARTBEAT, this::heartbeat);
+    server.serve(MetaApi.POLL, feed::poll);
+    server.serve(MetaApi.SNAPSHOT, outline -> CompletableFuture.completedFuture(snapshot(outline)));
+    server.serve(MetaApi.STATUS, _ -> CompletableFuture.completedFuture(status()));
+    server.serve(MetaApi.HOLDING, _ -> holding());
+    serveRead(MetaApi.LATEST_COMMIT, (image, _) -> image.timeline().commit());
+    serveRead(MetaApi.POSITIONS, CatalogImage::positions);
+    serveRead(MetaApi.POSITIONS_AT, MetaService::positionsAt);
+    serveRead(MetaApi.PROGRESS, (image, name) -> image.progress(name.table(), name.stream()));
+    serveRead(MetaApi.INPUT, (image, lock) -> transfers.offer(image.input(lock)));
+  }
+
+  private static Positions positionsAt(CatalogImage image, long lock) {
+    Positions positions = image.positionsAt(lock);
+    if (positions == null) {
+      throw new VarveException(ErrorCode.NOT_FOUND, "No positions are kept for replace " + lock);
+    }
+    return positions;
+  }
+
+  /** Reads run apart from the proposer's loop, since one may visit a million producers. */
+  private <Q, R> void serveRead(Method<Q, R> method, BiFunction<CatalogImage, Q, R> read) {
+    node.rpcServer()
+        .serve(
+            method,
+            request ->
+                proposer
+                    .barrier()
+                    .thenApplyAsync(
+                        _ -> read.apply(feed.image(), request), Thread::startVirtualThread));
+  }
+
+  private CompletableFuture<Outcome> submit(byte[] command) {
+    long arrived = Clock.SYSTEM.nanos();
+    requireReadable(command);
+    return proposer
+        .submit(command)
+        .thenApply(outcome -> {
+          commitTime.record(Clock.SYSTEM.nanos() - arrived, TimeUnit.NANOSECONDS);
+          return outcome;
+        });
+  }
+
+  /** A command that can't be read must not reach the log, where it would stop every replica. */
+  private static void requireReadable(byte[] command) {
+    try {
+      if (command.length > MetaApi.MAX_COMMAND_BYTES || CatalogMachine.decode(command) == null) {
+        throw VarveException.badInput("A metadata command is empty or too large");
+      }
+    } catch (JacksonException e) {
+      throw VarveException.badInput("A metadata command can't be read: " + e.getOriginalMessage());
+    }
+  }
+
+  private CompletableFuture<Boolean> heartbeat(long session) {
+    if (log.reign() == null) {
+      throw Proposer.notLeading();
+    }
+    if (isOpen(session)) {
+      leases.heard(session, Clock.SYSTEM.nanos());
+      return CompletableFuture.completedFuture(true);
+    }
+    // A deposed leader would not know of a session that its successor opened.
+    return proposer.barrier().thenApply(_ -> isOpen(session));
+  }
+
+  private boolean isOpen(long session) {
+    return feed.image().timeline().node(session) != null;
+  }
+
+  /** Newcomers share one encoding of the timeline for as long as deltas can follow it. */
+  private synchronized Ticket snapshot(boolean outline) {
+    Timeline timeline = feed.image().timeline();
+    if (outline) {
+      return transfers.offer(timeline.outline());
+    }
+    Ticket shared = sharedSnapshot;
+    boolean usable =
+        shared != null
+            && (shared.commit() == timeline.commit()
+                || (log.reign() != null && feed.continuesFrom(shared.commit())))
+            && transfers.renew(shared);
+    if (shared == null || !usable) {
+      shared = transfers.offer(timeline);
+      sharedSnapshot = shared;
+    }
+    return shared;
+  }
+
+  private MetaStatus.Replica status() {
+    Log.Reign reign = log.reign();
+    return new MetaStatus.Replica(
+        node.config().name(),
+        true,
+        reign == null ? 0 : reign.incarnation(),
+        reign == null ? 0 : reign.term(),
+        feed.commit(),
+        log.problem());
+  }
+
+  private CompletableFuture<Holding> holding() {
+    return log.settle()
+        .thenApply(this::stateAgainst)
+        .completeOnTimeout(Holding.State.LOADING, SETTLE_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+        .thenApply(state -> new Holding(feed.commit(), state));
+  }
+
+  private Holding.State stateAgainst(OptionalLong acknowledged) {
+    return acknowledged.isPresent() && feed.commit() >= acknowledged.getAsLong()
+        ? Holding.State.COMPLETE
+        : Holding.State.UNKNOWN;
+  }
+}

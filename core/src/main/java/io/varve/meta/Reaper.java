@@ -1,0 +1,89 @@
+package io.varve.meta;
+
+import io.varve.base.Loop;
+import io.varve.objects.ObjectStore;
+import io.varve.objects.ObjectStore.ObjectInfo;
+import io.varve.timeline.CatalogImage;
+import io.varve.timeline.Command;
+import io.varve.timeline.Condemned;
+import io.varve.timeline.ObjectKeys;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Gatherers;
+
+/**
+ * Deletes the files that the catalog has condemned, and tells it of uploads that were never
+ * committed. It decides nothing itself, and does nothing without a quorum.
+ */
+final class Reaper {
+  private static final Duration DELETE_EVERY = Duration.ofMillis(500);
+  private static final Duration LIST_EVERY = Duration.ofMinutes(5);
+
+  /** How long an uploader has to commit its object. */
+  private static final Duration ORPHAN_AGE = Duration.ofMinutes(10);
+
+  private static final int KEYS_A_COMMAND = 1000;
+  private static final int PARALLEL_DELETES = 32;
+
+  private final Leader leader;
+  private final ObjectStore objects;
+  private final Loop loop;
+  private final AtomicLong deleted = new AtomicLong();
+  private long listAfterNanos;
+
+  Reaper(Leader leader, ObjectStore objects, Loop loop) {
+    this.leader = leader;
+    this.objects = objects;
+    this.loop = loop;
+    this.listAfterNanos = loop.nanos();
+  }
+
+  void start() {
+    loop.execute(() -> leader.repeat(loop, DELETE_EVERY, "delete dead files", this::reap));
+  }
+
+  double deleted() {
+    return (double) deleted.get();
+  }
+
+  private void reap() {
+    if (loop.nanos() - listAfterNanos >= 0) {
+      listAfterNanos = loop.nanos() + LIST_EVERY.toNanos();
+      condemnOrphans();
+    }
+    while (!leader.image().condemned(1).isEmpty()) {
+      if (delete(leader.confirmedImage().condemned(KEYS_A_COMMAND)) < KEYS_A_COMMAND) {
+        return;
+      }
+    }
+  }
+
+  private long delete(List<Condemned> files) {
+    List<Long> numbers =
+        files.stream().gather(Gatherers.mapConcurrent(PARALLEL_DELETES, this::delete)).toList();
+    if (!numbers.isEmpty()) {
+      leader.submit(new Command.ConfirmDeleted(numbers.getLast()));
+    }
+    return numbers.size();
+  }
+
+  private long delete(Condemned file) {
+    objects.delete(file.key());
+    deleted.incrementAndGet();
+    return file.number();
+  }
+
+  private void condemnOrphans() {
+    Instant horizon = Instant.ofEpochMilli(loop.wallMillis()).minus(ORPHAN_AGE);
+    List<ObjectInfo> uploads = objects.list(ObjectKeys.PREFIX);
+    CatalogImage image = leader.image();
+    uploads.stream()
+        .filter(upload -> upload.modified().isBefore(horizon))
+        .map(ObjectInfo::key)
+        .filter(image::unaccounted)
+        .gather(Gatherers.windowFixed(KEYS_A_COMMAND))
+        .forEach(keys -> leader.submit(new Command.CondemnOrphans(keys)));
+  }
+}

@@ -1,0 +1,87 @@
+package io.varve.meta;
+
+import io.varve.base.Loop;
+import io.varve.meta.log.Log;
+import io.varve.timeline.Command;
+import io.varve.timeline.Node;
+import io.varve.timeline.Outcome;
+import java.time.Duration;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns the passing of time on the leader into commands: ticks, and the end of silent sessions. */
+final class Timekeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(Timekeeper.class);
+  private static final Duration CHECK_EVERY = Duration.ofMillis(50);
+  private static final Duration TICK_EVERY = Duration.ofMillis(250);
+  private static final Duration OVERDUE_TICK_EVERY = Duration.ofMillis(10);
+
+  /** If ticks stop for longer, so did commits, and no lock's holder could renew it. */
+  private static final Duration OUTAGE = Duration.ofSeconds(2);
+
+  private final Log log;
+  private final Feed feed;
+  private final Proposer proposer;
+  private final Leases leases;
+  private final Loop loop;
+  private Log.@Nullable Reign checkedIn;
+  private Log.@Nullable Reign tickedIn;
+  private long tickedNanos;
+
+  Timekeeper(Log log, Feed feed, Proposer proposer, Leases leases, Loop loop) {
+    this.log = log;
+    this.feed = feed;
+    this.proposer = proposer;
+    this.leases = leases;
+    this.loop = loop;
+  }
+
+  void start() {
+    loop.execute(this::check);
+    loop.execute(this::tick);
+  }
+
+  private void check() {
+    loop.schedule(CHECK_EVERY, this::check);
+    Log.Reign reign = log.reign();
+    if (reign != null && !reign.equals(checkedIn)) {
+      LOG.info("Leading in term {} from commit {}", reign.term(), feed.commit());
+      leases.renewAll();
+    }
+    checkedIn = reign;
+    // A leader that is cut off hears no heartbeats either. Skipping checks renews the leases.
+    OptionalLong confirmed = log.confirmedAtNanos();
+    long now = loop.nanos();
+    if (confirmed.isPresent() && now - confirmed.getAsLong() < Leases.MAX_CHECK_GAP.toNanos()) {
+      leases.expire(feed.image().timeline().nodes(), now).forEach(this::close);
+    }
+  }
+
+  private void close(Node node) {
+    loop.await(
+        proposer.submit(new Command.CloseSession(node.session())),
+        _ -> LOG.warn("{} has gone silent, so its session {} is over", node.name(), node.session()),
+        _ -> {});
+  }
+
+  private void tick() {
+    Log.Reign reign = log.reign();
+    if (reign == null) {
+      loop.schedule(CHECK_EVERY, this::tick);
+      return;
+    }
+    long now = loop.nanos();
+    boolean steady = reign.equals(tickedIn) && now - tickedNanos < OUTAGE.toNanos();
+    loop.await(
+        proposer.submit(steady ? new Command.Tick() : new Command.RenewLeases()),
+        outcome -> {
+          tickedIn = reign;
+          tickedNanos = now;
+          boolean more = outcome instanceof Outcome.Ticked ticked && ticked.more();
+          loop.schedule(more ? OVERDUE_TICK_EVERY : TICK_EVERY, this::tick);
+        },
+        _ -> loop.schedule(TICK_EVERY, this::tick));
+  }
+}

@@ -1,0 +1,34 @@
+package io.varve.meta.log;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+
+/** A replica's folder: one log for the current incarnation, and the last one that was given up. */
+record LogFolders(Path root) {
+  private static final String PREFIX = "log-";
+
+  Path of(long incarnation) {
+    return root.resolve(PREFIX + incarnation);
+  }
+
+  /** The incarnations that have a log here. */
+  long[] incarnations() throws IOException {
+    try (Stream<Path> folders = Files.list(Files.createDirectories(root))) {
+      return folders
+          .map(folder -> String.valueOf(folder.getFileName()))
+          .filter(name -> name.matches(PREFIX + "[0-9]{1,18}"))
+          .mapToLong(name -> Long.parseLong(name.substring(PREFIX.length())))
+          .toArray();
+    }
+  }
+
+  /** Moves a log out of the way, in place of the one that was moved there before. */
+  Path setAside(long incarnation) throws IOException {
+    Path aside = root.resolve("set-aside");
+    FileUtils.deleteFully(aside);
+    return Files.move(of(incarnation), aside);
+  }
+}

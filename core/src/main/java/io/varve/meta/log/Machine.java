@@ -1,0 +1,33 @@
+package io.varve.meta.log;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+
+/** The state that the log drives. Its methods are called by one thread at a time. */
+public interface Machine {
+  /**
+   * A change that nobody may hear of yet.
+   *
+   * @param reveal tells clients. These run in log order, each once the witness covers it, and must
+   *     not block.
+   */
+  record Change(long commit, Runnable reveal) {}
+
+  /** A frozen copy of the state, which any thread may write out. */
+  interface Image {
+    void writeTo(OutputStream out) throws IOException;
+  }
+
+  /** Takes the state that an incarnation has before its first entry. */
+  Change begin(long incarnation) throws IOException;
+
+  /** Takes the state that an {@link Image} wrote. */
+  Change load(InputStream in) throws IOException;
+
+  /** Applies a committed entry. An empty one changes nothing. */
+  Change apply(byte[] entry);
+
+  /** Must be quick, because commits wait. */
+  Image image();
+}

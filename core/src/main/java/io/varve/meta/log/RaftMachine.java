@@ -1,0 +1,193 @@
+package io.varve.meta.log;
+
+import io.varve.meta.log.Machine.Change;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link Machine} under Ratis. It takes its own snapshots in the background, because Ratis
+ * would take them on the thread that applies entries.
+ */
+final class RaftMachine extends BaseStateMachine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftMachine.class);
+
+  /** Counted for each entry, so that a log of empty ones is truncated too. */
+  private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+  /** A large state is written again once the log has grown by this fraction of its size. */
+  private static final int SNAPSHOT_TO_LOG_RATIO = 4;
+
+  /** What the replica around this machine needs to hear, all on the applying thread. */
+  interface Events {
+    void applied(Position position, Change change);
+
+    /** This replica leads, and has applied all that earlier leaders committed. */
+    void elected();
+
+    /** The disk failed, so the replica must be opened again. */
+    void failed(Throwable cause);
+  }
+
+  private final LogSettings settings;
+  private final long incarnation;
+  private final Machine machine;
+  private final Events events;
+  private final Executor background;
+  private final SnapshotFiles files;
+
+  private volatile Position applied = Position.NONE;
+  private volatile LifeCycle.State state = LifeCycle.State.RUNNING;
+  private volatile boolean snapshotting;
+  private volatile long snapshotBytes;
+  private long bytesSinceSnapshot;
+
+  RaftMachine(
+      LogSettings settings,
+      long incarnation,
+      Path folder,
+      Machine machine,
+      Events events,
+      Executor background) {
+    this.settings = settings;
+    this.incarnation = incarnation;
+    this.machine = machine;
+    this.events = events;
+    this.background = background;
+    this.files = new SnapshotFiles(folder.resolve("snapshot.draft"));
+  }
+
+  /** The last of our own entries that was applied. Those that Ratis adds do not count. */
+  Position applied() {
+    return applied;
+  }
+
+  Position snapshotPosition() {
+    SingleFileSnapshotInfo snapshot = files.getLatestSnapshot();
+    return snapshot == null ? Position.NONE : Position.of(snapshot.getTermIndex());
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, group, storage);
+    files.init(storage);
+    load(files.getLatestSnapshot());
+  }
+
+  @Override
+  public synchronized void pause() {
+    state = LifeCycle.State.PAUSED;
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    load(files.loadLatestSnapshot());
+    state = LifeCycle.State.RUNNING;
+  }
+
+  private void load(@Nullable SingleFileSnapshotInfo snapshot) throws IOException {
+    if (snapshot == null) {
+      events.applied(Position.NONE, machine.begin(incarnation));
+      return;
+    }
+    try (InputStream in = SnapshotFiles.open(snapshot)) {
+      Change change = machine.load(in);
+      snapshotBytes = Files.size(snapshot.getFile().getPath());
+      bytesSinceSnapshot = 0;
+      setLastAppliedTermIndex(snapshot.getTermIndex());
+      applied = Position.of(snapshot.getTermIndex());
+      events.applied(applied, change);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
+    Change change = machine.apply(bytes);
+    applied = Position.of(TermIndex.valueOf(entry));
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    events.applied(applied, change);
+    bytesSinceSnapshot += bytes.length + ENTRY_OVERHEAD_BYTES;
+    long due = Math.max(settings.snapshotEveryBytes(), snapshotBytes / SNAPSHOT_TO_LOG_RATIO);
+    if (bytesSinceSnapshot >= due && !snapshotting) {
+      bytesSinceSnapshot = 0;
+      snapshotting = true;
+      Position position = applied;
+      Machine.Image image = machine.image();
+      background.execute(() -> snapshot(position, image));
+    }
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Ratis logs a failed purge; the next one retries.
+  private void snapshot(Position position, Machine.Image image) {
+    try {
+      Position previous = snapshotPosition();
+      if (publish(position, files.draft(image))) {
+        // The log since the previous snapshot stays, so that a lagging peer needs no snapshot.
+        getServer().join().getDivision(getGroupId()).getRaftLog().purge(previous.index());
+      }
+    } catch (IOException | RuntimeException e) {
+      if (state != LifeCycle.State.CLOSED) {
+        LOGGER.warn("Could not write a metadata snapshot, so the log keeps growing", e);
+      }
+    } finally {
+      snapshotting = false;
+    }
+  }
+
+  /** Gives way to a snapshot from the leader, for which Ratis swaps the whole folder. */
+  private synchronized boolean publish(Position position, MD5Hash checksum) throws IOException {
+    if (state != LifeCycle.State.RUNNING || !snapshotPosition().isBehind(position)) {
+      return false;
+    }
+    snapshotBytes = files.publish(position, checksum);
+    LOGGER.info("Wrote a metadata snapshot of {} bytes at {}", snapshotBytes, position);
+    return true;
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    events.elected();
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    events.failed(cause);
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return files;
+  }
+
+  @Override
+  public LifeCycle.State getLifeCycleState() {
+    return state;
+  }
+
+  @Override
+  public synchronized void close() {
+    state = LifeCycle.State.CLOSED;
+  }
+}

@@ -1,0 +1,217 @@
+package io.varve.meta.log;
+
+import io.varve.base.Clock;
+import io.varve.base.VarveException;
+import io.varve.rpc.Method;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends Ratis's messages over our RPC. Standing between Ratis and its peers, it also has the
+ * witness check each vote, and notices a follower that has lost entries.
+ */
+final class RaftTransport implements RaftServerRpc, ServerFactory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftTransport.class);
+  private static final String PARAMETER = "varve.transport";
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration SNAPSHOT_CHUNK_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Ratis creates this by its name, and asks it for the transport. */
+  public static final class Type implements RpcType {
+    @Override
+    public String name() {
+      return Type.class.getName();
+    }
+
+    @Override
+    public RpcFactory newFactory(Parameters parameters) {
+      return parameters.getNonNull(PARAMETER, RaftTransport.class);
+    }
+  }
+
+  /** A follower still accepted our term after this moment. */
+  private record Contact(long term, long sentNanos) {}
+
+  private final Peers peers;
+  private final Leadership leadership;
+  private final Curtain curtain;
+  private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
+  private final Map<String, Contact> contacts = new ConcurrentHashMap<>();
+
+  RaftTransport(Peers peers, Leadership leadership, Curtain curtain) {
+    this.peers = peers;
+    this.leadership = leadership;
+    this.curtain = curtain;
+  }
+
+  Parameters asParameters() {
+    Parameters parameters = new Parameters();
+    parameters.put(PARAMETER, this, RaftTransport.class);
+    return parameters;
+  }
+
+  /** The latest moment at which that many followers are known to have still accepted a term. */
+  OptionalLong acceptedAtNanos(long term, int followers) {
+    List<Long> times =
+        contacts.values().stream()
+            .filter(contact -> contact.term() == term)
+            .map(Contact::sentNanos)
+            .sorted(Comparator.reverseOrder())
+            .toList();
+    return times.size() < followers
+        ? OptionalLong.empty()
+        : OptionalLong.of(times.get(followers - 1));
+  }
+
+  /** Makes Ratis give up a term, as it would on hearing of a later one. */
+  void stepDown(long term) {
+    appenders.values().forEach(appender -> appender.onFollowerTerm(term + 1));
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    RequestVoteReplyProto reply = call(request.getServerRequest(), RaftApi.VOTE, request, TIMEOUT);
+    return reply.getServerReply().getSuccess() ? leadership.countVote(request, reply) : reply;
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    long sent = Clock.SYSTEM.nanos();
+    String follower = nameOf(request.getServerRequest());
+    RaftApi.Append append = new RaftApi.Append(request, curtain.witnessed());
+    AppendEntriesReplyProto reply =
+        call(request.getServerRequest(), RaftApi.APPEND, append, TIMEOUT);
+    if (reply.getResult() != AppendResult.NOT_LEADER) {
+      contacts.put(follower, new Contact(request.getLeaderTerm(), sent));
+    }
+    if (reply.getResult() == AppendResult.INCONSISTENCY) {
+      forgetProgressIfLost(follower, reply.getNextIndex());
+    }
+    return reply;
+  }
+
+  /** Ratis never resends what a follower has once acknowledged, but a new appender starts over. */
+  private void forgetProgressIfLost(String follower, long nextIndex) throws IOException {
+    LogAppender appender = appenders.get(follower);
+    if (appender != null && nextIndex <= appender.getFollower().getMatchIndex()) {
+      LOGGER.warn("{} has lost its log from index {}; sending it again", follower, nextIndex);
+      appender.getLeaderState().restart(appender);
+      throw new InterruptedIOException("The appender was replaced");
+    }
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    try {
+      return call(request.getServerRequest(), RaftApi.SNAPSHOT, request, SNAPSHOT_CHUNK_TIMEOUT);
+    } catch (IOException e) {
+      pauseBeforeRetry(); // Ratis would read the snapshot again at once, for as long as it fails.
+      throw e;
+    }
+  }
+
+  private static void pauseBeforeRetry() throws InterruptedIOException {
+    try {
+      Thread.sleep(TIMEOUT.dividedBy(4));
+    } catch (InterruptedException e) {
+      throw interrupted();
+    }
+  }
+
+  private <Q, R> R call(RaftRpcRequestProto to, Method<Q, R> method, Q request, Duration timeout)
+      throws IOException {
+    try {
+      return peers.call(nameOf(to), method, request, timeout).get();
+    } catch (ExecutionException e) {
+      throw new IOException(VarveException.of(e).getMessage(), e);
+    } catch (InterruptedException e) {
+      throw interrupted();
+    }
+  }
+
+  private static InterruptedIOException interrupted() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException();
+  }
+
+  private static String nameOf(RaftRpcRequestProto request) {
+    return request.getReplyId().toStringUtf8();
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+    LogAppender appender = LogAppender.newLogAppenderDefault(server, state, follower);
+    appenders.put(follower.getId().toString(), appender);
+    return appender;
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    throw new IOException("Leadership is never transferred");
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new Type();
+  }
+
+  // The node's RPC layer owns addresses and connections, so there is nothing to do below.
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return new InetSocketAddress(0);
+  }
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> added) {}
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {}
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,264 @@
+package io.varve.meta.log;
+
+import io.varve.base.Clock;
+import io.varve.base.ErrorCode;
+import io.varve.base.ThreadLoop;
+import io.varve.base.VarveException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
+
+/** One run of Ratis on one incarnation's folder. {@link ReplicatedLog} replaces it if it breaks. */
+final class Replica implements RaftMachine.Events, AutoCloseable {
+  /** The high half of each incarnation's Raft group id, which keeps their messages apart. */
+  private static final long GROUP_TAG = 0x5661727665L;
+
+  private final LogSettings settings;
+  private final long incarnation;
+  private final Runnable onChange;
+  private final Curtain curtain = new Curtain();
+  private final ThreadLoop snapshots = new ThreadLoop("meta-snapshot");
+  private final ClientId client = ClientId.randomId();
+  private final AtomicLong calls = new AtomicLong();
+  private final Leadership leadership;
+  private final RaftTransport transport;
+  private final RaftMachine machine;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+
+  private volatile long heardLeaderNanos;
+  private volatile boolean heardLeader;
+  private volatile boolean diverged;
+  private volatile @Nullable Throwable failure;
+
+  /**
+   * Loads the folder and starts Ratis.
+   *
+   * @param onChange hears that this replica needs attention: it was elected, or it broke
+   */
+  Replica(
+      LogSettings settings,
+      long incarnation,
+      Path folder,
+      Machine state,
+      Witness witness,
+      Peers peers,
+      Runnable onChange)
+      throws IOException {
+    this.settings = settings;
+    this.incarnation = incarnation;
+    this.onChange = onChange;
+    leadership = new Leadership(witness, incarnation, curtain, this::deposed);
+    transport = new RaftTransport(peers, leadership, curtain);
+    machine = new RaftMachine(settings, incarnation, folder, state, this, snapshots);
+    RaftGroupId group = RaftGroupId.valueOf(new UUID(GROUP_TAG, incarnation));
+    List<RaftPeer> members =
+        settings.replicas().stream().map(id -> RaftPeer.newBuilder().setId(id).build()).toList();
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(settings.name()))
+            .setGroup(RaftGroup.valueOf(group, members))
+            .setStateMachine(machine)
+            .setProperties(settings.toRatis(folder))
+            .setParameters(transport.asParameters())
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .build();
+    division = server.getDivision(group);
+  }
+
+  void start() throws IOException {
+    server.start();
+    long firstIndex = division.getRaftLog().getStartIndex();
+    if (firstIndex > machine.snapshotPosition().index() + 1) {
+      throw new IOException("The log starts at index " + firstIndex + ", after a gap");
+    }
+  }
+
+  long incarnation() {
+    return incarnation;
+  }
+
+  RaftServer server() {
+    return server;
+  }
+
+  List<String> members() {
+    return division.getRaftConf().getAllPeers().stream()
+        .map(peer -> peer.getId().toString())
+        .sorted()
+        .toList();
+  }
+
+  /** The term in which this replica leads and may append, or 0. */
+  long leadingTerm() {
+    DivisionInfo info = division.getInfo();
+    long term = info.getCurrentTerm();
+    return info.isLeaderReady() && leadership.holds(term) ? term : 0;
+  }
+
+  /** Whether an entry of that term, and so all before it, has been revealed. */
+  boolean hasRevealed(long term) {
+    return curtain.witnessed().term() == term;
+  }
+
+  /** The last moment at which a majority is known to have followed us in that term. */
+  OptionalLong confirmedAtNanos(long term) {
+    return settings.isSole()
+        ? OptionalLong.of(Clock.SYSTEM.nanos())
+        : transport.acceptedAtNanos(term, settings.replicas().size() / 2);
+  }
+
+  boolean followsALeader() {
+    long silence = Clock.SYSTEM.nanos() - heardLeaderNanos;
+    return heardLeader && silence < settings.electionTimeout().toNanos();
+  }
+
+  /** A sole replica asks for no votes, so it meets the witness only after it has won. */
+  void claimIfSole() {
+    DivisionInfo info = division.getInfo();
+    if (settings.isSole() && info.isLeaderReady()) {
+      leadership.claim(info.getCurrentTerm(), logEnd(), true);
+    }
+  }
+
+  Position logEnd() {
+    if (settings.isSole() && division.getInfo().isLeaderReady()) {
+      return machine.applied(); // Not the entry with which it has just made itself leader.
+    }
+    Position last = Position.of(division.getRaftLog().getLastEntryTermIndex());
+    Position snapshot = machine.snapshotPosition();
+    return last.isBehind(snapshot) ? snapshot : last;
+  }
+
+  /** Applies and reveals what the witness shows to be committed, without waiting for a leader. */
+  void catchUpTo(Position witnessed) {
+    RaftLog log = division.getRaftLog();
+    long index = Math.min(witnessed.index(), log.getNextIndex() - 1);
+    if (index >= 0 && witnessed.vouchesFor(Position.of(log.getTermIndex(index)))) {
+      log.updateCommitIndex(index, witnessed.term(), false);
+    }
+    curtain.raiseTo(witnessed);
+  }
+
+  boolean hasAppliedAllCommitted() {
+    return division.getInfo().getLastAppliedIndex()
+        >= division.getRaftLog().getLastCommittedIndex();
+  }
+
+  CompletableFuture<?> append(byte[] entry) throws IOException {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setServerId(division.getId())
+            .setGroupId(division.getMemberId().getGroupId())
+            .setCallId(calls.incrementAndGet())
+            .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    return server
+        .submitClientRequestAsync(request)
+        .thenAccept(reply -> {
+          if (!reply.isSuccess()) {
+            throw new VarveException(ErrorCode.NO_QUORUM, String.valueOf(reply.getException()));
+          }
+        });
+  }
+
+  AppendEntriesReplyProto receive(RaftApi.Append append) throws IOException {
+    AppendEntriesRequestProto request = append.entries();
+    RaftGroupId group = RaftGroupId.valueOf(request.getServerRequest().getRaftGroupId().getId());
+    if (group.equals(division.getMemberId().getGroupId())
+        && request.getLeaderTerm() >= division.getInfo().getCurrentTerm()) {
+      refuseIfDiverged(request);
+      heardLeaderNanos = Clock.SYSTEM.nanos();
+      heardLeader = true;
+      curtain.raiseTo(append.witnessed());
+    }
+    return server.appendEntries(request);
+  }
+
+  /**
+   * An entry that was committed but not yet witnessed can be lost to a rollback elsewhere. Nobody
+   * has heard of it, but we may have applied it, and Ratis can't take that back.
+   */
+  private void refuseIfDiverged(AppendEntriesRequestProto request) throws IOException {
+    RaftLog log = division.getRaftLog();
+    long index = log.getLastCommittedIndex();
+    Position inLog = index < 0 ? Position.NONE : Position.of(log.getTermIndex(index));
+    Position committed = inLog.equals(Position.NONE) ? machine.snapshotPosition() : inLog;
+    Stream<TermIndex> previous =
+        Stream.ofNullable(request.hasPreviousLog() ? request.getPreviousLog() : null)
+            .map(TermIndex::valueOf);
+    if (Stream.concat(previous, request.getEntriesList().stream().map(TermIndex::valueOf))
+        .map(Position::of)
+        .anyMatch(committed::contradicts)) {
+      diverged = true;
+      onChange.run();
+      throw new IOException("The leader's log does not hold " + committed);
+    }
+  }
+
+  /** Whether this folder holds entries that the cluster has gone on without. */
+  boolean hasDiverged() {
+    return diverged;
+  }
+
+  boolean isBroken() {
+    return failure != null || !division.getInfo().isAlive();
+  }
+
+  @Nullable String trouble() {
+    return leadership.trouble();
+  }
+
+  @Override
+  public void applied(Position position, Machine.Change change) {
+    curtain.hold(position, change.reveal());
+    leadership.applied(position, change.commit());
+  }
+
+  @Override
+  public void elected() {
+    onChange.run();
+  }
+
+  @Override
+  public void failed(Throwable cause) {
+    failure = cause;
+    onChange.run();
+  }
+
+  private void deposed(long term) {
+    transport.stepDown(term);
+    onChange.run();
+  }
+
+  @Override
+  public void close() throws IOException {
+    leadership.close();
+    try (snapshots) {
+      server.close();
+    }
+  }
+}

@@ -1,0 +1,296 @@
+package io.varve.meta.log;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.ThreadLoop;
+import io.varve.base.VarveException;
+import io.varve.rpc.Method;
+import io.varve.rpc.RpcServer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's copy of the log. It keeps a {@link Replica} running on the current incarnation,
+ * starts over from its peers when its own folder is of no use, and says why if it can't.
+ */
+public final class ReplicatedLog implements Log, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicatedLog.class);
+  private static final Duration TICK = Duration.ofMillis(250);
+  private static final Duration REOPEN_AFTER = Duration.ofSeconds(2);
+  private static final Duration ASK_PEER = Duration.ofSeconds(1);
+
+  private static final Duration APPLY_POLL = Duration.ofMillis(20);
+
+  private interface Handler<Q, R> {
+    R handle(Replica replica, Q request) throws IOException;
+  }
+
+  private final LogSettings settings;
+  private final LogFolders folders;
+  private final Witness witness;
+  private final Peers peers;
+  private final ThreadLoop loop = new ThreadLoop("meta-log");
+  private final ExecutorService handlers =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("meta-raft-", 0).daemon().factory());
+
+  private volatile @Nullable Replica replica;
+  private volatile @Nullable String problem;
+  private long openAfterNanos = loop.nanos();
+  private boolean closed;
+
+  public ReplicatedLog(LogSettings settings, Witness witness, Peers peers) {
+    this.settings = settings;
+    this.folders = new LogFolders(settings.folder());
+    this.witness = witness;
+    this.peers = peers;
+  }
+
+  /** Returns at once, and loads the log in the background. */
+  public void start(Machine machine, RpcServer server) {
+    serve(server, RaftApi.APPEND, Replica::receive);
+    serve(server, RaftApi.VOTE, (open, vote) -> open.server().requestVote(vote));
+    serve(server, RaftApi.SNAPSHOT, (open, chunk) -> open.server().installSnapshot(chunk));
+    serve(server, RaftApi.HOLDS, (open, mark) -> mark.isHeldBy(open.incarnation(), open.logEnd()));
+    loop.execute(() -> tick(machine));
+  }
+
+  @Override
+  public @Nullable Reign reign() {
+    Replica open = replica;
+    long term = open == null ? 0 : open.leadingTerm();
+    return open != null && term > 0 && open.hasRevealed(term)
+        ? new Reign(open.incarnation(), term)
+        : null;
+  }
+
+  @Override
+  public OptionalLong confirmedAtNanos() {
+    Replica open = replica;
+    Reign reign = reign();
+    return open == null || reign == null
+        ? OptionalLong.empty()
+        : open.confirmedAtNanos(reign.term());
+  }
+
+  @Override
+  public CompletableFuture<?> append(byte[] entry) {
+    Replica open = replica;
+    try {
+      if (open == null || open.leadingTerm() == 0) {
+        throw new IOException(settings.name() + " does not lead");
+      }
+      return open.append(entry);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(
+          new VarveException(ErrorCode.NO_QUORUM, String.valueOf(e.getMessage()), e));
+    }
+  }
+
+  /** Whether this replica leads or hears from a leader. */
+  public boolean isInQuorum() {
+    Replica open = replica;
+    return reign() != null || (open != null && open.followsALeader());
+  }
+
+  /** What keeps this replica from its job and what an operator can do, if anything does. */
+  public @Nullable String problem() {
+    return problem;
+  }
+
+  /**
+   * Reveals as much as this replica's log holds of what was acknowledged, leader or no leader.
+   *
+   * @return the last acknowledged commit, or empty if the witness or the log is out of reach
+   */
+  public CompletableFuture<OptionalLong> settle() {
+    CompletableFuture<OptionalLong> settled = new CompletableFuture<>();
+    loop.execute(() -> {
+      Replica open = replica;
+      try {
+        Mark mark = witness.read();
+        if (open != null && open.incarnation() == mark.incarnation()) {
+          open.catchUpTo(mark.position());
+          whenApplied(open, () -> settled.complete(OptionalLong.of(mark.commit())));
+          return;
+        }
+      } catch (RuntimeException e) {
+        LOG.debug("Could not catch up with the witness", e);
+      }
+      settled.complete(OptionalLong.empty());
+    });
+    return settled;
+  }
+
+  private void whenApplied(Replica open, Runnable then) {
+    if (open.isBroken() || open.hasAppliedAllCommitted()) {
+      then.run();
+    } else {
+      loop.schedule(APPLY_POLL, () -> whenApplied(open, then));
+    }
+  }
+
+  private void tick(Machine machine) {
+    attend(machine);
+    loop.schedule(TICK, () -> tick(machine));
+  }
+
+  private synchronized void attend(Machine machine) {
+    try {
+      if (closed) {
+        return;
+      }
+      Replica open = replica;
+      if (open != null) {
+        report(supervise(open));
+      } else if (loop.nanos() - openAfterNanos >= 0) {
+        openAfterNanos = loop.nanos() + REOPEN_AFTER.toNanos();
+        report(open(machine));
+      }
+    } catch (IOException | RuntimeException e) {
+      report("Its disk or object storage is failing: " + VarveException.of(e).getMessage());
+    }
+  }
+
+  private void report(@Nullable String found) {
+    if (found != null && !found.equals(problem)) {
+      LOG.warn("{}: {}", settings.name(), found);
+    }
+    problem = found;
+  }
+
+  private @Nullable String open(Machine machine) throws IOException {
+    Mark mark = witness.read();
+    long incarnation = mark.incarnation();
+    for (long local : folders.incarnations()) {
+      if (local > incarnation) {
+        return "Its log is newer than object storage's metadata. Check the objects setting.";
+      } else if (local < incarnation) {
+        LOG.warn("Metadata was restored. The old log is in {}", folders.setAside(local));
+      }
+    }
+    Runnable onChange = () -> loop.execute(() -> attend(machine));
+    Replica opened =
+        new Replica(
+            settings, incarnation, folders.of(incarnation), machine, witness, peers, onChange);
+    try {
+      opened.start();
+    } catch (IOException | RuntimeException e) {
+      opened.close();
+      return giveUpFolder(mark, VarveException.of(e).getMessage());
+    }
+    if (!opened.members().equals(settings.replicas())) {
+      String members = opened.members().toString();
+      opened.close();
+      return "Its log belongs to replicas %s, but it is configured with %s. Use those names, or run `bin/varve restore` to start over from a backup with the new ones."
+          .formatted(members, settings.replicas());
+    }
+    opened.catchUpTo(mark.position());
+    replica = opened;
+    return null;
+  }
+
+  /** Starts over on an empty folder, but only while a peer has all that was acknowledged. */
+  private @Nullable String giveUpFolder(Mark mark, String damage) throws IOException {
+    boolean heldElsewhere =
+        settings.replicas().stream()
+            .map(name -> peers.call(name, RaftApi.HOLDS, mark, ASK_PEER))
+            .anyMatch(holds -> holds.exceptionally(_ -> false).join());
+    if (!heldElsewhere) {
+      return "Its log can't be read (%s), and no running replica holds commit %d. Start one that does, or run `bin/varve restore`."
+          .formatted(damage, mark.commit());
+    }
+    startOver(mark.incarnation(), damage);
+    return null;
+  }
+
+  private void startOver(long incarnation, String reason) throws IOException {
+    LOG.warn(
+        "Moved the log to {}, and will fetch it from the leader: {}",
+        folders.setAside(incarnation),
+        reason);
+    openAfterNanos = loop.nanos();
+  }
+
+  private @Nullable String supervise(Replica open) throws IOException {
+    if (open.hasDiverged()) {
+      shut(open);
+      startOver(open.incarnation(), "it holds an unacknowledged entry that the cluster dropped");
+      return null;
+    } else if (open.isBroken()) {
+      shut(open);
+      return "Its log failed, and will be opened again. Check its disk.";
+    }
+    open.claimIfSole();
+    if (open.leadingTerm() > 0) {
+      beginReign(open);
+      return open.trouble();
+    }
+    return open.followsALeader() ? null : consultWitness(open);
+  }
+
+  /** Once an entry of our own is witnessed, so is all that came before it. */
+  @SuppressWarnings("FutureReturnValueIgnored") // If the entry is lost, a later tick adds another.
+  private void beginReign(Replica open) {
+    if (open.trouble() == null && reign() == null) {
+      append(new byte[0]);
+    }
+  }
+
+  private @Nullable String consultWitness(Replica open) throws IOException {
+    Mark mark = witness.read();
+    if (mark.incarnation() != open.incarnation()) {
+      shut(open);
+      return null;
+    }
+    open.catchUpTo(mark.position());
+    if (mark.kind() == Mark.Kind.SEAL) {
+      return "A restore has begun. If it is no longer running, run `bin/varve restore` again.";
+    }
+    return mark.isHeldBy(open.incarnation(), open.logEnd())
+        ? null
+        : "Its log lacks acknowledged commits, so it can't lead. Start a replica whose disk is intact. If there is none, run `bin/varve restore`.";
+  }
+
+  private void shut(Replica open) throws IOException {
+    replica = null;
+    open.close();
+  }
+
+  private <Q, R> void serve(RpcServer server, Method<Q, R> method, Handler<Q, R> handler) {
+    server.serve(
+        method, request -> CompletableFuture.supplyAsync(() -> handle(handler, request), handlers));
+  }
+
+  private <Q, R> R handle(Handler<Q, R> handler, Q request) {
+    Replica open = replica;
+    try {
+      if (open == null) {
+        throw new IOException(Objects.requireNonNullElse(problem, "It is loading its log"));
+      }
+      return handler.handle(open, request);
+    } catch (IOException | RuntimeException e) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, settings.name() + ": " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    Replica open = replica;
+    try (loop) {
+      if (open != null) {
+        shut(open);
+      }
+    } catch (IOException e) {
+      LOG.warn("Could not close the metadata log", e);
+    }
+    handlers.shutdownNow();
+  }
+}
