@@ -1,6 +1,7 @@
 package io.varve.cluster;
 
 import io.netty.buffer.ByteBuf;
+import io.varve.query.exec.ScanStats;
 import io.varve.rpc.Wire;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
@@ -21,7 +22,7 @@ public sealed interface ScanReply {
    * @param partial whether some live rows may be missing
    * @param result a row batch or a partial result, as the request wanted
    */
-  record Scanned(long coverage, boolean partial, byte[] result) implements ScanReply {}
+  record Scanned(long coverage, boolean partial, ScanStats stats, byte[] result) implements ScanReply {}
 
   /**
    * An origin's share of a coverage. A sum of these stands for a set of origins in eight bytes, and
@@ -47,8 +48,10 @@ public sealed interface ScanReply {
     switch (reply) {
       case NeedsView _ -> out.writeByte(0);
       case Cut(LiveCut cut) -> cut.write(out.writeByte(1));
-      case Scanned(long coverage, boolean partial, byte[] result) ->
-          Wire.writeBytes(out.writeByte(2).writeLong(coverage).writeBoolean(partial), result);
+      case Scanned(long coverage, boolean partial, ScanStats stats, byte[] result) -> {
+ stats.write(out.writeByte(2).writeLong(coverage).writeBoolean(partial));
+ Wire.writeBytes(out, result);
+}
     }
   }
 
@@ -56,7 +59,7 @@ public sealed interface ScanReply {
     return switch (in.readByte()) {
       case 0 -> new NeedsView();
       case 1 -> new Cut(LiveCut.read(in));
-      default -> new Scanned(in.readLong(), in.readBoolean(), Wire.readBytes(in));
+      default -> new Scanned(in.readLong(), in.readBoolean(), ScanStats.read(in), Wire.readBytes(in));
     };
   }
 }

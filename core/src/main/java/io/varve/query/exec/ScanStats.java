@@ -50,7 +50,7 @@ public record ScanStats(long segments, long blocks, long rawRows, List<Projectio
         segments + other.segments, blocks + other.blocks, rawRows + other.rawRows, all);
   }
 
-  void write(ByteBuf out) {
+  public void write(ByteBuf out) {
     Wire.writeVarLong(out, segments);
     Wire.writeVarLong(out, blocks);
     Wire.writeVarLong(out, rawRows);
@@ -63,7 +63,7 @@ public record ScanStats(long segments, long blocks, long rawRows, List<Projectio
     }
   }
 
-  static ScanStats read(ByteBuf in) {
+  public static ScanStats read(ByteBuf in) {
     long segments = Wire.readVarLong(in);
     long blocks = Wire.readVarLong(in);
     long rawRows = Wire.readVarLong(in);

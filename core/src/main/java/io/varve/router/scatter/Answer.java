@@ -1,5 +1,6 @@
 package io.varve.router.scatter;
 
+import io.varve.query.exec.ScanStats;
 import io.varve.segment.RowBatch;
 import java.util.List;
 
@@ -12,4 +13,4 @@ import java.util.List;
  * @param nodes the stores whose replies it is made of
  */
 public record Answer(
-    RowBatch rows, long commit, boolean stale, boolean partial, List<String> nodes) {}
+    RowBatch rows, long commit, boolean stale, boolean partial, List<String> nodes, ScanStats stats) {}

@@ -1,0 +1,17 @@
+package io.varve.cluster;
+
+import io.varve.query.exec.Limits;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+
+/** The limits of one query, which stores and routers both enforce. */
+public final class QueryLimits {
+
+  private QueryLimits() {}
+
+  public static Limits of(
+      Duration timeout, long maxBytes, BooleanSupplier cancelled, boolean fastPaths) {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    return new Limits(deadline, maxBytes, Limits.DEFAULT_MAX_GROUPS, Limits.DEFAULT_MAX_ROWS, cancelled, fastPaths);
+  }
+}

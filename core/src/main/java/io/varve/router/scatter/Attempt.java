@@ -1,0 +1,147 @@
+package io.varve.router.scatter;
+
+import io.netty.buffer.Unpooled;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.cluster.LiveCut;
+import io.varve.cluster.ScanReply;
+import io.varve.cluster.ScanReply.Scanned;
+import io.varve.cluster.ScanRequest;
+import io.varve.cluster.ScanRequest.Want;
+import io.varve.query.exec.Limits;
+import io.varve.query.exec.Scan;
+import io.varve.query.exec.ScanStats;
+import io.varve.router.scatter.Stores.Leg;
+import io.varve.segment.RowBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One try at a plan, in which each slot is asked of exactly one store. It gives a whole answer or
+ * none: nothing from a failed or overtaken attempt is ever added to another.
+ */
+final class Attempt {
+  /** How an attempt ended. */
+  sealed interface Result {}
+
+  record Answered(Answer answer) implements Result {}
+
+  /** A store does not hold the plan's commit or slots. */
+  record Unheld() implements Result {}
+
+  record Failed(StoreLink store, VarveException cause) implements Result {}
+
+  private final Plan plan;
+  private final List<Leg> legs;
+  private final boolean sendView;
+  private final Consumer<StoreLink> onSilence;
+  private final CompletableFuture<Result> result = new CompletableFuture<>();
+
+  Attempt(Plan plan, List<Leg> legs, boolean sendView, Consumer<StoreLink> onSilence) {
+    this.plan = plan;
+    this.legs = legs;
+    this.sendView = sendView;
+    this.onSilence = onSilence;
+  }
+
+  /** The future fails only when merging does, which another attempt would not change. */
+  CompletableFuture<Result> run(Limits limits, Executor mergers) {
+    if (legs.size() == 1) {
+      ask(Want.ROWS, null, Scanned.class, replies -> finish(replies, rowsOf(replies.getFirst())));
+    } else if (plan.query().live() && !plan.table().tasks().isEmpty()) {
+      // Stores follow writers at their own pace, and only a cut common to all is a prefix.
+      ask(
+          Want.CUT,
+          null,
+          ScanReply.Cut.class,
+          cuts -> {
+            LiveCut cut =
+                cuts.stream().map(ScanReply.Cut::cut).reduce(LiveCut::earliest).orElseThrow();
+            gather(cut, limits, mergers);
+          });
+    } else {
+      gather(null, limits, mergers);
+    }
+    return result;
+  }
+
+  void cancel() {
+    if (!result.isDone()) {
+      legs.forEach(leg -> leg.store().cancel(plan.query().id()));
+    }
+  }
+
+  private void gather(@Nullable LiveCut cut, Limits limits, Executor mergers) {
+    ask(
+        Want.PARTIAL,
+        cut,
+        Scanned.class,
+        replies -> mergers.execute(() -> guarded(() -> finish(replies, merge(replies, limits)))));
+  }
+
+  /** Asks every leg, and goes on once all have replied as expected. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Every outcome ends up in the result.
+  private <R extends ScanReply> void ask(
+      Want want, @Nullable LiveCut cut, Class<R> expected, Consumer<List<R>> next) {
+    List<R> replies = new ArrayList<>(legs.size());
+    for (Leg leg : legs) {
+      ScanRequest.View view = sendView || !leg.followed() ? plan.view() : null;
+      leg.store()
+          .scan(new ScanRequest(plan.query(), leg.slots(), want, cut, view), onSilence)
+          .whenComplete(
+              (reply, failure) -> {
+                if (failure != null) {
+                  result.complete(new Failed(leg.store(), VarveException.of(failure)));
+                } else if (!expected.isInstance(reply)) {
+                  result.complete(new Unheld());
+                } else if (reply instanceof Scanned scan && scan.coverage() != plan.coverage()) {
+                  result.complete(new Failed(leg.store(), wrongCoverage(leg.store())));
+                } else if (isLast(replies, expected.cast(reply))) {
+                  guarded(() -> next.accept(replies));
+                }
+              });
+    }
+  }
+
+  private synchronized <R> boolean isLast(List<R> replies, R reply) {
+    replies.add(reply);
+    return replies.size() == legs.size();
+  }
+
+  private void guarded(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException failure) {
+      result.completeExceptionally(failure);
+    }
+  }
+
+  private static RowBatch rowsOf(Scanned reply) {
+    return RowBatch.read(Unpooled.wrappedBuffer(reply.result()));
+  }
+
+  private RowBatch merge(List<Scanned> replies, Limits limits) {
+    Scan merged = plan.select().open(plan.query().params(), limits);
+    replies.forEach(reply -> merged.mergePartial(Unpooled.wrappedBuffer(reply.result())));
+    return merged.finish();
+  }
+
+  private void finish(List<Scanned> replies, RowBatch rows) {
+    boolean partial = replies.stream().anyMatch(Scanned::partial);
+    List<String> nodes = legs.stream().map(leg -> leg.store().name).distinct().toList();
+    ScanStats stats = replies.stream().map(Scanned::stats).reduce(ScanStats::plus).orElseThrow();
+    result.complete(
+        new Answered(new Answer(rows, plan.snapshot().commit(), plan.stale(), partial, nodes, stats)));
+  }
+
+  private VarveException wrongCoverage(StoreLink store) {
+    return new VarveException(
+        ErrorCode.INTERNAL,
+        "%s did not read exactly the segments of table %s at commit %d"
+            .formatted(store.name, plan.table().name(), plan.snapshot().commit()));
+  }
+}

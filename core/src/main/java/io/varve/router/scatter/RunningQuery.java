@@ -1,0 +1,163 @@
+package io.varve.router.scatter;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.Loop;
+import io.varve.base.VarveException;
+import io.varve.query.exec.Limits;
+import io.varve.router.scatter.StoreLink.Health;
+import io.varve.router.scatter.Stores.Leg;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Makes attempts at one query until one answers: after a failure, or beside a silent store. */
+final class RunningQuery {
+  /** How long a query waits for some store to come within reach. */
+  private static final Duration PATIENCE = Duration.ofSeconds(8);
+
+  private static final Duration RETRY = Duration.ofMillis(100);
+
+  /** What all of a router's queries share. */
+  record Means(Loop loop, Stores stores, Executor mergers, Runnable onHedge) {}
+
+  private final Means means;
+  private final Supplier<Plan> planner;
+  private final Limits limits;
+  private final long startedAtNanos;
+  private final CompletableFuture<Answer> answer = new CompletableFuture<>();
+  private final List<Attempt> attempts = new ArrayList<>(1);
+  private final List<StoreLink> avoided = new ArrayList<>(0);
+  private int unheld;
+  private @Nullable VarveException lastFailure;
+
+  /**
+   * @param planner plans on the latest snapshot each time that it is called
+   * @param pinned whether that is a replace's input, which no store holds
+   */
+  RunningQuery(Means means, Supplier<Plan> planner, Limits limits, boolean pinned) {
+    this.means = means;
+    this.planner = planner;
+    this.limits = limits;
+    startedAtNanos = means.loop.nanos();
+    unheld = pinned ? 2 : 0;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // It only passes a signal on.
+  CompletableFuture<Answer> start(CompletableFuture<?> cancellation) {
+    cancellation.thenRun(
+        () -> fail(new VarveException(ErrorCode.CANCELLED, "The query was cancelled.")));
+    attempt();
+    return answer;
+  }
+
+  private synchronized void attempt() {
+    if (answer.isDone()) {
+      return;
+    }
+    try {
+      Plan plan = planner.get();
+      List<Leg> legs = means.stores.route(plan.slots(), plan.snapshot().commit(), avoided);
+      if (legs != null) {
+        launch(plan, legs);
+      } else if (attempts.isEmpty()) {
+        waitForStores();
+      }
+    } catch (RuntimeException failure) {
+      fail(failure);
+    }
+  }
+
+  /** Tries elsewhere as well, if that is cheap or this store seems to be gone for good. */
+  private synchronized void hedge(StoreLink silent) {
+    if (answer.isDone() || avoided.contains(silent)) {
+      return;
+    }
+    avoided.add(silent);
+    try {
+      Plan plan = planner.get();
+      List<Leg> legs = means.stores.route(plan.slots(), plan.snapshot().commit(), avoided);
+      if (legs != null
+          && (silent.health() == Health.UNREACHABLE || legs.stream().allMatch(Leg::followed))) {
+        means.onHedge.run();
+        launch(plan, legs);
+      } else {
+        avoided.remove(silent);
+      }
+    } catch (RuntimeException failure) {
+      fail(failure);
+    }
+  }
+
+  private void launch(Plan plan, List<Leg> legs) {
+    // The first time that a store lacks the commit, a newer snapshot is the cheaper cure.
+    Attempt attempt = new Attempt(plan, legs, unheld > 1, this::hedge);
+    attempts.add(attempt);
+    var _ =
+        attempt
+            .run(limits, means.mergers)
+            .whenComplete((result, failure) -> ended(attempt, result, failure));
+    means.stores.watch();
+  }
+
+  private void ended(Attempt attempt, Attempt.Result result, @Nullable Throwable failure) {
+    if (failure != null) {
+      fail(failure);
+    } else if (result instanceof Attempt.Answered(Answer whole)) {
+      answer.complete(whole);
+      cancelAttempts();
+    } else {
+      retry(attempt, result instanceof Attempt.Failed failed ? failed : null);
+    }
+  }
+
+  private synchronized void retry(Attempt attempt, Attempt.@Nullable Failed failed) {
+    attempts.remove(attempt);
+    if (failed == null) {
+      unheld++;
+    } else if (isStoresFault(failed.cause().code())) {
+      lastFailure = failed.cause();
+      avoided.add(failed.store());
+    } else {
+      fail(failed.cause());
+    }
+    attempt();
+  }
+
+  private static boolean isStoresFault(ErrorCode code) {
+    return switch (code) {
+      case UNAVAILABLE, NOT_FOUND, DAMAGED, OVERLOADED, INTERNAL -> true;
+      default -> false;
+    };
+  }
+
+  /** No store is left to try. Only one that was out of reach is worth trying again. */
+  private void waitForStores() {
+    VarveException cause =
+        lastFailure != null
+            ? lastFailure
+            : new VarveException(ErrorCode.UNAVAILABLE, "No store is running.");
+    if (cause.code() == ErrorCode.NOT_FOUND) {
+      fail(new VarveException(ErrorCode.UNAVAILABLE, cause.getMessage(), cause));
+    } else if (cause.code() != ErrorCode.UNAVAILABLE
+        || means.loop.nanos() - startedAtNanos > PATIENCE.toNanos()) {
+      fail(cause);
+    } else {
+      avoided.clear();
+      means.loop.schedule(RETRY, this::attempt);
+    }
+  }
+
+  private void fail(Throwable failure) {
+    if (answer.completeExceptionally(failure)) {
+      cancelAttempts();
+    }
+  }
+
+  private synchronized void cancelAttempts() {
+    attempts.forEach(Attempt::cancel);
+  }
+}

@@ -1,0 +1,185 @@
+package io.varve.router.scatter;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.varve.base.ErrorCode;
+import io.varve.base.Loop;
+import io.varve.base.Mappers;
+import io.varve.base.VarveException;
+import io.varve.cluster.Metadata;
+import io.varve.cluster.QueryLimits;
+import io.varve.cluster.ScanRequest;
+import io.varve.cluster.TimelineFeed;
+import io.varve.query.exec.CompiledSelect;
+import io.varve.query.exec.Limits;
+import io.varve.query.function.Functions;
+import io.varve.query.plan.Select;
+import io.varve.rpc.Rpc;
+import io.varve.schema.Slots;
+import io.varve.schema.TableSchema;
+import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Plans each query on one snapshot, and runs it on stores. */
+public final class Scatter implements QueryRunner {
+  private static final Duration OBSERVE_WAIT = Duration.ofSeconds(2);
+  private static final Duration FIRST_SNAPSHOT_WAIT = Duration.ofSeconds(8);
+  private static final long MERGE_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+  private record Prepared(TableSchema schema, CompiledSelect compiled, byte[] encoded) {}
+
+  private final Loop loop;
+  private final TimelineFeed feed;
+  private final Metadata metadata;
+  private final Snapshots snapshots;
+  private final RunningQuery.Means means;
+  private final AtomicLong nextId;
+  private final Cache<Select, Prepared> prepared =
+      Caffeine.newBuilder().weakKeys().maximumSize(4_096).executor(Runnable::run).build();
+
+  /** {@code mergers} merge the replies of a query that needs several stores. */
+  public Scatter(
+      Loop loop,
+      Rpc rpc,
+      TimelineFeed feed,
+      Metadata metadata,
+      Executor mergers,
+      RandomGenerator random,
+      MeterRegistry metrics) {
+    this.loop = loop;
+    this.feed = feed;
+    this.metadata = metadata;
+    snapshots = new Snapshots(loop, rpc, feed);
+    nextId = new AtomicLong(random.nextLong());
+    Counter hedges = metrics.counter("varve.query.hedges");
+    means = new RunningQuery.Means(loop, snapshots.stores(), mergers, hedges::increment);
+    Gauge.builder("varve.timeline.staleness.seconds", () -> snapshots.age().toMillis() / 1e3)
+        .register(metrics);
+  }
+
+  @Override
+  public CompletableFuture<Answer> run(
+      QueryOptions options, Function<Timeline, TableScan> planner) {
+    long deadline = loop.nanos() + options.timeout().toNanos();
+    Long replace = options.replace();
+    if (replace != null) {
+      return metadata
+          .input(replace)
+          .thenCombineAsync(feed.await(replace, options.timeout()), Scatter::hiddenBy, means.mergers())
+          .thenCompose(pinned -> start(options, () -> plan(pinned, false, options, planner, deadline)));
+    }
+    boolean unstarted = snapshots.serving() == null;
+    Duration wait =
+        unstarted && options.timeout().compareTo(FIRST_SNAPSHOT_WAIT) > 0
+            ? FIRST_SNAPSHOT_WAIT
+            : options.timeout();
+    return snapshots
+        .await(options.minCommit(), wait)
+        .thenCompose(first -> start(options, () -> planOnLatest(first, options, planner, deadline)));
+  }
+
+  @Override
+  public @Nullable Timeline serving() {
+    Snapshot snapshot = snapshots.serving();
+    return snapshot == null ? null : snapshot.timeline();
+  }
+
+  @Override
+  public boolean stale() {
+    return snapshots.stale();
+  }
+
+  @Override
+  public CompletableFuture<Void> observe(long commit) {
+    return snapshots.await(commit, OBSERVE_WAIT).handle((_, _) -> null);
+  }
+
+  /** A replace's input, with its own table cut down to the locked interval. */
+  private static Snapshot hiddenBy(Timeline input, Timeline now) {
+    ReplaceLock lock = now.lock(input.commit());
+    if (lock == null) {
+      throw new VarveException(
+          ErrorCode.NOT_FOUND, "Replace " + input.commit() + " is not running");
+    }
+    List<TableView> tables =
+        input.tables().stream()
+            .map(table -> table.name().equals(lock.table()) ? table.restrictedTo(lock.interval()) : table)
+            .toList();
+    return Snapshot.EMPTY.advancedTo(
+        new Timeline(input.commit(), input.nextOrigin(), tables, List.of(), List.of(), List.of()));
+  }
+
+  private CompletableFuture<Answer> start(QueryOptions options, Supplier<Plan> planner) {
+    CompletableFuture<?> cancellation = options.cancellation();
+    Limits limits =
+        QueryLimits.of(options.timeout(), MERGE_BYTES, cancellation::isDone, options.fastPaths());
+    return new RunningQuery(means, planner, limits, options.replace() != null).start(cancellation);
+  }
+
+  private Plan planOnLatest(
+      Snapshot first, QueryOptions options, Function<Timeline, TableScan> planner, long deadline) {
+    boolean stale = snapshots.stale();
+    Snapshot latest = snapshots.serving();
+    return plan(latest == null ? first : latest, stale, options, planner, deadline);
+  }
+
+  private Plan plan(
+      Snapshot snapshot,
+      boolean stale,
+      QueryOptions options,
+      Function<Timeline, TableScan> planner,
+      long deadline) {
+    long millisLeft = Duration.ofNanos(deadline - loop.nanos()).toMillis() + 1;
+    if (millisLeft <= 0) {
+      throw new VarveException(
+          ErrorCode.TIMEOUT, "The query ran past its " + options.timeout().toMillis() + " ms.");
+    }
+    TableScan scan = planner.apply(snapshot.timeline());
+    TableView table = snapshot.timeline().requireTable(scan.table());
+    Prepared select = prepare(scan.select(), table.schema());
+    ScanRequest.Query query =
+        new ScanRequest.Query(
+            nextId.incrementAndGet(),
+            table.id(),
+            snapshot.commit(),
+            select.encoded,
+            scan.params(),
+            options.live() && options.replace() == null,
+            options.fastPaths(),
+            millisLeft);
+    int key = table.schema().keyColumn();
+    long slots = key < 0 ? Slots.ALL : select.compiled.slots(scan.params(), key);
+    return new Plan(
+        snapshot,
+        stale,
+        table,
+        select.compiled,
+        query,
+        select.compiled.timeRange(scan.params()),
+        // When no row can match, any one store gives the empty answer its shape.
+        slots == 0 ? Slots.only(0) : slots);
+  }
+
+  private Prepared prepare(Select select, TableSchema schema) {
+    Prepared known = prepared.getIfPresent(select);
+    if (known == null || !known.schema.equals(schema)) {
+      CompiledSelect compiled = CompiledSelect.compile(select, schema.types(), Functions.LIBRARY);
+      known = new Prepared(schema, compiled, Mappers.BINARY.writeValueAsBytes(select));
+      prepared.put(select, known);
+    }
+    return known;
+  }
+}

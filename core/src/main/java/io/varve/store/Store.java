@@ -1,0 +1,106 @@
+package io.varve.store;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.varve.base.Loop;
+import io.varve.cluster.StoreApi;
+import io.varve.rpc.Empty;
+import io.varve.rpc.RpcServer;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** A store, apart from its threads and sockets. */
+public final class Store {
+  private static final Duration UPKEEP_EVERY = Duration.ofSeconds(1);
+  private static final long SCRUBBED_BYTES_EACH_UPKEEP = 128L << 20;
+
+  /** How long a warmed segment waits to be committed or staged. */
+  private static final Duration WARM_HOLD = Duration.ofSeconds(15);
+
+  private final Surroundings around;
+  private final Loop loop;
+  private final SegmentCache cache;
+  private final Images images;
+  private final SlotClaim claim;
+  private final Publisher publisher;
+  private final ScanService scans;
+
+  public Store(String name, Surroundings around, RpcServer server) {
+    this.around = around;
+    loop = around.loop();
+    cache = new SegmentCache(around.copies(), around.loaders(), loop, around.bounds().cacheBytes());
+    images = new Images(loop);
+    claim = new SlotClaim(loop, around.rpc(), name);
+    publisher = new Publisher(around, cache, claim, images);
+    scans = new ScanService(around, cache, images);
+    server.serve(StoreApi.SCAN, scans::scan);
+    server.serve(StoreApi.CANCEL, this::cancel);
+    server.serve(StoreApi.WARM, this::warm);
+    server.serve(
+        StoreApi.STATUS,
+        known -> images.await(status -> status.commit() != known, StoreApi.STATUS_WAIT));
+    loop.schedule(UPKEEP_EVERY, this::upkeep);
+  }
+
+  /** Takes the feed's next snapshot, on any thread. */
+  public void accept(Timeline timeline) {
+    loop.execute(() -> publisher.accept(timeline));
+  }
+
+  public StoreApi.Status status() {
+    return images.status();
+  }
+
+  /** Ends when other stores have loaded this one's slots, once the timeline shows it draining. */
+  CompletableFuture<Void> handedOver() {
+    return claim.handedOver();
+  }
+
+  void export(MeterRegistry metrics) {
+    gauge(metrics, "varve.store.cached.bytes", cache::loadedBytes);
+    gauge(metrics, "varve.store.cached.segments", cache::loadedSegments);
+    gauge(metrics, "varve.store.tail.bytes", images::tailBytes);
+    gauge(metrics, "varve.store.scans.running", scans::inFlight);
+  }
+
+  private static void gauge(MeterRegistry metrics, String name, Supplier<Number> value) {
+    Gauge.builder(name, value).register(metrics);
+  }
+
+  private CompletableFuture<Empty> cancel(long query) {
+    scans.cancel(query);
+    return CompletableFuture.completedFuture(Empty.INSTANCE);
+  }
+
+  private CompletableFuture<Empty> warm(StoreApi.Warm warm) {
+    return CompletableFuture.completedFuture(warm)
+        .thenComposeAsync(this::load, loop)
+        .thenApply(_ -> Empty.INSTANCE);
+  }
+
+  private CompletableFuture<Void> load(StoreApi.Warm warm) {
+    Share share = publisher.shareOf(warm.table());
+    List<CachedSegment> files =
+        warm.segments().stream()
+            .filter(segment -> share != null && share.mayOverlap(segment.summary()))
+            .map(segment -> cache.hold(segment.file()))
+            .toList();
+    loop.schedule(WARM_HOLD, () -> files.forEach(cache::release));
+    return CompletableFuture.allOf(
+        files.stream().map(cache::load).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void upkeep() {
+    publisher.settle();
+    Runnable again = () -> loop.schedule(UPKEEP_EVERY, this::upkeep);
+    Runnable tidy =
+        () -> {
+          cache.evictReleased();
+          cache.scrub(SCRUBBED_BYTES_EACH_UPKEEP);
+        };
+    loop.await(CompletableFuture.runAsync(tidy, around.loaders()), _ -> again.run(), _ -> again.run());
+  }
+}
