@@ -12,6 +12,12 @@ public final class QueryLimits {
   public static Limits of(
       Duration timeout, long maxBytes, BooleanSupplier cancelled, boolean fastPaths) {
     long deadline = System.nanoTime() + timeout.toNanos();
-    return new Limits(deadline, maxBytes, Limits.DEFAULT_MAX_GROUPS, Limits.DEFAULT_MAX_ROWS, cancelled, fastPaths);
+    return new Limits(
+        deadline,
+        maxBytes,
+        Limits.DEFAULT_MAX_GROUPS,
+        Limits.DEFAULT_MAX_ROWS,
+        cancelled,
+        fastPaths);
   }
 }

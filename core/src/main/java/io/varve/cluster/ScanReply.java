@@ -22,7 +22,8 @@ public sealed interface ScanReply {
    * @param partial whether some live rows may be missing
    * @param result a row batch or a partial result, as the request wanted
    */
-  record Scanned(long coverage, boolean partial, ScanStats stats, byte[] result) implements ScanReply {}
+  record Scanned(long coverage, boolean partial, ScanStats stats, byte[] result)
+      implements ScanReply {}
 
   /**
    * An origin's share of a coverage. A sum of these stands for a set of origins in eight bytes, and
@@ -49,9 +50,9 @@ public sealed interface ScanReply {
       case NeedsView _ -> out.writeByte(0);
       case Cut(LiveCut cut) -> cut.write(out.writeByte(1));
       case Scanned(long coverage, boolean partial, ScanStats stats, byte[] result) -> {
- stats.write(out.writeByte(2).writeLong(coverage).writeBoolean(partial));
- Wire.writeBytes(out, result);
-}
+        stats.write(out.writeByte(2).writeLong(coverage).writeBoolean(partial));
+        Wire.writeBytes(out, result);
+      }
     }
   }
 
@@ -59,7 +60,8 @@ public sealed interface ScanReply {
     return switch (in.readByte()) {
       case 0 -> new NeedsView();
       case 1 -> new Cut(LiveCut.read(in));
-      default -> new Scanned(in.readLong(), in.readBoolean(), ScanStats.read(in), Wire.readBytes(in));
+      default ->
+          new Scanned(in.readLong(), in.readBoolean(), ScanStats.read(in), Wire.readBytes(in));
     };
   }
 }

@@ -108,13 +108,13 @@ final class ScanService {
     CompletableFuture<Scan> scanned =
         work.needsFetch()
             ? work.fetch(cache, scan)
-                .thenComposeAsync(_ -> scheduler.run(work.pieces(), scan, scans), around.quickScans())
+                .thenComposeAsync(
+                    _ -> scheduler.run(work.pieces(), scan, scans), around.quickScans())
             : scheduler.run(work.pieces(), scan, scans);
-    return scanned.thenApply(
-        done -> {
- byte[] result = encode(done, request.want(), key >= 0 && select.groupsBy(key));
- return new ScanReply.Scanned(work.coverage(), partial, done.stats(), result);
-});
+    return scanned.thenApply(done -> {
+      byte[] result = encode(done, request.want(), key >= 0 && select.groupsBy(key));
+      return new ScanReply.Scanned(work.coverage(), partial, done.stats(), result);
+    });
   }
 
   private Supplier<Scan> opener(ScanRequest request, CompiledSelect select, int keyColumn) {

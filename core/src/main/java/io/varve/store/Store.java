@@ -101,6 +101,7 @@ public final class Store {
           cache.evictReleased();
           cache.scrub(SCRUBBED_BYTES_EACH_UPKEEP);
         };
-    loop.await(CompletableFuture.runAsync(tidy, around.loaders()), _ -> again.run(), _ -> again.run());
+    loop.await(
+        CompletableFuture.runAsync(tidy, around.loaders()), _ -> again.run(), _ -> again.run());
   }
 }

@@ -13,4 +13,9 @@ import java.util.List;
  * @param nodes the stores whose replies it is made of
  */
 public record Answer(
-    RowBatch rows, long commit, boolean stale, boolean partial, List<String> nodes, ScanStats stats) {}
+    RowBatch rows,
+    long commit,
+    boolean stale,
+    boolean partial,
+    List<String> nodes,
+    ScanStats stats) {}

@@ -92,18 +92,17 @@ final class Attempt {
       ScanRequest.View view = sendView || !leg.followed() ? plan.view() : null;
       leg.store()
           .scan(new ScanRequest(plan.query(), leg.slots(), want, cut, view), onSilence)
-          .whenComplete(
-              (reply, failure) -> {
-                if (failure != null) {
-                  result.complete(new Failed(leg.store(), VarveException.of(failure)));
-                } else if (!expected.isInstance(reply)) {
-                  result.complete(new Unheld());
-                } else if (reply instanceof Scanned scan && scan.coverage() != plan.coverage()) {
-                  result.complete(new Failed(leg.store(), wrongCoverage(leg.store())));
-                } else if (isLast(replies, expected.cast(reply))) {
-                  guarded(() -> next.accept(replies));
-                }
-              });
+          .whenComplete((reply, failure) -> {
+            if (failure != null) {
+              result.complete(new Failed(leg.store(), VarveException.of(failure)));
+            } else if (!expected.isInstance(reply)) {
+              result.complete(new Unheld());
+            } else if (reply instanceof Scanned scan && scan.coverage() != plan.coverage()) {
+              result.complete(new Failed(leg.store(), wrongCoverage(leg.store())));
+            } else if (isLast(replies, expected.cast(reply))) {
+              guarded(() -> next.accept(replies));
+            }
+          });
     }
   }
 
@@ -135,7 +134,8 @@ final class Attempt {
     List<String> nodes = legs.stream().map(leg -> leg.store().name).distinct().toList();
     ScanStats stats = replies.stream().map(Scanned::stats).reduce(ScanStats::plus).orElseThrow();
     result.complete(
-        new Answered(new Answer(rows, plan.snapshot().commit(), plan.stale(), partial, nodes, stats)));
+        new Answered(
+            new Answer(rows, plan.snapshot().commit(), plan.stale(), partial, nodes, stats)));
   }
 
   private VarveException wrongCoverage(StoreLink store) {

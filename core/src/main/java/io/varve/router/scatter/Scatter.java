@@ -78,8 +78,10 @@ public final class Scatter implements QueryRunner {
     if (replace != null) {
       return metadata
           .input(replace)
-          .thenCombineAsync(feed.await(replace, options.timeout()), Scatter::hiddenBy, means.mergers())
-          .thenCompose(pinned -> start(options, () -> plan(pinned, false, options, planner, deadline)));
+          .thenCombineAsync(
+              feed.await(replace, options.timeout()), Scatter::hiddenBy, means.mergers())
+          .thenCompose(
+              pinned -> start(options, () -> plan(pinned, false, options, planner, deadline)));
     }
     boolean unstarted = snapshots.serving() == null;
     Duration wait =
@@ -88,7 +90,8 @@ public final class Scatter implements QueryRunner {
             : options.timeout();
     return snapshots
         .await(options.minCommit(), wait)
-        .thenCompose(first -> start(options, () -> planOnLatest(first, options, planner, deadline)));
+        .thenCompose(
+            first -> start(options, () -> planOnLatest(first, options, planner, deadline)));
   }
 
   @Override
@@ -116,7 +119,8 @@ public final class Scatter implements QueryRunner {
     }
     List<TableView> tables =
         input.tables().stream()
-            .map(table -> table.name().equals(lock.table()) ? table.restrictedTo(lock.interval()) : table)
+            .map(table ->
+                table.name().equals(lock.table()) ? table.restrictedTo(lock.interval()) : table)
             .toList();
     return Snapshot.EMPTY.advancedTo(
         new Timeline(input.commit(), input.nextOrigin(), tables, List.of(), List.of(), List.of()));
