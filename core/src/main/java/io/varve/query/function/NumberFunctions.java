@@ -29,7 +29,7 @@ final class NumberFunctions {
     all.addAll(ofDoubles());
     all.addAll(rounding("ROUND", RoundingMode.HALF_UP));
     all.addAll(rounding("TRUNCATE", RoundingMode.DOWN));
-    for (ColumnType type : List.of(LONG, DOUBLE, STRING, TIMESTAMP)) {
+    for (ColumnType type : List.of(LONG, TIMESTAMP, STRING, DOUBLE)) {
       all.add(extreme("GREATEST", type, 1));
       all.add(extreme("LEAST", type, -1));
     }

@@ -45,10 +45,6 @@ public record Overload(
         name, result, parameters, required, repeats, () -> new NullAware(code.get()));
   }
 
-  public boolean takes(int arguments) {
-    return arguments >= required && (repeats || arguments <= parameters.size());
-  }
-
   public ColumnType parameter(int index) {
     return parameters.get(Math.min(index, parameters.size() - 1));
   }

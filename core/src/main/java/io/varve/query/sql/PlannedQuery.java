@@ -12,6 +12,12 @@ import java.util.List;
  * @param input the columns of the source
  * @param params the constants of all the stages
  * @param columns the names and types of the last stage's outputs
+ * @param explain whether the user asked how the query runs, and not for its rows
  */
 public record PlannedQuery(
-    Source source, List<Column> input, List<Select> stages, Params params, List<Column> columns) {}
+    Source source,
+    List<Column> input,
+    List<Select> stages,
+    Params params,
+    List<Column> columns,
+    boolean explain) {}

@@ -1,0 +1,48 @@
+package io.varve.query.sql;
+
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
+import io.varve.schema.Column;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A query's stages while its literals are still slots, and the names of its outputs. */
+record BoundQuery(Source source, List<Column> input, List<Select> stages, List<String> names) {
+  /**
+   * What a FROM clause gives the SELECT around it.
+   *
+   * @param stages those that must run before that SELECT
+   * @param filter a condition that it must add to its own
+   */
+  record Relation(
+      Source source, List<Column> input, List<Select> stages, @Nullable Expr filter, Scope scope) {
+    BoundQuery then(List<Select> more, List<String> names) {
+      List<Select> all = new ArrayList<>(stages);
+      all.addAll(more);
+      return new BoundQuery(source, input, all, names);
+    }
+  }
+
+  /**
+   * This query as a subquery. One that only filters and computes columns dissolves into the outer
+   * one, so that stores aggregate its rows instead of sending them all to the router.
+   */
+  Relation asRelation(List<String> qualifier) {
+    Select last = stages.getLast();
+    if (last.grouped() || last.offset() > 0 || last.limit() != Select.NO_LIMIT) {
+      return new Relation(
+          source,
+          input,
+          stages,
+          null,
+          new Scope(qualifier, names, Exprs.references(last.outputs())));
+    }
+    return new Relation(
+        source,
+        input,
+        stages.subList(0, stages.size() - 1),
+        last.filter(),
+        new Scope(qualifier, names, last.outputs()));
+  }
+}

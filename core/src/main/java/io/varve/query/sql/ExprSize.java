@@ -1,0 +1,67 @@
+package io.varve.query.sql;
+
+import io.varve.query.plan.Expr;
+import java.util.IdentityHashMap;
+
+/**
+ * Bounds a statement's expressions. Short SQL can mean a vast tree, because an alias or a
+ * subquery's column is copied to each place that names it.
+ */
+final class ExprSize {
+  static final int MAX_DEPTH = 128;
+  static final int MAX_TERMS = 100_000;
+
+  private record Size(int terms, int depth) {}
+
+  private final IdentityHashMap<Expr, Size> measured = new IdentityHashMap<>();
+  private int copiedTerms;
+  private int nesting;
+
+  /** Called on the way into a syntax node, before the stack can overflow. */
+  void enter() {
+    if (++nesting > MAX_DEPTH) {
+      throw SqlErrors.pastLimit("nesting of expressions", MAX_DEPTH);
+    }
+  }
+
+  void leave() {
+    nesting--;
+  }
+
+  Expr checked(Expr expr) {
+    measure(expr);
+    return expr;
+  }
+
+  /** Counts one more use of an expression against the whole statement. */
+  Expr copied(Expr expr) {
+    copiedTerms = checkTerms(copiedTerms + measure(expr).terms());
+    return expr;
+  }
+
+  private Size measure(Expr expr) {
+    Size size = measured.get(expr);
+    if (size == null) {
+      int terms = 1;
+      int depth = 0;
+      for (Expr child : expr.children()) {
+        Size part = measure(child);
+        terms = checkTerms(terms + part.terms());
+        depth = Math.max(depth, part.depth());
+      }
+      if (depth >= MAX_DEPTH) {
+        throw SqlErrors.pastLimit("nesting of expressions", MAX_DEPTH);
+      }
+      size = new Size(terms, depth + 1);
+      measured.put(expr, size);
+    }
+    return size;
+  }
+
+  private static int checkTerms(int terms) {
+    if (terms > MAX_TERMS) {
+      throw SqlErrors.pastLimit("number of terms", MAX_TERMS);
+    }
+    return terms;
+  }
+}

@@ -1,0 +1,75 @@
+package io.varve.query.sql;
+
+import io.varve.query.plan.Aggregate;
+import io.varve.query.plan.Expr;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The keys and aggregates of one SELECT.
+ *
+ * <p>Its clauses are first bound over the input, with aggregate i standing as column -1 - i. Once
+ * the keys are known, {@link #regroup} turns them into expressions over a group's row.
+ */
+final class Grouping {
+  private final Scope input;
+  private final List<Expr> keys = new ArrayList<>();
+  private final Map<Expr, Integer> keyIndexes = new HashMap<>();
+  private final List<Aggregate> aggregates = new ArrayList<>();
+
+  Grouping(Scope input) {
+    this.input = input;
+  }
+
+  Expr add(Aggregate aggregate) {
+    if (!aggregates.contains(aggregate)) {
+      aggregates.add(aggregate);
+    }
+    return new Expr.ColumnRef(-1 - aggregates.indexOf(aggregate), aggregate.type());
+  }
+
+  /** TIMESTAMP_TO_MILLIS is taken off a key, so that a projection can match the floor inside. */
+  void addKey(Expr expr) {
+    if (Exprs.contains(expr, part -> part instanceof Expr.ColumnRef ref && ref.index() < 0)) {
+      throw SqlErrors.invalid("GROUP BY cannot hold an aggregate");
+    }
+    Expr key = Exprs.withoutRelabelling(expr);
+    if (keyIndexes.putIfAbsent(key, keys.size()) == null) {
+      keys.add(key);
+    }
+  }
+
+  boolean isEmpty() {
+    return keys.isEmpty() && aggregates.isEmpty();
+  }
+
+  List<Expr> keys() {
+    return List.copyOf(keys);
+  }
+
+  List<Aggregate> aggregates() {
+    return List.copyOf(aggregates);
+  }
+
+  /** {@code problem} ends the message about a column that is neither a key nor aggregated. */
+  Expr regroup(Expr expr, String problem) {
+    if (Exprs.isConstant(expr)) {
+      return expr;
+    }
+    Integer key = keyIndexes.get(expr);
+    if (key != null) {
+      return new Expr.ColumnRef(key, expr.type());
+    }
+    if (!(expr instanceof Expr.ColumnRef column)) {
+      return Exprs.mapChildren(expr, child -> regroup(child, problem));
+    }
+    if (column.index() < 0) {
+      return new Expr.ColumnRef(keys.size() - 1 - column.index(), column.type());
+    }
+    int named = input.exprs().indexOf(column);
+    throw SqlErrors.invalid(
+        (named < 0 ? "An expression" : "Column " + input.names().get(named)) + problem);
+  }
+}

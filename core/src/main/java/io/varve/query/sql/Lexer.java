@@ -1,0 +1,268 @@
+package io.varve.query.sql;
+
+import io.varve.query.plan.Value;
+import io.varve.schema.ColumnType;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * Takes the values out of a statement in one pass, and drops its comments and spare white space.
+ *
+ * <p>Number 42 becomes, say, {@code 1003}, and {@code 'x'} becomes {@code '1004'}: slots 3 and 4.
+ * The parser sees only that text, so nothing that it builds can depend on a value.
+ */
+final class Lexer {
+  static final int MAX_LENGTH = 256 * 1024;
+  static final int MAX_PARENTHESES = 64;
+
+  /** The number of slot 0, which sets slots apart from any literal that the parser makes up. */
+  static final int FIRST_SLOT = 1000;
+
+  /** The kind of a whole number written out. Only that can be an ordinal. */
+  static final char WRITTEN_INTEGER = '#';
+
+  private static final char NULL = '-';
+  private static final String SMALLEST_LONG_DIGITS = "9223372036854775808";
+
+  private final SqlQuery query;
+  private final String sql;
+  private final StringBuilder text;
+  private final StringBuilder kinds = new StringBuilder();
+  private final List<Value> slots = new ArrayList<>();
+  private int at;
+  private int depth;
+  private int parameters;
+
+  Lexer(SqlQuery query) {
+    if (query.sql().length() > MAX_LENGTH) {
+      throw SqlErrors.pastLimit("length in characters", MAX_LENGTH);
+    }
+    this.query = query;
+    this.sql = query.sql();
+    this.text = new StringBuilder(sql.length() + 32);
+  }
+
+  Lexed lex() {
+    while (at < sql.length()) {
+      token();
+    }
+    if (parameters != query.parameters().size()) {
+      throw SqlErrors.invalid(
+          "The query has %d question marks, but %d parameters were given"
+              .formatted(parameters, query.parameters().size()));
+    }
+    while (endsWith(' ') || endsWith(';')) {
+      text.setLength(text.length() - 1);
+    }
+    slots.add(Value.ofTimestamp(query.now()));
+    return new Lexed(query, new Lexed.Shape(text.toString(), kinds.toString()), slots);
+  }
+
+  static int countParameters(String sql) {
+    Lexer lexer = new Lexer(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0));
+    while (lexer.at < sql.length()) {
+      lexer.token();
+    }
+    return lexer.parameters;
+  }
+
+  /** Where in the original the token at an offset of the shape starts. */
+  int originalOffset(int shapeOffset) {
+    while (at < sql.length()) {
+      int start = at;
+      token();
+      if (text.length() > shapeOffset) {
+        return start;
+      }
+    }
+    return at;
+  }
+
+  private void token() {
+    char c = sql.charAt(at);
+    if (isDigit(c) || (c == '.' && isDigit(peek(1)))) {
+      number();
+    } else if (c == '\'') {
+      addString(quoted('\''));
+    } else if (c == '"') {
+      int start = at;
+      quoted('"');
+      text.append(sql, start, at);
+    } else if ((c == 'U' || c == 'u') && peek(1) == '&' && peek(2) == '\'') {
+      unicodeString();
+    } else if (isWordPart(c)) {
+      word();
+    } else {
+      symbol(c);
+    }
+  }
+
+  private void symbol(char c) {
+    if (c == '-' && peek(1) == '-') {
+      int end = sql.indexOf('\n', at);
+      skipTo(end < 0 ? sql.length() : end);
+    } else if (c == '/' && peek(1) == '*') {
+      int end = sql.indexOf("*/", at + 2);
+      if (end < 0) {
+        throw SqlErrors.syntax(sql, at, "the comment never ends");
+      }
+      skipTo(end + 2);
+    } else if (Character.isWhitespace(c)) {
+      skipTo(at + 1);
+    } else if (c == '?') {
+      parameter();
+    } else if (c == '`' || (c == '/' && peek(1) == '/')) {
+      throw SqlErrors.syntax(sql, at, "quote names with \" and start comments with --");
+    } else {
+      depth += c == '(' ? 1 : c == ')' ? -1 : 0;
+      if (depth > MAX_PARENTHESES) {
+        throw SqlErrors.pastLimit("nesting of parentheses", MAX_PARENTHESES);
+      }
+      text.append(c);
+      at++;
+    }
+  }
+
+  private void skipTo(int end) {
+    at = end;
+    space();
+  }
+
+  private void space() {
+    if (!text.isEmpty() && !endsWith(' ')) {
+      text.append(' ');
+    }
+  }
+
+  private void word() {
+    int start = at;
+    while (isWordPart(peek(0))) {
+      at++;
+    }
+    text.append(sql, start, at);
+  }
+
+  private void number() {
+    int start = at;
+    digits();
+    int wholeEnd = at;
+    if (peek(0) == '.') {
+      at++;
+      digits();
+    }
+    int sign = peek(1) == '+' || peek(1) == '-' ? 1 : 0;
+    if ((peek(0) == 'e' || peek(0) == 'E') && isDigit(peek(1 + sign))) {
+      at += 1 + sign;
+      digits();
+    }
+    if (isWordPart(peek(0))) {
+      throw SqlErrors.syntax(sql, start, "a number runs into a name");
+    }
+    if (at == wholeEnd) {
+      wholeNumber(start);
+    } else {
+      addNumber(Value.ofDouble(Double.parseDouble(sql.substring(start, at))));
+    }
+  }
+
+  private void wholeNumber(int start) {
+    try {
+      addSlot(Value.ofLong(Long.parseLong(sql, start, at, 10)), WRITTEN_INTEGER, "");
+    } catch (NumberFormatException pastLong) {
+      String digits = sql.substring(start, at);
+      if (!endsWith('-') || !digits.equals(SMALLEST_LONG_DIGITS)) {
+        throw SqlErrors.syntax(sql, start, "too big for a BIGINT; end it with .0 for a DOUBLE");
+      }
+      // Only the negative number exists, so it takes the sign: x -N is x +(-N).
+      text.setCharAt(text.length() - 1, '+');
+      addNumber(Value.ofLong(Long.MIN_VALUE));
+    }
+  }
+
+  private void digits() {
+    while (isDigit(peek(0))) {
+      at++;
+    }
+  }
+
+  /** Reads up to the closing quote. A doubled quote stands for one. */
+  private String quoted(char quote) {
+    int start = at;
+    boolean doubled = false;
+    while (true) {
+      int end = sql.indexOf(quote, at + 1);
+      if (end < 0) {
+        throw SqlErrors.syntax(sql, start, "the closing " + quote + " is missing");
+      }
+      at = end + 1;
+      if (peek(0) != quote) {
+        String body = sql.substring(start + 1, end);
+        return doubled ? body.replace("" + quote + quote, "" + quote) : body;
+      }
+      doubled = true;
+    }
+  }
+
+  /** Reads {@code U&'caf\00e9'}. */
+  private void unicodeString() {
+    int start = at;
+    at += 2;
+    String body = quoted('\'');
+    StringBuilder decoded = new StringBuilder();
+    try {
+      for (int i = 0; i < body.length(); ) {
+        if (body.charAt(i) != '\\') {
+          decoded.append(body.charAt(i++));
+        } else if (body.startsWith("\\", i + 1)) {
+          decoded.append('\\');
+          i += 2;
+        } else {
+          decoded.append((char) HexFormat.fromHexDigits(body, i + 1, i + 5));
+          i += 5;
+        }
+      }
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw SqlErrors.syntax(sql, start, "a backslash needs four hexadecimal digits");
+    }
+    addString(decoded.toString());
+  }
+
+  private void parameter() {
+    at++;
+    List<Value> given = query.parameters();
+    addNumber(parameters < given.size() ? given.get(parameters) : Value.nullOf(ColumnType.STRING));
+    parameters++;
+  }
+
+  private void addNumber(Value value) {
+    addSlot(value, value.missing() ? NULL : value.type().name().charAt(0), "");
+  }
+
+  private void addString(String value) {
+    addSlot(Value.ofString(value), 'S', "'");
+  }
+
+  private void addSlot(Value value, char kind, String quote) {
+    space();
+    text.append(quote).append(FIRST_SLOT + slots.size()).append(quote).append(' ');
+    kinds.append(kind);
+    slots.add(value);
+  }
+
+  private boolean endsWith(char c) {
+    return !text.isEmpty() && text.charAt(text.length() - 1) == c;
+  }
+
+  private char peek(int ahead) {
+    return at + ahead < sql.length() ? sql.charAt(at + ahead) : ' ';
+  }
+
+  private static boolean isDigit(char c) {
+    return c >= '0' && c <= '9';
+  }
+
+  private static boolean isWordPart(char c) {
+    return Character.isLetterOrDigit(c) || c == '_' || c == '$';
+  }
+}

@@ -1,0 +1,106 @@
+package io.varve.query.sql;
+
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Value;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.calcite.sql.SqlCharStringLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNumericLiteral;
+
+/**
+ * The binder's only way to a statement's values, which records whatever it learns about them.
+ *
+ * <p>While binding, {@code Param(i)} means slot i. The binder learns either a slot's value, by
+ * {@link #pin}, or that two slots are equal, by {@link #shared}. Both become {@link Assumptions},
+ * so a plan is reused only where binding again could not prove it wrong.
+ */
+final class Literals {
+  private final Lexed lexed;
+  private final Map<Integer, Value> pinned = new TreeMap<>();
+  private final Map<Integer, Integer> twins = new LinkedHashMap<>();
+  private final Map<Value, Integer> firstShared = new HashMap<>();
+
+  /**
+   * What must hold of a query's slots for a plan to be right for it.
+   *
+   * @param pinned slots that must have these values
+   * @param twins slots that must equal these other slots
+   */
+  record Assumptions(Map<Integer, Value> pinned, Map<Integer, Integer> twins) {
+    boolean holdFor(List<Value> slots) {
+      for (Map.Entry<Integer, Value> pin : pinned.entrySet()) {
+        if (!slots.get(pin.getKey()).equals(pin.getValue())) {
+          return false;
+        }
+      }
+      for (Map.Entry<Integer, Integer> pair : twins.entrySet()) {
+        if (!slots.get(pair.getKey()).equals(slots.get(pair.getValue()))) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
+
+  Literals(Lexed lexed) {
+    this.lexed = lexed;
+  }
+
+  /** The slot that a literal of the shape stands for, or a negative number for any other node. */
+  static int slotOf(SqlNode node) {
+    return switch (node) {
+      case SqlNumericLiteral number -> Math.abs(number.intValue(false)) - Lexer.FIRST_SLOT;
+      case SqlCharStringLiteral text -> slotOf(text.getValueAs(String.class));
+      default -> -1;
+    };
+  }
+
+  static int slotOf(String text) {
+    return text.isBlank() ? -1 : Integer.parseInt(text) - Lexer.FIRST_SLOT;
+  }
+
+  boolean isWrittenInteger(SqlNode node) {
+    int slot = slotOf(node);
+    return slot >= 0 && lexed.shape.kinds().charAt(slot) == Lexer.WRITTEN_INTEGER;
+  }
+
+  Expr now() {
+    return separate(lexed.slots.size() - 1);
+  }
+
+  /** A slot by itself. Its type, and whether it is null, are part of the shape. */
+  Expr separate(int slot) {
+    Value value = lexed.slots.get(slot);
+    return value.missing() ? Exprs.NULL : new Expr.Param(slot, value.type());
+  }
+
+  /** The first slot with this one's value, so that SELECT's {@code x + 1} equals GROUP BY's. */
+  Expr shared(int slot) {
+    int first = firstShared.computeIfAbsent(lexed.slots.get(slot), _ -> slot);
+    if (first != slot) {
+      twins.put(slot, first);
+    }
+    return separate(first);
+  }
+
+  /** The value of a constant expression that the plan's structure depends on. */
+  Value pin(Expr constant) {
+    pinSlotsOf(constant);
+    return Constants.compile(constant).apply(lexed.slots);
+  }
+
+  private void pinSlotsOf(Expr expr) {
+    if (expr instanceof Expr.Param param) {
+      pinned.put(param.index(), lexed.slots.get(param.index()));
+    }
+    expr.children().forEach(this::pinSlotsOf);
+  }
+
+  Assumptions assumptions() {
+    return new Assumptions(pinned, twins);
+  }
+}

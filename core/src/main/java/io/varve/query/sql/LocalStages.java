@@ -1,0 +1,23 @@
+package io.varve.query.sql;
+
+import io.varve.query.exec.CompiledSelect;
+import io.varve.query.exec.Limits;
+import io.varve.query.function.Functions;
+import io.varve.query.plan.Select;
+import io.varve.segment.RowBatch;
+
+/** Runs the stages of a plan that read rows already in memory. */
+public final class LocalStages {
+  private LocalStages() {}
+
+  /** Runs the stages from {@code first} on, given the rows that it reads. */
+  public static RowBatch run(PlannedQuery plan, int first, RowBatch input, Limits limits) {
+    RowBatch rows = input;
+    for (Select stage : plan.stages().subList(first, plan.stages().size())) {
+      rows =
+          CompiledSelect.compile(stage, rows.types(), Functions.LIBRARY)
+              .run(plan.params(), limits, rows);
+    }
+    return rows;
+  }
+}

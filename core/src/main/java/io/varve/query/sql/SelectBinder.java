@@ -1,0 +1,210 @@
+package io.varve.query.sql;
+
+import io.varve.query.plan.Aggregate;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
+import io.varve.query.plan.SortKey;
+import io.varve.query.plan.Value;
+import io.varve.query.sql.BoundQuery.Relation;
+import io.varve.schema.ColumnType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlOrderBy;
+import org.apache.calcite.sql.SqlSelect;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the clauses of one SELECT over its FROM. */
+final class SelectBinder {
+  static final int MAX_COLUMNS = 4096;
+
+  private final Binding binding;
+  private final Relation from;
+  private final Scope input;
+  private final Grouping grouping;
+
+  SelectBinder(Binding binding, Relation from) {
+    this.binding = binding;
+    this.from = from;
+    this.input = from.scope();
+    this.grouping = new Grouping(input);
+  }
+
+  /** SELECT *, with an ending. */
+  BoundQuery bindAll(@Nullable SqlOrderBy ending) {
+    return from.then(List.of(rows(from.filter(), input, ending)), input.names());
+  }
+
+  BoundQuery bind(SqlSelect select, @Nullable SqlOrderBy ending) {
+    if (!select.getWindowList().isEmpty() || select.getQualify() != null) {
+      throw SqlErrors.unsupported("A window (WINDOW or QUALIFY)");
+    }
+    Scope items = items(select.getSelectList());
+    Select stage = rows(filter(select.getWhere()), items, ending);
+    SqlNode havingNode = select.getHaving();
+    Expr having = havingNode == null ? null : binder("HAVING", items).condition(havingNode);
+    SqlNodeList keys = select.getGroup();
+    if (keys != null) {
+      keys.forEach(key -> addKey(key, items));
+    }
+    if (keys != null || having != null || !grouping.isEmpty()) {
+      stage = grouped(stage, having);
+    }
+    return from.then(select.isDistinct() ? distinct(stage) : List.of(stage), items.names());
+  }
+
+  private ExprBinder binder(String clause, Scope aliases) {
+    return new ExprBinder(binding, clause, input, aliases, grouping, true);
+  }
+
+  private Scope items(SqlNodeList list) {
+    List<String> names = new ArrayList<>();
+    List<Expr> exprs = new ArrayList<>();
+    for (SqlNode item : list) {
+      if (item instanceof SqlIdentifier star && star.isStar()) {
+        input.checkQualifier(star.names.subList(0, star.names.size() - 1));
+        names.addAll(input.names());
+        input.exprs().forEach(expr -> exprs.add(binding.size().copied(expr)));
+      } else {
+        boolean aliased = item.getKind() == SqlKind.AS;
+        SqlNode name = aliased ? ((SqlCall) item).operand(1) : item;
+        names.add(name instanceof SqlIdentifier id ? id.names.getLast() : "EXPR$" + names.size());
+        exprs.add(binder("SELECT", Scope.EMPTY).bind(aliased ? ((SqlCall) item).operand(0) : item));
+      }
+      if (names.size() > MAX_COLUMNS) {
+        throw SqlErrors.pastLimit("number of columns", MAX_COLUMNS);
+      }
+    }
+    if (names.isEmpty()) {
+      throw SqlErrors.invalid("SELECT * needs a FROM clause");
+    }
+    return new Scope(List.of(), names, exprs);
+  }
+
+  private @Nullable Expr filter(@Nullable SqlNode where) {
+    Expr inherited = from.filter();
+    if (where == null) {
+      return inherited;
+    }
+    Expr own = TimePredicates.simplify(ExprBinder.ofRows(binding, "WHERE", input).condition(where));
+    return inherited == null ? own : binding.size().checked(Exprs.and(List.of(inherited, own)));
+  }
+
+  private Select rows(@Nullable Expr filter, Scope items, @Nullable SqlOrderBy ending) {
+    return new Select(
+        filter,
+        List.of(),
+        List.of(),
+        null,
+        items.exprs(),
+        ending == null
+            ? List.of()
+            : ending.orderList.stream().map(key -> sortKey(key, items)).toList(),
+        ending == null || ending.offset == null ? 0 : count(ending.offset, "OFFSET"),
+        ending == null || ending.fetch == null ? Select.NO_LIMIT : count(ending.fetch, "LIMIT"));
+  }
+
+  private long count(SqlNode node, String clause) {
+    Value count =
+        ExprBinder.ofRows(binding, clause, Scope.EMPTY).constant(node, ColumnType.LONG, clause);
+    if (count.missing() || count.bits() < 0) {
+      throw SqlErrors.invalid(clause + " must be a whole number from 0 up");
+    }
+    return count.bits();
+  }
+
+  private SortKey sortKey(SqlNode node, Scope items) {
+    return switch (node.getKind()) {
+      case DESCENDING -> SortKey.of(sortKey(((SqlCall) node).operand(0), items).expr(), true);
+      case NULLS_FIRST, NULLS_LAST -> {
+        SortKey key = sortKey(((SqlCall) node).operand(0), items);
+        yield new SortKey(key.expr(), key.descending(), node.getKind() == SqlKind.NULLS_FIRST);
+      }
+      default -> SortKey.of(itemOrExpr(node, items, binder("ORDER BY", items)), false);
+    };
+  }
+
+  /** As in Druid, an alias by itself hides a column; inside a key's expression it does not. */
+  private void addKey(SqlNode node, Scope items) {
+    if (node instanceof SqlNodeList list) {
+      list.forEach(key -> addKey(key, items));
+    } else if (node.getKind() == SqlKind.ROW) {
+      ((SqlCall) node).getOperandList().forEach(key -> addKey(key, items));
+    } else {
+      Scope aliases = node instanceof SqlIdentifier ? items : without(items, input.names());
+      grouping.addKey(itemOrExpr(node, items, binder("GROUP BY", aliases)));
+    }
+  }
+
+  private static Scope without(Scope items, List<String> hidden) {
+    List<String> names =
+        items.names().stream().map(name -> hidden.contains(name) ? "" : name).toList();
+    return new Scope(List.of(), names, items.exprs());
+  }
+
+  private Expr itemOrExpr(SqlNode node, Scope items, ExprBinder binder) {
+    if (!binding.literals().isWrittenInteger(node)) {
+      return binder.bind(node);
+    }
+    long position = binder.constant(node, ColumnType.LONG, binder.clause()).bits();
+    if (position < 1 || position > items.exprs().size()) {
+      throw SqlErrors.invalid(
+          binder.clause() + " " + position + " is not a position in the select list");
+    }
+    return binding.size().copied(items.exprs().get((int) position - 1));
+  }
+
+  private Select grouped(Select rows, @Nullable Expr having) {
+    if (grouping.isEmpty()) {
+      grouping.add(Aggregate.countRows()); // Makes the one group of GROUP BY ().
+    }
+    UnaryOperator<Expr> regroup =
+        expr -> grouping.regroup(expr, " must be in GROUP BY or inside an aggregate");
+    return new Select(
+        rows.filter(),
+        grouping.keys(),
+        grouping.aggregates(),
+        Exprs.mapIfAny(having, regroup),
+        Exprs.map(rows.outputs(), regroup),
+        Exprs.mapOrder(rows.order(), regroup),
+        rows.offset(),
+        rows.limit());
+  }
+
+  /** DISTINCT groups by every output: in the same stage, unless that one groups already. */
+  private List<Select> distinct(Select stage) {
+    Grouping outputs = new Grouping(stage.grouped() ? Scope.EMPTY : input);
+    stage.outputs().forEach(outputs::addKey);
+    UnaryOperator<Expr> regroup =
+        expr -> outputs.regroup(expr, " in ORDER BY must be in the SELECT DISTINCT list");
+    Select unique =
+        new Select(
+            stage.grouped() ? null : stage.filter(),
+            stage.grouped() ? Exprs.references(outputs.keys()) : outputs.keys(),
+            List.of(),
+            null,
+            Exprs.map(stage.outputs(), regroup),
+            Exprs.mapOrder(stage.order(), regroup),
+            stage.offset(),
+            stage.limit());
+    if (!stage.grouped()) {
+      return List.of(unique);
+    }
+    return List.of(
+        new Select(
+            stage.filter(),
+            stage.groupBy(),
+            stage.aggregates(),
+            stage.having(),
+            outputs.keys(),
+            List.of(),
+            0,
+            Select.NO_LIMIT),
+        unique);
+  }
+}

@@ -1,0 +1,106 @@
+package io.varve.query.sql;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.varve.query.function.Times;
+import io.varve.query.plan.Value;
+import io.varve.schema.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans queries, and remembers the plans by shape. Thread-safe.
+ *
+ * <p>Calcite runs once for a shape. The binder runs again for each new value of a literal that
+ * shapes the plan, such as a period or a zone. Any other query only fills in a template.
+ */
+public final class SqlPlanner {
+  /** The bound on each cache, in characters of SQL. A character costs about 40 bytes in either. */
+  private static final int MAX_CACHED_CHARACTERS = 1 << 20;
+
+  private static final int ENTRY_OVERHEAD = 64;
+
+  private final Cache<Lexed.Shape, Parsed> shapes =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_CHARACTERS)
+          .<Lexed.Shape, Parsed>weigher((_, parsed) -> parsed.weight)
+          .build();
+  private final Cache<Variant, Template> templates =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_CHARACTERS)
+          .<Variant, Template>weigher((variant, _) -> variant.weight())
+          .build();
+
+  private static final class Parsed {
+    final Statement.Query statement;
+    final int weight;
+
+    /** The slots that shaped the latest plan. Only a hint: a template checks its own. */
+    volatile List<Integer> pinnedSlots = List.of();
+
+    Parsed(Statement.Query statement, int weight) {
+      this.statement = statement;
+      this.weight = weight;
+    }
+  }
+
+  private record Variant(Parsed shape, String zone, List<Value> pinned) {
+    static Variant of(Parsed shape, Lexed query) {
+      List<Value> pinned = new ArrayList<>();
+      for (int slot : shape.pinnedSlots) {
+        pinned.add(query.slots.get(slot));
+      }
+      return new Variant(shape, query.query.zone(), pinned);
+    }
+
+    int weight() {
+      return shape.weight
+          + pinned.stream().mapToInt(value -> String.valueOf(value.text()).length()).sum();
+    }
+  }
+
+  /** The plan if a template fits, which takes microseconds and so suits an I/O thread; or null. */
+  public @Nullable PlannedQuery cached(Lexed query, Schemas schemas) {
+    Parsed parsed = shapes.getIfPresent(query.shape);
+    Template template = parsed == null ? null : templates.getIfPresent(Variant.of(parsed, query));
+    return template != null && template.fits(query, schemas) ? template.fill(query) : null;
+  }
+
+  public PlannedQuery plan(Lexed query, Schemas schemas) {
+    PlannedQuery known = cached(query, schemas);
+    if (known != null) {
+      return known;
+    }
+    Times.zone(query.query.zone()); // Refuses an unknown zone.
+    Parsed parsed = shapes.getIfPresent(query.shape);
+    if (parsed == null) {
+      Parsed fresh = parse(query); // Outside the cache's lock, as it can take a while.
+      parsed = shapes.get(query.shape, _ -> fresh);
+    }
+    Binding binding = Binding.of(query);
+    BoundQuery bound = new QueryBinder(binding, schemas).bind(parsed.statement.query());
+    Template template = Template.of(bound, binding, parsed.statement.explain());
+    parsed.pinnedSlots = List.copyOf(template.assumptions().pinned().keySet());
+    templates.put(Variant.of(parsed, query), template);
+    return template.fill(query);
+  }
+
+  private static Parsed parse(Lexed query) {
+    if (Parser.parse(query) instanceof Statement.Query statement) {
+      return new Parsed(statement, query.shape.text().length() + ENTRY_OVERHEAD);
+    }
+    throw SqlErrors.invalid("REPLACE runs as a job: send it to POST /v1/sql/task");
+  }
+
+  /** Plans a REPLACE statement. {@code tables} gives a table's schema, or null. */
+  public static ReplacePlan planReplace(
+      SqlQuery query, Function<String, @Nullable TableSchema> tables) {
+    Lexed lexed = Lexed.of(query);
+    if (Parser.parse(lexed) instanceof Statement.Replace statement) {
+      return new ReplaceBinder(lexed, tables).bind(statement);
+    }
+    throw SqlErrors.invalid("A task must be a REPLACE statement: send queries to POST /v1/sql");
+  }
+}

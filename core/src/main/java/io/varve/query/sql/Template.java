@@ -1,0 +1,53 @@
+package io.varve.query.sql;
+
+import io.varve.query.plan.Params;
+import io.varve.query.plan.Select;
+import io.varve.query.plan.Value;
+import io.varve.schema.Column;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A plan for every query of one shape and zone whose slots meet its assumptions. */
+record Template(
+    Source source,
+    List<Column> input,
+    List<Select> stages,
+    List<Constants.Recipe> recipes,
+    List<Column> columns,
+    boolean explain,
+    Literals.Assumptions assumptions) {
+
+  static Template of(BoundQuery query, Binding binding, boolean explain) {
+    Constants constants = new Constants();
+    List<Select> stages =
+        query.stages().stream().map(stage -> Exprs.map(stage, constants::lift)).toList();
+    List<Column> columns =
+        IntStream.range(0, query.names().size())
+            .mapToObj(
+                i -> new Column(query.names().get(i), stages.getLast().outputs().get(i).type()))
+            .toList();
+    return new Template(
+        query.source(),
+        query.input(),
+        stages,
+        constants.recipes(),
+        columns,
+        explain,
+        binding.literals().assumptions());
+  }
+
+  boolean fits(Lexed query, Schemas schemas) {
+    return assumptions.holdFor(query.slots)
+        && (source instanceof Source.Nothing || input.equals(schemas.columns(source)));
+  }
+
+  PlannedQuery fill(Lexed query) {
+    Value[] values = new Value[recipes.size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = recipes.get(i).apply(query.slots);
+    }
+    return new PlannedQuery(
+        source, input, stages, new Params(Arrays.asList(values)), columns, explain);
+  }
+}

@@ -1,0 +1,151 @@
+package io.varve.router.sql;
+
+import static java.util.stream.Collectors.joining;
+
+import io.varve.query.plan.Aggregate;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Params;
+import io.varve.query.plan.Select;
+import io.varve.query.plan.SortKey;
+import io.varve.query.plan.Value;
+import io.varve.query.sql.PlannedQuery;
+import io.varve.query.sql.SqlTypes;
+import io.varve.schema.Column;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Spells a plan's stages much as SQL would, with each constant already computed. */
+record PlanText(List<String> columns, Params params) {
+  static List<String> stagesOf(PlannedQuery plan) {
+    List<String> stages = new ArrayList<>();
+    List<String> columns = plan.input().stream().map(Column::name).toList();
+    for (Select stage : plan.stages()) {
+      stages.add(new PlanText(columns, plan.params()).of(stage));
+      columns = IntStream.rangeClosed(1, stage.outputs().size()).mapToObj(i -> "#" + i).toList();
+    }
+    return stages;
+  }
+
+  private String of(Select stage) {
+    PlanText after = stage.grouped() ? overGroups(stage) : this;
+    List<String> clauses = new ArrayList<>(List.of("SELECT " + after.of(stage.outputs(), ", ")));
+    if (stage.filter() != null) {
+      clauses.add("WHERE " + of(stage.filter()));
+    }
+    if (!stage.groupBy().isEmpty()) {
+      clauses.add("GROUP BY " + of(stage.groupBy(), ", "));
+    }
+    if (stage.having() != null) {
+      clauses.add("HAVING " + after.of(stage.having()));
+    }
+    if (!stage.order().isEmpty()) {
+      clauses.add("ORDER BY " + stage.order().stream().map(after::of).collect(joining(", ")));
+    }
+    if (stage.limit() != Select.NO_LIMIT) {
+      clauses.add("LIMIT " + stage.limit());
+    }
+    if (stage.offset() > 0) {
+      clauses.add("OFFSET " + stage.offset());
+    }
+    return String.join(" ", clauses);
+  }
+
+  private PlanText overGroups(Select stage) {
+    Stream<String> keys = stage.groupBy().stream().map(this::of);
+    return new PlanText(
+        Stream.concat(keys, stage.aggregates().stream().map(this::of)).toList(), params);
+  }
+
+  private String of(SortKey key) {
+    String nulls =
+        key.nullsFirst() != key.descending()
+            ? ""
+            : key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST";
+    return of(key.expr()) + (key.descending() ? " DESC" : "") + nulls;
+  }
+
+  private String of(Aggregate aggregate) {
+    return "%s(%s%s%s)%s"
+        .formatted(
+            aggregate.kind(),
+            aggregate.distinct() ? "DISTINCT " : "",
+            aggregate.argument() == null ? "*" : of(aggregate.argument()),
+            aggregate.kind() == Aggregate.Kind.APPROX_QUANTILE ? ", " + aggregate.fraction() : "",
+            aggregate.filter() == null ? "" : " FILTER (WHERE " + of(aggregate.filter()) + ")");
+  }
+
+  private String of(List<Expr> exprs, String separator) {
+    return exprs.stream().map(this::of).collect(joining(separator));
+  }
+
+  private String of(Expr expr) {
+    return switch (expr) {
+      case Expr.ColumnRef e -> columns.get(e.index());
+      case Expr.Literal e -> of(e.value());
+      case Expr.Param e -> of(params.get(e.index()));
+      case Expr.Arithmetic e -> "(" + of(e.children(), " " + symbol(e.op()) + " ") + ")";
+      case Expr.Compare e -> of(e.children(), " " + symbol(e.op()) + " ");
+      case Expr.And e -> of(e.terms(), " AND ");
+      case Expr.Or e -> "(" + of(e.terms(), " OR ") + ")";
+      case Expr.Not e -> "NOT (" + of(e.operand()) + ")";
+      case Expr.IsNull e -> of(e.operand()) + " IS NULL";
+      case Expr.In e -> of(e.operand()) + " IN (" + of(e.candidates(), ", ") + ")";
+      case Expr.Like e ->
+          of(e.children(), " LIKE ") + (e.escape() == null ? "" : " ESCAPE '" + e.escape() + "'");
+      case Expr.Case e -> "CASE " + branches(e) + " ELSE " + of(e.otherwise()) + " END";
+      case Expr.Coalesce e -> "COALESCE(" + of(e.choices(), ", ") + ")";
+      case Expr.Cast e -> "CAST(" + of(e.operand()) + " AS " + SqlTypes.name(e.type()) + ")";
+      case Expr.TimeFloor e ->
+          "TIME_FLOOR(%s, '%s', %s, '%s')"
+              .formatted(
+                  of(e.time()),
+                  e.period(),
+                  e.origin() == null ? "NULL" : of(Value.ofTimestamp(e.origin())),
+                  e.zone());
+      case Expr.Call e -> e.name() + "(" + of(e.arguments(), ", ") + ")";
+    };
+  }
+
+  private String branches(Expr.Case choice) {
+    return IntStream.range(0, choice.conditions().size())
+        .mapToObj(
+            i -> "WHEN " + of(choice.conditions().get(i)) + " THEN " + of(choice.results().get(i)))
+        .collect(joining(" "));
+  }
+
+  private static String of(Value value) {
+    return value.missing()
+        ? "NULL"
+        : switch (value.type()) {
+          case LONG -> Long.toString(value.bits());
+          case DOUBLE -> Double.toString(value.asDouble());
+          case BOOLEAN -> value.bits() != 0 ? "TRUE" : "FALSE";
+          case STRING -> "'" + String.valueOf(value.text()).replace("'", "''") + "'";
+          case TIMESTAMP -> "TIMESTAMP '" + Instant.ofEpochMilli(value.bits()) + "'";
+        };
+  }
+
+  private static String symbol(Expr.Arithmetic.Op op) {
+    return switch (op) {
+      case ADD -> "+";
+      case SUBTRACT -> "-";
+      case MULTIPLY -> "*";
+      case DIVIDE -> "/";
+      case MODULO -> "%";
+    };
+  }
+
+  private static String symbol(Expr.Compare.Op op) {
+    return switch (op) {
+      case EQ -> "=";
+      case NE -> "<>";
+      case LT -> "<";
+      case LE -> "<=";
+      case GT -> ">";
+      case GE -> ">=";
+    };
+  }
+}

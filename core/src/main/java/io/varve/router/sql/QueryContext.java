@@ -1,0 +1,74 @@
+package io.varve.router.sql;
+
+import io.varve.base.VarveException;
+import io.varve.query.function.Times;
+import io.varve.query.sql.SqlQuery;
+import io.varve.router.scatter.QueryOptions;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query's settings. Keys that only Druid knows are ignored. Any value may be given as a string,
+ * which is all that JDBC's properties can be.
+ */
+record QueryContext(Map<String, ? extends @Nullable Object> values) {
+  private static final long DEFAULT_TIMEOUT_MILLIS = 60_000;
+  private static final long MAX_TIMEOUT_MILLIS = 3_600_000;
+
+  String zone() {
+    return Objects.requireNonNullElse(text("sqlTimeZone"), SqlQuery.DEFAULT_ZONE);
+  }
+
+  long now(long wallMillis) {
+    String fixed = text("sqlCurrentTimestamp");
+    return fixed == null ? wallMillis : Times.parseOrFail(fixed, Times.zone(zone()));
+  }
+
+  /** Druid reads a timeout of 0 as none, so here it is the longest. */
+  QueryOptions options(CompletableFuture<?> cancellation) {
+    long timeout = number("timeout", DEFAULT_TIMEOUT_MILLIS);
+    return new QueryOptions(
+        number("minCommit", 0),
+        flag("live"),
+        text("replace") == null ? null : number("replace", 0),
+        Duration.ofMillis(
+            timeout == 0 ? MAX_TIMEOUT_MILLIS : Math.min(timeout, MAX_TIMEOUT_MILLIS)),
+        flag("fastPaths"),
+        cancellation);
+  }
+
+  @Nullable String text(String key) {
+    Object value = values.get(key);
+    return value == null ? null : value.toString();
+  }
+
+  private long number(String key, long otherwise) {
+    String text = text(key);
+    try {
+      long number = text == null ? otherwise : Long.parseLong(text);
+      if (number >= 0) {
+        return number;
+      }
+    } catch (NumberFormatException notANumber) {
+      // Refused below, as a negative number is.
+    }
+    throw VarveException.badInput(
+        "The context's " + key + " must be a whole number from 0 up, not " + text);
+  }
+
+  /** A setting that is on unless switched off. */
+  private boolean flag(String key) {
+    String text = Objects.requireNonNullElse(text(key), "true");
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true" -> true;
+      case "false" -> false;
+      default ->
+          throw VarveException.badInput(
+              "The context's " + key + " must be true or false, not " + text);
+    };
+  }
+}

@@ -1,0 +1,65 @@
+package io.varve.router.sql;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a router reports about its queries. */
+final class QueryMetrics {
+  private static final Logger LOG = LoggerFactory.getLogger(QueryMetrics.class);
+
+  private final MeterRegistry registry;
+  private final Timer latency;
+  private final Counter stale;
+  private final Counter partial;
+
+  QueryMetrics(MeterRegistry registry, SqlService service) {
+    this.registry = registry;
+    Duration[] buckets =
+        LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 1_000, 5_000, 30_000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+    latency =
+        Timer.builder("varve.query")
+            .description("From a query's request to its response, failures included")
+            .serviceLevelObjectives(buckets)
+            .register(registry);
+    stale = registry.counter("varve.query.marked", "mark", "stale");
+    partial = registry.counter("varve.query.marked", "mark", "partial");
+    countPlans("hit", service.planHits);
+    countPlans("miss", service.planMisses);
+  }
+
+  private void countPlans(String outcome, LongAdder count) {
+    FunctionCounter.builder("varve.query.plans", count, LongAdder::doubleValue)
+        .tag("cache", outcome)
+        .register(registry);
+  }
+
+  void answered(SqlResult result, long startNanos) {
+    latency.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+    if (result.stale()) {
+      stale.increment();
+    }
+    if (result.partial()) {
+      partial.increment();
+    }
+  }
+
+  void failed(VarveException failure, long startNanos) {
+    latency.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+    registry.counter("varve.query.failures", "code", failure.code().name()).increment();
+    if (failure.code() == ErrorCode.INTERNAL) {
+      LOG.error("A query failed because of a bug; please report it with this trace", failure);
+    }
+  }
+}

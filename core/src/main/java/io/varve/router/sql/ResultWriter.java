@@ -1,0 +1,161 @@
+package io.varve.router.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.varve.query.sql.SqlTypes;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.segment.RowBatch;
+import io.varve.segment.Vector;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+
+/** Writes one result in one of Druid's formats. */
+final class ResultWriter {
+  private static final int USUAL_CELL_BYTES = 28;
+
+  /** A format, and which of the three header rows come first. */
+  record Layout(ResultFormat format, boolean names, boolean types, boolean sqlTypes) {}
+
+  private final List<Column> columns;
+  private final ResultFormat format;
+  private final boolean json;
+  private final ZoneId zone;
+  private final TextBuffer out;
+
+  /** What precedes each cell: a bracket or a comma, and the key if there is one. */
+  private final byte[][] beforeCell;
+
+  private final byte[] rowEnd;
+  private final byte[] betweenRows;
+  private boolean empty = true;
+
+  private ResultWriter(List<Column> columns, int rows, ResultFormat format, ZoneId zone) {
+    this.columns = columns;
+    this.format = format;
+    this.json = format != ResultFormat.CSV;
+    this.zone = zone;
+    this.out = new TextBuffer((rows + 1L) * columns.size() * USUAL_CELL_BYTES);
+    this.rowEnd = format.rowEnd.getBytes(UTF_8);
+    this.betweenRows = format.betweenRows.getBytes(UTF_8);
+    this.beforeCell = new byte[columns.size()][];
+    for (int i = 0; i < beforeCell.length; i++) {
+      beforeCell[i] = beforeCell(columns.get(i).name(), i == 0, format);
+    }
+  }
+
+  static ByteBuf write(List<Column> columns, RowBatch rows, Layout layout, ZoneId zone) {
+    ResultWriter writer = new ResultWriter(columns, rows.rows(), layout.format(), zone);
+    writer.out.put(layout.format().start);
+    writer.header(layout);
+    for (int i = 0; i < rows.rows(); i++) {
+      int row = i;
+      writer.row(column -> writer.cell(rows.column(column), columns.get(column).type(), row));
+    }
+    writer.out.put(layout.format().end);
+    return writer.out.finish();
+  }
+
+  private static byte[] beforeCell(String name, boolean first, ResultFormat format) {
+    TextBuffer text = new TextBuffer(name.length() + 4L);
+    text.put(first ? format.rowStart : ",");
+    if (format.keyed()) {
+      text.putJson(name);
+      text.put(':');
+    }
+    return ByteBufUtil.getBytes(text.finish());
+  }
+
+  private void header(Layout layout) {
+    if (layout.names() && format.keyed()) {
+      row(column -> out.put(description(columns.get(column), layout)));
+    } else if (layout.names()) {
+      textRow(Column::name);
+      if (layout.types()) {
+        textRow(ResultWriter::druidType);
+      }
+      if (layout.sqlTypes()) {
+        textRow(column -> SqlTypes.name(column.type()));
+      }
+    }
+  }
+
+  private static String description(Column column, Layout layout) {
+    String type = layout.types() ? "\"type\":\"" + druidType(column) + "\"" : "";
+    String sqlType =
+        layout.sqlTypes() ? "\"sqlType\":\"" + SqlTypes.name(column.type()) + "\"" : "";
+    String comma = layout.types() && layout.sqlTypes() ? "," : "";
+    return layout.types() || layout.sqlTypes() ? "{" + type + comma + sqlType + "}" : "null";
+  }
+
+  private static String druidType(Column column) {
+    return switch (column.type()) {
+      case LONG, BOOLEAN, TIMESTAMP -> "LONG";
+      case DOUBLE -> "DOUBLE";
+      case STRING -> "STRING";
+    };
+  }
+
+  private void textRow(Function<Column, String> cell) {
+    row(column -> text(cell.apply(columns.get(column))));
+  }
+
+  private void row(IntConsumer cell) {
+    if (!empty) {
+      out.put(betweenRows);
+    }
+    empty = false;
+    for (int column = 0; column < beforeCell.length; column++) {
+      out.put(beforeCell[column]);
+      cell.accept(column);
+    }
+    out.put(rowEnd);
+  }
+
+  private void cell(Vector vector, ColumnType type, int row) {
+    if (vector.isNull(row)) {
+      // A lone empty cell would be the blank line that ends a CSV result.
+      out.put(json ? "null" : columns.size() == 1 ? "\"\"" : "");
+      return;
+    }
+    long value = vector.values()[row];
+    switch (type) {
+      case LONG -> out.putLong(value);
+      case BOOLEAN -> out.put(value != 0 ? "true" : "false");
+      case STRING -> text(vector.dictionary().get((int) value));
+      case DOUBLE -> real(Double.longBitsToDouble(value));
+      case TIMESTAMP -> {
+        quote();
+        TimestampWriter.write(value, zone, out);
+        quote();
+      }
+    }
+  }
+
+  /** JSON has no NaN or infinity, so those are strings. */
+  private void real(double value) {
+    if (Double.isFinite(value)) {
+      out.put(Double.toString(value));
+    } else {
+      text(Double.toString(value));
+    }
+  }
+
+  private void quote() {
+    if (json) {
+      out.put('"');
+    }
+  }
+
+  private void text(String value) {
+    if (json) {
+      out.putJson(value);
+    } else {
+      out.putCsv(value);
+    }
+  }
+}

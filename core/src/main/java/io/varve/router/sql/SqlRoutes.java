@@ -1,0 +1,57 @@
+package io.varve.router.sql;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.cluster.Metadata;
+import io.varve.cluster.NodeContext;
+import io.varve.cluster.TimelineFeed;
+import io.varve.http.Access;
+import io.varve.http.HttpRoutes;
+import io.varve.router.scatter.QueryRunner;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Puts the SQL endpoints on a router. */
+public final class SqlRoutes {
+  /** How much parsing and writing of big results may wait, before more is refused with 429. */
+  private static final int MAX_WAITING = 4096;
+
+  private static final int THREADS = 4;
+
+  private SqlRoutes() {}
+
+  /** There is nothing to close afterwards: the pool's threads end when they are idle. */
+  public static void install(
+      NodeContext node, QueryRunner runner, TimelineFeed feed, Metadata metadata) {
+    Executor pool = pool();
+    SqlService service = new SqlService(runner, feed, pool);
+    QueryMetrics metrics = new QueryMetrics(node.metrics(), service);
+    QueryEndpoint queries = new QueryEndpoint(service, metrics, pool);
+    TaskEndpoint tasks = new TaskEndpoint(metadata, feed, pool);
+    HttpRoutes routes = node.routes();
+    routes.add("POST", "/v1/sql", Access.READ, http -> queries.query(http, ErrorStyle.VARVE));
+    routes.add("POST", "/druid/v2/sql", Access.READ, http -> queries.query(http, ErrorStyle.DRUID));
+    routes.add("DELETE", "/v1/sql/{id}", Access.READ, queries::cancel);
+    routes.add("DELETE", "/druid/v2/sql/{id}", Access.READ, queries::cancel);
+    routes.add("POST", "/v1/sql/task", Access.WRITE, tasks::submit);
+  }
+
+  private static Executor pool() {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            THREADS,
+            THREADS,
+            1,
+            TimeUnit.MINUTES,
+            new ArrayBlockingQueue<>(MAX_WAITING),
+            Thread.ofPlatform().name("sql-", 0).daemon().factory(),
+            (_, _) -> {
+              throw new VarveException(
+                  ErrorCode.OVERLOADED, "Too many queries are waiting to be planned");
+            });
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+}

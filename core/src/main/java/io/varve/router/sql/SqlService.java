@@ -1,0 +1,158 @@
+package io.varve.router.sql;
+
+import io.varve.cluster.TimelineFeed;
+import io.varve.query.exec.Limits;
+import io.varve.query.sql.Lexed;
+import io.varve.query.sql.LocalStages;
+import io.varve.query.sql.PlannedQuery;
+import io.varve.query.sql.Schemas;
+import io.varve.query.sql.Source;
+import io.varve.query.sql.SqlPlanner;
+import io.varve.query.sql.SqlQuery;
+import io.varve.router.scatter.Answer;
+import io.varve.router.scatter.QueryOptions;
+import io.varve.router.scatter.QueryRunner;
+import io.varve.router.scatter.TableScan;
+import io.varve.segment.RowBatch;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Plans and runs queries. One whose plan is cached and has a single stage stays on I/O threads from
+ * start to end; parsing, system tables and later stages go to the pool.
+ */
+final class SqlService {
+  private final SqlPlanner planner = new SqlPlanner();
+  private final QueryRunner runner;
+  private final TimelineFeed feed;
+  private final Executor pool;
+
+  final LongAdder planHits = new LongAdder();
+  final LongAdder planMisses = new LongAdder();
+
+  SqlService(QueryRunner runner, TimelineFeed feed, Executor pool) {
+    this.runner = runner;
+    this.feed = feed;
+    this.pool = pool;
+  }
+
+  /** Bad SQL may be thrown at once, or fail the future. */
+  CompletableFuture<SqlResult> execute(SqlQuery query, QueryOptions options) {
+    Execution execution = new Execution(Lexed.of(query), options);
+    Timeline serving = runner.serving();
+    PlannedQuery known =
+        serving == null ? null : planner.cached(execution.query, schemasOf(serving));
+    (known == null ? planMisses : planHits).increment();
+    if (known != null && known.source() instanceof Source.Table) {
+      return new TableQuery(execution, known).run();
+    }
+    return snapshot(options).thenComposeAsync(timeline -> planAndRun(execution, timeline), pool);
+  }
+
+  /** Plans without running. */
+  CompletableFuture<PlannedQuery> plan(SqlQuery query, QueryOptions options) {
+    return snapshot(options)
+        .thenApplyAsync(timeline -> planner.plan(Lexed.of(query), schemasOf(timeline)), pool);
+  }
+
+  private CompletableFuture<Timeline> snapshot(QueryOptions options) {
+    Timeline serving = runner.serving();
+    return serving != null && serving.commit() >= options.minCommit()
+        ? CompletableFuture.completedFuture(serving)
+        : feed.await(options.minCommit(), options.timeout())
+            .thenCompose(timeline -> runner.observe(timeline.commit()).thenApply(_ -> timeline));
+  }
+
+  private CompletableFuture<SqlResult> planAndRun(Execution execution, Timeline timeline) {
+    PlannedQuery plan = planner.plan(execution.query, schemasOf(timeline));
+    if (plan.source() instanceof Source.Table) {
+      return new TableQuery(execution.afterWaiting(), plan).run();
+    }
+    RowBatch rows =
+        LocalStages.run(plan, 0, SystemTables.rows(plan.source(), timeline), execution.limits());
+    SqlResult result =
+        new SqlResult(plan.columns(), rows, timeline.commit(), runner.stale(), false);
+    return CompletableFuture.completedFuture(
+        plan.explain() ? Explanation.of(plan, result, null) : result);
+  }
+
+  private static Schemas schemasOf(Timeline timeline) {
+    return source -> {
+      if (source instanceof Source.Table(String name)) {
+        TableView table = timeline.table(name);
+        return table == null ? null : table.schema().columns();
+      }
+      return SystemTables.columns(source);
+    };
+  }
+
+  private record Execution(Lexed query, QueryOptions options, long deadlineNanos) {
+    Execution(Lexed query, QueryOptions options) {
+      this(query, options, System.nanoTime() + options.timeout().toNanos());
+    }
+
+    /** With a timeout of what is left. */
+    Execution afterWaiting() {
+      Duration left = Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime()));
+      QueryOptions shorter =
+          new QueryOptions(
+              options.minCommit(),
+              options.live(),
+              options.replace(),
+              left,
+              options.fastPaths(),
+              options.cancellation());
+      return new Execution(query, shorter, deadlineNanos);
+    }
+
+    Limits limits() {
+      return new Limits(
+          deadlineNanos,
+          Limits.DEFAULT_MAX_BYTES,
+          Limits.DEFAULT_MAX_GROUPS,
+          Limits.DEFAULT_MAX_ROWS,
+          options.cancellation()::isDone,
+          options.fastPaths());
+    }
+  }
+
+  /**
+   * The runner chooses the snapshot, in which the table may have other columns than planned for.
+   */
+  private final class TableQuery {
+    private final Execution execution;
+    private volatile PlannedQuery plan;
+
+    TableQuery(Execution execution, PlannedQuery plan) {
+      this.execution = execution;
+      this.plan = plan;
+    }
+
+    CompletableFuture<SqlResult> run() {
+      CompletableFuture<Answer> answer = runner.run(execution.options, this::scanAt);
+      return plan.stages().size() == 1 && !plan.explain()
+          ? answer.thenApply(this::finish)
+          : answer.thenApplyAsync(this::finish, pool);
+    }
+
+    private TableScan scanAt(Timeline timeline) {
+      Schemas schemas = schemasOf(timeline);
+      if (!plan.input().equals(schemas.columns(plan.source()))) {
+        plan = planner.plan(execution.query, schemas);
+      }
+      return new TableScan(
+          ((Source.Table) plan.source()).name(), plan.stages().getFirst(), plan.params());
+    }
+
+    private SqlResult finish(Answer answer) {
+      RowBatch rows = LocalStages.run(plan, 1, answer.rows(), execution.limits());
+      SqlResult result =
+          new SqlResult(plan.columns(), rows, answer.commit(), answer.stale(), answer.partial());
+      return plan.explain() ? Explanation.of(plan, result, answer) : result;
+    }
+  }
+}

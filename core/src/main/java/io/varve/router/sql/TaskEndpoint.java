@@ -1,0 +1,55 @@
+package io.varve.router.sql;
+
+import io.varve.cluster.Metadata;
+import io.varve.cluster.TimelineFeed;
+import io.varve.http.HttpRequest;
+import io.varve.http.HttpResponse;
+import io.varve.query.sql.ReplacePlan;
+import io.varve.query.sql.SqlPlanner;
+import io.varve.query.sql.SqlQuery;
+import io.varve.timeline.Command;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.Outcome;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a REPLACE statement against the current tables, and queues it as a job. */
+record TaskEndpoint(Metadata metadata, TimelineFeed feed, Executor pool) {
+  private static final Duration CATCH_UP = Duration.ofSeconds(2);
+
+  private record Submitted(String job) {}
+
+  CompletableFuture<HttpResponse> submit(HttpRequest http) {
+    SqlRequest request = SqlRequest.of(http);
+    SqlQuery query = request.toQuery(System.currentTimeMillis());
+    String requestId =
+        request.requestId() != null
+            ? request.requestId()
+            : request.queryContext().text("requestId");
+    return metadata
+        .latestCommit()
+        .thenCompose(commit -> feed.await(commit, CATCH_UP))
+        .thenApplyAsync(timeline -> job(query, requestId, timeline), pool)
+        .thenCompose(job ->
+            metadata.submit(
+                new Command.SubmitJob(ThreadLocalRandom.current().nextLong(), job),
+                Outcome.Done.class))
+        .thenApply(done -> HttpResponse.json(new Submitted(Long.toString(done.commit()))));
+  }
+
+  private static JobSpec job(SqlQuery query, @Nullable String requestId, Timeline timeline) {
+    ReplacePlan plan =
+        SqlPlanner.planReplace(
+            query,
+            name -> {
+              TableView table = timeline.table(name);
+              return table == null ? null : table.schema();
+            });
+    return new JobSpec(plan.target(), plan.interval(), query.toJson(), requestId);
+  }
+}
