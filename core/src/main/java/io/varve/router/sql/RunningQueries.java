@@ -11,7 +11,8 @@ final class RunningQueries {
   private final Set<Running> running = ConcurrentHashMap.newKeySet();
 
   /** Lists a query until its answer comes. */
-  <T> CompletableFuture<T> track(String id, CompletableFuture<Void> cancellation, CompletableFuture<T> answer) {
+  <T> CompletableFuture<T> track(
+      String id, CompletableFuture<Void> cancellation, CompletableFuture<T> answer) {
     Running query = new Running(id, cancellation);
     running.add(query);
     return answer.whenComplete((_, _) -> running.remove(query));
