@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param lock the lock of the latest attempt, which is also the commit that granted it, or 0
  * @param progress from 0 to 1
  * @param commit the commit that switched its hours, or 0
+ * @param upgraded the pending segments that its commit upgraded
+ * @param carried the segments, committed while it ran, that its commit carried
  * @param error why the latest attempt failed
  */
 public record Job(
@@ -21,6 +23,8 @@ public record Job(
     long lock,
     double progress,
     long commit,
+    long upgraded,
+    long carried,
     @Nullable String error) {
   static final Order<Long, Job> ORDER = Order.byLong(Job::id);
 
@@ -37,18 +41,20 @@ public record Job(
   }
 
   Job claimed(long bySession, long newLock) {
-    return new Job(id, spec, State.RUNNING, attempts + 1, bySession, newLock, 0, 0, error);
+    return new Job(id, spec, State.RUNNING, attempts + 1, bySession, newLock, 0, 0, 0, 0, error);
   }
 
   Job progressed(double fraction) {
-    return new Job(id, spec, state, attempts, session, lock, fraction, commit, error);
+    return new Job(
+        id, spec, state, attempts, session, lock, fraction, commit, upgraded, carried, error);
   }
 
-  Job succeeded(long atCommit) {
-    return new Job(id, spec, State.SUCCEEDED, attempts, session, lock, 1, atCommit, null);
+  Job succeeded(long atCommit, long pending, long appended) {
+    return new Job(
+        id, spec, State.SUCCEEDED, attempts, session, lock, 1, atCommit, pending, appended, null);
   }
 
   Job stopped(State next, String why) {
-    return new Job(id, spec, next, attempts, session, lock, 0, 0, why);
+    return new Job(id, spec, next, attempts, session, lock, 0, 0, 0, 0, why);
   }
 }

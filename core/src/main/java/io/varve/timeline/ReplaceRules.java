@@ -170,12 +170,20 @@ final class ReplaceRules {
           requireAllParts(book, command.parts());
           switchBuckets(lock, book);
           locks.release(lock, state.done());
-          Job job = state.jobs.find(lock.job());
-          if (job != null) {
-            state.jobs = state.jobs.with(job.succeeded(state.commit));
-          }
+          markJobSucceeded(lock);
           return state.done();
         });
+  }
+
+  private void markJobSucceeded(ReplaceLock lock) {
+    Job job = state.jobs.find(lock.job());
+    if (job != null) {
+      List<Bucket> buckets = state.table(lock.table()).buckets(lock.interval());
+      long upgraded = buckets.stream().mapToLong(bucket -> bucket.pending().size()).sum();
+      long carried =
+          buckets.stream().mapToLong(bucket -> bucket.committedAfter(lock.cut()).size()).sum();
+      state.jobs = state.jobs.with(job.succeeded(state.commit, upgraded, carried));
+    }
   }
 
   private void requireAllParts(LockBook book, @Nullable Integer expected) {

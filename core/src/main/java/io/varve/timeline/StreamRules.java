@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,12 +87,7 @@ final class StreamRules {
           }
           state.put(state.book(table).withOffset(topicId, partition, offset));
         });
-    tasks.retireIf(
-        table,
-        task ->
-            task.stream().equals(name)
-                && !Collections.disjoint(task.partitions(), offsets.keySet()));
-    update(table, stream);
+    update(table, stream, task -> !Collections.disjoint(task.partitions(), offsets.keySet()));
     return state.done();
   }
 
@@ -219,21 +215,27 @@ final class StreamRules {
   }
 
   private void restart(String table, StreamView stream) {
-    tasks.retireIf(table, task -> task.stream().equals(stream.name()));
-    update(table, stream);
+    update(table, stream, _ -> true);
   }
 
-  /** Stores a stream and gives it the tasks that it needs, keeping those that already fit. */
-  private void update(String name, StreamView stream) {
+  private void update(String table, StreamView stream) {
+    update(table, stream, _ -> false);
+  }
+
+  /**
+   * Stores a stream and gives it the tasks that it needs, keeping those that fit and are not stale.
+   */
+  private void update(String name, StreamView stream, Predicate<Task> stale) {
     TableView table = state.table(name);
     state.put(table.withStreams(table.streamIndex().with(stream)));
     Set<List<Integer>> missing = partitionGroups(stream);
-    for (Task task : table.tasks()) {
-      if (task.stream().equals(stream.name()) && !missing.remove(task.partitions())) {
-        tasks.retire(task.id());
-      }
-    }
-    missing.forEach(partitions -> tasks.create(name, stream.name(), 0, partitions));
+    boolean inherits =
+        tasks.retireIf(
+            name,
+            task ->
+                task.stream().equals(stream.name())
+                    && (stale.test(task) || !missing.remove(task.partitions())));
+    missing.forEach(partitions -> tasks.create(name, stream.name(), 0, partitions, inherits));
     tasks.balance();
   }
 

@@ -9,9 +9,15 @@ import org.jspecify.annotations.Nullable;
  * @param id the epoch: a task that moves, or whose partitions change, is replaced by a new one
  * @param session the owner's session, or 0 while there is no writer
  * @param partitions empty for the one task that first looks the topic up
+ * @param inherits whether an earlier task may have shown rows that this one has to read again
  * @param error why the owner cannot read some of the partitions
  */
 public record Task(
-    long id, String stream, long session, List<Integer> partitions, @Nullable String error) {
+    long id,
+    String stream,
+    long session,
+    List<Integer> partitions,
+    boolean inherits,
+    @Nullable String error) {
   static final Order<Long, Task> ORDER = Order.byLong(Task::id);
 }

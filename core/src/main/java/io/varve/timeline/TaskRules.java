@@ -57,13 +57,15 @@ final class TaskRules {
             task.stream(),
             task.session(),
             task.partitions(),
+            task.inherits(),
             error == null ? null : shorten(error)));
     return state.done();
   }
 
   /** Makes a task under a fresh epoch. */
-  Task create(String table, String stream, long session, List<Integer> partitions) {
-    Task task = new Task(state.nextId++, stream, session, partitions, null);
+  Task create(
+      String table, String stream, long session, List<Integer> partitions, boolean inherits) {
+    Task task = new Task(state.nextId++, stream, session, partitions, inherits, null);
     state.taskBooks = state.taskBooks.with(TaskBook.empty(task.id(), table));
     put(table, task);
     return task;
@@ -74,9 +76,14 @@ final class TaskRules {
     state.put(table.withTasks(table.taskIndex().with(task)));
   }
 
-  /** Ends a task with all its pending origins. Only the answer to its last commit outlives it. */
-  void retire(long task) {
+  /**
+   * Ends a task with all its pending origins. Only the answer to its last commit outlives it.
+   *
+   * @return whether its successor {@link Task#inherits}
+   */
+  boolean retire(long task) {
     TaskBook book = book(task);
+    boolean bequeaths = task(book).inherits() || !book.allocations().isEmpty();
     BucketEditor buckets = new BucketEditor(state, book.table());
     book.allocations().forEach(buckets::dropPending);
     buckets.save();
@@ -86,10 +93,16 @@ final class TaskRules {
     if (book.commit().seq() > 0) {
       state.endedTasks = state.endedTasks.with(task, book.commit().seq(), book.commit().outcome());
     }
+    return bequeaths;
   }
 
-  void retireIf(String table, Predicate<Task> condition) {
-    state.table(table).tasks().stream().filter(condition).forEach(task -> retire(task.id()));
+  /** Retires some tasks, and says whether any successor inherits. */
+  boolean retireIf(String table, Predicate<Task> condition) {
+    boolean bequeaths = false;
+    for (Task task : state.table(table).tasks()) {
+      bequeaths |= condition.test(task) && retire(task.id());
+    }
+    return bequeaths;
   }
 
   /**
@@ -142,8 +155,8 @@ final class TaskRules {
 
   private Placed move(Placed placed, long session) {
     Task old = placed.task();
-    retire(old.id());
+    boolean inherits = retire(old.id());
     return new Placed(
-        placed.table(), create(placed.table(), old.stream(), session, old.partitions()));
+        placed.table(), create(placed.table(), old.stream(), session, old.partitions(), inherits));
   }
 }

@@ -216,12 +216,14 @@ final class CatalogTest extends RaceSetting {
     writer.send(writer.prepare(List.of(H), id));
     long lock = world.done(new ClaimJob(world.request(), id, world.worker));
     assertThat(world.input(lock, THE_HOUR)).hasSize(110);
+    world.push(H, World.ids(110, 111));
     world.done(new ReportProgress(lock, 0.5));
     assertThat(job(id).progress()).isEqualTo(0.5);
     long commit = world.commit(lock);
     assertThat(job(id))
         .extracting(Job::state, Job::lock, Job::commit)
         .containsExactly(Job.State.SUCCEEDED, lock, commit);
+    assertThat(job(id)).extracting(Job::upgraded, Job::carried).containsExactly(1L, 1L);
     assertThat(world.catalog.image().positionsAt(lock)).isNotNull();
   }
 

@@ -31,6 +31,8 @@ final class WriterRacesTest extends RaceSetting {
   @Test
   void r28_aZombieIsFencedInOneStep() {
     FakeWriter successor = takeOver();
+    assertThat(successor.task.inherits()).isTrue();
+    assertThat(world.taskOf(1).inherits()).as("its predecessor showed nothing").isFalse();
     shows(0, 100);
     successor.read(H, 20);
     alwaysShows(0, 120);
