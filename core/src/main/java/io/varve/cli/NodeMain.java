@@ -7,6 +7,8 @@ import io.varve.cluster.NodeContext;
 import io.varve.cluster.NodeServer;
 import io.varve.cluster.RoleNode;
 import io.varve.meta.MetaNode;
+import io.varve.router.RouterNode;
+import io.varve.store.StoreNode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -53,9 +55,9 @@ public final class NodeMain {
 
       case WRITER -> notBuilt();
 
-      case STORE -> notBuilt();
+      case STORE -> StoreNode.start(context);
 
-      case ROUTER -> notBuilt();
+      case ROUTER -> RouterNode.start(context);
 
       case WORKER -> notBuilt();
     };

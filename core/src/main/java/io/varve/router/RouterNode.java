@@ -1,0 +1,47 @@
+package io.varve.router;
+
+import io.varve.base.Pools;
+import io.varve.base.ThreadLoop;
+import io.varve.cluster.MetaClient;
+import io.varve.cluster.NodeContext;
+import io.varve.cluster.RoleNode;
+import io.varve.router.scatter.Scatter;
+import java.util.concurrent.ExecutorService;
+import java.util.random.RandomGenerator;
+
+/** A router process. */
+public final class RouterNode implements RoleNode {
+  private final ThreadLoop loop = new ThreadLoop("router");
+  private final ExecutorService mergers = Pools.fixed("merge", Pools.CORES / 2);
+  private final MetaClient meta;
+  private final Scatter queries;
+
+  private RouterNode(NodeContext node) {
+    meta = MetaClient.connect(node);
+    queries =
+        new Scatter(
+            loop,
+            node.rpc(),
+            meta.feed(),
+            meta.metadata(),
+            mergers,
+            RandomGenerator.getDefault(),
+            node.metrics());
+  }
+
+  public static RoleNode start(NodeContext node) {
+    return new RouterNode(node);
+  }
+
+  @Override
+  public boolean ready() {
+    return queries.serving() != null;
+  }
+
+  @Override
+  public void close() {
+    meta.close();
+    loop.close();
+    mergers.shutdown();
+  }
+}

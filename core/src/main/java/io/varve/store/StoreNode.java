@@ -1,0 +1,83 @@
+package io.varve.store;
+
+import io.varve.base.Pools;
+import io.varve.base.ThreadLoop;
+import io.varve.cluster.MetaClient;
+import io.varve.cluster.NodeConfig;
+import io.varve.cluster.NodeContext;
+import io.varve.cluster.RoleNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+
+/** A store process. */
+public final class StoreNode implements RoleNode {
+  private static final int LOADERS = 12;
+  private static final Duration LEFTOVER_CHECK = Duration.ofSeconds(30);
+
+  private final ThreadLoop loop = new ThreadLoop("store");
+  private final ExecutorService loaders = Pools.fixed("load", LOADERS);
+  private final ExecutorService quickScans = Pools.fixed("scan", Math.max(2, Pools.CORES / 2));
+  private final ExecutorService longScans;
+  private final DiskCopies copies;
+  private final Store store;
+  private final MetaClient meta;
+
+  private StoreNode(NodeContext node) {
+    NodeConfig config = node.config();
+    int lanes = (int) config.setting("store.lanes", Math.max(1, Pools.CORES / 4));
+    longScans = Pools.fixed("long-scan", lanes);
+    copies = new DiskCopies(node.objects(), config.dataDir().resolve("segments"));
+    long heap = Runtime.getRuntime().maxMemory();
+    long disk = config.dataDir().toFile().getTotalSpace();
+    var bounds =
+        new Surroundings.Bounds(
+            config.setting("store.cacheBytes", disk / 10 * 8), heap / 8, heap / 2 / (lanes + 1));
+    var around =
+        new Surroundings(
+            loop,
+            node.rpc(),
+            node.objects(),
+            copies,
+            loaders,
+            quickScans,
+            longScans,
+            lanes,
+            bounds);
+    store = new Store(config.name(), around, node.rpcServer());
+    store.export(node.metrics());
+    meta = MetaClient.connect(node);
+    meta.feed().subscribe(store::accept);
+    loop.schedule(LEFTOVER_CHECK, this::removeLeftoversOnceWarm);
+  }
+
+  public static RoleNode start(NodeContext node) {
+    return new StoreNode(node);
+  }
+
+  @Override
+  public boolean ready() {
+    return store.status().warmSlots() != 0;
+  }
+
+  @Override
+  public CompletableFuture<?> drain() {
+    return meta.session().drain().thenCompose(_ -> store.handedOver());
+  }
+
+  @Override
+  public void close() {
+    meta.close();
+    loop.close();
+    List.of(loaders, quickScans, longScans).forEach(ExecutorService::shutdown);
+  }
+
+  private void removeLeftoversOnceWarm() {
+    if (ready()) {
+      loaders.execute(copies::removeLeftovers);
+    } else {
+      loop.schedule(LEFTOVER_CHECK, this::removeLeftoversOnceWarm);
+    }
+  }
+}
