@@ -1,0 +1,188 @@
+package io.varve.query.exec;
+
+import static io.varve.segment.SampleRows.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.varve.base.Interval;
+import io.varve.query.plan.Params;
+import io.varve.query.plan.Select;
+import io.varve.schema.Granularity;
+import io.varve.schema.Projection;
+import io.varve.schema.Slots;
+import io.varve.schema.TableSchema;
+import io.varve.segment.RowBatch;
+import io.varve.segment.SampleRows;
+import io.varve.segment.Segment;
+import io.varve.segment.SegmentWriter;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Random stages over segments of mixed layouts and a tail, divided among scans as a cluster would,
+ * must give exactly what one plain scan of the same rows gives. {@code -Dseeds=N} runs more.
+ */
+class FastPathsTest {
+  private static final int HOURS = 5;
+  private static final int QUERIES = 150;
+  private static final int OLD_WIDTH = 4;
+
+  /** The clocks of New York or of Lord Howe change within a few hours of each of these. */
+  private static final List<String> STARTS =
+      List.of(
+          "2026-11-01T03:00:00Z",
+          "2026-03-08T04:00:00Z",
+          "2026-04-04T13:00:00Z",
+          "2026-10-03T14:00:00Z",
+          "1969-12-31T21:00:00Z");
+
+  private final List<Segment> segments = new ArrayList<>();
+  private final List<Tail> tails = new ArrayList<>();
+  private final List<RowBatch> truth = new ArrayList<>();
+
+  private record Tail(RowBatch rows, int[] tags, boolean[] visible) {}
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 10));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyFastPathGivesThePlainAnswer(int seed) {
+    Random random = new Random(seed);
+    long start = Instant.parse(STARTS.get(seed % STARTS.size())).toEpochMilli();
+    for (int i = 0; i < 2 * HOURS; i++) {
+      addSegment(random, start + i / 2 * HOUR);
+    }
+    addTail(random, start);
+    addTail(random, start);
+    RowBatch all = RowBatch.concat(truth);
+    RandomQueries queries = new RandomQueries(random, start, start + HOURS * HOUR);
+    long projectionRows = 0;
+    for (int i = 0; i < QUERIES; i++) {
+      Select select = queries.next();
+      CompiledSelect stage = Plans.compile(select);
+      RowBatch plain = stage.run(Params.NONE, Limits.NONE.withoutFastPaths(), all);
+      Scan router = scatter(stage, random);
+      assertThat(SampleRows.cells(router.finish()))
+          .as("seed %d, query %d: %s", seed, i, select)
+          .isEqualTo(SampleRows.cells(plain));
+      projectionRows += router.stats().projectionRows();
+    }
+    assertThat(projectionRows).isPositive();
+  }
+
+  private void addSegment(Random random, long hour) {
+    RowBatch rows =
+        SampleRows.random(random, List.of(2, 300, 6000, 6000).get(random.nextInt(4)), hour);
+    if (random.nextInt(3) == 0) {
+      long from = rows.get(0, 0);
+      RowBatch whole = rows;
+      rows = only(rows, row -> Math.abs(whole.get(0, row) - from) < HOUR / 6);
+    }
+    TableSchema schema = layout(random);
+    if (random.nextInt(6) == 0) {
+      rows =
+          RowBatch.of(rows.rows(), IntStream.range(0, OLD_WIDTH).mapToObj(rows::column).toList());
+      schema =
+          new TableSchema(
+              schema.time(),
+              schema.columns().subList(0, OLD_WIDTH),
+              schema.segmentGranularity(),
+              List.of("key"),
+              List.of(new Projection(Granularity.HOUR, List.of("key", "text"), List.of("real"))),
+              null);
+    }
+    truth.add(rows);
+    segments.add(SampleRows.open(SegmentWriter.write(schema, rows)));
+  }
+
+  private static TableSchema layout(Random random) {
+    List<List<String>> orders =
+        List.of(
+            List.of("key"),
+            List.of("key"),
+            List.of("key", "text"),
+            List.of("text", "key"),
+            List.of("flag"),
+            List.of("real"),
+            List.of());
+    List<String> measures = List.of("amount", "real", "wide");
+    return SampleRows.schema(
+        orders.get(random.nextInt(orders.size())),
+        new Projection(
+            Granularity.MINUTE, List.of(random.nextBoolean() ? "key" : "text"), measures),
+        new Projection(Granularity.FIFTEEN_MINUTE, List.of("flag", "key"), List.of("amount")),
+        new Projection(Granularity.HOUR, List.of("key", "text", "flag"), measures),
+        new Projection(Granularity.HOUR, List.of("real", "flag"), List.of("amount", "key")));
+  }
+
+  private void addTail(Random random, long start) {
+    RowBatch rows =
+        RowBatch.concat(
+                List.of(
+                    SampleRows.random(random, 2000, start + (HOURS - 1) * HOUR),
+                    SampleRows.random(random, 200, start + HOUR)))
+            .sorted(layout(random));
+    int[] tags = random.ints(rows.rows(), 0, 3).toArray();
+    boolean[] visible = {true, random.nextBoolean(), random.nextBoolean()};
+    tails.add(new Tail(rows, tags, visible));
+    truth.add(only(rows, row -> visible[tags[row]]));
+  }
+
+  private static RowBatch only(RowBatch rows, IntPredicate wanted) {
+    return rows.take(IntStream.range(0, rows.rows()).filter(wanted).toArray());
+  }
+
+  /** Asks only the stores whose slots the filter can match, and merges their partial results. */
+  private Scan scatter(CompiledSelect stage, Random random) {
+    int keyColumn = List.of(1, 1, 2, 4).get(random.nextInt(4));
+    long first = random.nextBoolean() ? Slots.ALL : random.nextLong();
+    boolean whole = (first == Slots.ALL || stage.groupsBy(keyColumn)) && random.nextBoolean();
+    Scan router = stage.open(Params.NONE, Limits.NONE);
+    for (long held : new long[] {first, ~first}) {
+      if ((held & stage.slots(Params.NONE, keyColumn)) != 0) {
+        Scan store = scanStore(stage, keyColumn, held, random);
+        ByteBuf wire = Unpooled.buffer();
+        if (whole) {
+          store.writeWholeGroups(wire);
+        } else {
+          store.writePartial(wire);
+        }
+        router.mergePartial(wire);
+        assertThat(wire.readableBytes()).isZero();
+      }
+    }
+    return router;
+  }
+
+  private Scan scanStore(CompiledSelect stage, int keyColumn, long slots, Random random) {
+    Scan scan = stage.open(Params.NONE, Limits.NONE);
+    Scan helper = stage.open(Params.NONE, Limits.NONE);
+    scan.restrictTo(keyColumn, slots);
+    helper.restrictTo(keyColumn, slots);
+    Interval window = stage.timeRange(Params.NONE);
+    for (Segment segment : stage.prefersNewestFirst() ? segments.reversed() : segments) {
+      if (!window.overlaps(new Interval(segment.minTime(), segment.maxTime() + 1))) {
+        continue;
+      }
+      if (random.nextInt(4) == 0 && scan.cost(segment) > 0) {
+        scan.add(segment, 0, 3);
+        helper.add(segment, 1, 3);
+        scan.add(segment, 2, 3);
+      } else {
+        scan.add(segment);
+      }
+    }
+    tails.forEach(tail -> scan.add(tail.rows(), tail.tags(), tail.visible()));
+    scan.merge(helper);
+    return scan;
+  }
+}

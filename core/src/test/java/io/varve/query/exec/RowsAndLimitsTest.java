@@ -1,0 +1,109 @@
+package io.varve.query.exec;
+
+import static io.varve.query.exec.Plans.KEY;
+import static io.varve.query.exec.Plans.TEXT;
+import static io.varve.query.exec.Plans.compile;
+import static io.varve.query.exec.Plans.firstColumn;
+import static io.varve.query.exec.Plans.grouped;
+import static io.varve.query.exec.Plans.page;
+import static io.varve.query.exec.Plans.rows;
+import static io.varve.query.exec.Plans.rowsOf;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.query.plan.Aggregate;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Params;
+import io.varve.query.plan.Select;
+import io.varve.query.plan.SortKey;
+import io.varve.segment.RowBatch;
+import io.varve.segment.SampleRows;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RowsAndLimitsTest {
+  private static final int MANY = 200_000;
+  private static final RowBatch KEYS = rowsOf(KEY, IntStream.range(0, MANY).boxed().toArray());
+  private static final RowBatch TEXTS =
+      rowsOf(TEXT, IntStream.range(0, MANY).mapToObj(i -> "text " + (MANY + i)).toArray());
+
+  private static Limits limits(long bytes, int groups, int rows) {
+    return new Limits(Limits.NO_DEADLINE, bytes, groups, rows, () -> false, true);
+  }
+
+  private static void assertFails(Select select, Limits limits, ErrorCode code, String message) {
+    assertThatThrownBy(() -> compile(select).run(Params.NONE, limits, KEYS))
+        .hasMessageContaining(message)
+        .isInstanceOfSatisfying(VarveException.class, e -> assertThat(e.code()).isEqualTo(code));
+  }
+
+  @Test
+  void nullIsTheLowestValueByDefault() {
+    RowBatch keys = rowsOf(KEY, 2, null, -1, 3);
+    assertThat(firstColumn(page(rows(null, KEY), List.of(SortKey.of(KEY, false)), 0, 3), keys))
+        .containsExactly(null, -1L, 2L);
+    assertThat(firstColumn(page(rows(null, KEY), List.of(SortKey.of(KEY, true)), 1, 9), keys))
+        .containsExactly(2L, -1L, null);
+  }
+
+  @Test
+  void topRowsNeedMemoryForTheLimitAlone() {
+    Select top = page(rows(null, TEXT), List.of(SortKey.of(TEXT, true)), 1, 2);
+    RowBatch result = compile(top).run(Params.NONE, limits(1 << 20, 0, 2), TEXTS);
+    assertThat(SampleRows.bag(result)).containsExactly("[text 399997]", "[text 399998]");
+  }
+
+  @Test
+  void aLimitStopsReading() {
+    Scan scan = compile(page(rows(null, KEY), List.of(), 5, 2)).open(Params.NONE, Limits.NONE);
+    scan.add(KEYS);
+    assertThat(scan.done()).isTrue();
+    assertThat(SampleRows.bag(scan.finish())).containsExactly("[5]", "[6]");
+    assertThat(scan.stats().rawRows()).isLessThan(5000);
+  }
+
+  @Test
+  void aStreamComesInPiecesAndForgetsItsStrings() {
+    Expr filter = Plans.compare(Plans.upper(TEXT), Expr.Compare.Op.NE, "TEXT 390000");
+    Select select = page(rows(filter, Plans.upper(TEXT)), List.of(), 1, Select.NO_LIMIT);
+    List<RowBatch> pieces = new ArrayList<>();
+    Scan scan = compile(select).stream(Params.NONE, limits(8 << 20, 0, 10), pieces::add);
+    scan.add(TEXTS);
+    assertThat(scan.finish().rows()).isZero();
+    assertThat(pieces).hasSizeGreaterThan(2);
+    assertThat(SampleRows.bag(RowBatch.concat(pieces)))
+        .isEqualTo(
+            IntStream.range(MANY + 1, 2 * MANY)
+                .filter(i -> i != 390_000)
+                .mapToObj(i -> "[TEXT " + i + "]")
+                .toList());
+  }
+
+  @Test
+  void groupKeysOutliveTheStringsThatAreForgotten() {
+    Select select = grouped(null, List.of(Plans.upper(TEXT)), Aggregate.countRows());
+    Scan scan = compile(select).open(Params.NONE, Limits.NONE);
+    scan.add(TEXTS);
+    scan.add(TEXTS);
+    RowBatch result = scan.finish();
+    assertThat(result.rows()).isEqualTo(MANY);
+    assertThat(List.of(result.min(1), result.max(1))).containsOnly(2L);
+  }
+
+  @Test
+  void eachLimitNamesItself() {
+    Select byKey = grouped(null, List.of(KEY), Aggregate.countRows());
+    Select distinct =
+        grouped(null, List.of(), new Aggregate(Aggregate.Kind.COUNT, KEY, true, null, 0));
+    assertFails(byKey, limits(1 << 30, 1000, MANY), ErrorCode.TOO_LARGE, "1000 groups");
+    assertFails(rows(null, KEY), limits(1 << 30, 0, 1000), ErrorCode.TOO_LARGE, "1000 rows");
+    assertFails(distinct, limits(100_000, 1, 1), ErrorCode.TOO_LARGE, "100000 bytes");
+    assertFails(byKey, Limits.within(Duration.ofSeconds(-1)), ErrorCode.TIMEOUT, "timeout");
+    assertFails(byKey, Limits.NONE.cancelledBy(() -> true), ErrorCode.CANCELLED, "cancelled");
+  }
+}
