@@ -46,16 +46,3 @@ maven() {
   command -v mvn >/dev/null && mvn=mvn
   (cd "$root" && "$mvn" -B "$@")
 }
-
-# Runs a command while no other script builds in this checkout.
-with_build_lock() {
-  mkdir -p "$root/target"
-  (
-    if command -v flock >/dev/null; then
-      flock 9
-    else
-      perl -e 'flock(STDIN, 2) or die "cannot lock: $!"' <&9
-    fi
-    "$@" 9>&-
-  ) 9>>"$root/target/build.lock"
-}

@@ -12,21 +12,16 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
 
 /** Judges a request by its head, before any of its body is held. */
 record Admission(HttpRoutes routes, Tokens tokens, Semaphore bodyBudget) {
   /** A request that was let in. */
-  record Exchange(
-      HttpRoutes.Route route,
-      RequestBody body,
-      CompletableFuture<Void> abandoned,
-      Function<byte[], HttpRequest> withBody) {
+  record Exchange(HttpRoutes.Route route, HttpRequest head, RequestBody body, HttpRoutes.Handler handler) {
 
     /** Runs the handler, once the body is whole. */
     CompletableFuture<HttpResponse> handle() {
       try {
-        return route.handler().apply(withBody.apply(body.join()));
+        return handler.apply(head.withBody(body.join()));
       } catch (RuntimeException | StackOverflowError e) {
         return CompletableFuture.failedFuture(e);
       }
@@ -47,17 +42,18 @@ record Admission(HttpRoutes routes, Tokens tokens, Semaphore bodyBudget) {
     refuseOtherSites(verb, headers);
     Access access =
         tokens.authorize(head.headers().get(HttpHeaderNames.AUTHORIZATION), route.access());
+    HttpRequest request;
     try {
-      Map<String, String> pathParameters = route.parameters(path);
-      Map<String, String> query = singleValues(uri.parameters());
-      var abandoned = new CompletableFuture<Void>();
-      return new Exchange(
-          route,
-          new RequestBody(bodyBudget, HttpUtil.getContentLength(head, -1L)),
-          abandoned,
-          body -> new HttpRequest(pathParameters, query, headers, body, access, abandoned));
+      request = new HttpRequest(route.parameters(path), singleValues(uri.parameters()), headers, new byte[0], access, new CompletableFuture<>());
     } catch (IllegalArgumentException e) {
       throw VarveException.badInput("Malformed URL: " + e.getMessage());
+    }
+    var body = new RequestBody(bodyBudget, HttpUtil.getContentLength(head, -1L));
+    try {
+      return new Exchange(route, request, body, route.opener().apply(request));
+    } catch (RuntimeException e) {
+      body.release();
+      throw VarveException.of(e);
     }
   }
 

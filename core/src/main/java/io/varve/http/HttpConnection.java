@@ -248,6 +248,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void endExchange() {
     if (exchange != null) {
       exchange.body().release();
+      if (state == State.RECEIVING) {
+        exchange.head().abandoned().complete(null);
+      }
       exchange = null;
     }
   }
@@ -273,7 +276,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (state != State.HANDLING) {
       endExchange();
     } else if (exchange != null) {
-      exchange.abandoned().complete(null);
+      exchange.head().abandoned().complete(null);
     }
   }
 

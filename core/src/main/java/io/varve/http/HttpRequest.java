@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param headers by lower-case name
  * @param body exactly as sent: a gzipped body is still gzipped
  * @param access what the caller's token grants
- * @param abandoned completes if the client hangs up before it has the response
+ * @param abandoned completes if the client hangs up before it has the response, or its body is refused
  */
 public record HttpRequest(
     Map<String, String> pathParameters,
@@ -44,6 +44,10 @@ public record HttpRequest(
 
   public @Nullable String header(String name) {
     return headers.get(name.toLowerCase(Locale.ROOT));
+  }
+
+  HttpRequest withBody(byte[] whole) {
+    return new HttpRequest(pathParameters, queryParameters, headers, whole, access, abandoned);
   }
 
   /** The JSON body as a record, or a 400 that names the field at fault. */

@@ -14,11 +14,10 @@ public final class HttpRoutes {
   private final List<Route> routes = new CopyOnWriteArrayList<>();
   private volatile boolean complete;
 
-  record Route(
-      String verb,
-      List<String> parts,
-      Access access,
-      Function<HttpRequest, CompletableFuture<HttpResponse>> handler) {
+  /** Answers a whole request. */
+  public interface Handler extends Function<HttpRequest, CompletableFuture<HttpResponse>> {}
+
+  record Route(String verb, List<String> parts, Access access, Function<HttpRequest, Handler> opener) {
 
     boolean matches(String[] path) {
       if (path.length != parts.size()) {
@@ -57,7 +56,16 @@ public final class HttpRoutes {
       String pattern,
       Access access,
       Function<HttpRequest, CompletableFuture<HttpResponse>> handler) {
-    routes.add(new Route(verb, List.of(split(pattern)), access, handler));
+    addUpload(verb, pattern, access, _ -> handler::apply);
+  }
+
+  /**
+   * Like {@link #add}, for a route that must know of a request while its body is still arriving.
+   * {@code opener} gets the request with an empty body. Then either its handler gets the whole
+   * request, or the request is {@link HttpRequest#abandoned} first.
+   */
+  public void addUpload(String verb, String pattern, Access access, Function<HttpRequest, Handler> opener) {
+    routes.add(new Route(verb, List.of(split(pattern)), access, opener));
   }
 
   /** Until this is called, an unknown path gets 503 and not 404: its route may be yet to come. */
