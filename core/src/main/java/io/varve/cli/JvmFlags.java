@@ -22,7 +22,8 @@ record JvmFlags(Role role, long heapMebibytes, int cores) {
     static Share of(Role role) {
       return switch (role) {
         case META -> new Share(12, 384, 4096);
-        case WRITER -> new Share(24, 160, 2048);
+        // Most of this is room for a large append, and stays untouched without one.
+        case WRITER -> new Share(40, 448, 2048);
         case STORE -> new Share(22, 512, 8192);
         case ROUTER -> new Share(8, 512, 4096);
         case WORKER -> new Share(10, 512, 8192);

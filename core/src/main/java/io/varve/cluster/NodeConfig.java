@@ -10,7 +10,7 @@ import java.util.TreeMap;
  * What one node is and where it finds the rest.
  *
  * @param host the address that it listens on and gives to other nodes
- * @param port its HTTP port. RPC takes the next one, and Raft the one after.
+ * @param port its HTTP port. RPC takes the next one.
  * @param objects the location of object storage
  * @param meta each metadata replica's {@code host:port} (its HTTP port), sorted by name
  * @param settings tuning for its role, such as {@code store.cacheBytes}
@@ -25,7 +25,6 @@ public record NodeConfig(
     Map<String, String> meta,
     Map<String, String> settings) {
   public static final int RPC_PORT_OFFSET = 1;
-  public static final int RAFT_PORT_OFFSET = 2;
 
   public NodeConfig {
     meta = Collections.unmodifiableMap(new TreeMap<>(meta));
@@ -41,11 +40,9 @@ public record NodeConfig(
   }
 
   public Map<String, String> metaRpcAddresses() {
-    return metaAddresses(RPC_PORT_OFFSET);
-  }
-
-  public Map<String, String> metaRaftAddresses() {
-    return metaAddresses(RAFT_PORT_OFFSET);
+    Map<String, String> addresses = new TreeMap<>(meta);
+    addresses.replaceAll((_, address) -> shifted(address, RPC_PORT_OFFSET));
+    return addresses;
   }
 
   public long setting(String key, long fallback) {
@@ -61,11 +58,5 @@ public record NodeConfig(
   public static String shifted(String address, int offset) {
     int port = address.lastIndexOf(':') + 1;
     return address.substring(0, port) + (Integer.parseInt(address.substring(port)) + offset);
-  }
-
-  private Map<String, String> metaAddresses(int offset) {
-    Map<String, String> addresses = new TreeMap<>(meta);
-    addresses.replaceAll((_, address) -> shifted(address, offset));
-    return addresses;
   }
 }

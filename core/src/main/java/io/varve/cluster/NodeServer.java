@@ -128,7 +128,7 @@ public final class NodeServer implements AutoCloseable {
         own(
             startRole.apply(
                 new NodeContext(
-                    config, objects, rpc, rpcServer, routes, metrics, secrets.clusterKey())));
+                    config, objects, rpc, rpcServer, routes, metrics)));
     routes.markComplete();
     // The last requests need the role to answer them, so HTTP closes first.
     resources.remove(http);

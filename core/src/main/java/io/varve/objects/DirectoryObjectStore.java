@@ -126,7 +126,9 @@ public final class DirectoryObjectStore implements ObjectStore {
   @Override
   public void delete(String key) {
     try {
-      Files.deleteIfExists(pathOf(key));
+      if (!Files.deleteIfExists(pathOf(key)) && !Files.isDirectory(root)) {
+        throw new NoSuchFileException(root.toString());
+      }
     } catch (IOException e) {
       throw Keys.failed("delete", key, e);
     }

@@ -8,8 +8,12 @@ import java.nio.file.Path;
 public final class ObjectStores {
   private ObjectStores() {}
 
-  /** Takes a directory's path or its {@code file:} URI. */
+  /** Takes a directory's path, its {@code file:} URI, or an {@link S3Location}. */
   public static ObjectStore open(String location) {
+    if (location.startsWith("s3://")) {
+      S3Location bucket = S3Location.parse(location);
+      return new S3ObjectStore(bucket, bucket.credentials());
+    }
     if (location.startsWith("file:")) {
       return new DirectoryObjectStore(Path.of(URI.create(location)));
     }

@@ -21,11 +21,10 @@ import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509TrustManager;
 
 /**
- * The proof that a process belongs to the cluster: both ends of every RPC and Raft connection
+ * The proof that a process belongs to the cluster: both ends of every connection between nodes
  * present it in mutual TLS.
  */
-public record ClusterKey(
-    KeyManager keyManager, TrustManager trustManager, SslContext server, SslContext client) {
+public record ClusterKey(SslContext server, SslContext client) {
   /** PKCS #12 demands a password. The file's permissions are what protects it. */
   public static final String STORE_PASSWORD = "varve-cluster";
 
@@ -40,12 +39,11 @@ public record ClusterKey(
       var trusts = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trusts.init(store);
       KeyManager key = keys.getKeyManagers()[0];
-      TrustManager trust = new AnyHost((X509TrustManager) trusts.getTrustManagers()[0]);
+      TrustManager trust = trusts.getTrustManagers()[0];
       var server = SslContextBuilder.forServer(key).clientAuth(ClientAuth.REQUIRE);
-      var client = SslContextBuilder.forClient().keyManager(key);
+      // All nodes present the same certificate, so it names no host.
+ var client = SslContextBuilder.forClient().keyManager(key).endpointIdentificationAlgorithm(null);
       return new ClusterKey(
-          key,
-          trust,
           server.trustManager(trust).protocols(PROTOCOL).build(),
           client.trustManager(trust).protocols(PROTOCOL).build());
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
@@ -53,56 +51,6 @@ public record ClusterKey(
           ErrorCode.BAD_INPUT,
           "Cannot read the cluster key " + keyStore + ": " + e.getMessage(),
           e);
-    }
-  }
-
-  /** Checks the certificate but not the host name, since all nodes present the same one. */
-  private static final class AnyHost extends X509ExtendedTrustManager {
-    private final X509TrustManager trust;
-
-    AnyHost(X509TrustManager trust) {
-      this.trust = trust;
-    }
-
-    @Override
-    public void checkClientTrusted(X509Certificate[] chain, String type)
-        throws CertificateException {
-      trust.checkClientTrusted(chain, type);
-    }
-
-    @Override
-    public void checkClientTrusted(X509Certificate[] chain, String type, Socket socket)
-        throws CertificateException {
-      checkClientTrusted(chain, type);
-    }
-
-    @Override
-    public void checkClientTrusted(X509Certificate[] chain, String type, SSLEngine engine)
-        throws CertificateException {
-      checkClientTrusted(chain, type);
-    }
-
-    @Override
-    public void checkServerTrusted(X509Certificate[] chain, String type)
-        throws CertificateException {
-      trust.checkServerTrusted(chain, type);
-    }
-
-    @Override
-    public void checkServerTrusted(X509Certificate[] chain, String type, Socket socket)
-        throws CertificateException {
-      checkServerTrusted(chain, type);
-    }
-
-    @Override
-    public void checkServerTrusted(X509Certificate[] chain, String type, SSLEngine engine)
-        throws CertificateException {
-      checkServerTrusted(chain, type);
-    }
-
-    @Override
-    public X509Certificate[] getAcceptedIssuers() {
-      return trust.getAcceptedIssuers();
     }
   }
 }

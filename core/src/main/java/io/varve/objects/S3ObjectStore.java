@@ -1,0 +1,257 @@
+package io.varve.objects;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.retry.RetryMode;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Objects in an S3 bucket. The SDK retries throttling, server errors and broken connections. */
+final class S3ObjectStore implements ObjectStore {
+  /** Larger files go up in parts, so that a retry repeats little. S3 wants 5 MiB at least. */
+  static final long PART_BYTES = 16 << 20;
+
+  private static final int MAX_PARTS = 10_000;
+  private static final int MAX_CONFLICT_RETRIES = 3;
+  private static final int MAX_CONNECTIONS = 128;
+  private static final Duration SILENCE_LIMIT = Duration.ofSeconds(20);
+  private static final String CREATOR = "varve-creator";
+  private static final String BINARY = "application/octet-stream";
+
+  private static final int CONFLICT = 409;
+  private static final int PRECONDITION_FAILED = 412;
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+
+  private final S3Client s3;
+  private final String bucket;
+  private final String prefix;
+
+  private interface Call<T> {
+    T run(String name) throws IOException;
+  }
+
+  private interface Sink<T> {
+    T take(InputStream in) throws IOException;
+  }
+
+  S3ObjectStore(S3Location location, AwsCredentialsProvider credentials) {
+    s3 = client(location, credentials);
+    bucket = location.bucket();
+    prefix = location.prefix();
+  }
+
+  static S3Client client(S3Location location, AwsCredentialsProvider credentials) {
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .credentialsProvider(credentials)
+            .httpClientBuilder(
+                Apache5HttpClient.builder().maxConnections(MAX_CONNECTIONS).socketTimeout(SILENCE_LIMIT))
+            .overrideConfiguration(settings -> settings.retryStrategy(RetryMode.STANDARD))
+            // Other servers refuse the SDK's trailing checksums, and our files carry their own.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
+    if (location.endpoint() != null) {
+      builder.endpointOverride(location.endpoint()).forcePathStyle(true).region(Region.US_EAST_1);
+    }
+    if (location.region() != null) {
+      builder.region(Region.of(location.region()));
+    }
+    try {
+      return builder.build();
+    } catch (SdkException e) {
+      throw Keys.failed("open", "s3://" + location.bucket(), e);
+    }
+  }
+
+  @Override
+  public void put(String key, byte[] contents) {
+    call("put", key, name -> s3.putObject(r -> r.bucket(bucket).key(name), RequestBody.fromBytes(contents)));
+  }
+
+  @Override
+  public void put(String key, Path file) {
+    call(
+        "put",
+        key,
+        name ->
+            Files.size(file) <= PART_BYTES
+                ? s3.putObject(r -> r.bucket(bucket).key(name), RequestBody.fromFile(file))
+                : putInParts(name, file, Files.size(file)));
+  }
+
+  @Override
+  public boolean putIfAbsent(String key, byte[] contents) {
+    return call("put", key, name -> create(name, contents));
+  }
+
+  @Override
+  public byte[] get(String key) {
+    return call("get", key, name -> s3.getObjectAsBytes(r -> r.bucket(bucket).key(name)).asByteArrayUnsafe());
+  }
+
+  @Override
+  public byte[] get(String key, long offset, int length) {
+    return range(key, offset, length, in -> in.readNBytes(length));
+  }
+
+  @Override
+  public void download(String key, long offset, long length, Path target) {
+    range(key, offset, length, in -> Files.copy(in, target, StandardCopyOption.REPLACE_EXISTING));
+  }
+
+  /** Amazon lists in key order, but not every server or kind of bucket does. */
+  @Override
+  public List<ObjectInfo> list(String start) {
+    try {
+      return s3.listObjectsV2Paginator(r -> r.bucket(bucket).prefix(prefix + start)).contents().stream()
+          .filter(object -> !object.key().endsWith("/"))
+          .map(o -> new ObjectInfo(o.key().substring(prefix.length()), o.size(), o.lastModified()))
+          .sorted(Comparator.comparing(ObjectInfo::key))
+          .toList();
+    } catch (SdkException e) {
+      throw Keys.failed("list", start, e);
+    }
+  }
+
+  @Override
+  public void delete(String key) {
+    call("delete", key, name -> s3.deleteObject(r -> r.bucket(bucket).key(name)));
+  }
+
+  private boolean create(String name, byte[] contents) {
+    String us = UUID.randomUUID().toString();
+    for (int conflicts = 0; ; conflicts++) {
+      try {
+        s3.putObject(
+            r -> r.bucket(bucket).key(name).ifNoneMatch("*").metadata(Map.of(CREATOR, us)),
+            RequestBody.fromBytes(contents));
+        return true;
+      } catch (S3Exception e) {
+        if (e.statusCode() == PRECONDITION_FAILED) {
+          // If a reply was lost, the object in the way may be our own earlier attempt's.
+          boolean retried = conflicts > 0 || !Objects.equals(e.numAttempts(), 1);
+          return retried && us.equalsIgnoreCase(creatorOf(name));
+        }
+        if (e.statusCode() != CONFLICT || conflicts == MAX_CONFLICT_RETRIES) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private String creatorOf(String name) {
+    return s3.headObject(r -> r.bucket(bucket).key(name)).metadata().entrySet().stream()
+        .filter(entry -> entry.getKey().equalsIgnoreCase(CREATOR))
+        .map(Map.Entry::getValue)
+        .findAny()
+        .orElse("");
+  }
+
+  private <T> T range(String key, long offset, long length, Sink<T> sink) {
+    return call(
+        "get",
+        key,
+        name -> {
+          if (length > 0) {
+            return fetch(key, name, offset, length, sink);
+          }
+          // HTTP has no way to ask for an empty range.
+          if (s3.headObject(r -> r.bucket(bucket).key(name)).contentLength() < offset) {
+            throw Keys.tooShort(key, offset, length);
+          }
+          return sink.take(InputStream.nullInputStream());
+        });
+  }
+
+  /** S3 cuts a range short at the object's end, and refuses only one that starts beyond it. */
+  private <T> T fetch(String key, String name, long offset, long length, Sink<T> sink) {
+    String range = "bytes=" + offset + "-" + (offset + length - 1);
+    var request = GetObjectRequest.builder().bucket(bucket).key(name).range(range).build();
+    try {
+      T whole =
+          s3.getObject(
+              request,
+              (response, in) -> {
+                try {
+                  return response.contentLength() == length ? sink.take(in) : null;
+                } catch (IOException e) {
+                  throw RetryableException.create(e.toString(), e);
+                }
+              });
+      if (whole != null) {
+        return whole;
+      }
+    } catch (S3Exception e) {
+      if (e.statusCode() != RANGE_NOT_SATISFIABLE) {
+        throw e;
+      }
+    }
+    throw Keys.tooShort(key, offset, length);
+  }
+
+  private Object putInParts(String name, Path file, long size) throws IOException {
+    long partBytes = Math.max(PART_BYTES, Math.ceilDiv(size, MAX_PARTS));
+    String upload = s3.createMultipartUpload(r -> r.bucket(bucket).key(name)).uploadId();
+    try {
+      List<CompletedPart> parts = new ArrayList<>();
+      for (long offset = 0; offset < size; offset += partBytes) {
+        int number = parts.size() + 1;
+        RequestBody body = slice(file, offset, Math.min(partBytes, size - offset));
+        String tag = s3.uploadPart(r -> r.bucket(bucket).key(name).uploadId(upload).partNumber(number), body).eTag();
+        parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
+      }
+      return s3.completeMultipartUpload(
+          r -> r.bucket(bucket).key(name).uploadId(upload).multipartUpload(all -> all.parts(parts)));
+    } catch (RuntimeException | IOException failure) {
+      try {
+        s3.abortMultipartUpload(r -> r.bucket(bucket).key(name).uploadId(upload));
+      } catch (SdkException alsoFailed) {
+        failure.addSuppressed(alsoFailed);
+      }
+      throw failure;
+    }
+  }
+
+  /** Read whole, because the SDK reads a part again to sign it and for each retry. */
+  private static RequestBody slice(Path file, long offset, long length) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      in.skipNBytes(offset);
+      byte[] part = in.readNBytes(Math.toIntExact(length));
+      return RequestBody.fromContentProvider(() -> new ByteArrayInputStream(part), length, BINARY);
+    }
+  }
+
+  private <T> T call(String action, String key, Call<T> call) {
+    try {
+      return call.run(prefix + Keys.checked(key));
+    } catch (NoSuchKeyException e) {
+      throw Keys.missing(key);
+    } catch (SdkException | IOException | UncheckedIOException e) {
+      throw Keys.failed(action, key, e);
+    }
+  }
+}

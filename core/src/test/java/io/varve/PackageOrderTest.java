@@ -1,0 +1,68 @@
+package io.varve;
+
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.Dependency;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A package may use those in earlier rows, and none beside or after it. */
+final class PackageOrderTest {
+  private static final List<Set<String>> ORDER =
+      List.of(
+          Set.of("base"),
+          Set.of("schema", "transport"),
+          Set.of("objects", "rpc", "http"),
+          Set.of("segment"),
+          Set.of("timeline", "input"),
+          Set.of("query"),
+          Set.of("cluster"),
+          Set.of("meta", "writer", "store", "router", "worker"),
+          Set.of("cli"));
+
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("io.varve");
+
+  @Test
+  void dependenciesPointOneWay() {
+    List<String> backwards =
+        PRODUCT.stream()
+            .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
+            .filter(use -> use.getTargetClass().getPackageName().startsWith("io.varve."))
+            .filter(use -> !mayUse(top(use.getOriginClass()), top(use.getTargetClass())))
+            .map(Dependency::getDescription)
+            .toList();
+
+    assertThat(PRODUCT).isNotEmpty();
+    assertThat(backwards).isEmpty();
+  }
+
+  @Test
+  void subpackagesHaveNoCycles() {
+    slices().matching("io.varve.(**)").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  private static boolean mayUse(String user, String used) {
+    return user.equals(used) || row(used) < row(user);
+  }
+
+  private static int row(String name) {
+    return IntStream.range(0, ORDER.size())
+        .filter(row -> ORDER.get(row).contains(name))
+        .findAny()
+        .orElseThrow(() -> new AssertionError("Give the package " + name + " a place in ORDER"));
+  }
+
+  private static String top(JavaClass type) {
+    return type.getPackageName().split("\\.", -1)[2];
+  }
+}

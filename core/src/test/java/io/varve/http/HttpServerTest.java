@@ -1,0 +1,243 @@
+package io.varve.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.varve.http.RawClient.Reply;
+import io.varve.transport.Transport;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class HttpServerTest {
+  private static final int MAX = RequestBody.MAX_BYTES;
+  private static final String READER = "reader-0123456789";
+  private static final String WRITER = "writer-0123456789";
+
+  record Order(String item, List<Integer> counts) {}
+
+  private final Transport transport = new Transport(1);
+  private final HttpRoutes routes = new HttpRoutes();
+  private final CompletableFuture<HttpRequest> held = new CompletableFuture<>();
+  private final CompletableFuture<HttpResponse> release = new CompletableFuture<>();
+  private HttpServer server;
+  private RawClient client;
+
+  @BeforeEach
+  void start() throws IOException {
+    routes.add("GET", "/things/{id}", Access.READ, r -> text(r.path("id") + " " + r.query("q")));
+    routes.add("POST", "/hash", Access.WRITE, r -> text("" + Arrays.hashCode(r.body())));
+    routes.add("POST", "/order", Access.WRITE, r -> text(r.json(Order.class).item()));
+    routes.add("GET", "/open", Access.OPEN, _ -> text("hello"));
+    routes.add(
+        "POST",
+        "/hold",
+        Access.WRITE,
+        request -> {
+          held.complete(request);
+          return release;
+        });
+    routes.markComplete();
+    server = serve(routes, Tokens.NONE);
+    client = new RawClient(server.port());
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    client.close();
+    transport.close();
+  }
+
+  @Test
+  void routesAndDecodesOnOneConnection() throws IOException {
+    assertThat(client.ask("GET /things/a%2Fb+%C3%A9?q=1+2", "").body()).isEqualTo("a/b+é 1 2");
+    assertThat(client.ask("GET /things/x/", "").body()).isEqualTo("x null");
+    assertThat(client.ask("GET /nothing", "").body())
+        .isEqualTo("{\"error\":\"NOT_FOUND\",\"errorMessage\":\"This node has no endpoint /nothing\"}");
+    assertThat(client.ask("PUT /hash", "ignored").status()).isEqualTo(405);
+    assertThat(client.ask("GET /things/%zz", "").status()).isEqualTo(400);
+    assertThat(client.ask("GET /things/x?q=1&q=2", "").status()).isEqualTo(400);
+    assertThat(client.ask("GET /open", "", "Connection: close").body()).isEqualTo("hello");
+    assertThat(client.closedByServer()).isTrue();
+  }
+
+  @Test
+  void aNodeThatIsStartingDoesNotClaimThatAPathIsUnknown() throws IOException {
+    try (var early = new RawClient(serve(new HttpRoutes(), Tokens.NONE).port())) {
+      assertThat(early.ask("GET /v1/status", "").status()).isEqualTo(503);
+    }
+  }
+
+  @Test
+  void pipelinedRequestsAreAnsweredInOrder() throws IOException {
+    client.head("POST /hold", 0);
+    for (int i = 0; i < 100; i++) {
+      client.head(i % 2 == 0 ? "GET /things/" + i : "GET /nothing", 0);
+    }
+    held.join();
+    release.complete(HttpResponse.text(200, "first"));
+
+    assertThat(client.reply().body()).isEqualTo("first");
+    for (int i = 0; i < 100; i += 2) {
+      assertThat(client.reply().body()).isEqualTo(i + " null");
+      assertThat(client.reply().status()).isEqualTo(404);
+    }
+  }
+
+  @Test
+  void takesTheLargestBodyAndRefusesOneByteMore() throws IOException {
+    byte[] body = new byte[MAX];
+    new Random(1).nextBytes(body);
+
+    assertThat(client.head("POST /hash", MAX + 1).send(body).send("x").reply().status()).isEqualTo(413);
+    assertThat(client.head("POST /hash", MAX).send(body).reply().body()).isEqualTo("" + Arrays.hashCode(body));
+  }
+
+  @Test
+  void chunkedBodiesAreJoinedAndLimitedToo() throws IOException {
+    String head = "POST /hash HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+    String tooLarge = Integer.toHexString(MAX + 1) + "\r\n";
+
+    client.send(head + tooLarge).send(new byte[MAX + 1]).send("\r\n0\r\n\r\n");
+    assertThat(client.reply().status()).isEqualTo(413);
+    client.send(head + "2\r\nab\r\n1\r\nc\r\n4\r\ndefg\r\n0\r\n\r\n");
+    assertThat(client.reply().body()).isEqualTo("" + Arrays.hashCode("abcdefg".getBytes(UTF_8)));
+  }
+
+  @Test
+  void aClientThatAsksFirstIsToldBeforeItSends() throws IOException {
+    assertThat(client.head("POST /hash", 2, "Expect: 100-continue").reply().status()).isEqualTo(100);
+    assertThat(client.send("ab").reply().status()).isEqualTo(200);
+    assertThat(client.head("POST /hash", MAX + 1, "Expect: 100-continue").reply().status()).isEqualTo(413);
+    assertThat(client.closedByServer()).isTrue();
+  }
+
+  @Test
+  void uploadsPastTheBudgetGet429WhileSmallRequestsGoOn() throws IOException {
+    client.head("POST /hold", MAX).send(new byte[MAX]);
+    held.join();
+
+    try (var other = new RawClient(server.port())) {
+      String upload = "x".repeat(100_000);
+      Reply refused = other.ask("POST /hash", upload);
+      assertThat(refused.status()).isEqualTo(429);
+      assertThat(refused.headers()).containsKey("retry-after");
+      assertThat(other.ask("POST /hash", "a query").status()).isEqualTo(200);
+
+      release.complete(HttpResponse.text(200, ""));
+      client.reply();
+      assertThat(other.ask("POST /hash", upload).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void anUploadThatBreaksOffIsAbandonedAndFreesItsBudget() throws IOException {
+    routes.addUpload(
+        "POST",
+        "/upload",
+        Access.WRITE,
+        head -> {
+          held.complete(head);
+          return _ -> text("whole");
+        });
+    client.head("POST /upload", MAX).send("a start");
+    HttpRequest head = held.join();
+
+    client.close();
+    head.abandoned().join();
+
+    try (var other = new RawClient(server.port())) {
+      assertThat(other.ask("POST /upload", "x".repeat(100_000)).body()).isEqualTo("whole");
+    }
+  }
+
+  @Test
+  void aHandlerLearnsThatItsClientLeft() throws IOException {
+    client.head("POST /hold", 0);
+    CompletableFuture<Void> abandoned = held.join().abandoned();
+    assertThat(abandoned).isNotDone();
+
+    client.close();
+
+    assertThat(abandoned.join()).isNull();
+  }
+
+  @Test
+  void stoppingAnswersTheRequestUnderWay() throws IOException {
+    client.head("POST /hold", 0);
+    held.join();
+    try (var idle = new RawClient(server.port())) {
+      idle.ask("GET /open", "");
+      var stopped = CompletableFuture.runAsync(server::close, Thread::startVirtualThread);
+      assertThat(idle.closedByServer()).isTrue();
+
+      release.complete(HttpResponse.text(200, "done"));
+
+      assertThat(client.reply().body()).isEqualTo("done");
+      assertThat(client.closedByServer()).isTrue();
+      stopped.join();
+    }
+  }
+
+  @Test
+  void whatIsNotHttpGetsAnErrorAndAClose() throws IOException {
+    assertThat(client.send("POST /hash HTTP/1.1\r\nContent-Length: many\r\n\r\n").reply().status()).isEqualTo(400);
+    assertThat(client.closedByServer()).isTrue();
+  }
+
+  @Test
+  void badJsonIsDescribedWithoutQuotingValues() throws IOException {
+    assertThat(client.ask("POST /order", "{\"item\": hush}").body()).contains("Malformed JSON at line 1").doesNotContain("hush");
+    assertThat(client.ask("POST /order", "{\"itme\": 1}").body()).contains("Unknown field 'itme'", "counts, item");
+    assertThat(client.ask("POST /order", "{\"counts\": [1, 2.5]}").body()).contains("'counts[1]' must be a whole number");
+    assertThat(client.ask("POST /order", "{\"item\": \"a\", \"item\": \"b\"}").body()).contains("twice");
+    assertThat(client.ask("POST /order", "[]").body()).contains("must be an object");
+    assertThat(client.ask("POST /order", "{} {}").status()).isEqualTo(400);
+  }
+
+  @Test
+  void aPageFromAnotherSiteCannotPost() throws IOException {
+    assertThat(client.ask("POST /hash", "", "Sec-Fetch-Site: cross-site").status()).isEqualTo(403);
+    assertThat(client.ask("POST /hash", "", "Sec-Fetch-Site: same-origin").status()).isEqualTo(200);
+  }
+
+  @Test
+  void tokensGrantTheirLevelAndThoseBelow() throws IOException {
+    Tokens tokens = Tokens.of(Map.of(Access.READ, List.of(READER), Access.WRITE, List.of(WRITER)));
+    String basic = Base64.getEncoder().encodeToString(("anyone:" + READER).getBytes(UTF_8));
+
+    try (var guarded = new RawClient(serve(routes, tokens).port())) {
+      Reply anonymous = guarded.ask("GET /things/1", "");
+      assertThat(anonymous.status()).isEqualTo(401);
+      assertThat(anonymous.headers()).containsKey("www-authenticate");
+      assertThat(guarded.ask("GET /open", "").status()).isEqualTo(200);
+      for (String wrong : List.of("Bearer " + READER + "x", "Bearer", "Basic !!", READER)) {
+        assertThat(guarded.ask("GET /things/1", "", "Authorization: " + wrong).status()).isEqualTo(401);
+      }
+      assertThat(guarded.ask("GET /things/1", "", "Authorization: Basic " + basic).status()).isEqualTo(200);
+      assertThat(guarded.ask("GET /things/1", "", "Authorization: bearer " + WRITER).status()).isEqualTo(200);
+      assertThat(guarded.ask("POST /hash", "x", "Authorization: Bearer " + READER).status()).isEqualTo(403);
+      assertThat(guarded.ask("POST /hash", "x", "Authorization: Bearer " + WRITER).status()).isEqualTo(200);
+    }
+  }
+
+  private HttpServer serve(HttpRoutes served, Tokens tokens) {
+    var options = new HttpServer.Options("127.0.0.1", 0, tokens, null, MAX);
+    return new HttpServer(transport, served, options, new SimpleMeterRegistry());
+  }
+
+  private static CompletableFuture<HttpResponse> text(String body) {
+    return completedFuture(HttpResponse.text(200, body));
+  }
+}

@@ -1,0 +1,129 @@
+package io.varve.objects;
+
+import static io.varve.objects.ObjectStoreContract.assertFails;
+import static io.varve.objects.ObjectStoreContract.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import io.varve.base.ErrorCode;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The documented failures of S3 that a healthy server won't produce, from a scripted one. */
+final class S3FailureTest {
+  private static final String CREATOR = "x-amz-meta-varve-creator";
+
+  private final Queue<HttpHandler> script = new ConcurrentLinkedQueue<>();
+  private final List<String> verbs = new CopyOnWriteArrayList<>();
+  private volatile String creator;
+  private HttpServer server;
+  private ObjectStore store;
+
+  @BeforeEach
+  void start() throws IOException {
+    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.getRequestBody().readAllBytes();
+            verbs.add(exchange.getRequestMethod());
+            creator = exchange.getRequestHeaders().getOrDefault(CREATOR, List.of("" + creator)).getFirst();
+            script.remove().handle(exchange);
+          }
+        });
+    server.start();
+    String location = "s3://bucket?endpoint=http://127.0.0.1:" + server.getAddress().getPort();
+    store = new S3ObjectStore(S3Location.parse(location), SeaweedFs.CREDENTIALS);
+  }
+
+  @AfterEach
+  void stop() {
+    server.stop(0);
+  }
+
+  @Test
+  void retriesThrottlingAndACutOffBody() {
+    script.add(error(503, "SlowDown"));
+    script.add(
+        exchange -> {
+          exchange.sendResponseHeaders(206, 4);
+          exchange.getResponseBody().write(bytes("ab"));
+          exchange.getResponseBody().flush();
+        });
+    script.add(reply(206, "abcd"));
+
+    assertThat(store.get("key", 0, 4)).isEqualTo(bytes("abcd"));
+  }
+
+  @Test
+  void aConditionalPutIsRepeatedAfterAConflict() {
+    script.addAll(List.of(error(409, "ConditionalRequestConflict"), reply(200, "")));
+
+    assertThat(store.putIfAbsent("key", bytes("x"))).isTrue();
+    assertThat(verbs).containsExactly("PUT", "PUT");
+  }
+
+  @Test
+  void aConditionalPutRecognisesItsOwnEarlierAttempt() {
+    script.addAll(List.of(error(500, "InternalError"), error(412, "PreconditionFailed")));
+    script.add(
+        exchange -> {
+          exchange.getResponseHeaders().add(CREATOR, creator);
+          exchange.sendResponseHeaders(200, -1);
+        });
+
+    assertThat(store.putIfAbsent("key", bytes("x"))).isTrue();
+  }
+
+  @Test
+  void aMissingBucketIsNotAMissingObject() {
+    script.add(error(404, "NoSuchBucket"));
+
+    assertFails(ErrorCode.UNAVAILABLE, "NoSuchBucket", () -> store.get("key"));
+  }
+
+  @Test
+  void anErrorInsideA200FailsAndAbortsAnUploadInParts(@TempDir Path dir) throws IOException {
+    Path file = Files.write(dir.resolve("file"), new byte[(int) S3ObjectStore.PART_BYTES + 1]);
+    script.add(reply(200, "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>"));
+    script.addAll(List.of(reply(200, ""), reply(200, ""), error(200, "InvalidPart"), reply(204, "")));
+
+    assertFails(ErrorCode.UNAVAILABLE, "InvalidPart", () -> store.put("key", file));
+    assertThat(verbs).containsExactly("POST", "PUT", "PUT", "POST", "DELETE");
+  }
+
+  @Test
+  void readsLocationsAndRefusesSecretsInThem() {
+    assertThat(S3Location.parse("s3://b/x/y/?region=r&endpoint=http://127.0.0.1:1"))
+        .isEqualTo(new S3Location("b", "x/y/", "r", URI.create("http://127.0.0.1:1")));
+    for (String location : List.of("s3://key:hush@b", "s3://b?secret=hush", "s3:///x", "s3://b?endpoint=x")) {
+      assertFails(ErrorCode.BAD_INPUT, "s3://BUCKET", () -> S3Location.parse(location));
+    }
+  }
+
+  private static HttpHandler error(int status, String code) {
+    return reply(status, "<Error><Code>" + code + "</Code><Message>" + code + "</Message></Error>");
+  }
+
+  private static HttpHandler reply(int status, String body) {
+    return exchange -> {
+      exchange.sendResponseHeaders(status, body.isEmpty() ? -1 : body.length());
+      if (!body.isEmpty()) {
+        exchange.getResponseBody().write(bytes(body));
+      }
+    };
+  }
+}

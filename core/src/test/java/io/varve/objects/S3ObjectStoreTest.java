@@ -1,0 +1,41 @@
+package io.varve.objects;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.varve.base.ErrorCode;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class S3ObjectStoreTest extends ObjectStoreContract {
+  private static SeaweedFs server;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    assumeTrue(SeaweedFs.installed(), "needs SeaweedFS, which bin/test installs");
+    server = new SeaweedFs(dir);
+  }
+
+  @AfterAll
+  static void stop() {
+    if (server != null) {
+      server.close();
+    }
+  }
+
+  @Override
+  ObjectStore emptyStore() {
+    return new S3ObjectStore(server.location(UUID.randomUUID().toString()), SeaweedFs.CREDENTIALS);
+  }
+
+  @Test
+  void wrongCredentialsAreAnOutageAndNotAMissingObject() {
+    var refused = new S3ObjectStore(server.location("x"), SeaweedFs.credentials("wrong"));
+
+    assertFails(ErrorCode.UNAVAILABLE, "403", () -> refused.get("a"));
+    assertFails(ErrorCode.UNAVAILABLE, "403", () -> refused.list(""));
+  }
+}
