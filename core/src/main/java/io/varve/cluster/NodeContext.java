@@ -7,4 +7,10 @@ import io.varve.rpc.Rpc;
 import io.varve.rpc.RpcServer;
 
 /** What a process gives to its role. The process owns and closes all of it. */
-public record NodeContext(NodeConfig config, ObjectStore objects, Rpc rpc, RpcServer rpcServer, HttpRoutes routes, MeterRegistry metrics) {}
+public record NodeContext(
+    NodeConfig config,
+    ObjectStore objects,
+    Rpc rpc,
+    RpcServer rpcServer,
+    HttpRoutes routes,
+    MeterRegistry metrics) {}

@@ -124,11 +124,7 @@ public final class NodeServer implements AutoCloseable {
     own(new JvmGcMetrics()).bindTo(metrics);
     var rpc = new NettyRpc(transport, secrets.clusterKey());
     var objects = ObjectStores.open(config.objects());
-    role =
-        own(
-            startRole.apply(
-                new NodeContext(
-                    config, objects, rpc, rpcServer, routes, metrics)));
+    role = own(startRole.apply(new NodeContext(config, objects, rpc, rpcServer, routes, metrics)));
     routes.markComplete();
     // The last requests need the role to answer them, so HTTP closes first.
     resources.remove(http);

@@ -16,7 +16,8 @@ import java.util.concurrent.Semaphore;
 /** Judges a request by its head, before any of its body is held. */
 record Admission(HttpRoutes routes, Tokens tokens, Semaphore bodyBudget) {
   /** A request that was let in. */
-  record Exchange(HttpRoutes.Route route, HttpRequest head, RequestBody body, HttpRoutes.Handler handler) {
+  record Exchange(
+      HttpRoutes.Route route, HttpRequest head, RequestBody body, HttpRoutes.Handler handler) {
 
     /** Runs the handler, once the body is whole. */
     CompletableFuture<HttpResponse> handle() {
@@ -44,7 +45,14 @@ record Admission(HttpRoutes routes, Tokens tokens, Semaphore bodyBudget) {
         tokens.authorize(head.headers().get(HttpHeaderNames.AUTHORIZATION), route.access());
     HttpRequest request;
     try {
-      request = new HttpRequest(route.parameters(path), singleValues(uri.parameters()), headers, new byte[0], access, new CompletableFuture<>());
+      request =
+          new HttpRequest(
+              route.parameters(path),
+              singleValues(uri.parameters()),
+              headers,
+              new byte[0],
+              access,
+              new CompletableFuture<>());
     } catch (IllegalArgumentException e) {
       throw VarveException.badInput("Malformed URL: " + e.getMessage());
     }

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param headers by lower-case name
  * @param body exactly as sent: a gzipped body is still gzipped
  * @param access what the caller's token grants
- * @param abandoned completes if the client hangs up before it has the response, or its body is refused
+ * @param abandoned completes if the client hangs up before it has the response, or its body is
+ *     refused
  */
 public record HttpRequest(
     Map<String, String> pathParameters,

@@ -17,7 +17,8 @@ public final class HttpRoutes {
   /** Answers a whole request. */
   public interface Handler extends Function<HttpRequest, CompletableFuture<HttpResponse>> {}
 
-  record Route(String verb, List<String> parts, Access access, Function<HttpRequest, Handler> opener) {
+  record Route(
+      String verb, List<String> parts, Access access, Function<HttpRequest, Handler> opener) {
 
     boolean matches(String[] path) {
       if (path.length != parts.size()) {
@@ -64,7 +65,8 @@ public final class HttpRoutes {
    * {@code opener} gets the request with an empty body. Then either its handler gets the whole
    * request, or the request is {@link HttpRequest#abandoned} first.
    */
-  public void addUpload(String verb, String pattern, Access access, Function<HttpRequest, Handler> opener) {
+  public void addUpload(
+      String verb, String pattern, Access access, Function<HttpRequest, Handler> opener) {
     routes.add(new Route(verb, List.of(split(pattern)), access, opener));
   }
 

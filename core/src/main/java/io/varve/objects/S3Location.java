@@ -43,7 +43,9 @@ record S3Location(String bucket, String prefix, @Nullable String region, @Nullab
     }
   }
 
-  /** A machine's cloud role is for Amazon, so it is neither fetched for nor shown to another server. */
+  /**
+   * A machine's cloud role is for Amazon, so it is neither fetched for nor shown to another server.
+   */
   AwsCredentialsProvider credentials() {
     return endpoint == null
         ? DefaultCredentialsProvider.builder().build()

@@ -69,7 +69,9 @@ final class S3ObjectStore implements ObjectStore {
         S3Client.builder()
             .credentialsProvider(credentials)
             .httpClientBuilder(
-                Apache5HttpClient.builder().maxConnections(MAX_CONNECTIONS).socketTimeout(SILENCE_LIMIT))
+                Apache5HttpClient.builder()
+                    .maxConnections(MAX_CONNECTIONS)
+                    .socketTimeout(SILENCE_LIMIT))
             .overrideConfiguration(settings -> settings.retryStrategy(RetryMode.STANDARD))
             // Other servers refuse the SDK's trailing checksums, and our files carry their own.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
@@ -89,7 +91,10 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void put(String key, byte[] contents) {
-    call("put", key, name -> s3.putObject(r -> r.bucket(bucket).key(name), RequestBody.fromBytes(contents)));
+    call(
+        "put",
+        key,
+        name -> s3.putObject(r -> r.bucket(bucket).key(name), RequestBody.fromBytes(contents)));
   }
 
   @Override
@@ -110,7 +115,10 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public byte[] get(String key) {
-    return call("get", key, name -> s3.getObjectAsBytes(r -> r.bucket(bucket).key(name)).asByteArrayUnsafe());
+    return call(
+        "get",
+        key,
+        name -> s3.getObjectAsBytes(r -> r.bucket(bucket).key(name)).asByteArrayUnsafe());
   }
 
   @Override
@@ -127,7 +135,10 @@ final class S3ObjectStore implements ObjectStore {
   @Override
   public List<ObjectInfo> list(String start) {
     try {
-      return s3.listObjectsV2Paginator(r -> r.bucket(bucket).prefix(prefix + start)).contents().stream()
+      return s3
+          .listObjectsV2Paginator(r -> r.bucket(bucket).prefix(prefix + start))
+          .contents()
+          .stream()
           .filter(object -> !object.key().endsWith("/"))
           .map(o -> new ObjectInfo(o.key().substring(prefix.length()), o.size(), o.lastModified()))
           .sorted(Comparator.comparing(ObjectInfo::key))
@@ -221,11 +232,13 @@ final class S3ObjectStore implements ObjectStore {
       for (long offset = 0; offset < size; offset += partBytes) {
         int number = parts.size() + 1;
         RequestBody body = slice(file, offset, Math.min(partBytes, size - offset));
-        String tag = s3.uploadPart(r -> r.bucket(bucket).key(name).uploadId(upload).partNumber(number), body).eTag();
+        String tag =
+            s3.uploadPart(r -> r.bucket(bucket).key(name).uploadId(upload).partNumber(number), body)
+                .eTag();
         parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
       }
-      return s3.completeMultipartUpload(
-          r -> r.bucket(bucket).key(name).uploadId(upload).multipartUpload(all -> all.parts(parts)));
+      return s3.completeMultipartUpload(r ->
+          r.bucket(bucket).key(name).uploadId(upload).multipartUpload(all -> all.parts(parts)));
     } catch (RuntimeException | IOException failure) {
       try {
         s3.abortMultipartUpload(r -> r.bucket(bucket).key(name).uploadId(upload));

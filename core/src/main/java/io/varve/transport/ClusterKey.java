@@ -6,19 +6,13 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import java.io.IOException;
-import java.net.Socket;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.security.cert.CertificateException;
-import java.security.cert.X509Certificate;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
-import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509ExtendedTrustManager;
-import javax.net.ssl.X509TrustManager;
 
 /**
  * The proof that a process belongs to the cluster: both ends of every connection between nodes
@@ -42,7 +36,8 @@ public record ClusterKey(SslContext server, SslContext client) {
       TrustManager trust = trusts.getTrustManagers()[0];
       var server = SslContextBuilder.forServer(key).clientAuth(ClientAuth.REQUIRE);
       // All nodes present the same certificate, so it names no host.
- var client = SslContextBuilder.forClient().keyManager(key).endpointIdentificationAlgorithm(null);
+      var client =
+          SslContextBuilder.forClient().keyManager(key).endpointIdentificationAlgorithm(null);
       return new ClusterKey(
           server.trustManager(trust).protocols(PROTOCOL).build(),
           client.trustManager(trust).protocols(PROTOCOL).build());

@@ -64,7 +64,8 @@ final class HttpServerTest {
     assertThat(client.ask("GET /things/a%2Fb+%C3%A9?q=1+2", "").body()).isEqualTo("a/b+é 1 2");
     assertThat(client.ask("GET /things/x/", "").body()).isEqualTo("x null");
     assertThat(client.ask("GET /nothing", "").body())
-        .isEqualTo("{\"error\":\"NOT_FOUND\",\"errorMessage\":\"This node has no endpoint /nothing\"}");
+        .isEqualTo(
+            "{\"error\":\"NOT_FOUND\",\"errorMessage\":\"This node has no endpoint /nothing\"}");
     assertThat(client.ask("PUT /hash", "ignored").status()).isEqualTo(405);
     assertThat(client.ask("GET /things/%zz", "").status()).isEqualTo(400);
     assertThat(client.ask("GET /things/x?q=1&q=2", "").status()).isEqualTo(400);
@@ -100,8 +101,10 @@ final class HttpServerTest {
     byte[] body = new byte[MAX];
     new Random(1).nextBytes(body);
 
-    assertThat(client.head("POST /hash", MAX + 1).send(body).send("x").reply().status()).isEqualTo(413);
-    assertThat(client.head("POST /hash", MAX).send(body).reply().body()).isEqualTo("" + Arrays.hashCode(body));
+    assertThat(client.head("POST /hash", MAX + 1).send(body).send("x").reply().status())
+        .isEqualTo(413);
+    assertThat(client.head("POST /hash", MAX).send(body).reply().body())
+        .isEqualTo("" + Arrays.hashCode(body));
   }
 
   @Test
@@ -117,9 +120,11 @@ final class HttpServerTest {
 
   @Test
   void aClientThatAsksFirstIsToldBeforeItSends() throws IOException {
-    assertThat(client.head("POST /hash", 2, "Expect: 100-continue").reply().status()).isEqualTo(100);
+    assertThat(client.head("POST /hash", 2, "Expect: 100-continue").reply().status())
+        .isEqualTo(100);
     assertThat(client.send("ab").reply().status()).isEqualTo(200);
-    assertThat(client.head("POST /hash", MAX + 1, "Expect: 100-continue").reply().status()).isEqualTo(413);
+    assertThat(client.head("POST /hash", MAX + 1, "Expect: 100-continue").reply().status())
+        .isEqualTo(413);
     assertThat(client.closedByServer()).isTrue();
   }
 
@@ -192,16 +197,22 @@ final class HttpServerTest {
 
   @Test
   void whatIsNotHttpGetsAnErrorAndAClose() throws IOException {
-    assertThat(client.send("POST /hash HTTP/1.1\r\nContent-Length: many\r\n\r\n").reply().status()).isEqualTo(400);
+    assertThat(client.send("POST /hash HTTP/1.1\r\nContent-Length: many\r\n\r\n").reply().status())
+        .isEqualTo(400);
     assertThat(client.closedByServer()).isTrue();
   }
 
   @Test
   void badJsonIsDescribedWithoutQuotingValues() throws IOException {
-    assertThat(client.ask("POST /order", "{\"item\": hush}").body()).contains("Malformed JSON at line 1").doesNotContain("hush");
-    assertThat(client.ask("POST /order", "{\"itme\": 1}").body()).contains("Unknown field 'itme'", "counts, item");
-    assertThat(client.ask("POST /order", "{\"counts\": [1, 2.5]}").body()).contains("'counts[1]' must be a whole number");
-    assertThat(client.ask("POST /order", "{\"item\": \"a\", \"item\": \"b\"}").body()).contains("twice");
+    assertThat(client.ask("POST /order", "{\"item\": hush}").body())
+        .contains("Malformed JSON at line 1")
+        .doesNotContain("hush");
+    assertThat(client.ask("POST /order", "{\"itme\": 1}").body())
+        .contains("Unknown field 'itme'", "counts, item");
+    assertThat(client.ask("POST /order", "{\"counts\": [1, 2.5]}").body())
+        .contains("'counts[1]' must be a whole number");
+    assertThat(client.ask("POST /order", "{\"item\": \"a\", \"item\": \"b\"}").body())
+        .contains("twice");
     assertThat(client.ask("POST /order", "[]").body()).contains("must be an object");
     assertThat(client.ask("POST /order", "{} {}").status()).isEqualTo(400);
   }
@@ -223,12 +234,17 @@ final class HttpServerTest {
       assertThat(anonymous.headers()).containsKey("www-authenticate");
       assertThat(guarded.ask("GET /open", "").status()).isEqualTo(200);
       for (String wrong : List.of("Bearer " + READER + "x", "Bearer", "Basic !!", READER)) {
-        assertThat(guarded.ask("GET /things/1", "", "Authorization: " + wrong).status()).isEqualTo(401);
+        assertThat(guarded.ask("GET /things/1", "", "Authorization: " + wrong).status())
+            .isEqualTo(401);
       }
-      assertThat(guarded.ask("GET /things/1", "", "Authorization: Basic " + basic).status()).isEqualTo(200);
-      assertThat(guarded.ask("GET /things/1", "", "Authorization: bearer " + WRITER).status()).isEqualTo(200);
-      assertThat(guarded.ask("POST /hash", "x", "Authorization: Bearer " + READER).status()).isEqualTo(403);
-      assertThat(guarded.ask("POST /hash", "x", "Authorization: Bearer " + WRITER).status()).isEqualTo(200);
+      assertThat(guarded.ask("GET /things/1", "", "Authorization: Basic " + basic).status())
+          .isEqualTo(200);
+      assertThat(guarded.ask("GET /things/1", "", "Authorization: bearer " + WRITER).status())
+          .isEqualTo(200);
+      assertThat(guarded.ask("POST /hash", "x", "Authorization: Bearer " + READER).status())
+          .isEqualTo(403);
+      assertThat(guarded.ask("POST /hash", "x", "Authorization: Bearer " + WRITER).status())
+          .isEqualTo(200);
     }
   }
 

@@ -33,7 +33,8 @@ public final class RawClient implements AutoCloseable {
 
   public RawClient head(String request, long length, String... headers) throws IOException {
     String more = headers.length == 0 ? "" : String.join("\r\n", headers) + "\r\n";
-    return send(request + " HTTP/1.1\r\nHost: test\r\nContent-Length: " + length + "\r\n" + more + "\r\n");
+    return send(
+        request + " HTTP/1.1\r\nHost: test\r\nContent-Length: " + length + "\r\n" + more + "\r\n");
   }
 
   public RawClient send(String text) throws IOException {

@@ -62,7 +62,8 @@ abstract class ObjectStoreContract {
 
     assertFails(ErrorCode.DAMAGED, "digits", () -> store.get("digits", 8, 3));
     assertFails(ErrorCode.DAMAGED, "digits", () -> store.get("digits", 20, 1));
-    assertFails(ErrorCode.DAMAGED, "digits", () -> store.download("digits", 0, 11, scratch.resolve("x")));
+    assertFails(
+        ErrorCode.DAMAGED, "digits", () -> store.download("digits", 0, 11, scratch.resolve("x")));
   }
 
   @Test
@@ -73,24 +74,27 @@ abstract class ObjectStoreContract {
 
     assertFails(ErrorCode.NOT_FOUND, "a/b", () -> store.get("a/b"));
     assertFails(ErrorCode.NOT_FOUND, "no/such", () -> store.get("no/such", 0, 1));
-    assertFails(ErrorCode.NOT_FOUND, "a/b", () -> store.download("a/b", 0, 1, scratch.resolve("x")));
+    assertFails(
+        ErrorCode.NOT_FOUND, "a/b", () -> store.download("a/b", 0, 1, scratch.resolve("x")));
     assertThat(store.list("")).isEmpty();
   }
 
   @Test
   void listsByPrefixInKeyOrder() {
-    List.of("b/1", "a/b/2", "a/b-1", "a/10", "ab", "a/2").forEach(key -> store.put(key, bytes(key)));
+    List.of("b/1", "a/b/2", "a/b-1", "a/10", "ab", "a/2")
+        .forEach(key -> store.put(key, bytes(key)));
 
-    assertThat(store.list("a/")).extracting(ObjectInfo::key).containsExactly("a/10", "a/2", "a/b-1", "a/b/2");
+    assertThat(store.list("a/"))
+        .extracting(ObjectInfo::key)
+        .containsExactly("a/10", "a/2", "a/b-1", "a/b/2");
     assertThat(store.list("a/b")).extracting(ObjectInfo::key).containsExactly("a/b-1", "a/b/2");
     assertThat(store.list("none/")).isEmpty();
     assertThat(store.list(""))
         .hasSize(6)
-        .allSatisfy(
-            info -> {
-              assertThat(info.size()).isEqualTo(info.key().length());
-              assertThat(info.modified()).isAfter(Instant.now().minus(Duration.ofHours(1)));
-            });
+        .allSatisfy(info -> {
+          assertThat(info.size()).isEqualTo(info.key().length());
+          assertThat(info.modified()).isAfter(Instant.now().minus(Duration.ofHours(1)));
+        });
   }
 
   @Test
@@ -105,7 +109,9 @@ abstract class ObjectStoreContract {
   void exactlyOneOfRacingCreatorsWins() {
     List<CompletableFuture<Boolean>> racers =
         IntStream.range(0, 4)
-            .mapToObj(i -> CompletableFuture.supplyAsync(() -> store.putIfAbsent("lock", bytes("" + i)), Thread::startVirtualThread))
+            .mapToObj(i ->
+                CompletableFuture.supplyAsync(
+                    () -> store.putIfAbsent("lock", bytes("" + i)), Thread::startVirtualThread))
             .toList();
     List<Boolean> won = racers.stream().map(CompletableFuture::join).toList();
 
@@ -125,7 +131,8 @@ abstract class ObjectStoreContract {
     store.download("big", 0, contents.length, scratch.resolve("copy"));
 
     assertThat(Files.mismatch(file, scratch.resolve("copy"))).isEqualTo(-1);
-    assertThat(store.get("big", boundary - 5, 10)).isEqualTo(Arrays.copyOfRange(contents, boundary - 5, boundary + 5));
+    assertThat(store.get("big", boundary - 5, 10))
+        .isEqualTo(Arrays.copyOfRange(contents, boundary - 5, boundary + 5));
   }
 
   @Test

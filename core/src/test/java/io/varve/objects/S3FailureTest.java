@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.varve.base.ErrorCode;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
@@ -33,14 +34,18 @@ final class S3FailureTest {
 
   @BeforeEach
   void start() throws IOException {
-    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
         exchange -> {
           try (exchange) {
             exchange.getRequestBody().readAllBytes();
             verbs.add(exchange.getRequestMethod());
-            creator = exchange.getRequestHeaders().getOrDefault(CREATOR, List.of("" + creator)).getFirst();
+            creator =
+                exchange
+                    .getRequestHeaders()
+                    .getOrDefault(CREATOR, List.of("" + creator))
+                    .getFirst();
             script.remove().handle(exchange);
           }
         });
@@ -57,12 +62,11 @@ final class S3FailureTest {
   @Test
   void retriesThrottlingAndACutOffBody() {
     script.add(error(503, "SlowDown"));
-    script.add(
-        exchange -> {
-          exchange.sendResponseHeaders(206, 4);
-          exchange.getResponseBody().write(bytes("ab"));
-          exchange.getResponseBody().flush();
-        });
+    script.add(exchange -> {
+      exchange.sendResponseHeaders(206, 4);
+      exchange.getResponseBody().write(bytes("ab"));
+      exchange.getResponseBody().flush();
+    });
     script.add(reply(206, "abcd"));
 
     assertThat(store.get("key", 0, 4)).isEqualTo(bytes("abcd"));
@@ -79,11 +83,10 @@ final class S3FailureTest {
   @Test
   void aConditionalPutRecognisesItsOwnEarlierAttempt() {
     script.addAll(List.of(error(500, "InternalError"), error(412, "PreconditionFailed")));
-    script.add(
-        exchange -> {
-          exchange.getResponseHeaders().add(CREATOR, creator);
-          exchange.sendResponseHeaders(200, -1);
-        });
+    script.add(exchange -> {
+      exchange.getResponseHeaders().add(CREATOR, creator);
+      exchange.sendResponseHeaders(200, -1);
+    });
 
     assertThat(store.putIfAbsent("key", bytes("x"))).isTrue();
   }
@@ -98,8 +101,12 @@ final class S3FailureTest {
   @Test
   void anErrorInsideA200FailsAndAbortsAnUploadInParts(@TempDir Path dir) throws IOException {
     Path file = Files.write(dir.resolve("file"), new byte[(int) S3ObjectStore.PART_BYTES + 1]);
-    script.add(reply(200, "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>"));
-    script.addAll(List.of(reply(200, ""), reply(200, ""), error(200, "InvalidPart"), reply(204, "")));
+    script.add(
+        reply(
+            200,
+            "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>"));
+    script.addAll(
+        List.of(reply(200, ""), reply(200, ""), error(200, "InvalidPart"), reply(204, "")));
 
     assertFails(ErrorCode.UNAVAILABLE, "InvalidPart", () -> store.put("key", file));
     assertThat(verbs).containsExactly("POST", "PUT", "PUT", "POST", "DELETE");
@@ -109,7 +116,8 @@ final class S3FailureTest {
   void readsLocationsAndRefusesSecretsInThem() {
     assertThat(S3Location.parse("s3://b/x/y/?region=r&endpoint=http://127.0.0.1:1"))
         .isEqualTo(new S3Location("b", "x/y/", "r", URI.create("http://127.0.0.1:1")));
-    for (String location : List.of("s3://key:hush@b", "s3://b?secret=hush", "s3:///x", "s3://b?endpoint=x")) {
+    for (String location :
+        List.of("s3://key:hush@b", "s3://b?secret=hush", "s3:///x", "s3://b?endpoint=x")) {
       assertFails(ErrorCode.BAD_INPUT, "s3://BUCKET", () -> S3Location.parse(location));
     }
   }

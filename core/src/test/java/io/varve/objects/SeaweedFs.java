@@ -44,9 +44,18 @@ final class SeaweedFs implements AutoCloseable {
     List<String> command =
         new ArrayList<>(
             List.of(
-                "weed", "server", "-s3", "-dir=" + dir, "-ip=127.0.0.1", "-ip.bind=127.0.0.1",
-                "-master.telemetry=false", "-master.peers=none", "-master.volumeSizeLimitMB=128",
-                "-volume.max=32", "-volume.minFreeSpace=200MiB", "-s3.port.iceberg=0",
+                "weed",
+                "server",
+                "-s3",
+                "-dir=" + dir,
+                "-ip=127.0.0.1",
+                "-ip.bind=127.0.0.1",
+                "-master.telemetry=false",
+                "-master.peers=none",
+                "-master.volumeSizeLimitMB=128",
+                "-volume.max=32",
+                "-volume.minFreeSpace=200MiB",
+                "-s3.port.iceberg=0",
                 "-filer.localSocket=" + dir.resolve("filer.sock"),
                 "-s3.localSocket=" + dir.resolve("s3.sock"),
                 "-s3.config=" + Files.writeString(dir.resolve("s3.json"), IDENTITIES)));
@@ -63,7 +72,11 @@ final class SeaweedFs implements AutoCloseable {
     }
     Path log = dir.resolve("weed.log");
     process =
-        new ProcessBuilder(command).directory(dir.toFile()).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+        new ProcessBuilder(command)
+            .directory(dir.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
     createBucket(log);
   }
 

@@ -32,7 +32,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class NettyRpcTest {
   private static final Duration LONG = Duration.ofMinutes(1);
-  private static final Codec<byte[]> BYTES = Codec.of((value, out) -> Wire.writeBytes(out, value), Wire::readBytes);
+  private static final Codec<byte[]> BYTES =
+      Codec.of((value, out) -> Wire.writeBytes(out, value), Wire::readBytes);
   private static final Method<Note, Note> ECHO = Method.of("echo", Note.class, Note.class);
   private static final Method<Empty, Empty> HOLD = new Method<>("hold", Empty.CODEC, Empty.CODEC);
   private static final Method<byte[], byte[]> COPY = Method.bulk("copy", BYTES, BYTES);
@@ -55,7 +56,8 @@ final class NettyRpcTest {
   void manyCallsAtOnceEachGetTheirOwnReply() {
     List<Note> notes = IntStream.range(0, 5_000).mapToObj(i -> new Note("é" + i, i)).toList();
 
-    var replies = notes.parallelStream().map(note -> rpc.call(address(server), ECHO, note, LONG)).toList();
+    var replies =
+        notes.parallelStream().map(note -> rpc.call(address(server), ECHO, note, LONG)).toList();
 
     assertThat(replies.stream().map(CompletableFuture::join)).isEqualTo(notes);
   }
@@ -65,11 +67,12 @@ final class NettyRpcTest {
     for (int key = 0; key < 2; key++) {
       var same = new CompletableFuture<Boolean>();
       ours.quickLoop(key)
-          .execute(
-              () -> {
-                Thread caller = Thread.currentThread();
-                var _ = echo(rpc, server).thenRun(() -> same.complete(Thread.currentThread().equals(caller)));
-              });
+          .execute(() -> {
+            Thread caller = Thread.currentThread();
+            var _ =
+                echo(rpc, server)
+                    .thenRun(() -> same.complete(Thread.currentThread().equals(caller)));
+          });
       assertThat(same.join()).isTrue();
     }
   }
@@ -108,7 +111,8 @@ final class NettyRpcTest {
 
     assertThat(failure.code()).isEqualTo(ErrorCode.CONFLICT);
     assertThat(failure).hasMessage("no way");
-    assertThat(failureOf(rpc.call(address(server), COPY, new byte[1], LONG))).hasMessageContaining("does not serve copy");
+    assertThat(failureOf(rpc.call(address(server), COPY, new byte[1], LONG)))
+        .hasMessageContaining("does not serve copy");
   }
 
   @Test
@@ -164,13 +168,16 @@ final class NettyRpcTest {
     guarded.serve(COPY, CompletableFuture::completedFuture);
 
     assertThat(failureOf(echo(rpc, guarded))).hasMessageContaining("cluster key");
-    assertThat(failureOf(echo(new NettyRpc(ours, key), server))).hasMessageContaining("cluster key");
-    assertThat(failureOf(echo(new NettyRpc(ours, foreign), guarded)).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(failureOf(echo(new NettyRpc(ours, key), server)))
+        .hasMessageContaining("cluster key");
+    assertThat(failureOf(echo(new NettyRpc(ours, foreign), guarded)).code())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(echoes).hasValue(0);
 
     Rpc member = new NettyRpc(ours, key);
     assertThat(echo(member, guarded).join().number()).isEqualTo(7);
-    assertThat(member.call(address(guarded), COPY, new byte[3 << 20], LONG).join()).hasSize(3 << 20);
+    assertThat(member.call(address(guarded), COPY, new byte[3 << 20], LONG).join())
+        .hasSize(3 << 20);
   }
 
   @Test

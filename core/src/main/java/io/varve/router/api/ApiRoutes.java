@@ -1,0 +1,20 @@
+package io.varve.router.api;
+
+import io.varve.cluster.MetaClient;
+import io.varve.cluster.NodeContext;
+import io.varve.router.scatter.QueryRunner;
+
+/** Adds this package's endpoints to a router. */
+public final class ApiRoutes {
+  private ApiRoutes() {}
+
+  public static void install(NodeContext node, MetaClient meta, QueryRunner queries) {
+    var catalog = new CatalogLink(meta, meta.feed(), queries);
+    new TableRoutes(catalog).addTo(node.routes());
+    new TimelineRoutes(catalog).addTo(node.routes());
+    new JobRoutes(catalog).addTo(node.routes());
+    new ReplaceRoutes(catalog).addTo(node.routes());
+    new PartRoutes(catalog, meta.session(), WorkerPool.following(meta.feed(), node.rpc())).addTo(node.routes());
+    new StatusRoutes(meta::status, meta.feed(), Roster.following(meta.feed())).addTo(node.routes());
+  }
+}

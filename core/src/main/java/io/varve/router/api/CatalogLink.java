@@ -1,0 +1,81 @@
+package io.varve.router.api;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.cluster.Metadata;
+import io.varve.cluster.TimelineFeed;
+import io.varve.http.HttpRequest;
+import io.varve.http.HttpResponse;
+import io.varve.router.scatter.QueryRunner;
+import io.varve.timeline.Command;
+import io.varve.timeline.Outcome;
+import io.varve.timeline.Timeline;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** How the endpoints read and change the catalog. */
+record CatalogLink(Metadata metadata, TimelineFeed feed, QueryRunner queries) {
+  /** For work that grows with the timeline or with a body, and so must leave the I/O threads. */
+  static final Executor SLOW = Thread::startVirtualThread;
+
+  private static final Duration FEED_LAG_LIMIT = Duration.ofSeconds(5);
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  static long newRequest() {
+    return RANDOM.nextLong();
+  }
+
+  /** The number in the path's {@code {id}}. Anything else names nothing. */
+  static long idIn(HttpRequest request, String kind) {
+    String id = request.path("id");
+    if (!id.matches("[0-9]{1,18}")) {
+      throw new VarveException(ErrorCode.NOT_FOUND, "There is no " + kind + " " + id);
+    }
+    return Long.parseLong(id);
+  }
+
+  /** Gives the command's commit, once this router's next query would see it. */
+  CompletableFuture<Long> write(Command command) {
+    return metadata.submit(command, Outcome.Done.class).thenCompose(done -> observe(done.commit()));
+  }
+
+  CompletableFuture<Long> observe(long commit) {
+    return queries.observe(commit).thenApply(_ -> commit);
+  }
+
+  /** A timeline with everything that was acknowledged before this call. */
+  CompletableFuture<Timeline> latest() {
+    return metadata.latestCommit().thenCompose(this::atLeast);
+  }
+
+  CompletableFuture<Timeline> atLeast(long commit) {
+    return feed.await(commit, FEED_LAG_LIMIT);
+  }
+
+  /** Shows the latest timeline or, without quorum, the last known one marked as stale. */
+  CompletableFuture<HttpResponse> show(Function<Timeline, Object> view) {
+    Timeline known = feed.current();
+    if (known != null && queries.stale()) {
+      return CompletableFuture.supplyAsync(() -> stale(known, view), SLOW);
+    }
+    return latest()
+        .handleAsync(
+            (timeline, failure) -> {
+              if (failure == null) {
+                return HttpResponse.json(view.apply(timeline));
+              }
+              if (known == null) {
+                throw VarveException.of(failure);
+              }
+              return stale(known, view);
+            },
+            SLOW);
+  }
+
+  private static HttpResponse stale(Timeline known, Function<Timeline, Object> view) {
+    return HttpResponse.json(view.apply(known)).withHeader("X-Varve-Stale", "true");
+  }
+}

@@ -1,0 +1,126 @@
+package io.varve.router.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.http.Access;
+import io.varve.http.HttpRequest;
+import io.varve.http.HttpResponse;
+import io.varve.http.HttpRoutes;
+import io.varve.timeline.Command;
+import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.Positions;
+import io.varve.timeline.Timeline;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Starts compactions, and shows and cancels jobs of every kind. */
+record JobRoutes(CatalogLink catalog) {
+  private record Compaction(@Nullable String interval, @Nullable String requestId) {}
+
+  private record JobView(
+      long id,
+      String type,
+      String table,
+      String interval,
+      String state,
+      double progress,
+      int attempts,
+      @Nullable Long commit,
+      @Nullable Long lockCommit,
+ long upgraded, long carried,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Positions positions,
+      @Nullable String error) {
+
+    static JobView of(Job job, @Nullable Positions positions) {
+      return new JobView(
+          job.id(),
+          job.spec().compaction() ? "compact" : "replace",
+          job.spec().table(),
+          job.spec().interval().toString(),
+          TableDefinition.label(job.state()),
+          job.progress(),
+          job.attempts(),
+          job.commit() == 0 ? null : job.commit(),
+          job.lock() == 0 ? null : job.lock(), job.upgraded(), job.carried(),
+          positions,
+          job.error());
+    }
+  }
+
+  void addTo(HttpRoutes routes) {
+    routes.add("POST", "/v1/tables/{table}/compact", Access.WRITE, this::compact);
+    routes.add("GET", "/v1/jobs", Access.READ, this::list);
+    routes.add(
+        "GET", "/v1/jobs/{id}", Access.READ, request -> get(CatalogLink.idIn(request, "job")));
+    routes.add(
+        "DELETE",
+        "/v1/jobs/{id}",
+        Access.WRITE,
+        request -> cancel(CatalogLink.idIn(request, "job")));
+  }
+
+  private CompletableFuture<HttpResponse> compact(HttpRequest request) {
+    Compaction asked = request.json(Compaction.class);
+    var spec =
+        new JobSpec(
+            request.path("table"), Intervals.parse(asked.interval()), null, asked.requestId());
+    return catalog
+        .write(new Command.SubmitJob(CatalogLink.newRequest(), spec))
+        .thenApply(id -> HttpResponse.json(Map.of("job", id)));
+  }
+
+  private CompletableFuture<HttpResponse> list(HttpRequest request) {
+    String table = request.query("table");
+    return catalog.show(timeline ->
+        Map.of(
+            "jobs",
+            timeline.jobs().stream()
+                .filter(job -> table == null || job.spec().table().equals(table))
+                .map(job -> JobView.of(job, null))
+                .toList()
+                .reversed()));
+  }
+
+  /** A client that has seen a job succeed must see its rows too. */
+  private CompletableFuture<HttpResponse> get(long id) {
+    return catalog
+        .latest()
+        .thenApply(timeline -> find(timeline, id))
+        .thenCompose(job -> catalog.observe(job.commit()).thenCompose(_ -> withPositions(job)))
+        .thenApply(HttpResponse::json);
+  }
+
+  private CompletableFuture<JobView> withPositions(Job job) {
+    if (job.lock() == 0) {
+      return completedFuture(JobView.of(job, null));
+    }
+    return catalog
+        .metadata()
+        .positionsAt(job.lock())
+        .handle((positions, failure) -> {
+          // The catalog forgets the positions of old locks.
+          if (failure != null && VarveException.of(failure).code() != ErrorCode.NOT_FOUND) {
+            throw VarveException.of(failure);
+          }
+          return JobView.of(job, positions);
+        });
+  }
+
+  private CompletableFuture<HttpResponse> cancel(long id) {
+    return catalog.write(new Command.CancelJob(id)).thenCompose(_ -> get(id));
+  }
+
+  private static Job find(Timeline timeline, long id) {
+    Job job = timeline.job(id);
+    if (job == null) {
+      throw new VarveException(
+          ErrorCode.NOT_FOUND, "There is no job " + id + ", or it finished long ago");
+    }
+    return job;
+  }
+}

@@ -1,0 +1,93 @@
+package io.varve.router.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.cluster.Session;
+import io.varve.cluster.WorkerApi;
+import io.varve.http.Access;
+import io.varve.http.HttpRequest;
+import io.varve.http.HttpResponse;
+import io.varve.http.HttpRoutes;
+import io.varve.input.InputFormat;
+import io.varve.timeline.Command;
+import io.varve.timeline.Outcome;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Takes the rows of a replace and hands them to a worker. A part is announced to the catalog with
+ * its first byte, so that no commit, through any router, overtakes it.
+ */
+record PartRoutes(CatalogLink catalog, Session session, WorkerPool workers) {
+  private record Stored(long part, long rows, boolean duplicate) {}
+
+  void addTo(HttpRoutes routes) {
+    routes.addUpload("POST", "/v1/replaces/{id}/data", Access.WRITE, this::open);
+  }
+
+  private HttpRoutes.Handler open(HttpRequest head) {
+    long lock = CatalogLink.idIn(head, "replace");
+    Long part = head.queryNumber("part");
+    if (part == null) {
+      throw VarveException.badInput("Number each part with ?part=, so that a repeat counts once");
+    }
+    InputFormat format = InputFormat.ofContentType(head.header("Content-Type"));
+    long owner = session.id();
+    if (owner == Session.NONE) {
+      throw new VarveException(ErrorCode.NO_QUORUM, "This router cannot reach the metadata leader");
+    }
+    var upload =
+        new Upload(new Command.BeginPart(CatalogLink.newRequest(), lock, part, owner), format);
+    var _ = head.abandoned().thenRun(upload::abandonUnlessWhole);
+    return whole -> upload.stage(whole.body());
+  }
+
+  private final class Upload {
+    private final Command.BeginPart begin;
+    private final InputFormat format;
+    private final CompletableFuture<Outcome> begun;
+    private volatile boolean whole;
+
+    Upload(Command.BeginPart begin, InputFormat format) {
+      this.begin = begin;
+      this.format = format;
+      this.begun = catalog.metadata().submit(begin, Outcome.class);
+    }
+
+    CompletableFuture<HttpResponse> stage(byte[] body) {
+      whole = true;
+      var part = new WorkerApi.Part(begin.lock(), begin.part(), format, body);
+      return begun
+          .thenComposeAsync(
+              outcome ->
+                  outcome instanceof Outcome.Staged staged
+                      ? completedFuture(staged)
+                      : workers.stage(part),
+              CatalogLink.SLOW)
+          .thenApply(staged ->
+              HttpResponse.json(new Stored(begin.part(), staged.rows(), staged.duplicate())))
+          .exceptionallyCompose(this::abandonAndFail);
+    }
+
+    void abandonUnlessWhole() {
+      if (!whole) {
+        var _ = abandon();
+      }
+    }
+
+    /** Without quorum the answer can't wait for the withdrawal. Sending the part again ends it. */
+    private CompletableFuture<HttpResponse> abandonAndFail(Throwable failure) {
+      CompletableFuture<?> withdrawn = abandon();
+      return VarveException.of(failure).code() == ErrorCode.NO_QUORUM
+          ? failedFuture(failure)
+          : withdrawn.handle((_, _) -> failure).thenCompose(CompletableFuture::failedFuture);
+    }
+
+    private CompletableFuture<Outcome> abandon() {
+      var withdrawal = new Command.AbandonPart(begin.lock(), begin.request());
+      return begun.handle((_, _) -> withdrawal).thenCompose(catalog.metadata()::submit);
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package io.varve.router.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.Interval;
+import io.varve.base.VarveException;
+import io.varve.http.Access;
+import io.varve.http.HttpRequest;
+import io.varve.http.HttpResponse;
+import io.varve.http.HttpRoutes;
+import io.varve.timeline.Command;
+import io.varve.timeline.Outcome;
+import io.varve.timeline.Positions;
+import io.varve.timeline.TableView;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Locks, commits, renews and gives up replaces whose rows come from outside. */
+record ReplaceRoutes(CatalogLink catalog) {
+  private static final Duration DEFAULT_LEASE = Duration.ofMinutes(5);
+
+  /** The catalog ends a flush at its deadline, so a feed that is silent this long is cut off. */
+  private static final Duration FEED_SILENCE_LIMIT = Duration.ofSeconds(8);
+
+  private record LockRequest(
+      @Nullable String interval, @Nullable Long exportedAt, @Nullable Long leaseSeconds) {
+    Duration lease() {
+      return leaseSeconds == null ? DEFAULT_LEASE : Duration.ofSeconds(leaseSeconds);
+    }
+  }
+
+  private record CommitRequest(@Nullable Integer parts) {}
+
+  private record Locked(long id, long commit, Positions positions) {}
+
+  private record Committed(long commit, long version) {}
+
+  void addTo(HttpRoutes routes) {
+    routes.add("POST", "/v1/tables/{table}/replaces", Access.WRITE, this::lock);
+    routes.add("POST", "/v1/replaces/{id}/commit", Access.WRITE, this::commit);
+    routes.add("POST", "/v1/replaces/{id}/renew", Access.WRITE, this::renew);
+    routes.add("DELETE", "/v1/replaces/{id}", Access.WRITE, this::giveUp);
+  }
+
+  private CompletableFuture<HttpResponse> lock(HttpRequest request) {
+    String table = request.path("table");
+    LockRequest asked = request.json(LockRequest.class);
+    Interval interval = Intervals.parse(asked.interval());
+    var command =
+        new Command.LockReplace(
+            CatalogLink.newRequest(), table, interval, asked.exportedAt(), asked.lease());
+    // An earlier export's input is fixed already, so no flush could add to it.
+    CompletableFuture<?> flushed =
+        asked.exportedAt() == null ? flush(table) : completedFuture(null);
+    return flushed
+        .thenCompose(_ -> catalog.write(command))
+        .thenCompose(id -> granted(id, request))
+        .thenApply(HttpResponse::json);
+  }
+
+  /** A lock whose id never reaches the client would only block its next attempt. */
+  private CompletableFuture<Locked> granted(long id, HttpRequest request) {
+    return catalog
+        .metadata()
+        .positionsAt(id)
+        .thenApply(positions -> new Locked(id, id, positions))
+        .whenComplete((_, failure) -> {
+          if (failure != null || request.abandoned().isDone()) {
+            var _ =
+                catalog
+                    .metadata()
+                    .submit(new Command.AbortReplace(id, "its client never learned of it", false));
+          }
+        });
+  }
+
+  /** Lets writers commit the rows that the user could already see, so that the lock covers them. */
+  private CompletableFuture<?> flush(String table) {
+    return catalog
+        .metadata()
+        .submit(new Command.RequestFlush(CatalogLink.newRequest(), table), Outcome.Done.class)
+        .thenCompose(done -> awaitFlush(table, done.commit(), done.commit()))
+        .exceptionally(thrown -> {
+          VarveException failure = VarveException.of(thrown);
+          throw failure.code() == ErrorCode.TIMEOUT
+              ? new VarveException(
+                  ErrorCode.NO_QUORUM, "Lost the metadata leader before the lock was taken")
+              : failure;
+        });
+  }
+
+  private CompletableFuture<Long> awaitFlush(String name, long flush, long fromCommit) {
+    return catalog
+        .feed()
+        .await(fromCommit, FEED_SILENCE_LIMIT)
+        .thenCompose(timeline -> {
+          TableView table = timeline.table(name);
+          return table != null && table.flushing(flush)
+              ? awaitFlush(name, flush, timeline.commit() + 1)
+              : completedFuture(flush);
+        });
+  }
+
+  private CompletableFuture<HttpResponse> commit(HttpRequest request) {
+    long id = CatalogLink.idIn(request, "replace");
+    Integer parts = request.json(CommitRequest.class).parts();
+    if (parts != null && parts < 0) {
+      throw VarveException.badInput("'parts' must not be negative");
+    }
+    return catalog
+        .write(new Command.CommitReplace(id, parts))
+        .thenApply(commit -> HttpResponse.json(new Committed(commit, id)));
+  }
+
+  private CompletableFuture<HttpResponse> renew(HttpRequest request) {
+    long id = CatalogLink.idIn(request, "replace");
+    return acknowledge(id, new Command.RenewReplace(id));
+  }
+
+  private CompletableFuture<HttpResponse> giveUp(HttpRequest request) {
+    long id = CatalogLink.idIn(request, "replace");
+    return acknowledge(id, new Command.AbortReplace(id, "it was given up", false));
+  }
+
+  private CompletableFuture<HttpResponse> acknowledge(long id, Command command) {
+    return catalog.write(command).thenApply(_ -> HttpResponse.json(Map.of("id", id)));
+  }
+}

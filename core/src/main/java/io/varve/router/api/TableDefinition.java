@@ -1,0 +1,174 @@
+package io.varve.router.api;
+
+import static io.varve.base.VarveException.badInput;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Granularity;
+import io.varve.schema.Projection;
+import io.varve.schema.TableSchema;
+import io.varve.schema.TimeSpec;
+import java.time.Duration;
+import java.time.Period;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A table as users write and read it. Whatever a GET shows can be PUT back. */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+record TableDefinition(
+    @Nullable Time time,
+    @Nullable List<Field> columns,
+    @Nullable String segmentGranularity,
+    @Nullable List<String> clusterBy,
+    @Nullable List<Rollup> projections,
+    @Nullable String retention) {
+  private static final int MAX_NAME_LENGTH = 255;
+
+  record Time(@Nullable String field, @Nullable String format) {}
+
+  record Field(@Nullable String name, @Nullable String type) {}
+
+  record Rollup(
+      @Nullable String granularity,
+      @Nullable List<String> dimensions,
+      @Nullable List<String> measures) {}
+
+  static TableDefinition of(TableSchema schema) {
+    return new TableDefinition(
+        new Time(schema.time().field(), label(schema.time().format())),
+        schema.columns().stream().skip(1).map(c -> new Field(c.name(), label(c.type()))).toList(),
+        label(schema.segmentGranularity()),
+        schema.clusterBy(),
+        schema.projections().stream()
+            .map(p -> new Rollup(label(p.granularity()), p.dimensions(), p.measures()))
+            .toList(),
+        schema.retention() == null ? null : spelled(schema.retention()));
+  }
+
+  /** The schema, or a 400 that names the field at fault. The catalog checks that it fits together. */
+  TableSchema toSchema() {
+    Time clock = required(time, "time");
+    var timeSpec =
+        new TimeSpec(
+            name(clock.field(), "time.field"),
+            choice(TimeSpec.Format.values(), clock.format(), "time.format"));
+    List<Column> all = allColumns();
+    Granularity buckets =
+        choice(
+            Granularity.values(),
+            requireNonNullElse(segmentGranularity, "hour"),
+            "segmentGranularity");
+    List<String> keys = namesOf(clusterBy, "clusterBy");
+    List<Projection> rollups = new ArrayList<>();
+    for (Rollup rollup : requireNonNullElse(projections, List.<Rollup>of())) {
+      rollups.add(projection(rollup, all, "projections[" + rollups.size() + "]"));
+    }
+    return new TableSchema(
+        timeSpec,
+        all,
+        buckets,
+        keys,
+        List.copyOf(rollups),
+        retention == null ? null : horizon(retention));
+  }
+
+  private List<Column> allColumns() {
+    List<Column> all = new ArrayList<>(List.of(Column.TIME));
+    for (Field field : required(columns, "columns")) {
+      String where = "columns[" + (all.size() - 1) + "]";
+      String name = name(required(field, where).name(), where + ".name");
+      if (name.equalsIgnoreCase(Column.TIME.name())) {
+        throw badInput("The column __time comes from 'time.field'; leave it out of 'columns'");
+      }
+      all.add(new Column(name, choice(ColumnType.values(), field.type(), where + ".type")));
+    }
+    return List.copyOf(all);
+  }
+
+  private static Projection projection(@Nullable Rollup given, List<Column> all, String where) {
+    Rollup rollup = required(given, where);
+    List<String> measures = namesOf(rollup.measures(), where + ".measures");
+    for (Column column : all) {
+      boolean numeric = column.type() == ColumnType.LONG || column.type() == ColumnType.DOUBLE;
+      if (!numeric && measures.contains(column.name())) {
+        throw badInput(
+            "'%s.measures' takes long and double columns, and %s is a %s"
+                .formatted(where, column.name(), label(column.type())));
+      }
+    }
+    return new Projection(
+        choice(Granularity.values(), rollup.granularity(), where + ".granularity"),
+        namesOf(rollup.dimensions(), where + ".dimensions"),
+        measures);
+  }
+
+  private static List<String> namesOf(@Nullable List<String> given, String where) {
+    List<String> names = requireNonNullElse(given, List.of());
+    for (String name : names) {
+      if (name(name, where).equals(Column.TIME.name())) {
+        throw badInput("Rows are ordered and grouped by __time already; leave it out of '" + where + "'");
+      }
+    }
+    return List.copyOf(names);
+  }
+
+  private static Duration horizon(String text) {
+    try {
+      return text.matches("P\\d{1,6}W")
+          ? Duration.ofDays(7 * Long.parseLong(text.substring(1, text.length() - 1)))
+          : Duration.parse(text);
+    } catch (DateTimeParseException e) {
+      throw badInput(
+          "'retention' must be a fixed length such as P30D, P4W or PT12H, not '" + text + "'");
+    }
+  }
+
+  private static String spelled(Duration length) {
+    return length.equals(Duration.ofDays(length.toDays()))
+        ? "P" + length.toDays() + "D"
+        : length.toString();
+  }
+
+  private static String name(@Nullable String given, String where) {
+    String name = required(given, where);
+    if (name.isEmpty()
+        || name.length() > MAX_NAME_LENGTH
+        || !name.equals(name.strip())
+        || name.chars().anyMatch(Character::isISOControl)) {
+      throw badInput(
+          "'%s' must be 1 to %d printable characters, with no space at either end"
+              .formatted(where, MAX_NAME_LENGTH));
+    }
+    return name;
+  }
+
+  private static <E extends Enum<E>> E choice(E[] options, @Nullable String given, String where) {
+    List<String> labels = Arrays.stream(options).map(TableDefinition::label).toList();
+    int index = given == null ? -1 : labels.indexOf(given.toLowerCase(Locale.ROOT));
+    if (index < 0) {
+      String instead = given == null ? "" : ", not '" + given + "'";
+      throw badInput("'" + where + "' must be one of " + String.join(", ", labels) + instead);
+    }
+    return options[index];
+  }
+
+  private static <T> T required(@Nullable T value, String where) {
+    if (value == null) {
+      throw badInput("'" + where + "' is required");
+    }
+    return value;
+  }
+
+  static String label(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,49 @@
+package io.varve.router.api;
+
+import io.varve.base.VarveException;
+import io.varve.http.Access;
+import io.varve.http.HttpRequest;
+import io.varve.http.HttpResponse;
+import io.varve.http.HttpRoutes;
+import io.varve.schema.TableSchema;
+import io.varve.timeline.Command;
+import io.varve.timeline.TableView;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Creates, shows and drops tables. */
+record TableRoutes(CatalogLink catalog) {
+  private record Changed(String table, long commit) {}
+
+  void addTo(HttpRoutes routes) {
+    routes.add("GET", "/v1/tables", Access.READ, _ -> list());
+    routes.add("GET", "/v1/tables/{table}", Access.READ, request -> get(request.path("table")));
+    routes.add("PUT", "/v1/tables/{table}", Access.ADMIN, this::put);
+    routes.add(
+        "DELETE", "/v1/tables/{table}", Access.ADMIN, request -> drop(request.path("table")));
+  }
+
+  private CompletableFuture<HttpResponse> list() {
+    return catalog.show(
+        timeline -> Map.of("tables", timeline.tables().stream().map(TableView::name).toList()));
+  }
+
+  private CompletableFuture<HttpResponse> get(String name) {
+    return catalog.show(timeline -> TableDefinition.of(timeline.requireTable(name).schema()));
+  }
+
+  private CompletableFuture<HttpResponse> put(HttpRequest request) {
+    String name = request.path("table");
+    TableSchema schema = request.json(TableDefinition.class).toSchema();
+    return change(name, new Command.PutTable(CatalogLink.newRequest(), name, schema));
+  }
+
+  private CompletableFuture<HttpResponse> drop(String name) {
+    return change(name, new Command.DropTable(CatalogLink.newRequest(), name));
+  }
+
+  private CompletableFuture<HttpResponse> change(String name, Command command) {
+    return catalog.write(command).thenApply(commit -> HttpResponse.json(new Changed(name, commit)));
+  }
+}
