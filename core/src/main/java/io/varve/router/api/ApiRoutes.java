@@ -14,7 +14,8 @@ public final class ApiRoutes {
     new TimelineRoutes(catalog).addTo(node.routes());
     new JobRoutes(catalog).addTo(node.routes());
     new ReplaceRoutes(catalog).addTo(node.routes());
-    new PartRoutes(catalog, meta.session(), WorkerPool.following(meta.feed(), node.rpc())).addTo(node.routes());
+    new PartRoutes(catalog, meta.session(), WorkerPool.following(meta.feed(), node.rpc()))
+        .addTo(node.routes());
     new StatusRoutes(meta::status, meta.feed(), Roster.following(meta.feed())).addTo(node.routes());
   }
 }

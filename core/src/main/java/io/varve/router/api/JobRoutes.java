@@ -32,7 +32,8 @@ record JobRoutes(CatalogLink catalog) {
       int attempts,
       @Nullable Long commit,
       @Nullable Long lockCommit,
- long upgraded, long carried,
+      long upgraded,
+      long carried,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Positions positions,
       @Nullable String error) {
 
@@ -46,7 +47,9 @@ record JobRoutes(CatalogLink catalog) {
           job.progress(),
           job.attempts(),
           job.commit() == 0 ? null : job.commit(),
-          job.lock() == 0 ? null : job.lock(), job.upgraded(), job.carried(),
+          job.lock() == 0 ? null : job.lock(),
+          job.upgraded(),
+          job.carried(),
           positions,
           job.error());
     }

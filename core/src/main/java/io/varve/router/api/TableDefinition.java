@@ -11,15 +11,11 @@ import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import java.time.Duration;
-import java.time.Period;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A table as users write and read it. Whatever a GET shows can be PUT back. */
@@ -54,7 +50,9 @@ record TableDefinition(
         schema.retention() == null ? null : spelled(schema.retention()));
   }
 
-  /** The schema, or a 400 that names the field at fault. The catalog checks that it fits together. */
+  /**
+   * The schema, or a 400 that names the field at fault. The catalog checks that it fits together.
+   */
   TableSchema toSchema() {
     Time clock = required(time, "time");
     var timeSpec =
@@ -115,7 +113,8 @@ record TableDefinition(
     List<String> names = requireNonNullElse(given, List.of());
     for (String name : names) {
       if (name(name, where).equals(Column.TIME.name())) {
-        throw badInput("Rows are ordered and grouped by __time already; leave it out of '" + where + "'");
+        throw badInput(
+            "Rows are ordered and grouped by __time already; leave it out of '" + where + "'");
       }
     }
     return List.copyOf(names);

@@ -1,6 +1,5 @@
 package io.varve.router.api;
 
-import io.varve.base.VarveException;
 import io.varve.http.Access;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
@@ -10,7 +9,6 @@ import io.varve.timeline.Command;
 import io.varve.timeline.TableView;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Creates, shows and drops tables. */
 record TableRoutes(CatalogLink catalog) {

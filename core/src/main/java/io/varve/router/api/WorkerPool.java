@@ -55,7 +55,8 @@ final class WorkerPool {
     Node worker = workers.getFirst();
     var call = new Call(worker, rpc.call(worker.rpc(), WorkerApi.PART, part, PART_TIMEOUT));
     calls.add(call);
-    return call.reply().whenComplete((_, _) -> calls.remove(call))
+    return call.reply()
+        .whenComplete((_, _) -> calls.remove(call))
         .exceptionallyComposeAsync(
             failure -> {
               ErrorCode code = VarveException.of(failure).code();
@@ -71,7 +72,10 @@ final class WorkerPool {
   private void failCallsToLostWorkers(Timeline timeline) {
     for (Call call : calls) {
       if (timeline.node(call.worker().session()) == null) {
-        call.reply().completeExceptionally(new VarveException(ErrorCode.UNAVAILABLE, call.worker().name() + " stopped answering"));
+        call.reply()
+            .completeExceptionally(
+                new VarveException(
+                    ErrorCode.UNAVAILABLE, call.worker().name() + " stopped answering"));
       }
     }
   }
