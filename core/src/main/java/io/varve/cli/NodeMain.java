@@ -6,6 +6,7 @@ import io.varve.cluster.NodeConfig;
 import io.varve.cluster.NodeContext;
 import io.varve.cluster.NodeServer;
 import io.varve.cluster.RoleNode;
+import io.varve.writer.WriterNode;
 import io.varve.meta.MetaNode;
 import io.varve.router.RouterNode;
 import io.varve.store.StoreNode;
@@ -53,7 +54,7 @@ public final class NodeMain {
     return switch (context.config().role()) {
       case META -> MetaNode.start(context);
 
-      case WRITER -> notBuilt();
+      case WRITER -> WriterNode.start(context);
 
       case STORE -> StoreNode.start(context);
 

@@ -10,7 +10,6 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.TokenStreamFactory;
-import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.sym.PropertyNameMatcher;
 import tools.jackson.core.util.Named;
@@ -23,6 +22,8 @@ public final class JsonRowReader {
 
   private final RowAssembler row;
   private final PropertyNameMatcher fields;
+  private RecordFeed feed = new RecordFeed();
+  private @Nullable JsonParser shared;
 
   public JsonRowReader(TableSchema schema, TimeWindow window) {
     this(new RowAssembler(schema, window));
@@ -40,10 +41,50 @@ public final class JsonRowReader {
    * @return null, or why the bytes are not a row
    */
   public @Nullable String add(byte[] bytes, int offset, int length) {
+    return addWithSharedParser(bytes, offset, length) ? null : addAlone(bytes, offset, length);
+  }
+
+  /**
+   * A parser is a kilobyte of garbage, so clean records share one. Anything else ends that parser,
+   * and is judged by {@link #addAlone}.
+   */
+  private boolean addWithSharedParser(byte[] bytes, int offset, int length) {
+    boolean endsLine = length > 0 && (bytes[offset + length - 1] == '\r' || bytes[offset + length - 1] == '\n');
+    feed.offer(bytes, offset, endsLine ? length - 1 : length);
+    try {
+      if (shared == null) {
+        shared = JSON.createParser(ObjectReadContext.empty(), feed);
+      }
+      JsonParser parser = shared;
+      readObject(parser);
+      if (parser.currentLocation().getByteOffset() == feed.total()) {
+        row.end();
+        return true;
+      }
+    } catch (BadValue | JacksonException _) {
+      // Reading it alone gives the reason, with the right column.
+    }
+    row.discard();
+    closeSharedParser();
+    return false;
+  }
+
+  private void closeSharedParser() {
+    if (shared != null) {
+      shared.close();
+      shared = null;
+    }
+    feed = new RecordFeed();
+  }
+
+  private @Nullable String addAlone(byte[] bytes, int offset, int length) {
     int mark = byteOrderMarkLength(bytes, offset, length);
     try (JsonParser parser =
         JSON.createParser(ObjectReadContext.empty(), bytes, offset + mark, length - mark)) {
       readObject(parser);
+    if (parser.nextToken() != null) {
+      throw new BadValue("more follows the JSON object: write one object on each line");
+    }
       row.end();
       return null;
     } catch (BadValue bad) {
@@ -56,6 +97,7 @@ public final class JsonRowReader {
   }
 
   public RowBatch finish() {
+    closeSharedParser();
     return row.finish();
   }
 
@@ -83,9 +125,6 @@ public final class JsonRowReader {
       } else {
         parser.skipChildren();
       }
-    }
-    if (parser.nextToken() != null) {
-      throw new BadValue("more follows the JSON object: write one object on each line");
     }
   }
 
@@ -125,7 +164,7 @@ public final class JsonRowReader {
     if (length >= 2 && (bytes[offset] & 0xfe) == 0xfe) {
       return "the text is not UTF-8: save it as UTF-8";
     }
-    if (malformed instanceof UnexpectedEndOfInputException) {
+    if (malformed.getOriginalMessage().startsWith("Unexpected end-of-input")) {
       return "the JSON object is cut short: write each one whole, on one line";
     }
     String where =

@@ -5,6 +5,7 @@ import io.varve.base.ThreadLoop;
 import io.varve.cluster.MetaClient;
 import io.varve.cluster.NodeContext;
 import io.varve.cluster.RoleNode;
+import io.varve.router.ingest.IngestRoutes;
 import io.varve.router.scatter.Scatter;
 import java.util.concurrent.ExecutorService;
 import java.util.random.RandomGenerator;
@@ -27,6 +28,7 @@ public final class RouterNode implements RoleNode {
             mergers,
             RandomGenerator.getDefault(),
             node.metrics());
+    IngestRoutes.register(node, meta, queries::observe);
   }
 
   public static RoleNode start(NodeContext node) {

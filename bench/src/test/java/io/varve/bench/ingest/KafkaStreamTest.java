@@ -1,0 +1,284 @@
+package io.varve.bench.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.bench.rig.KafkaBroker;
+import io.varve.bench.rig.LocalCluster;
+import io.varve.bench.rig.Processes;
+import io.varve.bench.rig.VarveClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** Streams against a real broker and a real cluster. Each test has its own topic and table. */
+class KafkaStreamTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(90);
+
+  @TempDir private static Path dir;
+  private static KafkaBroker kafka;
+  private static LocalCluster cluster;
+  private static VarveClient varve;
+  private static int tests;
+
+  private final List<Long> expected = new ArrayList<>();
+  private String name;
+  private long nextId;
+
+  @BeforeAll
+  static void startBoth() {
+    kafka = KafkaBroker.start(dir.resolve("kafka"));
+    cluster = LocalCluster.up(dir.resolve("varve"), new LocalCluster.Shape(1, 2, 1, 1, 1));
+    varve = cluster.client();
+  }
+
+  @AfterAll
+  static void stopBoth() {
+    try (KafkaBroker _ = kafka;
+        LocalCluster _ = cluster) {}
+  }
+
+  @BeforeEach
+  void createTopicAndTable() {
+    name = "t" + ++tests;
+    kafka.createTopic(name, 2);
+    varve.putTable(
+        name,
+        """
+        {"time": {"field": "ts", "format": "millis"}, "columns": [{"name": "id", "type": "long"}]}\
+        """);
+  }
+
+  @AfterEach
+  void dropTable() {
+    varve.send("DELETE", "/v1/tables/" + name, "").orThrow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 5_000})
+  void r33RecreatedTopicIsReportedAndReadWholeAfterAReset(int newLength) throws Exception {
+    startStream();
+    produce(0, 1_000);
+    awaitExactRows();
+    // Frozen writers meet the new log only once it is past their old offsets.
+    cluster.nodes("meta").forEach(node -> cluster.pause(node.name()));
+    cluster.nodes("writer").forEach(node -> cluster.pause(node.name()));
+    try (Admin admin = kafka.admin()) {
+      admin.deleteTopics(List.of(name)).all().get();
+      kafka.createTopic(name, 2);
+      produce(0, newLength);
+    } finally {
+      cluster.resumeAll();
+    }
+    assertThat(awaitState("failed").path("error").asString()).contains("recreated");
+    assertThat(ids()).hasSize(1_000);
+    varve.send("POST", stream() + "/reset", "").orThrow();
+    awaitExactRows();
+  }
+
+  @Test
+  void r34ExpiredOffsetsAreReportedAndOnlyThatPartitionIsReset() throws Exception {
+    startStream();
+    produce(0, 1_000);
+    awaitExactRows();
+    varve.send("DELETE", stream(), "").orThrow();
+    produce(0, 600);
+    expected.subList(1_000, 1_500).clear();
+    produce(1, 10);
+    try (Admin admin = kafka.admin()) {
+      admin.deleteRecords(Map.of(new TopicPartition(name, 0), RecordsToDelete.beforeOffset(1_500))).all().get();
+    }
+    startStream();
+    assertThat(awaitState("stalled").path("error").asString()).contains("Partition 0", "1000 to 1499");
+    await("the other partition", status -> status.at("/partitions/1/committed").asLong() == 10);
+    varve.send("POST", stream() + "/reset", "{\"partitions\": {\"0\": \"earliest\"}}").orThrow();
+    awaitExactRows();
+  }
+
+  @Test
+  void r35TransactionsCountOnlyIfCommittedAndANewPartitionIsReadFromItsStart() throws Exception {
+    startStream();
+    try (Producer<String, String> producer = producer(Map.of("transactional.id", name))) {
+      producer.initTransactions();
+      for (int transaction = 0; transaction < 4; transaction++) {
+        producer.beginTransaction();
+        List<Long> ids = send(producer, 0, 600);
+        if (transaction % 2 == 0) {
+          producer.commitTransaction();
+          expected.addAll(ids);
+        } else {
+          producer.abortTransaction();
+        }
+      }
+    }
+    await("the last marker", status -> status.at("/partitions/0/committed").asLong() == 2_404);
+    try (Admin admin = kafka.admin()) {
+      admin.createPartitions(Map.of(name, NewPartitions.increaseTo(3))).all().get();
+    }
+    produce(2, 10);
+    produce(0, 10);
+    await("the new partition", status -> status.path("partitions").size() == 3);
+    awaitExactRows();
+  }
+
+  @Test
+  void aBrokerRestartIsReportedAndAWritersDeathLosesNothing() {
+    startStream();
+    produce(0, 100);
+    awaitExactRows();
+    kafka.kill();
+    assertThat(awaitState("stalled").path("error").asString()).contains("does not answer");
+    kafka.restart();
+    produce(0, 100);
+    produce(1, 100);
+    JsonNode reading = await("live rows", status -> status.at("/partitions/0/read").asLong() == 200);
+    String writer = reading.at("/partitions/0/writer").asString();
+    cluster.kill(writer);
+    produce(0, 100);
+    awaitExactRows();
+    cluster.start(writer);
+  }
+
+  @Test
+  void badRecordsAreSkippedAndListedWithTheirReasons() {
+    try (Producer<String, String> producer = producer(Map.of("compression.type", "gzip", "max.request.size", 16 << 20))) {
+      Stream.of(null, "", "{\"ts\":", "{\"ts\":1e18}", " ".repeat(5 << 20))
+          .map(value -> producer.send(new ProducerRecord<>(name, 0, "key", value)))
+          .toList()
+          .forEach(sent -> assertThat(sent).succeedsWithin(PATIENCE));
+    }
+    produce(0, 3);
+    startStream();
+    awaitExactRows();
+    JsonNode listing = varve.get(stream() + "/rejected");
+    assertThat(listing.path("rejected").asLong()).isEqualTo(5);
+    assertThat(listing.path("records").valueStream().map(record -> record.path("reason").asString()))
+        .zipSatisfy(
+            List.of("4 MiB", "1900 to 2199", "cut short", "empty", "empty"),
+            (reason, cause) -> assertThat(reason).contains(cause));
+    assertThat(varve.get(stream() + "/rejected?skip=2&limit=1").at("/records/0/value").asString()).isEqualTo("{\"ts\":");
+  }
+
+  @Test
+  void startAtLatestAppliesOnlyOnce() {
+    produce(0, 10);
+    expected.clear();
+    String spec = spec("", ", \"startAt\": \"latest\"");
+    varve.send("PUT", stream(), spec).orThrow();
+    awaitState("running");
+    varve.send("DELETE", stream(), "").orThrow();
+    produce(0, 10);
+    varve.send("PUT", stream(), spec).orThrow();
+    awaitExactRows();
+  }
+
+  @Test
+  void secretsAreNeitherShownNorLogged() throws IOException {
+    String login =
+        """
+        , "security.protocol": "SASL_PLAINTEXT", "sasl.mechanism": "PLAIN",
+        "sasl.jaas.config": "org.apache.kafka.common.security.plain.PlainLoginModule required hunter2;"
+        """;
+    varve.send("PUT", stream(), spec(login, "")).orThrow();
+    assertThat(awaitState("stalled").toString()).contains("sasl.jaas.config is not valid").doesNotContain("hunter2");
+    try (Stream<Path> files = Files.walk(cluster.dir(), 2)) {
+      assertThat(files.filter(file -> file.toString().endsWith(".log")))
+          .isNotEmpty()
+          .allSatisfy(log -> assertThat(log).content().doesNotContain("hunter2"));
+    }
+  }
+
+  private String stream() {
+    return "/v1/tables/" + name + "/streams/s";
+  }
+
+  private String spec(String moreSettings, String moreFields) {
+    return "{\"topic\": \"%s\", \"consumer\": {\"bootstrap.servers\": \"%s\"%s}%s}"
+        .formatted(name, kafka.address(), moreSettings, moreFields);
+  }
+
+  private void startStream() {
+    varve.putStream(name, "s", kafka.address(), name, 2);
+  }
+
+  private static Producer<String, String> producer(Map<String, ?> settings) {
+    Map<String, Object> config = new HashMap<>(settings);
+    config.put("bootstrap.servers", kafka.address());
+    return new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
+  }
+
+  private void produce(int partition, int count) {
+    try (Producer<String, String> producer = producer(Map.of("enable.idempotence", true))) {
+      expected.addAll(send(producer, partition, count));
+    }
+  }
+
+  private List<Long> send(Producer<String, String> producer, int partition, int count) {
+    List<Long> ids = Stream.generate(() -> nextId++).limit(count).toList();
+    ids.stream()
+        .map(id -> new ProducerRecord<>(name, partition, "key", "{\"ts\":1800000000000,\"id\":" + id + "}"))
+        .map(producer::send)
+        .toList()
+        .forEach(sent -> assertThat(sent).succeedsWithin(PATIENCE));
+    return ids;
+  }
+
+  private JsonNode await(String what, Predicate<JsonNode> condition) {
+    JsonNode[] last = new JsonNode[1];
+    try {
+      Processes.await(
+          what,
+          PATIENCE,
+          () -> {
+            last[0] = varve.stream(name, "s");
+            return condition.test(last[0]);
+          });
+    } catch (IllegalStateException late) {
+      throw new AssertionError("The stream stayed at " + last[0], late);
+    }
+    return last[0];
+  }
+
+  private JsonNode awaitState(String state) {
+    return await(state, status -> status.path("state").asString().equals(state));
+  }
+
+  private void awaitExactRows() {
+    JsonNode caughtUp =
+        await(
+            "no lag",
+            status ->
+                status.path("state").asString().equals("running")
+                    && status.path("partitions").valueStream().allMatch(each -> each.path("committed").equals(each.path("end"))));
+    assertThat(ids()).as(caughtUp.toString()).containsExactlyElementsOf(expected);
+  }
+
+  private List<Long> ids() {
+    long commit = varve.status().path("commit").asLong();
+    JsonNode rows = varve.sql("SELECT id FROM " + name + " ORDER BY id", Map.of("minCommit", commit)).orThrow().json();
+    return rows.valueStream().map(row -> row.path("id").asLong()).toList();
+  }
+}

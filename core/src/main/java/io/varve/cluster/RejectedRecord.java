@@ -1,0 +1,22 @@
+package io.varve.cluster;
+
+import io.varve.base.Mappers;
+import java.util.List;
+
+/**
+ * A stream's record that was not a row. Writers store these with the commit that skips them, and
+ * routers list them.
+ *
+ * @param value the record's first {@link #MAX_KEPT_BYTES}, of {@code size} in all
+ */
+public record RejectedRecord(int partition, long offset, String reason, byte[] value, int size) {
+  public static final int MAX_KEPT_BYTES = 1 << 20;
+
+  public static byte[] toFile(List<RejectedRecord> records) {
+    return Mappers.BINARY.writeValueAsBytes(records);
+  }
+
+  public static List<RejectedRecord> fromFile(byte[] file) {
+    return List.of(Mappers.BINARY.readValue(file, RejectedRecord[].class));
+  }
+}

@@ -1,0 +1,91 @@
+package io.varve.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.varve.base.VarveException;
+import io.varve.http.HttpRequest;
+import io.varve.input.InputFormat;
+import io.varve.rpc.Codec;
+import io.varve.rpc.Empty;
+import io.varve.rpc.Method;
+import io.varve.rpc.Wire;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What routers ask of writers. */
+public final class WriterApi {
+  public static final String APPEND_PATH = "/v1/tables/{table}/append";
+
+  /** Answers once the batch is committed. */
+  public static final Method<Append, Appended> APPEND =
+      Method.bulk("writer.append", Codec.of(Append::write, Append::read), Codec.of(Appended.class));
+
+  /** Shows that the writer is there. */
+  public static final Method<Empty, Empty> PING =
+      new Method<>("writer.ping", Empty.CODEC, Empty.CODEC);
+
+  /** Tells how far a task has read. {@code NOT_FOUND} for a task that does not run there. */
+  public static final Method<Long, TaskProgress> PROGRESS =
+      Method.of("writer.progress", Long.class, TaskProgress.class);
+
+  /**
+   * One pushed batch.
+   *
+   * @param producer null for a batch that is always new
+   * @param body as the client sent it, perhaps gzipped
+   */
+  public record Append(
+      String table, @Nullable String producer, long seq, InputFormat format, byte[] body) {
+    private static final Set<String> PARAMETERS = Set.of("producer", "seq");
+    private static final Set<String> ENCODINGS = Set.of("gzip", "x-gzip", "identity");
+
+    public static Append of(HttpRequest request) {
+      // A misspelled "producer" must not quietly turn a retry into a second batch.
+      if (!PARAMETERS.containsAll(request.queryParameters().keySet())) {
+        throw VarveException.badInput("An append takes only the parameters 'producer' and 'seq'");
+      }
+      String producer = request.query("producer");
+      Long seq = request.queryNumber("seq");
+      if ((producer == null) != (seq == null)) {
+        throw VarveException.badInput("Give both 'producer' and 'seq', or neither");
+      }
+      if (producer != null && producer.isEmpty()) {
+ throw VarveException.badInput("'producer' must not be empty");
+}
+      String encoding = request.header("Content-Encoding");
+      if (encoding != null && ENCODINGS.stream().noneMatch(encoding::equalsIgnoreCase)) {
+        throw VarveException.badInput("Content-Encoding may only be gzip, not " + encoding);
+      }
+      InputFormat format = InputFormat.ofContentType(request.header("Content-Type"));
+      return new Append(
+          request.path("table"), producer, seq == null ? 0 : seq, format, request.body());
+    }
+
+    void write(ByteBuf out) {
+      Wire.writeString(out, table);
+      Wire.writeString(out, producer == null ? "" : producer);
+      out.writeLong(seq);
+      Wire.writeString(out, format.name());
+      Wire.writeBytes(out, body);
+    }
+
+    static Append read(ByteBuf in) {
+      String table = Wire.readString(in);
+      String producer = Wire.readString(in);
+      return new Append(
+          table,
+          producer.isEmpty() ? null : producer,
+          in.readLong(),
+          InputFormat.valueOf(Wire.readString(in)),
+          Wire.readBytes(in));
+    }
+  }
+
+  /** The acknowledgement, exactly as the client gets it. */
+  public record Appended(long rows, long commit, boolean duplicate) {}
+
+  /** By partition: the offset below which rows are visible, and the end of the log. */
+  public record TaskProgress(Map<Integer, Long> read, Map<Integer, Long> ends) {}
+
+  private WriterApi() {}
+}

@@ -1,0 +1,96 @@
+package io.varve.input;
+
+import io.varve.base.VarveException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigException;
+
+/** Which of a Kafka consumer's settings a stream may choose, and which may be shown again. */
+public final class KafkaSettings {
+  /** Exactly-once reading rests on these. */
+  public static final Map<String, String> FIXED =
+      Map.of(
+          "isolation.level", "read_committed",
+          "enable.auto.commit", "false",
+          "auto.offset.reset", "none",
+          "allow.auto.create.topics", "false",
+          "check.crcs", "true");
+
+  private static final String SERVERS = "bootstrap.servers";
+  private static final String HIDDEN = "[hidden]";
+
+  /** Harmless, and in nearly every consumer's settings, but offsets are kept in metadata. */
+  private static final Set<String> IGNORED = Set.of("group.id");
+
+  private static final Pattern TUNING =
+      Pattern.compile(
+          "bootstrap\\.servers|security\\.protocol|sasl\\.mechanism|client\\.(id|rack|dns\\.lookup)"
+              + "|(fetch|socket|reconnect|retry|request|connections|metadata)\\..*"
+              + "|max\\.partition\\.fetch\\.bytes|(send|receive)\\.buffer\\.bytes");
+  private static final Pattern SECURITY = Pattern.compile("(ssl|sasl)\\..*");
+  private static final Pattern HOST_AND_PORT = Pattern.compile("[^\\s@]+:\\d{1,5}");
+
+  private KafkaSettings() {}
+
+  /** Throws {@code BAD_INPUT}, naming a setting but never its value. */
+  public static void check(Map<String, String> settings) {
+    new TreeMap<>(settings).forEach(KafkaSettings::check);
+    List<String> servers =
+        List.of(settings.getOrDefault(SERVERS, "").strip().split("\\s*,\\s*", -1));
+    if (!servers.stream().allMatch(HOST_AND_PORT.asMatchPredicate())) {
+      throw VarveException.badInput(
+          "'consumer' needs '" + SERVERS + "': a list of host:port, separated by commas");
+    }
+  }
+
+  private static void check(String key, String value) {
+    String fixed = FIXED.get(key);
+    if (IGNORED.contains(key) || (fixed != null && fixed.equals(value))) {
+      return;
+    }
+    if (fixed != null) {
+      throw refusal(key, "is always " + fixed + ", so that each record counts exactly once");
+    }
+    ConfigDef.ConfigKey known = ConsumerConfig.configDef().configKeys().get(key);
+    if (known == null || !(TUNING.matcher(key).matches() || SECURITY.matcher(key).matches())) {
+      throw refusal(key, "is not one that a stream can set");
+    }
+    try {
+      Object parsed = ConfigDef.parseType(key, value, known.type);
+      if (parsed == null) {
+        throw refusal(key, "needs a value");
+      }
+      if (known.validator != null) {
+        known.validator.ensureValid(key, parsed);
+      }
+    } catch (ConfigException _) {
+      throw refusal(key, "has a value that Kafka's client does not accept");
+    }
+  }
+
+  private static VarveException refusal(String key, String complaint) {
+    return VarveException.badInput("The consumer setting " + BadValue.quote(key) + " " + complaint);
+  }
+
+  /** The stream's own settings that are passed to the client. */
+  public static Map<String, String> chosen(Map<String, String> settings) {
+    Map<String, String> chosen = new TreeMap<>(settings);
+    chosen
+        .keySet()
+        .removeIf(key -> !TUNING.matcher(key).matches() && !SECURITY.matcher(key).matches());
+    return chosen;
+  }
+
+  /** The settings with every value hidden that is not known to be harmless. */
+  public static Map<String, String> masked(Map<String, String> settings) {
+    Map<String, String> masked = new TreeMap<>(settings);
+    masked.replaceAll(
+        (key, value) -> TUNING.matcher(key).matches() || FIXED.containsKey(key) ? value : HIDDEN);
+    return masked;
+  }
+}

@@ -1,0 +1,47 @@
+package io.varve.router.ingest;
+
+import io.varve.cluster.MetaClient;
+import io.varve.cluster.NodeContext;
+import io.varve.cluster.WriterApi;
+import io.varve.http.Access;
+import io.varve.http.HttpResponse;
+import io.varve.http.HttpRoutes;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+
+/** Adds the append and stream endpoints to a router. */
+public final class IngestRoutes {
+  private static final String STREAMS = "/v1/tables/{table}/streams";
+  private static final String STREAM = STREAMS + "/{stream}";
+
+  private IngestRoutes() {}
+
+  /**
+   * Serves them.
+   *
+   * @param observe ends when this router's queries see a commit, so a client reads what it wrote
+   */
+  public static void register(
+      NodeContext node, MetaClient meta, LongFunction<CompletableFuture<Void>> observe) {
+    HttpRoutes routes = node.routes();
+    AppendForwarder appends = new AppendForwarder(node.rpc(), meta.feed());
+    routes.add(
+        "POST",
+        WriterApi.APPEND_PATH,
+        Access.WRITE,
+        request ->
+            appends
+                .forward(WriterApi.Append.of(request))
+                .thenCompose(
+                    ack -> observe.apply(ack.commit()).thenApply(_ -> HttpResponse.json(ack))));
+
+    StreamEndpoints streams = new StreamEndpoints(meta, new StreamStatusReader(meta, node.rpc()));
+    routes.add("GET", STREAMS, Access.READ, streams::list);
+    routes.add("GET", STREAM, Access.READ, streams::get);
+    routes.add("PUT", STREAM, Access.ADMIN, streams::put);
+    routes.add("DELETE", STREAM, Access.ADMIN, streams::delete);
+    routes.add("POST", STREAM + "/reset", Access.ADMIN, streams::reset);
+    routes.add(
+        "GET", STREAM + "/rejected", Access.READ, new RejectedListing(meta, node.objects())::get);
+  }
+}

@@ -1,0 +1,89 @@
+package io.varve.router.ingest;
+
+import io.varve.cluster.MetaClient;
+import io.varve.http.HttpRequest;
+import io.varve.http.HttpResponse;
+import io.varve.timeline.Command;
+import io.varve.timeline.Outcome;
+import io.varve.timeline.StreamSpec;
+import io.varve.timeline.StreamView;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** Creates, shows, resets and deletes streams. */
+final class StreamEndpoints {
+  /**
+   * A change waits about 3 s for writers to find the topic, so that its answer says how it went.
+   */
+  private static final int MAX_START_CHECKS = 30;
+
+  private static final Executor AFTER_A_PAUSE =
+      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
+
+  private final MetaClient meta;
+  private final StreamStatusReader statuses;
+  private final RandomGenerator random = new SecureRandom();
+
+  StreamEndpoints(MetaClient meta, StreamStatusReader statuses) {
+    this.meta = meta;
+    this.statuses = statuses;
+  }
+
+  CompletableFuture<HttpResponse> list(HttpRequest request) {
+    return meta.latest()
+        .thenApply(timeline -> timeline.requireTable(request.path("table")).streams())
+        .thenApply(streams -> streams.stream().map(StreamView::name).toList())
+        .thenApply(names -> HttpResponse.json(Map.of("streams", names)));
+  }
+
+  CompletableFuture<HttpResponse> get(HttpRequest request) {
+    return statusOnceStarted(request, 0);
+  }
+
+  CompletableFuture<HttpResponse> put(HttpRequest request) {
+    StreamSpec spec = request.json(StreamRequests.Put.class).toSpec();
+    return change(
+        request,
+        new Command.PutStream(
+            random.nextLong(), request.path("table"), request.path("stream"), spec));
+  }
+
+  CompletableFuture<HttpResponse> reset(HttpRequest request) {
+    Map<Integer, Long> offsets =
+        request.body().length == 0
+            ? Map.of()
+            : request.json(StreamRequests.Reset.class).toOffsets();
+    return change(
+        request,
+        new Command.ResetStream(
+            random.nextLong(), request.path("table"), request.path("stream"), offsets));
+  }
+
+  CompletableFuture<HttpResponse> delete(HttpRequest request) {
+    Command delete =
+        new Command.DeleteStream(random.nextLong(), request.path("table"), request.path("stream"));
+    return meta.submit(delete, Outcome.Done.class)
+        .thenCompose(done ->
+            meta.latest().thenApply(_ -> HttpResponse.json(Map.of("commit", done.commit()))));
+  }
+
+  private CompletableFuture<HttpResponse> change(HttpRequest request, Command command) {
+    return meta.submit(command, Outcome.Done.class)
+        .thenCompose(_ -> statusOnceStarted(request, MAX_START_CHECKS));
+  }
+
+  private CompletableFuture<HttpResponse> statusOnceStarted(HttpRequest request, int checksLeft) {
+    return statuses
+        .read(request.path("table"), request.path("stream"))
+        .thenCompose(status ->
+            checksLeft > 0 && status.state().equals(StreamStatusReader.STARTING)
+                ? CompletableFuture.completedFuture(request)
+                    .thenComposeAsync(
+                        same -> statusOnceStarted(same, checksLeft - 1), AFTER_A_PAUSE)
+                : CompletableFuture.completedFuture(HttpResponse.json(status)));
+  }
+}

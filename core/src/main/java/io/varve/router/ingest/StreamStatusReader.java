@@ -1,0 +1,158 @@
+package io.varve.router.ingest;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.cluster.MetaClient;
+import io.varve.cluster.WriterApi;
+import io.varve.cluster.WriterApi.TaskProgress;
+import io.varve.input.KafkaSettings;
+import io.varve.rpc.Rpc;
+import io.varve.timeline.Node;
+import io.varve.timeline.StreamProgress;
+import io.varve.timeline.StreamSpec;
+import io.varve.timeline.StreamView;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Task;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Puts a stream's state together from metadata and from the writers that read it. */
+final class StreamStatusReader {
+  static final String STARTING = "starting";
+
+  private static final Duration WRITER_TIMEOUT = Duration.ofSeconds(1);
+  private static final TaskProgress UNKNOWN = new TaskProgress(Map.of(), Map.of());
+
+  /** A stream as users see it. */
+  record Status(
+      String state,
+      @Nullable String error,
+      long rejected,
+      List<Partition> partitions,
+      String topic,
+      Map<String, String> consumer,
+      String format,
+      int tasks,
+      String startAt) {}
+
+  /** Each figure is a next offset. The end is null while no writer can tell it. */
+  record Partition(
+      int partition, long read, long committed, @Nullable Long end, @Nullable String writer) {}
+
+  private final MetaClient meta;
+  private final Rpc rpc;
+
+  StreamStatusReader(MetaClient meta, Rpc rpc) {
+    this.meta = meta;
+    this.rpc = rpc;
+  }
+
+  CompletableFuture<Status> read(String table, String stream) {
+    return meta.latest()
+        .thenCompose(timeline -> {
+          TableView view = timeline.requireTable(table);
+          StreamView found = view.stream(stream);
+          if (found == null) {
+            throw new VarveException(
+                ErrorCode.NOT_FOUND, "Table " + table + " has no stream named " + stream);
+          }
+          List<Task> tasks =
+              view.tasks().stream().filter(task -> task.stream().equals(stream)).toList();
+          return meta.progress(table, stream)
+              .thenCompose(progress -> askWriters(timeline, found, tasks, progress));
+        });
+  }
+
+  private CompletableFuture<Status> askWriters(
+      Timeline timeline, StreamView stream, List<Task> tasks, StreamProgress progress) {
+    CompletableFuture<List<Partition>> partitions =
+        CompletableFuture.completedFuture(new ArrayList<>());
+    for (Task task : tasks) {
+      Node writer = timeline.node(task.session());
+      partitions =
+          partitions.thenCombine(
+              ask(writer, task),
+              (all, seen) -> {
+                task.partitions()
+                    .forEach(number -> all.add(partition(number, progress, seen, writer)));
+                return all;
+              });
+    }
+    return partitions.thenApply(all -> {
+      if (tasks.isEmpty()) {
+        progress
+            .committed()
+            .keySet()
+            .forEach(number -> all.add(partition(number, progress, UNKNOWN, null)));
+      }
+      all.sort(Comparator.comparingInt(Partition::partition));
+      return status(stream, problem(stream, tasks), progress, all);
+    });
+  }
+
+  private CompletableFuture<TaskProgress> ask(@Nullable Node writer, Task task) {
+    return writer == null || task.partitions().isEmpty()
+        ? CompletableFuture.completedFuture(UNKNOWN)
+        : rpc.call(writer.rpc(), WriterApi.PROGRESS, task.id(), WRITER_TIMEOUT)
+            .exceptionally(_ -> UNKNOWN);
+  }
+
+  private static Partition partition(
+      int number, StreamProgress progress, TaskProgress seen, @Nullable Node writer) {
+    long committed = Math.max(0, progress.committed().getOrDefault(number, 0L));
+    long read = Math.max(committed, seen.read().getOrDefault(number, committed));
+    Long end = seen.ends().get(number);
+    return new Partition(
+        number,
+        read,
+        committed,
+        end == null ? null : Math.max(end, read),
+        writer == null ? null : writer.name());
+  }
+
+  private static @Nullable String problem(StreamView stream, List<Task> tasks) {
+    if (stream.error() != null) {
+      return stream.error();
+    }
+    String problems =
+        tasks.stream()
+            .map(task -> task.session() == 0 ? "No writer is running." : task.error())
+            .filter(Objects::nonNull)
+            .distinct()
+            .collect(Collectors.joining(" "));
+    return problems.isEmpty() ? null : problems;
+  }
+
+  private static Status status(
+      StreamView stream,
+      @Nullable String problem,
+      StreamProgress progress,
+      List<Partition> partitions) {
+    String state =
+        switch (stream.state()) {
+          case FAILED -> "failed";
+          case RUNNING -> problem == null ? "running" : "stalled";
+          case STARTING, RESETTING -> problem == null ? STARTING : "stalled";
+        };
+    StreamSpec spec = stream.spec();
+    return new Status(
+        state,
+        problem,
+        progress.rejected(),
+        partitions,
+        spec.topic(),
+        KafkaSettings.masked(spec.consumer()),
+        spec.format(),
+        spec.tasks(),
+        spec.startAt().name().toLowerCase(Locale.ROOT));
+  }
+}

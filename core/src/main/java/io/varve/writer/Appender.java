@@ -1,0 +1,130 @@
+package io.varve.writer;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
+import io.varve.base.ErrorCode;
+import io.varve.base.Loop;
+import io.varve.base.VarveException;
+import io.varve.cluster.WriterApi.Append;
+import io.varve.cluster.WriterApi.Appended;
+import io.varve.input.BatchReader;
+import io.varve.input.TimeWindow;
+import io.varve.schema.TableSchema;
+import io.varve.timeline.Outcome;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Takes pushed batches from text to acknowledgement, within a bound on memory. */
+public final class Appender {
+  /** Over a year of hours. Each bucket costs a segment, however few rows it gets. */
+  private static final int MAX_BUCKETS = 10_000;
+
+  /** Decoded rows exist twice while they are split and sorted. */
+  private static final int COPIES_OF_ROWS = 2;
+
+  private final Loop loop;
+  private final WriterEnv env;
+  private final Supplier<CompletableFuture<Timeline>> latest;
+  private final Executor decoders;
+  private final RandomGenerator random;
+  private final MemoryBudget memory;
+  private final Timer ackTime;
+  private final Map<Long, PushQueue> queues = new HashMap<>();
+
+  /**
+   * Makes an appender.
+   *
+   * @param latest gives a leader-confirmed timeline. With an older schema, a column that was just
+   *     added would be dropped as an unknown field.
+   * @param decoders its few threads bound how many batches grow from text to rows at once
+   */
+  public Appender(
+      Loop loop,
+      WriterEnv env,
+      Supplier<CompletableFuture<Timeline>> latest,
+      Executor decoders,
+      RandomGenerator random,
+      long memoryBytes) {
+    this.loop = loop;
+    this.env = env;
+    this.latest = latest;
+    this.decoders = decoders;
+    this.random = random;
+    memory = new MemoryBudget(memoryBytes);
+    ackTime = TaskMeters.timer("varve.append.ack", Tags.empty(), env.metrics());
+    Gauge.builder("varve.append.memory.bytes", memory::used).register(env.metrics());
+  }
+
+  /** May be called on any thread. The future ends once the batch is committed, or refused. */
+  public CompletableFuture<Appended> append(Append append) {
+    long start = loop.nanos();
+    MemoryBudget.Share share = memory.newShare();
+    return CompletableFuture.runAsync(() -> share.grow(append.body().length), Runnable::run)
+        .thenCompose(_ -> latest.get())
+        .thenCompose(timeline -> append(append, timeline.requireTable(append.table()), share))
+        .whenComplete((_, failure) -> {
+          share.release();
+          if (failure == null) {
+            ackTime.record(Duration.ofNanos(loop.nanos() - start));
+          } else {
+            String error = VarveException.of(failure).code().name();
+            env.metrics().counter("varve.append.refused", "error", error).increment();
+          }
+        });
+  }
+
+  private CompletableFuture<Appended> append(
+      Append append, TableView table, MemoryBudget.Share share) {
+    return CompletableFuture.supplyAsync(() -> encode(append, table.schema(), share), decoders)
+        .thenComposeAsync(batch -> queueOf(table).add(batch), loop)
+        .thenApply(outcome -> acknowledge(table, outcome.expect(Outcome.Pushed.class)));
+  }
+
+  private PushQueue.Encoded encode(Append append, TableSchema schema, MemoryBudget.Share share) {
+    BatchReader.Batch batch =
+        BatchReader.read(
+            append.body(),
+            append.format(),
+            schema,
+            TimeWindow.retained(schema, loop.wallMillis()),
+            bytes -> share.grow(COPIES_OF_ROWS * bytes));
+    BucketedRows rows = BucketedRows.of(batch.rows(), schema.segmentGranularity());
+    if (rows.buckets().length > MAX_BUCKETS) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "The batch has rows in %d segment buckets, and the limit is %d: check its times, or split it"
+              .formatted(rows.buckets().length, MAX_BUCKETS));
+    }
+    var segments = SegmentPack.encode(schema, rows);
+    share.shrinkTo(append.body().length + 2 * SegmentPack.size(segments));
+    return new PushQueue.Encoded(append.producer(), append.seq(), batch.digest(), segments);
+  }
+
+  private PushQueue queueOf(TableView table) {
+    queues.values().removeIf(PushQueue::isIdle);
+    return queues.computeIfAbsent(
+        table.id(), id -> new PushQueue(loop, env, random, table.name(), id));
+  }
+
+  private Appended acknowledge(TableView table, Outcome.Pushed pushed) {
+    if (!pushed.duplicate()) {
+      env.metrics()
+          .counter("varve.append.rows", "table", table.name())
+          .increment((double) pushed.rows());
+    }
+    return new Appended(pushed.rows(), pushed.commit(), pushed.duplicate());
+  }
+
+  /** Whether no batch is waiting for its answer. */
+  public boolean isIdle() {
+    return memory.used() == 0;
+  }
+}

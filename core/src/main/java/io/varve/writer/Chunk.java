@@ -1,0 +1,40 @@
+package io.varve.writer;
+
+import io.varve.cluster.RejectedRecord;
+import io.varve.input.BatchReader;
+import io.varve.input.JsonRowReader;
+import io.varve.input.TimeWindow;
+import io.varve.schema.TableSchema;
+import io.varve.writer.RecordSource.SourceRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Decoded records: each one is either a row or a reject. */
+record Chunk(BucketedRows rows, List<RejectedRecord> rejects) {
+  private static final int REJECT_OVERHEAD_BYTES = 400;
+
+  static Chunk decode(List<SourceRecord> records, TableSchema schema, long nowMillis) {
+    JsonRowReader reader = new JsonRowReader(schema, TimeWindow.retained(schema, nowMillis));
+    List<RejectedRecord> rejects = new ArrayList<>();
+    for (SourceRecord record : records) {
+      String problem =
+          record.size() > BatchReader.MAX_ROW_BYTES
+              ? BatchReader.ROW_TOO_LONG
+              : reader.add(record.value(), 0, record.size());
+      if (problem != null) {
+        byte[] kept =
+            Arrays.copyOf(
+                record.value(), Math.min(record.value().length, RejectedRecord.MAX_KEPT_BYTES));
+        rejects.add(
+            new RejectedRecord(record.partition(), record.offset(), problem, kept, record.size()));
+      }
+    }
+    return new Chunk(BucketedRows.of(reader.finish(), schema.segmentGranularity()), rejects);
+  }
+
+  long heapBytes() {
+    return rows.rows().heapBytes()
+        + rejects.stream().mapToLong(each -> each.value().length + REJECT_OVERHEAD_BYTES).sum();
+  }
+}

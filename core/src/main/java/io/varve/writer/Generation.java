@@ -1,0 +1,68 @@
+package io.varve.writer;
+
+import io.varve.cluster.RejectedRecord;
+import io.varve.schema.TableSchema;
+import io.varve.segment.RowBatch;
+import io.varve.timeline.Command.Sealed;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.StoredSegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The chunks that one commit will cover. Once it is cut, nothing more is added. */
+final class Generation {
+  /** Where a generation's rows and rejects were stored. */
+  record Uploaded(List<Sealed> segments, @Nullable FileRef rejects) {}
+
+  private final List<RowBatch> batches = new ArrayList<>();
+  private final List<RejectedRecord> rejects = new ArrayList<>();
+  private long heapBytes;
+  private long rows;
+
+  void add(Chunk chunk) {
+    if (chunk.rows().rows().rows() > 0) {
+      batches.add(chunk.rows().rows());
+    }
+    rejects.addAll(chunk.rejects());
+    heapBytes += chunk.heapBytes();
+    rows += chunk.rows().rows().rows();
+  }
+
+  long heapBytes() {
+    return heapBytes;
+  }
+
+  long rows() {
+    return rows;
+  }
+
+  int rejected() {
+    return rejects.size();
+  }
+
+  /**
+   * Encodes and stores everything. It blocks.
+   *
+   * @param origins one for each bucket that has rows, in the buckets' order
+   */
+  Uploaded upload(WriterEnv env, TableSchema schema, List<Long> origins) {
+    return new Uploaded(
+        batches.isEmpty() ? List.of() : uploadRows(env, schema, origins),
+        rejects.isEmpty() ? null : uploadRejects(env));
+  }
+
+  private List<Sealed> uploadRows(WriterEnv env, TableSchema schema, List<Long> origins) {
+    BucketedRows all = BucketedRows.of(RowBatch.concat(batches), schema.segmentGranularity());
+    List<StoredSegment> stored = SegmentPack.upload(env, SegmentPack.encode(schema, all));
+    return IntStream.range(0, stored.size())
+        .mapToObj(run -> new Sealed(origins.get(run), stored.get(run)))
+        .toList();
+  }
+
+  private FileRef uploadRejects(WriterEnv env) {
+    byte[] file = RejectedRecord.toFile(rejects);
+    return new FileRef(env.upload(file), 0, file.length);
+  }
+}

@@ -1,0 +1,78 @@
+package io.varve.writer;
+
+import io.varve.cluster.WriterApi.TaskProgress;
+import io.varve.timeline.Command.Advance;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+
+/** How far a task has come in each partition. Progress is read from other threads. */
+final class Offsets {
+  private static final class Partition {
+    long cut;
+    long published;
+    long firstEnd;
+    long end;
+  }
+
+  private final SortedMap<Integer, Partition> partitions = new TreeMap<>();
+
+  synchronized void start(Map<Integer, Long> committed, IntToLongFunction ends) {
+    committed.forEach((number, offset) -> {
+      Partition partition = new Partition();
+      partition.cut = offset;
+      partition.published = offset;
+      partition.firstEnd = ends.applyAsLong(number);
+      partition.end = partition.firstEnd;
+      partitions.put(number, partition);
+    });
+  }
+
+  synchronized void advance(Map<Integer, Long> next, Map<Integer, Long> ends) {
+    next.forEach((number, offset) -> partition(number).published = offset);
+    ends.forEach((number, end) -> partition(number).end = end);
+  }
+
+  private Partition partition(int number) {
+    return Objects.requireNonNull(partitions.get(number));
+  }
+
+  /** What has been published since the last cut. */
+  synchronized List<Advance> cut() {
+    List<Advance> advances = new ArrayList<>();
+    partitions.forEach((number, partition) -> {
+      if (partition.published != partition.cut) {
+        advances.add(new Advance(number, partition.cut, partition.published));
+        partition.cut = partition.published;
+      }
+    });
+    return advances;
+  }
+
+  /** Whether these partitions are published up to where they ended when the task started. */
+  synchronized boolean reachedFirstEnds(IntPredicate among) {
+    return partitions.entrySet().stream()
+        .filter(each -> among.test(each.getKey()))
+        .allMatch(each -> each.getValue().published >= each.getValue().firstEnd);
+  }
+
+  synchronized long lag() {
+    return partitions.values().stream()
+        .mapToLong(partition -> Math.max(0, partition.end - partition.published))
+        .sum();
+  }
+
+  synchronized TaskProgress progress() {
+    TaskProgress progress = new TaskProgress(new TreeMap<>(), new TreeMap<>());
+    partitions.forEach((number, partition) -> {
+      progress.read().put(number, partition.published);
+      progress.ends().put(number, partition.end);
+    });
+    return progress;
+  }
+}

@@ -1,0 +1,118 @@
+package io.varve.writer;
+
+import io.varve.base.VarveException;
+import io.varve.timeline.Command;
+import io.varve.timeline.Command.OffsetRange;
+import io.varve.timeline.Outcome;
+import io.varve.writer.RecordSource.Fetch;
+import io.varve.writer.RecordSource.OutOfRange;
+import io.varve.writer.RecordSource.Records;
+import io.varve.writer.RecordSource.Topic;
+import io.varve.writer.RecordSource.TopicChanged;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Gets a task its next records, through whatever happens to the source. It waits out failures, and
+ * sets aside a partition whose offsets are gone while the others go on. Both are reported.
+ */
+final class PartitionReader {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+  private static final String SOURCE = "reading";
+
+  private final TaskChannel channel;
+  private final RecordSource source;
+
+  /** Where to fetch from, for each partition that can still be read. */
+  private final SortedMap<Integer, Long> next = new TreeMap<>();
+
+  private Topic topic = new Topic("", List.of());
+
+  PartitionReader(TaskChannel channel, RecordSource source) {
+    this.channel = channel;
+    this.source = source;
+  }
+
+  /** Looks the topic up, and hands on the committed offsets, from which reading will start. */
+  void start(Consumer<Map<Integer, Long>> then) {
+    announceTopic(offsets -> {
+      next.putAll(offsets);
+      then.accept(offsets);
+    });
+  }
+
+  /** Metadata compares the topic with the one it knows, and fences the task if that matters. */
+  private void announceTopic(Consumer<Map<Integer, Long>> then) {
+    channel.await(
+        source.describe(),
+        found ->
+            channel.submit(
+                new Command.StartTask(channel.task(), found.id(), found.ranges()),
+                outcome -> {
+                  if (outcome instanceof Outcome.Refused refused) {
+                    retry(refused.toException(), () -> announceTopic(then));
+                  } else {
+                    topic = found;
+                    channel.report(SOURCE, null);
+                    then.accept(outcome.expect(Outcome.TaskStarted.class).offsets());
+                  }
+                }),
+        failure -> retry(failure, () -> announceTopic(then)));
+  }
+
+  /** The partition's end when the topic was last looked up. */
+  long knownEnd(int partition) {
+    return partition < topic.ranges().size() ? topic.ranges().get(partition).latest() : 0;
+  }
+
+  boolean canRead(int partition) {
+    return next.containsKey(partition);
+  }
+
+  void read(Consumer<Records> then) {
+    channel.await(
+        source.fetch(topic, new TreeMap<>(next)),
+        fetch -> onFetch(fetch, then),
+        failure -> retry(failure, () -> read(then)));
+  }
+
+  private void onFetch(Fetch fetch, Consumer<Records> then) {
+    channel.report(SOURCE, null);
+    switch (fetch) {
+      case Records records -> {
+        next.putAll(records.next());
+        then.accept(records);
+      }
+      case OutOfRange lost -> {
+        new TreeMap<>(lost.held()).forEach(this::setAside);
+        read(then);
+      }
+      case TopicChanged _ -> announceTopic(_ -> channel.schedule(RETRY_DELAY, () -> read(then)));
+    }
+  }
+
+  private void setAside(int partition, OffsetRange held) {
+    Long wanted = next.remove(partition);
+    if (wanted == null) {
+      return;
+    }
+    String what =
+        wanted < held.earliest()
+            ? "offsets %d to %d expired before they were read"
+                .formatted(wanted, held.earliest() - 1)
+            : "its log was cut back or replaced before offset %d, and now ends at %d"
+                .formatted(wanted, held.latest());
+    channel.report(
+        "partition " + partition,
+        "Partition %d is stopped: %s. Reset it to go on.".formatted(partition, what));
+  }
+
+  private void retry(VarveException failure, Runnable step) {
+    channel.report(SOURCE, failure.getMessage());
+    channel.schedule(RETRY_DELAY, step);
+  }
+}

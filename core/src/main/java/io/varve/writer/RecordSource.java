@@ -1,0 +1,52 @@
+package io.varve.writer;
+
+import io.varve.timeline.Command.OffsetRange;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A partitioned log, as one task reads it. The task makes one call at a time, and after a failure
+ * it calls again. The source keeps no position: each fetch says where to read.
+ */
+public interface RecordSource extends AutoCloseable {
+  /** A topic's identity, and the offsets that each of its partitions holds. */
+  record Topic(String id, List<OffsetRange> ranges) {}
+
+  /**
+   * One record.
+   *
+   * @param value its bytes, or only the first of them if it is too long to be a row
+   */
+  record SourceRecord(int partition, long offset, byte[] value, int size) {}
+
+  /** What a fetch found. */
+  sealed interface Fetch {}
+
+  /**
+   * Records, in order within each partition. There may be none.
+   *
+   * @param next where to go on in the partitions that moved, which may lie past a gap
+   * @param ends the partitions' ends, as far as they are known
+   */
+  record Records(List<SourceRecord> records, Map<Integer, Long> next, Map<Integer, Long> ends)
+      implements Fetch {}
+
+  /** These partitions no longer hold the offsets asked for, but the given ranges. */
+  record OutOfRange(Map<Integer, OffsetRange> held) implements Fetch {}
+
+  /** The topic was recreated, or has more partitions. */
+  record TopicChanged() implements Fetch {}
+
+  CompletableFuture<Topic> describe();
+
+  /**
+   * Waits for what arrives within about one chunk period, which paces the task. It never gives
+   * records of another topic than {@code topic}.
+   */
+  CompletableFuture<Fetch> fetch(Topic topic, SortedMap<Integer, Long> from);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,270 @@
+package io.varve.writer;
+
+import io.varve.base.Loop;
+import io.varve.cluster.LiveApi.LivePoll;
+import io.varve.cluster.LiveApi.LiveReply;
+import io.varve.cluster.WriterApi.TaskProgress;
+import io.varve.schema.TableSchema;
+import io.varve.timeline.Command;
+import io.varve.timeline.Command.Advance;
+import io.varve.timeline.Flush;
+import io.varve.timeline.Outcome;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Task;
+import io.varve.writer.RecordSource.Records;
+import io.varve.writer.RecordSource.SourceRecord;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One task: reads its partitions, makes their rows live, and commits them with their offsets.
+ *
+ * <p>Two cycles run side by side on one loop. Reading fetches records, allocates what origins they
+ * lack, and publishes them as a chunk. Committing cuts the published chunks off as a generation,
+ * uploads it and commits it. Reading pauses only at a bound, and the task never goes back: when it
+ * is fenced it ends, and a new task starts from the committed offsets.
+ *
+ * <p>The public methods may be called on any thread.
+ */
+public final class StreamTask {
+  /**
+   * Reading waits for the next commit once this many buckets have rows, and no chunk has more. That
+   * bounds a command's size, and how fast scattered times can add segments.
+   */
+  static final int MAX_BUCKETS = 1_000;
+
+  private final Loop loop;
+  private final TaskLimits limits;
+  private final TaskChannel channel;
+  private final PartitionReader reader;
+  private final Committer committer;
+  private final TaskMeters meters;
+  private final LiveLog live;
+  private final OriginPool origins = new OriginPool();
+  private final Offsets offsets = new Offsets();
+  private final Deque<Records> unpublished = new ArrayDeque<>();
+  private TableSchema schema;
+  private Generation open = new Generation();
+  private @Nullable Generation committing;
+  private long allocations;
+  private long publishedBytes;
+  private long flushSeen;
+  private long flushCut;
+  private boolean commitDue;
+  private boolean paused;
+
+  /** The caller closes the source once the task has {@link #ended}. */
+  public StreamTask(
+      Loop loop,
+      WriterEnv env,
+      TaskLimits limits,
+      RecordSource source,
+      TableView table,
+      Task task) {
+    this.loop = loop;
+    this.limits = limits;
+    schema = table.schema();
+    channel = new TaskChannel(task.id(), task.error(), loop, env.metadata());
+    reader = new PartitionReader(channel, source);
+    committer = new Committer(channel, env);
+    meters = new TaskMeters(env.metrics(), table.name(), task);
+    live = new LiveLog(loop);
+    if (!task.inherits()) {
+ live.markCaughtUp();
+}
+    loop.await(channel.ended(), _ -> release(), _ -> release());
+  }
+
+  public void start() {
+    channel.execute(() -> {
+      scheduleTick();
+      reader.start(committed -> {
+        offsets.start(committed, reader::knownEnd);
+        checkCaughtUp();
+        readOn();
+      });
+    });
+  }
+
+  /** Takes up a changed schema, and commits at once if a replace is waiting for live rows. */
+  public void update(TableView table) {
+    channel.execute(() -> {
+      schema = table.schema();
+      for (Flush flush : table.flushes()) {
+        if (flush.tasks().contains(channel.task())) {
+          flushSeen = Math.max(flushSeen, flush.id());
+        }
+      }
+      commitIfDue();
+    });
+  }
+
+  public CompletableFuture<LiveReply> poll(LivePoll poll) {
+    return live.poll(poll);
+  }
+
+  public TaskProgress progress() {
+    return offsets.progress();
+  }
+
+  public void stop() {
+    channel.execute(channel::end);
+  }
+
+  /** Completes when the task is stopped or fenced. It fails if the task broke down instead. */
+  public CompletableFuture<Void> ended() {
+    return channel.ended();
+  }
+
+  private void release() {
+    live.close();
+    meters.close();
+  }
+
+  private void readOn() {
+    paused = uncommittedBytes() >= memoryBytes() || origins.openCount() >= MAX_BUCKETS;
+    if (paused) {
+      return;
+    }
+    if (unpublished.isEmpty()) {
+      reader.read(this::decode);
+    } else {
+      decode(unpublished.removeFirst());
+    }
+  }
+
+  private void decode(Records records) {
+    if (records.records().isEmpty()) {
+      advance(records);
+      return;
+    }
+    Chunk chunk = Chunk.decode(records.records(), schema, loop.wallMillis());
+    if (chunk.rows().buckets().length <= MAX_BUCKETS) {
+      allocateAndPublish(chunk, records);
+    } else {
+      splitInHalves(records);
+      readOn();
+    }
+  }
+
+  private void splitInHalves(Records records) {
+    List<SourceRecord> all = records.records();
+    List<SourceRecord> first = all.subList(0, all.size() / 2);
+    Map<Integer, Long> afterFirst = new TreeMap<>();
+    first.forEach(record -> afterFirst.put(record.partition(), record.offset() + 1));
+    unpublished.addFirst(
+        new Records(all.subList(first.size(), all.size()), records.next(), records.ends()));
+    unpublished.addFirst(new Records(first, afterFirst, records.ends()));
+  }
+
+  private void allocateAndPublish(Chunk chunk, Records records) {
+    List<Long> lacking = origins.lacking(chunk.rows().buckets());
+    if (lacking.isEmpty()) {
+      publish(chunk);
+      advance(records);
+      return;
+    }
+    channel.submit(
+        new Command.Allocate(channel.task(), ++allocations, lacking),
+        outcome -> {
+          origins.add(lacking, outcome.expect(Outcome.Allocated.class), loop.nanos());
+          // A cut may have closed other buckets' origins meanwhile.
+          allocateAndPublish(chunk, records);
+        });
+  }
+
+  private void publish(Chunk chunk) {
+    if (chunk.rows().buckets().length > 0) {
+      live.publish(origins.fill(chunk.rows(), loop.nanos()), chunk.rows());
+    }
+    open.add(chunk);
+    publishedBytes += chunk.heapBytes();
+  }
+
+  private void advance(Records records) {
+    offsets.advance(records.next(), records.ends());
+    checkCaughtUp();
+    commitIfDue();
+    account();
+    channel.execute(this::readOn);
+  }
+
+  /** A predecessor showed nothing past the log's end, and no more than its memory could hold. */
+  private void checkCaughtUp() {
+    if (offsets.reachedFirstEnds(reader::canRead)
+        || publishedBytes >= TaskLimits.MAX_MEMORY_BYTES) {
+      live.markCaughtUp();
+    }
+  }
+
+  /** All tasks commit at the same moments, so that one merge can sweep up what they wrote. */
+  private void scheduleTick() {
+    long period = limits.commitPeriod().toMillis();
+    long delay = period - Math.floorMod(loop.wallMillis(), period);
+    // A timer that fires a moment early must not tick twice.
+    channel.schedule(Duration.ofMillis(delay < period / 10 ? delay + period : delay), this::tick);
+  }
+
+  private void tick() {
+    scheduleTick();
+    commitDue = true;
+    commitIfDue();
+    account();
+  }
+
+  private void commitIfDue() {
+    boolean flush = flushSeen > flushCut;
+    boolean full = open.heapBytes() >= memoryBytes() / 2;
+    if (committing == null && (commitDue || flush || full)) {
+      commitDue = false;
+      OriginPool.Cut cut = origins.cut(loop.nanos());
+      List<Advance> advances = offsets.cut();
+      if (flush || !advances.isEmpty() || !cut.unused().isEmpty()) {
+        commit(new Committer.Plan(open, schema, cut, advances, flushSeen));
+      }
+    }
+    if (paused) {
+      paused = false;
+      channel.execute(this::readOn);
+    }
+  }
+
+  private void commit(Committer.Plan plan) {
+    Generation generation = plan.generation();
+    long lastChunk = live.seq();
+    long cutAt = loop.nanos();
+    committing = generation;
+    open = new Generation();
+    flushCut = plan.flushed();
+    committer.commit(
+        plan,
+        done -> {
+          committing = null;
+          origins.add(plan.origins().successors(), done, loop.nanos());
+          live.markCommitted(lastChunk, done.commit(), generation.heapBytes());
+          meters.committed(generation, Duration.ofNanos(loop.nanos() - cutAt));
+          commitIfDue();
+          account();
+        });
+  }
+
+  private void account() {
+    live.trim(memoryBytes() - uncommittedBytes());
+    meters.setUncommittedBytes(uncommittedBytes());
+    meters.setLag(offsets.lag());
+  }
+
+  private long uncommittedBytes() {
+    return open.heapBytes() + (committing == null ? 0 : committing.heapBytes());
+  }
+
+  private long memoryBytes() {
+    return Math.min(limits.memoryBytes().getAsLong(), TaskLimits.MAX_MEMORY_BYTES);
+  }
+}

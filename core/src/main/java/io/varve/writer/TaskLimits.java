@@ -1,0 +1,14 @@
+package io.varve.writer;
+
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/**
+ * How often a task commits, and how much it may hold.
+ *
+ * @param memoryBytes the bound on its rows, which shrinks as its process gets more tasks
+ */
+public record TaskLimits(Duration commitPeriod, LongSupplier memoryBytes) {
+  /** No task holds more, so that all it holds fits in one reply to a store. */
+  static final long MAX_MEMORY_BYTES = 64 << 20;
+}

@@ -1,0 +1,150 @@
+package io.varve.writer;
+
+import io.varve.base.ThreadLoop;
+import io.varve.cluster.LiveApi.LivePoll;
+import io.varve.cluster.LiveApi.LiveReply;
+import io.varve.cluster.WriterApi.TaskProgress;
+import io.varve.timeline.Command;
+import io.varve.timeline.StreamSpec;
+import io.varve.timeline.StreamView;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Task;
+import io.varve.timeline.Timeline;
+import io.varve.writer.kafka.KafkaSource;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the tasks that the timeline gives to this process's session, each on its own threads. */
+final class TaskRunner implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
+  private static final Duration MAX_WAIT_FOR_ENDS = Duration.ofMillis(500);
+
+  /**
+   * Keeps a task that breaks each time from taking the process's other tasks round with it fast.
+   */
+  private static final Duration PAUSE_AFTER_BREAKDOWN = Duration.ofSeconds(1);
+
+  private record Running(Task task, StreamTask core, KafkaSource source) {}
+
+  private final WriterEnv env;
+  private final Duration chunkPeriod;
+  private final TaskLimits limits;
+
+  /** An ended task stays here while the timeline lists it, so that it is never started twice. */
+  private final Map<Long, Running> running = new ConcurrentHashMap<>();
+
+  private Timeline timeline = Timeline.EMPTY;
+  private long session;
+  private boolean closed;
+
+  TaskRunner(WriterEnv env, Duration chunkPeriod, Duration commitPeriod, long memoryBytes) {
+    this.env = env;
+    this.chunkPeriod = chunkPeriod;
+    limits = new TaskLimits(commitPeriod, () -> memoryBytes / Math.max(1, running.size()));
+  }
+
+  synchronized void onSession(long id) {
+    session = id;
+    reconcile();
+  }
+
+  synchronized void onTimeline(Timeline latest) {
+    boolean same = latest.tables().equals(timeline.tables());
+    timeline = latest;
+    if (!same) {
+      reconcile();
+    }
+  }
+
+  private void reconcile() {
+    Set<Long> ours = new HashSet<>();
+    for (TableView table : timeline.tables()) {
+      for (Task task : table.tasks()) {
+        if (!closed && session != 0 && task.session() == session) {
+          ours.add(task.id());
+          running.computeIfAbsent(task.id(), _ -> start(table, task)).core().update(table);
+        }
+      }
+    }
+    running.values().stream()
+        .filter(each -> !ours.contains(each.task().id()))
+        .forEach(each -> each.core().stop());
+    running.keySet().retainAll(ours);
+  }
+
+  private Running start(TableView table, Task task) {
+    LOG.info(
+        "Task {} reads partitions {} of stream {} into table {}",
+        task.id(),
+        task.partitions(),
+        task.stream(),
+        table.name());
+    StreamSpec spec = Objects.requireNonNull(table.stream(task.stream())).spec();
+    ThreadLoop loop = new ThreadLoop("task-" + task.id());
+    KafkaSource source = new KafkaSource("task-" + task.id() + "-fetch", spec, chunkPeriod);
+    StreamTask core = new StreamTask(loop, env, limits, source, table, task);
+    Runnable release =
+        () -> {
+          source.close();
+          loop.execute(loop::close);
+        };
+    loop.await(
+        core.ended(),
+        _ -> release.run(),
+        failure -> {
+          LOG.error("Task {} broke down, so this writer hands its tasks on", task.id(), failure);
+          loop.schedule(PAUSE_AFTER_BREAKDOWN, () -> handOn(task, loop, release));
+        });
+    core.start();
+    return new Running(task, core, source);
+  }
+
+  /** Only metadata can retire a task's live rows and send its partitions back. */
+  private void handOn(Task task, ThreadLoop loop, Runnable then) {
+    loop.await(
+        env.metadata().submit(new Command.CloseSession(task.session())),
+        _ -> then.run(),
+        _ -> handOn(task, loop, then));
+  }
+
+  CompletableFuture<LiveReply> poll(LivePoll poll) {
+    return find(poll.task()).core().poll(poll);
+  }
+
+  /** Ends come from Kafka if it answers, since the task's own are as old as its last fetch. */
+  CompletableFuture<TaskProgress> progress(long task) {
+    Running found = find(task);
+    return found
+        .source()
+        .ends(found.task().partitions())
+        .exceptionally(_ -> Map.of())
+        .completeOnTimeout(Map.of(), MAX_WAIT_FOR_ENDS.toMillis(), TimeUnit.MILLISECONDS)
+        .thenApply(ends -> {
+          TaskProgress progress = found.core().progress();
+          progress.ends().putAll(ends);
+          return progress;
+        });
+  }
+
+  private Running find(long task) {
+    Running found = running.get(task);
+    if (found == null) {
+      throw LiveLog.notHere(task);
+    }
+    return found;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    reconcile();
+  }
+}

@@ -1,0 +1,28 @@
+package io.varve.writer;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.varve.cluster.Metadata;
+import io.varve.objects.ObjectStore;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * The world outside a task or the appender.
+ *
+ * @param background runs what takes long: decoding a batch, encoding segments and uploading
+ * @param objectKeys gives a fresh name for each upload, on any thread
+ */
+public record WriterEnv(
+    Executor background,
+    ObjectStore objects,
+    Metadata metadata,
+    Supplier<String> objectKeys,
+    MeterRegistry metrics) {
+
+  /** Stores an object under a fresh name, and returns the name. It blocks. */
+  String upload(byte[] contents) {
+    String key = objectKeys.get();
+    objects.put(key, contents);
+    return key;
+  }
+}

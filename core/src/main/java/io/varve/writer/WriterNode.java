@@ -1,0 +1,118 @@
+package io.varve.writer;
+
+import io.varve.base.ThreadLoop;
+import io.varve.cluster.LiveApi;
+import io.varve.cluster.MetaClient;
+import io.varve.cluster.NodeConfig;
+import io.varve.cluster.NodeContext;
+import io.varve.cluster.RoleNode;
+import io.varve.cluster.Session;
+import io.varve.cluster.WriterApi;
+import io.varve.http.Access;
+import io.varve.http.HttpResponse;
+import io.varve.rpc.Empty;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+
+/** A writer process: its stream tasks, its appender, and the calls that reach them. */
+public final class WriterNode implements RoleNode {
+  /** Long enough for routers to hear of a drain and for their last batches to be answered. */
+  private static final Duration DRAIN_CHECK = Duration.ofMillis(300);
+
+  private final ThreadLoop appendLoop = new ThreadLoop("appender");
+
+  /** It needs no bound: each task has one upload in flight, and each table's appends have two. */
+  private final ExecutorService uploaders = Executors.newCachedThreadPool(threads("upload-"));
+
+  private final ExecutorService decoders =
+      Executors.newFixedThreadPool(
+          Math.max(2, Runtime.getRuntime().availableProcessors()), threads("decode-"));
+  private final MetaClient meta;
+  private final Appender appender;
+  private final TaskRunner tasks;
+
+  private WriterNode(NodeContext node) {
+    NodeConfig config = node.config();
+    long heap = Runtime.getRuntime().maxMemory();
+    meta = MetaClient.connect(node);
+    WriterEnv env =
+        new WriterEnv(
+            uploaders, node.objects(), meta, meta.session()::nextObjectKey, node.metrics());
+    appender =
+        new Appender(
+            appendLoop,
+            env,
+            meta::latest,
+            decoders,
+            new SecureRandom(),
+            config.setting("writer.appendBytes", heap / 2));
+    tasks =
+        new TaskRunner(
+            env,
+            Duration.ofMillis(Math.max(1, config.setting("writer.chunkMillis", 100))),
+            Duration.ofMillis(Math.max(1, config.setting("writer.commitMillis", 1_000))),
+            config.setting("writer.streamBytes", heap / 8));
+  }
+
+  public static RoleNode start(NodeContext node) {
+    WriterNode writer = new WriterNode(node);
+    writer.serve(node);
+    return writer;
+  }
+
+  private static ThreadFactory threads(String prefix) {
+    return Thread.ofPlatform().name(prefix, 1).daemon().factory();
+  }
+
+  private void serve(NodeContext node) {
+    node.rpcServer().serve(LiveApi.POLL, tasks::poll);
+    node.rpcServer().serve(WriterApi.PROGRESS, tasks::progress);
+    node.rpcServer().serve(WriterApi.APPEND, appender::append);
+    node.rpcServer().serve(WriterApi.PING, _ -> CompletableFuture.completedFuture(Empty.INSTANCE));
+    node.routes()
+        .add(
+            "POST",
+            WriterApi.APPEND_PATH,
+            Access.WRITE,
+            request -> appender.append(WriterApi.Append.of(request)).thenApply(HttpResponse::json));
+    meta.session().subscribe(tasks::onSession);
+    meta.feed().subscribe(tasks::onTimeline);
+  }
+
+  @Override
+  public boolean ready() {
+    return meta.session().id() != Session.NONE && meta.feed().current() != null;
+  }
+
+  @Override
+  public CompletableFuture<?> drain() {
+    CompletableFuture<Void> idle = new CompletableFuture<>();
+    appendLoop.await(meta.session().drain(), _ -> awaitIdle(idle), idle::completeExceptionally);
+    return idle;
+  }
+
+  private void awaitIdle(CompletableFuture<Void> idle) {
+    appendLoop.schedule(
+        DRAIN_CHECK,
+        () -> {
+          if (appender.isIdle()) {
+            idle.complete(null);
+          } else {
+            awaitIdle(idle);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    tasks.close();
+    meta.close();
+    appendLoop.close();
+    decoders.shutdownNow();
+    uploaders.shutdownNow();
+  }
+}

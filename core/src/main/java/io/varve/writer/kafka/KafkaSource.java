@@ -1,0 +1,187 @@
+package io.varve.writer.kafka;
+
+import io.varve.timeline.StreamSpec;
+import io.varve.writer.RecordSource;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Kafka topic, read on a thread of its own with no consumer group.
+ *
+ * <p>When a topic is recreated, the consumer silently goes on at the old offsets in the new log,
+ * and it never tells a record's topic id. But it fetches by the id in its metadata, so it can only
+ * cross over after a metadata update. After each one, records are held back until a broker has
+ * confirmed the id.
+ */
+public final class KafkaSource implements RecordSource {
+  private static final Duration MAX_IDLE_WAIT = Duration.ofSeconds(1);
+  private static final Duration PROBE_PERIOD = Duration.ofSeconds(3);
+  private static final int MAX_CHUNK_RECORDS = 16_000;
+  private static final int MAX_CHUNK_BYTES = 2 << 20;
+  private static final byte[] EMPTY = {};
+
+  private final StreamSpec spec;
+  private final Duration chunkPeriod;
+  private final TopicWatch watch;
+  private final ExecutorService thread;
+
+  /** Where the consumer stands, or nothing if a failure has left that in doubt. */
+  private final SortedMap<Integer, Long> positions = new TreeMap<>();
+
+  private @Nullable Consumer<byte[], byte[]> consumer;
+  private boolean idInDoubt;
+
+  /** Notices new partitions and absent brokers, of which an idle consumer says nothing. */
+  private CompletableFuture<Boolean> probe = CompletableFuture.completedFuture(true);
+
+  private long probedAtNanos = System.nanoTime();
+
+  public KafkaSource(String threadName, StreamSpec spec, Duration chunkPeriod) {
+    this.spec = spec;
+    this.chunkPeriod = chunkPeriod;
+    watch = new TopicWatch(spec);
+    thread =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name(threadName).daemon().factory());
+  }
+
+  @Override
+  public CompletableFuture<Topic> describe() {
+    return onThread(watch::describe);
+  }
+
+  @Override
+  public CompletableFuture<Fetch> fetch(Topic topic, SortedMap<Integer, Long> from) {
+    return onThread(() -> probeAgrees(topic) ? read(topic, from) : new TopicChanged());
+  }
+
+  /** Asks the brokers where partitions end now, beside any fetch. */
+  public CompletableFuture<Map<Integer, Long>> ends(Collection<Integer> partitions) {
+    return CompletableFuture.completedFuture(partitions).thenComposeAsync(watch::ends);
+  }
+
+  private <T> CompletableFuture<T> onThread(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return work.get();
+          } catch (RuntimeException failure) {
+            positions.clear();
+            throw KafkaClients.explain(spec, failure);
+          }
+        },
+        thread);
+  }
+
+  /** Reading doesn't wait for a probe, unless the one before has failed or disagreed. */
+  private boolean probeAgrees(Topic topic) {
+    if (!probe.isDone()) {
+      return true;
+    }
+    boolean agreed = !probe.isCompletedExceptionally() && probe.join();
+    if (!agreed || System.nanoTime() - probedAtNanos >= PROBE_PERIOD.toNanos()) {
+      probedAtNanos = System.nanoTime();
+      probe = watch.matches(topic);
+    }
+    return agreed || probe.join();
+  }
+
+  private Fetch read(Topic topic, SortedMap<Integer, Long> from) {
+    if (from.isEmpty()) {
+      LockSupport.parkNanos(MAX_IDLE_WAIT.toNanos());
+      return new Records(List.of(), Map.of(), Map.of());
+    }
+    Fetch found = pollOrFindRanges(seek(from));
+    boolean nothing = found instanceof Records records && records.next().isEmpty();
+    if (idInDoubt && !nothing) {
+      if (!watch.matches(topic).join()) {
+        positions.clear();
+        return new TopicChanged();
+      }
+      idInDoubt = false;
+    }
+    return found;
+  }
+
+  private Consumer<byte[], byte[]> seek(SortedMap<Integer, Long> from) {
+    if (consumer == null) {
+      consumer = KafkaClients.consumer(spec, chunkPeriod, () -> idInDoubt = true);
+    }
+    Consumer<byte[], byte[]> open = consumer;
+    if (!positions.equals(from)) {
+      open.assign(from.keySet().stream().map(this::partition).toList());
+      from.forEach((number, offset) -> open.seek(partition(number), offset));
+      positions.clear();
+      positions.putAll(from);
+    }
+    return open;
+  }
+
+  private Fetch pollOrFindRanges(Consumer<byte[], byte[]> open) {
+    try {
+      return poll(open);
+    } catch (OffsetOutOfRangeException lost) {
+      positions.clear();
+      idInDoubt = true;
+      return new OutOfRange(
+          watch.ranges(lost.partitions().stream().map(TopicPartition::partition).toList()).join());
+    }
+  }
+
+  /** Takes what one response holds, in small polls, since compression hides how big it is. */
+  private Records poll(Consumer<byte[], byte[]> open) {
+    List<SourceRecord> records = new ArrayList<>();
+    Map<Integer, Long> next = new TreeMap<>();
+    long bytes = 0;
+    ConsumerRecords<byte[], byte[]> polled;
+    do {
+      polled = open.poll(records.isEmpty() ? MAX_IDLE_WAIT : Duration.ZERO);
+      for (ConsumerRecord<byte[], byte[]> record : polled) {
+        byte[] value = record.value() == null ? EMPTY : record.value();
+        int size = Math.max(0, record.serializedValueSize());
+        records.add(new SourceRecord(record.partition(), record.offset(), value, size));
+        bytes += value.length;
+      }
+      polled.nextOffsets().forEach((partition, at) -> next.put(partition.partition(), at.offset()));
+    } while (polled.count() == KafkaClients.MAX_POLL_RECORDS
+        && records.size() < MAX_CHUNK_RECORDS
+        && bytes < MAX_CHUNK_BYTES);
+    positions.putAll(next);
+    Map<Integer, Long> ends = new TreeMap<>();
+    next.forEach((number, offset) ->
+        open.currentLag(partition(number)).ifPresent(lag -> ends.put(number, offset + lag)));
+    return new Records(records, next, ends);
+  }
+
+  private TopicPartition partition(int number) {
+    return new TopicPartition(spec.topic(), number);
+  }
+
+  /** Returns at once. The clients close when any fetch has ended. */
+  @Override
+  public void close() {
+    thread.execute(() -> {
+      watch.close();
+      if (consumer != null) {
+        consumer.close(CloseOptions.timeout(Duration.ZERO));
+      }
+    });
+    thread.shutdown();
+  }
+}

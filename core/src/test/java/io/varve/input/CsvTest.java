@@ -1,0 +1,82 @@
+package io.varve.input;
+
+import static io.varve.input.Inputs.csv;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.util.Arrays.asList;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class CsvTest {
+  private static final String CLEAN = "ts,user_id,price,name,ok\n1,2,0.5,é,true\n3,,,,\n";
+
+  static Stream<String> asPeopleSaveIt() {
+    return Stream.of(
+        CLEAN,
+        "\uFEFF" + CLEAN,
+        CLEAN.replace("\n", "\r\n"),
+        CLEAN.replace("\n", "\r"),
+        CLEAN.replace(',', ';'),
+        CLEAN.replace(',', '\t'),
+        "sep=;\n" + CLEAN.replace(',', ';'),
+        "\n" + CLEAN.replace("\n", "\n\n") + ",,,,\n",
+        "Clicks for January,,,,\n\n" + CLEAN,
+        CLEAN.replace("ts,user_id,price", " TS ,User ID,Price"),
+        CLEAN.replace("\n", ",\n"),
+        CLEAN.replace("1,2,0.5", "\"1\", 2.0 ,5e-1").replace("true", "TRUE"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("asPeopleSaveIt")
+  void readsLikeTheCleanFile(String text) {
+    assertThat(csv(text))
+        .containsExactly(asList(1L, 2L, 0.5, "é", true), asList(3L, null, null, null, null));
+  }
+
+  @Test
+  void quotesKeepEmptyStringsSeparatorsAndLineBreaks() {
+    assertThat(csv("name,other,ts\n\"\",x,1\n\"a,\"\"b\"\"\nc\",,2\n,,3"))
+        .extracting(row -> row.get(3))
+        .containsExactly("", "a,\"b\"\nc", null);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ts,user_id/1,2/1,x        | line 3: column 'user_id': 'x' is not a number
+          ts,user_id/1,1.000        | thousands separator
+          ts,user_id/1,1.23457E+11  | lost digits in a spreadsheet
+          ts/1.79911E+12            | lost digits in a spreadsheet
+          ts;price/1;1,5            | with a point for decimals
+          ts,price/1,1d             | is not a number
+          ts,price/1,1,5            | line 2: the row has 3 cells, but the header has 2
+          ts,price,name/1,2         | the row has 2 cells
+          ts,name/1,"cut            | line 2: malformed CSV
+          ts,name/1,"a"b            | line 2: malformed CSV
+          ts,name,name/1,a,b        | names column 'name' twice
+          ts,NAME,Name/1,a,b        | names column 'name' twice
+          time,name/1,a             | header that names the time field 'ts'
+          1,a/ts,name/2,b           | line 1: this row is above the header
+          ts,name/1,a/ts,name       | line 3: column 'ts'
+          ts,name/,a                | line 2: column 'ts': the time is missing
+          """)
+  void namesTheCause(String lines, String cause) {
+    assertThatThrownBy(() -> csv(lines.replace('/', '\n'))).hasMessageContaining(cause);
+  }
+
+  @Test
+  void otherEncodingsAreRefused() {
+    assertThatThrownBy(() -> Inputs.read(CLEAN.getBytes(ISO_8859_1), InputFormat.CSV))
+        .hasMessageContaining("not UTF-8");
+    assertThatThrownBy(() -> Inputs.read(CLEAN.getBytes(UTF_16), InputFormat.CSV))
+        .hasMessageContaining("not UTF-8");
+  }
+}

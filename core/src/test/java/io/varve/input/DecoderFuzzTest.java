@@ -1,0 +1,120 @@
+package io.varve.input;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.Mappers;
+import io.varve.base.VarveException;
+import io.varve.schema.TimeSpec;
+import io.varve.segment.RowBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Damaged input gives rows or a 400, and JSON that is accepted means what a tree parser says. */
+class DecoderFuzzTest {
+  private static final int CASES = Integer.getInteger("fuzz.cases", 30_000);
+  private static final List<String> PIECES =
+      List.of(
+          "\"",
+          ",",
+          ";",
+          "\n",
+          "\r",
+          "{",
+          "}",
+          "[",
+          ":",
+          "\\",
+          "\\ud83d",
+          "\0",
+          "\377",
+          "\303",
+          ".",
+          "-",
+          "+",
+          "e",
+          "E99999999",
+          "0",
+          "99999999999999999999",
+          " ",
+          "null",
+          "ts",
+          "T",
+          "Z",
+          "\300\200",
+          "\355\240\200",
+          "\367\277\277\277");
+  private static final String JSON =
+      "{\"ts\":%s,\"user_id\":12,\"price\":1.5,\"name\":\"ab\",\"ok\":true,\"x\":[{}]}";
+  private static final String CSV = "ts,user_id,price,name,ok\n%s,12,1.5,\"a,b\",true\n";
+
+  @Test
+  void anyInputGivesRowsOrABadInputError() {
+    int accepted = 0;
+    for (int seed = 0; seed < CASES; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      InputFormat format = InputFormat.values()[random.nextInt(2)];
+      TimeSpec.Format time = TimeSpec.Format.values()[random.nextInt(5)];
+      String clean =
+          (format == InputFormat.CSV ? CSV : JSON)
+              .replace(
+                  "%s", time == TimeSpec.Format.ISO ? "\"2027-01-05T10:20:30.4+01:00\"" : "1799");
+      byte[] body = clean.getBytes(UTF_8);
+      body = damage(random.nextInt(10) == 0 ? Inputs.gzip(body) : body, random);
+      try {
+        RowBatch rows =
+            BatchReader.read(body, format, Inputs.schema(time), TimeWindow.ANY, _ -> {}).rows();
+        accepted++;
+        if (format == InputFormat.NDJSON && rows.rows() == 1 && body[0] == '{') {
+          assertAgrees(rows, new String(body, UTF_8));
+        }
+      } catch (VarveException refusal) {
+        assertThat(refusal.code()).as("seed %d", seed).isEqualTo(ErrorCode.BAD_INPUT);
+      } catch (RuntimeException crash) {
+        throw new AssertionError("seed " + seed + ": " + new String(body, ISO_8859_1), crash);
+      }
+    }
+    assertThat(accepted).isBetween(CASES / 100, CASES / 2);
+  }
+
+  @Test
+  void aRecordIsJudgedTheSameAfterAnyOthers() {
+    SplittableRandom random = new SplittableRandom(1);
+    byte[] clean = JSON.replace("%s", "1799").getBytes(UTF_8);
+    JsonRowReader together = new JsonRowReader(Inputs.SCHEMA, TimeWindow.ANY);
+    List<List<Object>> expected = new ArrayList<>();
+    for (int i = 0; i < CASES; i++) {
+      byte[] record = random.nextBoolean() ? clean : damage(clean, random);
+      // Trailing spaces keep a record off the shared parser.
+      byte[] padded = (new String(record, ISO_8859_1) + "  ").getBytes(ISO_8859_1);
+      JsonRowReader alone = new JsonRowReader(Inputs.SCHEMA, TimeWindow.ANY);
+      assertThat(together.add(record, 0, record.length) == null).isEqualTo(alone.add(padded, 0, padded.length) == null);
+      expected.addAll(Inputs.cells(alone.finish()));
+    }
+    assertThat(Inputs.cells(together.finish())).isEqualTo(expected);
+  }
+
+  private static void assertAgrees(RowBatch rows, String text) {
+    JsonNode tree = Mappers.JSON.readTree(text);
+    if (tree.path("user_id").isIntegralNumber()) {
+      assertThat(rows.value(1, 0)).as(text).isEqualTo(tree.get("user_id").longValue());
+    }
+    if (tree.path("name").isString()) {
+      assertThat(rows.value(3, 0)).as(text).isEqualTo(tree.get("name").stringValue());
+    }
+  }
+
+  private static byte[] damage(byte[] clean, SplittableRandom random) {
+    StringBuilder bytes = new StringBuilder(new String(clean, ISO_8859_1));
+    for (int edits = random.nextInt(1, 4); edits > 0; edits--) {
+      int at = random.nextInt(bytes.length());
+      bytes.replace(at, at + random.nextInt(3), PIECES.get(random.nextInt(PIECES.size())));
+    }
+    return bytes.toString().getBytes(ISO_8859_1);
+  }
+}
