@@ -50,8 +50,8 @@ public final class WriterApi {
         throw VarveException.badInput("Give both 'producer' and 'seq', or neither");
       }
       if (producer != null && producer.isEmpty()) {
- throw VarveException.badInput("'producer' must not be empty");
-}
+        throw VarveException.badInput("'producer' must not be empty");
+      }
       String encoding = request.header("Content-Encoding");
       if (encoding != null && ENCODINGS.stream().noneMatch(encoding::equalsIgnoreCase)) {
         throw VarveException.badInput("Content-Encoding may only be gzip, not " + encoding);

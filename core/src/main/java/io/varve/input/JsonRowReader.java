@@ -49,7 +49,8 @@ public final class JsonRowReader {
    * and is judged by {@link #addAlone}.
    */
   private boolean addWithSharedParser(byte[] bytes, int offset, int length) {
-    boolean endsLine = length > 0 && (bytes[offset + length - 1] == '\r' || bytes[offset + length - 1] == '\n');
+    boolean endsLine =
+        length > 0 && (bytes[offset + length - 1] == '\r' || bytes[offset + length - 1] == '\n');
     feed.offer(bytes, offset, endsLine ? length - 1 : length);
     try {
       if (shared == null) {
@@ -82,9 +83,9 @@ public final class JsonRowReader {
     try (JsonParser parser =
         JSON.createParser(ObjectReadContext.empty(), bytes, offset + mark, length - mark)) {
       readObject(parser);
-    if (parser.nextToken() != null) {
-      throw new BadValue("more follows the JSON object: write one object on each line");
-    }
+      if (parser.nextToken() != null) {
+        throw new BadValue("more follows the JSON object: write one object on each line");
+      }
       row.end();
       return null;
     } catch (BadValue bad) {

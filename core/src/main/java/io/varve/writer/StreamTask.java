@@ -76,8 +76,8 @@ public final class StreamTask {
     meters = new TaskMeters(env.metrics(), table.name(), task);
     live = new LiveLog(loop);
     if (!task.inherits()) {
- live.markCaughtUp();
-}
+      live.markCaughtUp();
+    }
     loop.await(channel.ended(), _ -> release(), _ -> release());
   }
 

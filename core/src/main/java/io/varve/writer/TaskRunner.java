@@ -6,7 +6,6 @@ import io.varve.cluster.LiveApi.LiveReply;
 import io.varve.cluster.WriterApi.TaskProgress;
 import io.varve.timeline.Command;
 import io.varve.timeline.StreamSpec;
-import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
 import io.varve.timeline.Timeline;

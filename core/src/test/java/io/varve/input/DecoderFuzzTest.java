@@ -93,7 +93,8 @@ class DecoderFuzzTest {
       // Trailing spaces keep a record off the shared parser.
       byte[] padded = (new String(record, ISO_8859_1) + "  ").getBytes(ISO_8859_1);
       JsonRowReader alone = new JsonRowReader(Inputs.SCHEMA, TimeWindow.ANY);
-      assertThat(together.add(record, 0, record.length) == null).isEqualTo(alone.add(padded, 0, padded.length) == null);
+      assertThat(together.add(record, 0, record.length) == null)
+          .isEqualTo(alone.add(padded, 0, padded.length) == null);
       expected.addAll(Inputs.cells(alone.finish()));
     }
     assertThat(Inputs.cells(together.finish())).isEqualTo(expected);

@@ -32,7 +32,8 @@ class KafkaSettingsTest {
     Map<String, String> settings =
         Map.of("bootstrap.servers", "a:1, b:2", "group.id", "g", "ssl.key.password", "hunter2");
     KafkaSettings.check(settings);
-    assertThat(KafkaSettings.chosen(settings)).containsOnlyKeys("bootstrap.servers", "ssl.key.password");
+    assertThat(KafkaSettings.chosen(settings))
+        .containsOnlyKeys("bootstrap.servers", "ssl.key.password");
     assertThat(KafkaSettings.masked(settings))
         .containsEntry("bootstrap.servers", "a:1, b:2")
         .containsEntry("ssl.key.password", "[hidden]");

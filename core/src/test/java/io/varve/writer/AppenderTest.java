@@ -32,7 +32,8 @@ class AppenderTest {
           MEMORY_BYTES);
 
   private CompletableFuture<Appended> send(String producer, long seq, String rows) {
-    return appender.append(new Append(TABLE, producer, seq, InputFormat.NDJSON, rows.getBytes(UTF_8)));
+    return appender.append(
+        new Append(TABLE, producer, seq, InputFormat.NDJSON, rows.getBytes(UTF_8)));
   }
 
   private Appended acknowledged(CompletableFuture<Appended> sent) {
@@ -61,7 +62,9 @@ class AppenderTest {
   @Test
   void concurrentBatchesShareAnObjectAndACommandButNotAnOutcome() {
     List<CompletableFuture<Appended>> sent =
-        IntStream.range(0, 20).mapToObj(i -> send("p" + i, i == 10 ? 5 : 0, row(i % 3, i))).toList();
+        IntStream.range(0, 20)
+            .mapToObj(i -> send("p" + i, i == 10 ? 5 : 0, row(i % 3, i)))
+            .toList();
     assertThat(refused(sent.get(10))).isEqualTo(ErrorCode.CONFLICT);
     assertThat(rig.committed()).hasSize(19).doesNotContain(10L).doesNotHaveDuplicates();
     assertThat(rig.meta.applied(Command.Push.class)).hasSize(3);
@@ -80,7 +83,8 @@ class AppenderTest {
   @Test
   void withoutQuorumBatchesInLineFailWithTheFirst() {
     rig.meta.network = _ -> Fate.LOST;
-    List<CompletableFuture<Appended>> sent = IntStream.range(0, 5).mapToObj(i -> send(null, 0, row(0, i))).toList();
+    List<CompletableFuture<Appended>> sent =
+        IntStream.range(0, 5).mapToObj(i -> send(null, 0, row(0, i))).toList();
     rig.loop.run(600);
     assertThat(sent).allMatch(CompletableFuture::isCompletedExceptionally);
   }
@@ -99,7 +103,8 @@ class AppenderTest {
     CompletableFuture<Appended> first = send(null, 0, row(0, 1) + padding);
     assertThat(refused(send(null, 0, row(0, 2) + padding))).isEqualTo(ErrorCode.OVERLOADED);
     assertThat(first).isCompleted();
-    assertThat(refused(send(null, 0, "{\"ts\":0}\n".repeat(50_000)))).isEqualTo(ErrorCode.TOO_LARGE);
+    assertThat(refused(send(null, 0, "{\"ts\":0}\n".repeat(50_000))))
+        .isEqualTo(ErrorCode.TOO_LARGE);
     assertThat(appender.isIdle()).isTrue();
   }
 

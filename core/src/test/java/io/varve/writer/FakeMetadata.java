@@ -67,7 +67,9 @@ final class FakeMetadata implements Metadata {
               Duration.ofMillis(fate.millisBack()),
               fate.answered()
                   ? () -> reply.complete(outcome)
-                  : () -> reply.completeExceptionally(new VarveException(ErrorCode.NO_QUORUM, "no leader")));
+                  : () ->
+                      reply.completeExceptionally(
+                          new VarveException(ErrorCode.NO_QUORUM, "no leader")));
         });
     return reply;
   }

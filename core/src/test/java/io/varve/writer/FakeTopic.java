@@ -54,7 +54,8 @@ final class FakeTopic implements RecordSource {
   }
 
   private Topic topic() {
-    return new Topic("id" + incarnation, IntStream.range(0, logs.size()).mapToObj(this::range).toList());
+    return new Topic(
+        "id" + incarnation, IntStream.range(0, logs.size()).mapToObj(this::range).toList());
   }
 
   @Override

@@ -31,12 +31,14 @@ class StreamRacesTest {
 
   private void delayCommitsOf(long task, Fate fate) {
     rig.meta.network =
-        command -> command instanceof CommitAppend commit && commit.task() == task ? fate : Fate.PROMPT;
+        command ->
+            command instanceof CommitAppend commit && commit.task() == task ? fate : Fate.PROMPT;
   }
 
   private long lock(long hour) {
     Interval interval = new Interval(hour * HOUR, (hour + 1) * HOUR);
-    return rig.meta.done(new Command.LockReplace(rig.request(), TABLE, interval, null, Duration.ofMinutes(5)));
+    return rig.meta.done(
+        new Command.LockReplace(rig.request(), TABLE, interval, null, Duration.ofMinutes(5)));
   }
 
   @Test
@@ -61,7 +63,10 @@ class StreamRacesTest {
     runCheckingEachStep(2_000);
     rig.produce(0, 0, 10);
     runCheckingEachStep(1_000);
-    assertThat(rig.meta.applied(CommitAppend.class)).hasSizeGreaterThan(1).map(CommitAppend::seq).containsOnly(1L);
+    assertThat(rig.meta.applied(CommitAppend.class))
+        .hasSizeGreaterThan(1)
+        .map(CommitAppend::seq)
+        .containsOnly(1L);
     rig.meta.network = _ -> Fate.PROMPT;
     runCheckingEachStep(2_000);
     rig.assertAllCommittedOnce();

@@ -77,7 +77,9 @@ class StreamTaskTest {
     produceSteadily(25, 10);
     rig.meta.network = _ -> Fate.LOST;
     produceSteadily(300, 200);
-    assertThat(rig.visible()).hasSizeBetween(1_000, 15_000).isEqualTo(rig.produced().subList(0, rig.visible().size()));
+    assertThat(rig.visible())
+        .hasSizeBetween(1_000, 15_000)
+        .isEqualTo(rig.produced().subList(0, rig.visible().size()));
     rig.meta.network = _ -> Fate.PROMPT;
     rig.loop.run(10_000);
     rig.assertAllCommittedOnce();
@@ -106,7 +108,8 @@ class StreamTaskTest {
     rig.loop.run(2_000);
     rig.assertAllCommittedOnce();
     assertThat(rig.progress().rejected()).isEqualTo(3);
-    List<RejectedRecord> kept = RejectedRecord.fromFile(rig.objects.get(rig.progress().rejectedFiles().getFirst().key()));
+    List<RejectedRecord> kept =
+        RejectedRecord.fromFile(rig.objects.get(rig.progress().rejectedFiles().getFirst().key()));
     assertThat(kept)
         .extracting(RejectedRecord::offset, RejectedRecord::size, each -> each.value().length)
         .containsExactly(tuple(0L, 0, 0), tuple(2L, 26, 26), tuple(3L, 5 << 20, 1 << 20));
@@ -161,14 +164,16 @@ class StreamTaskTest {
     LiveChunk chunk = news.join().chunks().getFirst();
     assertThat(chunk.totals()).containsExactly(100);
     assertThat(chunk.rows().column(1).values())
-        .containsExactly(LongStream.range(0, 100).filter(id -> Slots.contains(slots, Slots.of(id))).toArray());
+        .containsExactly(
+            LongStream.range(0, 100).filter(id -> Slots.contains(slots, Slots.of(id))).toArray());
 
     rig.loop.run(4_000);
     assertThat(WriterRig.held(rig.task()).chunks()).hasSize(1);
     rig.loop.run(4_000);
     LiveReply late = WriterRig.held(rig.task());
     assertThat(late.gap()).isTrue();
-    assertThat(late.heldFromCommit()).isEqualTo(rig.table().buckets().getFirst().committed().getFirst().lastCommit());
+    assertThat(late.heldFromCommit())
+        .isEqualTo(rig.table().buckets().getFirst().committed().getFirst().lastCommit());
   }
 
   @Test

@@ -74,15 +74,21 @@ final class WriterRig {
 
   void putTable(Column... more) {
     List<Column> columns =
-        Stream.concat(Stream.of(Column.TIME, new Column("id", ColumnType.LONG)), Arrays.stream(more)).toList();
+        Stream.concat(
+                Stream.of(Column.TIME, new Column("id", ColumnType.LONG)), Arrays.stream(more))
+            .toList();
     TimeSpec time = new TimeSpec("ts", TimeSpec.Format.MILLIS);
     meta.done(
         new Command.PutTable(
-            request(), TABLE, new TableSchema(time, columns, Granularity.HOUR, List.of("id"), List.of(), null)));
+            request(),
+            TABLE,
+            new TableSchema(time, columns, Granularity.HOUR, List.of("id"), List.of(), null)));
   }
 
   WriterRig withStream() {
-    StreamSpec spec = new StreamSpec("topic", Map.of("bootstrap.servers", "none:1"), "json", 1, StreamSpec.StartAt.EARLIEST);
+    StreamSpec spec =
+        new StreamSpec(
+            "topic", Map.of("bootstrap.servers", "none:1"), "json", 1, StreamSpec.StartAt.EARLIEST);
     meta.done(new Command.PutStream(request(), TABLE, STREAM, spec));
     loop.run(50);
     return this;
@@ -169,7 +175,9 @@ final class WriterRig {
   List<Long> ids(TableView snapshot, boolean live) {
     List<Long> ids = new ArrayList<>();
     for (Bucket bucket : snapshot.buckets()) {
-      bucket.committed().stream().map(this::rowsOf).forEach(rows -> addIds(rows, 0, rows.rows(), ids));
+      bucket.committed().stream()
+          .map(this::rowsOf)
+          .forEach(rows -> addIds(rows, 0, rows.rows(), ids));
       if (live) {
         bucket.pending().forEach(entry -> addLiveIds(entry, ids));
       }
@@ -198,6 +206,8 @@ final class WriterRig {
   void assertAllCommittedOnce() {
     assertThat(committed()).isEqualTo(produced());
     assertThat(visible()).isEqualTo(produced());
-    assertThat(tasks.values()).map(StreamTask::ended).noneMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(tasks.values())
+        .map(StreamTask::ended)
+        .noneMatch(CompletableFuture::isCompletedExceptionally);
   }
 }

@@ -109,10 +109,14 @@ class KafkaStreamTest {
     expected.subList(1_000, 1_500).clear();
     produce(1, 10);
     try (Admin admin = kafka.admin()) {
-      admin.deleteRecords(Map.of(new TopicPartition(name, 0), RecordsToDelete.beforeOffset(1_500))).all().get();
+      admin
+          .deleteRecords(Map.of(new TopicPartition(name, 0), RecordsToDelete.beforeOffset(1_500)))
+          .all()
+          .get();
     }
     startStream();
-    assertThat(awaitState("stalled").path("error").asString()).contains("Partition 0", "1000 to 1499");
+    assertThat(awaitState("stalled").path("error").asString())
+        .contains("Partition 0", "1000 to 1499");
     await("the other partition", status -> status.at("/partitions/1/committed").asLong() == 10);
     varve.send("POST", stream() + "/reset", "{\"partitions\": {\"0\": \"earliest\"}}").orThrow();
     awaitExactRows();
@@ -154,7 +158,8 @@ class KafkaStreamTest {
     kafka.restart();
     produce(0, 100);
     produce(1, 100);
-    JsonNode reading = await("live rows", status -> status.at("/partitions/0/read").asLong() == 200);
+    JsonNode reading =
+        await("live rows", status -> status.at("/partitions/0/read").asLong() == 200);
     String writer = reading.at("/partitions/0/writer").asString();
     cluster.kill(writer);
     produce(0, 100);
@@ -164,7 +169,8 @@ class KafkaStreamTest {
 
   @Test
   void badRecordsAreSkippedAndListedWithTheirReasons() {
-    try (Producer<String, String> producer = producer(Map.of("compression.type", "gzip", "max.request.size", 16 << 20))) {
+    try (Producer<String, String> producer =
+        producer(Map.of("compression.type", "gzip", "max.request.size", 16 << 20))) {
       Stream.of(null, "", "{\"ts\":", "{\"ts\":1e18}", " ".repeat(5 << 20))
           .map(value -> producer.send(new ProducerRecord<>(name, 0, "key", value)))
           .toList()
@@ -175,11 +181,13 @@ class KafkaStreamTest {
     awaitExactRows();
     JsonNode listing = varve.get(stream() + "/rejected");
     assertThat(listing.path("rejected").asLong()).isEqualTo(5);
-    assertThat(listing.path("records").valueStream().map(record -> record.path("reason").asString()))
+    assertThat(
+            listing.path("records").valueStream().map(record -> record.path("reason").asString()))
         .zipSatisfy(
             List.of("4 MiB", "1900 to 2199", "cut short", "empty", "empty"),
             (reason, cause) -> assertThat(reason).contains(cause));
-    assertThat(varve.get(stream() + "/rejected?skip=2&limit=1").at("/records/0/value").asString()).isEqualTo("{\"ts\":");
+    assertThat(varve.get(stream() + "/rejected?skip=2&limit=1").at("/records/0/value").asString())
+        .isEqualTo("{\"ts\":");
   }
 
   @Test
@@ -203,7 +211,9 @@ class KafkaStreamTest {
         "sasl.jaas.config": "org.apache.kafka.common.security.plain.PlainLoginModule required hunter2;"
         """;
     varve.send("PUT", stream(), spec(login, "")).orThrow();
-    assertThat(awaitState("stalled").toString()).contains("sasl.jaas.config is not valid").doesNotContain("hunter2");
+    assertThat(awaitState("stalled").toString())
+        .contains("sasl.jaas.config is not valid")
+        .doesNotContain("hunter2");
     try (Stream<Path> files = Files.walk(cluster.dir(), 2)) {
       assertThat(files.filter(file -> file.toString().endsWith(".log")))
           .isNotEmpty()
@@ -239,7 +249,9 @@ class KafkaStreamTest {
   private List<Long> send(Producer<String, String> producer, int partition, int count) {
     List<Long> ids = Stream.generate(() -> nextId++).limit(count).toList();
     ids.stream()
-        .map(id -> new ProducerRecord<>(name, partition, "key", "{\"ts\":1800000000000,\"id\":" + id + "}"))
+        .map(id ->
+            new ProducerRecord<>(
+                name, partition, "key", "{\"ts\":1800000000000,\"id\":" + id + "}"))
         .map(producer::send)
         .toList()
         .forEach(sent -> assertThat(sent).succeedsWithin(PATIENCE));
@@ -272,13 +284,20 @@ class KafkaStreamTest {
             "no lag",
             status ->
                 status.path("state").asString().equals("running")
-                    && status.path("partitions").valueStream().allMatch(each -> each.path("committed").equals(each.path("end"))));
+                    && status
+                        .path("partitions")
+                        .valueStream()
+                        .allMatch(each -> each.path("committed").equals(each.path("end"))));
     assertThat(ids()).as(caughtUp.toString()).containsExactlyElementsOf(expected);
   }
 
   private List<Long> ids() {
     long commit = varve.status().path("commit").asLong();
-    JsonNode rows = varve.sql("SELECT id FROM " + name + " ORDER BY id", Map.of("minCommit", commit)).orThrow().json();
+    JsonNode rows =
+        varve
+            .sql("SELECT id FROM " + name + " ORDER BY id", Map.of("minCommit", commit))
+            .orThrow()
+            .json();
     return rows.valueStream().map(row -> row.path("id").asLong()).toList();
   }
 }

@@ -92,7 +92,10 @@ final class AppendForwarder {
   }
 
   private CompletableFuture<Appended> send(Append append, Node writer) {
-    Call call = new Call(writer.session(), rpc.call(writer.rpc(), WriterApi.APPEND, append, APPEND_TIMEOUT).copy());
+    Call call =
+        new Call(
+            writer.session(),
+            rpc.call(writer.rpc(), WriterApi.APPEND, append, APPEND_TIMEOUT).copy());
     calls.add(call);
     return call.answer().whenComplete((_, _) -> calls.remove(call));
   }
