@@ -9,6 +9,7 @@ import io.varve.cluster.RoleNode;
 import io.varve.meta.MetaNode;
 import io.varve.router.RouterNode;
 import io.varve.store.StoreNode;
+import io.varve.worker.WorkerNode;
 import io.varve.writer.WriterNode;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -53,19 +54,11 @@ public final class NodeMain {
   public static RoleNode startRole(NodeContext context) {
     return switch (context.config().role()) {
       case META -> MetaNode.start(context);
-
       case WRITER -> WriterNode.start(context);
-
       case STORE -> StoreNode.start(context);
-
       case ROUTER -> RouterNode.start(context);
-
-      case WORKER -> notBuilt();
+      case WORKER -> WorkerNode.start(context);
     };
-  }
-
-  private static RoleNode notBuilt() {
-    throw VarveException.badInput("This build lacks that role");
   }
 
   private static void stop(NodeServer node) {

@@ -1,0 +1,109 @@
+package io.varve.worker;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.segment.Segment;
+import io.varve.timeline.Entry;
+import io.varve.timeline.FileRef;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Committed segments, fetched and verified. Neighbours in a pack come in one read. */
+final class Inputs {
+  /** Reading through a gap this long costs less than another request. */
+  private static final long MAX_GAP_BYTES = 256 << 10;
+
+  private final Workspace workspace;
+  private final Map<Long, Segment> segments = new ConcurrentHashMap<>();
+  private final Map<Long, VarveException> damage = new ConcurrentHashMap<>();
+
+  private Inputs(Workspace workspace) {
+    this.workspace = workspace;
+  }
+
+  /** Fails only if storage does. A missing or damaged segment is the caller's to judge. */
+  static CompletableFuture<Inputs> fetch(List<Entry> entries, Workspace workspace, Lane lane) {
+    Inputs inputs = new Inputs(workspace);
+    return lane.forEach(neighbours(entries), inputs::read).thenApply(_ -> inputs);
+  }
+
+  /** Why an entry could not be read, or null if it was. */
+  @Nullable VarveException damageOf(Entry entry) {
+    return damage.get(entry.origin());
+  }
+
+  /** The entry's segment, or {@code DAMAGED}. */
+  Segment get(Entry entry) {
+    Segment segment = segments.get(entry.origin());
+    if (segment == null) {
+      throw Objects.requireNonNull(damageOf(entry));
+    }
+    return segment;
+  }
+
+  private static List<List<Entry>> neighbours(List<Entry> entries) {
+    Comparator<FileRef> position =
+        Comparator.comparing(FileRef::key).thenComparingLong(FileRef::offset);
+    List<List<Entry>> spans = new ArrayList<>();
+    for (Entry entry :
+        entries.stream().sorted(Comparator.comparing(Inputs::fileOf, position)).toList()) {
+      if (spans.isEmpty() || !follows(fileOf(spans.getLast().getLast()), fileOf(entry))) {
+        spans.add(new ArrayList<>());
+      }
+      spans.getLast().add(entry);
+    }
+    return spans;
+  }
+
+  private static boolean follows(FileRef before, FileRef after) {
+    return before.key().equals(after.key()) && after.offset() - endOf(before) <= MAX_GAP_BYTES;
+  }
+
+  private void read(List<Entry> span) {
+    FileRef first = fileOf(span.getFirst());
+    long length = endOf(fileOf(span.getLast())) - first.offset();
+    try {
+      MemorySegment bytes = workspace.fetch(new FileRef(first.key(), first.offset(), length));
+      for (Entry entry : span) {
+        open(entry, bytes.asSlice(fileOf(entry).offset() - first.offset(), fileOf(entry).length()));
+      }
+    } catch (VarveException failure) {
+      if (WorkerContext.isPassing(failure.code())) {
+        throw failure;
+      }
+      span.forEach(entry -> blame(entry, failure));
+    }
+  }
+
+  private void open(Entry entry, MemorySegment bytes) {
+    try {
+      Segment segment = Segment.open(bytes);
+      segment.verify();
+      segments.put(entry.origin(), segment);
+    } catch (VarveException failure) {
+      blame(entry, failure);
+    }
+  }
+
+  private void blame(Entry entry, VarveException cause) {
+    String message =
+        "Origin %d in object %s is unreadable. %s"
+            .formatted(entry.origin(), fileOf(entry).key(), cause.getMessage());
+    damage.put(entry.origin(), new VarveException(ErrorCode.DAMAGED, message, cause));
+  }
+
+  private static FileRef fileOf(Entry entry) {
+    return entry.stored().file();
+  }
+
+  private static long endOf(FileRef file) {
+    return file.offset() + file.length();
+  }
+}

@@ -1,0 +1,138 @@
+package io.varve.worker;
+
+import io.varve.schema.TableSchema;
+import io.varve.segment.SegmentSummary;
+import io.varve.timeline.Entry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Chooses which of a bucket's segments to merge. It is a pure function of their sizes and ages.
+ *
+ * <p>New segments are merged at once. After that, the smallest {@link Run runs} are merged when
+ * together they are a good deal larger than the largest of them. That bounds both the runs in a
+ * bucket and the times that a row is rewritten by the logarithm of the bucket's size.
+ */
+final class MergePolicy {
+  /** Runs this small cost less to rewrite every second than to keep apart. */
+  private static final long TINY_ROWS = 1024;
+
+  /** Below this size rewriting is cheap, and buys fewer runs. */
+  private static final long SMALL_ROWS = 100_000;
+
+  /** Beyond this many, each query pays more for the runs than a rewrite costs. */
+  private static final int MANY_RUNS = 10;
+
+  private static final double EAGER_GROWTH = 1.5;
+
+  /** Just under three, so that three runs of about one size qualify. */
+  private static final double USUAL_GROWTH = 2.75;
+
+  /** A merge must upload and commit within the ten minutes for which an object's name is good. */
+  private static final long MAX_TIER_ROWS = 256_000_000;
+
+  private static final Duration ACTIVE = Duration.ofSeconds(3);
+
+  /** After this long without an append, a bucket is merged further than its tiers call for. */
+  static final Duration QUIET = Duration.ofSeconds(30);
+
+  private static final double QUIET_GROWTH = 1.1;
+
+  /** A run is rewritten for the sake of a few rows once a quiet this long has paid for it. */
+  private static final long ROWS_PER_QUIET_SECOND = 2000;
+
+  private final Capacity capacity;
+  private final int layout;
+  private final int outputRows;
+
+  /** The most rows in a merge that new segments wait for. */
+  private final int quickRows;
+
+  MergePolicy(TableSchema schema, Capacity capacity) {
+    this.capacity = capacity;
+    layout = SegmentSummary.layoutOf(schema);
+    outputRows = capacity.outputRows(schema);
+    quickRows = Math.ceilDiv(outputRows, 4);
+  }
+
+  /**
+   * Whether an entry is as a writer made it. Stores keep those in memory, so they must not last.
+   */
+  static boolean isNew(Entry entry) {
+    return entry.source() == Entry.Source.STREAM || entry.source() == Entry.Source.PUSH;
+  }
+
+  /** The merges that take in all new entries, each small enough to be quick. */
+  List<List<Entry>> prompt(List<Entry> free) {
+    List<List<Entry>> merges =
+        Batches.of(
+            free.stream().filter(MergePolicy::isNew).toList(),
+            entry -> capacity.weight(Run.rowsOf(entry), 1),
+            quickRows);
+    if (!merges.isEmpty()) {
+      List<Entry> last = merges.getLast();
+      long newRows = Run.rowsOf(last);
+      last.addAll(smallest(runsOf(free), newRows, quickRows, Duration.ZERO));
+    }
+    return merges;
+  }
+
+  /** The next merge of older entries, or none. */
+  List<Entry> background(List<Entry> free, Duration sinceAppend) {
+    List<Run> runs = runsOf(free);
+    List<Entry> tier = smallest(runs, 0, MAX_TIER_ROWS, sinceAppend);
+    // While appends come, their own merges take in small runs, which must be left free for that.
+    boolean leftForPrompt = sinceAppend.compareTo(ACTIVE) < 0 && Run.rowsOf(tier) <= quickRows / 2;
+    if (!tier.isEmpty() && !leftForPrompt) {
+      return tier;
+    }
+    return runs.stream()
+        .filter(this::needsRewriting)
+        .findFirst()
+        .map(Run::entries)
+        .orElse(List.of());
+  }
+
+  /** Whether only a change to the bucket, and not time, could give reason to merge. */
+  boolean isAtRest(List<Entry> entries) {
+    List<Run> runs = Run.of(entries);
+    return runs.size() <= 1
+        && entries.stream().noneMatch(MergePolicy::isNew)
+        && runs.stream().noneMatch(this::needsRewriting);
+  }
+
+  private boolean needsRewriting(Run run) {
+    return run.isOutdated(layout) || run.isFragmented(outputRows);
+  }
+
+  private static List<Run> runsOf(List<Entry> free) {
+    return Run.of(free.stream().filter(entry -> !isNew(entry)).toList());
+  }
+
+  /** As many of the smallest runs as are worth merging, with each other and with some new rows. */
+  private static List<Entry> smallest(
+      List<Run> runs, long newRows, long maxRows, Duration sinceAppend) {
+    List<Entry> entries = new ArrayList<>();
+    int worthwhile = 0;
+    long total = newRows;
+    for (Run run : runs) {
+      boolean alone = total == 0;
+      total += run.rows();
+      entries.addAll(run.entries());
+      if (!alone && total <= maxRows && repays(run.rows(), total, runs.size(), sinceAppend)) {
+        worthwhile = entries.size();
+      }
+    }
+    return entries.subList(0, worthwhile);
+  }
+
+  private static boolean repays(long largest, long total, int runs, Duration sinceAppend) {
+    if (sinceAppend.compareTo(QUIET) >= 0) {
+      return total >= largest * QUIET_GROWTH
+          || largest <= sinceAppend.toSeconds() * ROWS_PER_QUIET_SECOND;
+    }
+    boolean eager = largest <= SMALL_ROWS || runs > MANY_RUNS;
+    return largest <= TINY_ROWS || total >= largest * (eager ? EAGER_GROWTH : USUAL_GROWTH);
+  }
+}

@@ -1,0 +1,234 @@
+package io.varve.worker;
+
+import io.varve.base.Loop;
+import io.varve.cluster.Session;
+import io.varve.timeline.Entry;
+import io.varve.timeline.Node;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when this worker merges, and which buckets are its own. Everything runs on the loop.
+ *
+ * <p>Nothing here is needed for safety. If two workers merge the same segments, or a replace takes
+ * them first, the catalog refuses the later commit and only work is lost.
+ */
+public final class MergeScheduler {
+  private static final Logger LOG = LoggerFactory.getLogger(MergeScheduler.class);
+
+  /** Writers commit on the same second, and this long gathers all of them into one merge. */
+  private static final Duration GATHER = Duration.ofMillis(250);
+
+  /** Pushed batches never stop coming, and this keeps their merges from being tiny. */
+  private static final Duration MIN_SWEEP_GAP = Duration.ofMillis(700);
+
+  private static final Duration BACKGROUND_SWEEP_GAP = Duration.ofSeconds(1);
+  private static final Duration PROMPT_WARM_WAIT = Duration.ofMillis(400);
+  private static final Duration BACKGROUND_WARM_WAIT = Duration.ofSeconds(10);
+  private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
+  private static final Duration RETRY_FAULTY_AFTER = Duration.ofMinutes(1);
+
+  /** Running tasks for each thread, since a task also waits for stores and for its commit. */
+  private static final int TASKS_PER_THREAD = 2;
+
+  /** Inputs that stay busy until the feed shows the commit that swapped them. */
+  private record Swapped(long commit, List<Entry> inputs) {}
+
+  private final WorkerContext context;
+  private final Loop loop;
+  private final Map<Long, TableMerges> tables = new TreeMap<>();
+  private final LongSet busyOrigins = new LongOpenHashSet();
+  private final List<Swapped> swapped = new ArrayList<>();
+  private final Queue prompt;
+  private final Queue background;
+  private Timeline timeline = Timeline.EMPTY;
+  private boolean sweepDue;
+  private long lastSweep;
+
+  public MergeScheduler(WorkerContext context) {
+    this.context = context;
+    loop = context.loop();
+    prompt = new Queue(context.prompt(), PROMPT_WARM_WAIT);
+    background = new Queue(context.heavy(), BACKGROUND_WARM_WAIT);
+    lastSweep = loop.nanos() - MIN_SWEEP_GAP.toNanos();
+  }
+
+  public void start() {
+    loop.schedule(
+        BACKGROUND_SWEEP_GAP,
+        () -> {
+          start();
+          sweepBackground();
+          // For new segments that were passed over: frozen, another worker's, or in a failed merge.
+          if (loop.nanos() - lastSweep > 2 * BACKGROUND_SWEEP_GAP.toNanos()) {
+            sweepSoon();
+          }
+        });
+  }
+
+  public void onTimeline(Timeline next) {
+    timeline = next;
+    releaseSwapped();
+    tables
+        .values()
+        .removeIf(known -> {
+          TableView table = next.table(known.table().name());
+          return table == null || table.id() != known.table().id();
+        });
+    for (TableView table : next.tables()) {
+      TableMerges merges =
+          tables.computeIfAbsent(table.id(), _ -> new TableMerges(table, context.capacity()));
+      if (merges.update(table, next.locks(), loop.nanos())) {
+        sweepSoon();
+      }
+    }
+  }
+
+  private void sweepSoon() {
+    if (!sweepDue) {
+      sweepDue = true;
+      long wait = Math.max(GATHER.toNanos(), lastSweep + MIN_SWEEP_GAP.toNanos() - loop.nanos());
+      loop.schedule(Duration.ofNanos(wait), this::sweepPrompt);
+    }
+  }
+
+  private void sweepPrompt() {
+    sweepDue = false;
+    lastSweep = loop.nanos();
+    prompt.waiting.clear();
+    for (TableMerges merges : tables.values()) {
+      merges
+          .prompt(ownership(merges.table()), this::isBusy)
+          .forEach(round -> prompt.add(merges.table(), round));
+    }
+    prompt.pump();
+  }
+
+  private void sweepBackground() {
+    background.waiting.clear();
+    for (TableMerges merges : tables.values()) {
+      background.add(
+          merges.table(), merges.background(ownership(merges.table()), this::isBusy, loop.nanos()));
+    }
+    background.pump();
+  }
+
+  /** Each bucket goes to the live worker that hashes highest with it. */
+  private LongPredicate ownership(TableView table) {
+    long self = context.session().id();
+    long[] workers =
+        timeline.nodes().stream()
+            .filter(node -> node.role().equals(Node.WORKER) && !node.draining())
+            .mapToLong(Node::session)
+            .toArray();
+    return bucket -> {
+      long salt = HashCommon.murmurHash3(bucket + table.id());
+      long owner = Session.NONE;
+      for (long worker : workers) {
+        if (owner == Session.NONE
+            || HashCommon.murmurHash3(salt + worker) > HashCommon.murmurHash3(salt + owner)) {
+          owner = worker;
+        }
+      }
+      return owner == self && self != Session.NONE;
+    };
+  }
+
+  private boolean isBusy(Entry entry) {
+    return busyOrigins.contains(entry.origin());
+  }
+
+  private void release(List<Entry> entries) {
+    entries.forEach(entry -> busyOrigins.remove(entry.origin()));
+  }
+
+  private void releaseSwapped() {
+    swapped.removeIf(done -> {
+      if (done.commit() <= timeline.commit()) {
+        release(done.inputs());
+      }
+      return done.commit() <= timeline.commit();
+    });
+  }
+
+  private record Waiting(TableView table, List<MergeTask.Plan> plans) {
+    List<Entry> inputs() {
+      return plans.stream().flatMap(plan -> plan.inputs().stream()).toList();
+    }
+  }
+
+  /** One lane's tasks. Each sweep replaces those that have not started. */
+  private final class Queue {
+    private final Deque<Waiting> waiting = new ArrayDeque<>();
+    private final Lane lane;
+    private final Duration warmWait;
+    private int running;
+
+    Queue(Lane lane, Duration warmWait) {
+      this.lane = lane;
+      this.warmWait = warmWait;
+    }
+
+    void add(TableView table, List<MergeTask.Plan> plans) {
+      int weight = 2 * context.capacity().packRows(table.schema());
+      Batches.of(plans, plan -> plan.weight(context.capacity()), weight)
+          .forEach(batch -> waiting.add(new Waiting(table, batch)));
+    }
+
+    void pump() {
+      while (running < TASKS_PER_THREAD * lane.width() && !waiting.isEmpty()) {
+        Waiting next = waiting.remove();
+        if (next.inputs().stream().allMatch(entry -> !isBusy(entry))) {
+          run(next);
+        }
+      }
+    }
+
+    private void run(Waiting task) {
+      List<Entry> inputs = task.inputs();
+      inputs.forEach(entry -> busyOrigins.add(entry.origin()));
+      running++;
+      loop.await(
+          new MergeTask(context, lane, warmWait, task.table(), task.plans()).run(),
+          result -> {
+            swapped.add(
+                new Swapped(
+                    result.commit(),
+                    inputs.stream().filter(entry -> !result.faulty().contains(entry)).toList()));
+            releaseSwapped();
+            finish(result.faulty(), RETRY_FAULTY_AFTER);
+          },
+          failure -> {
+            boolean passing = WorkerContext.isPassing(failure.code());
+            LOG.atWarn()
+                .setCause(passing ? null : failure)
+                .log(
+                    "A merge of table {} failed, and will be tried again: {}",
+                    task.table().name(),
+                    failure.getMessage());
+            finish(inputs, passing ? RETRY_AFTER : RETRY_FAULTY_AFTER);
+          });
+    }
+
+    private void finish(List<Entry> failed, Duration retryAfter) {
+      if (!failed.isEmpty()) {
+        loop.schedule(retryAfter, () -> release(failed));
+      }
+      running--;
+      pump();
+    }
+  }
+}

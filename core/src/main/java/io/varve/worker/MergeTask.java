@@ -1,0 +1,130 @@
+package io.varve.worker;
+
+import io.varve.base.VarveException;
+import io.varve.schema.TableSchema;
+import io.varve.segment.Segment;
+import io.varve.timeline.Command;
+import io.varve.timeline.Entry;
+import io.varve.timeline.Outcome;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.TableView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries out one merge in each of some buckets, and commits them all with one command. */
+final class MergeTask {
+  private static final Logger LOG = LoggerFactory.getLogger(MergeTask.class);
+
+  /** The entries of one bucket that are to become one run. */
+  record Plan(long bucket, List<Entry> inputs) {
+    long weight(Capacity capacity) {
+      return capacity.weight(Run.rowsOf(inputs), inputs.size());
+    }
+  }
+
+  /**
+   * How a task ended.
+   *
+   * @param commit the latest commit that swapped some inputs, or 0
+   * @param faulty inputs that it would be no use to try again soon
+   */
+  record Result(long commit, List<Entry> faulty) {}
+
+  private final WorkerContext context;
+  private final Lane lane;
+  private final Duration warmWait;
+  private final String table;
+  private final TableSchema schema;
+  private final SortedMap<Long, List<Entry>> inputs = new TreeMap<>();
+  private final List<Entry> faulty = new ArrayList<>();
+  private final List<StoredSegment> outputs = new ArrayList<>();
+
+  /** Takes plans for different buckets. */
+  MergeTask(
+      WorkerContext context, Lane lane, Duration warmWait, TableView table, List<Plan> plans) {
+    this.context = context;
+    this.lane = lane;
+    this.warmWait = warmWait;
+    this.table = table.name();
+    schema = table.schema();
+    plans.forEach(plan -> inputs.put(plan.bucket(), plan.inputs()));
+  }
+
+  CompletableFuture<Result> run() {
+    Workspace workspace = new Workspace(context);
+    Rewriter rewriter = new Rewriter(context, lane, schema, workspace);
+    return Inputs.fetch(inputs.values().stream().flatMap(List::stream).toList(), workspace, lane)
+        .thenCompose(fetched -> rewriter.rewrite(readable(fetched), this::collect))
+        .whenComplete((_, _) -> workspace.close())
+        .thenCompose(_ -> context.warm(table, outputs, warmWait))
+        .thenCompose(_ -> commit());
+  }
+
+  /** Drops damaged inputs, so that one bad file does not stop a bucket's merges. */
+  private List<List<Segment>> readable(Inputs fetched) {
+    for (Entry entry : inputs.values().stream().flatMap(List::stream).toList()) {
+      VarveException damage = fetched.damageOf(entry);
+      if (damage != null) {
+        LOG.error("Merges of table {} skip a segment. {}", table, damage.getMessage());
+        faulty.add(entry);
+      }
+    }
+    inputs.replaceAll(
+        (_, entries) -> entries.stream().filter(entry -> fetched.damageOf(entry) == null).toList());
+    inputs.values().removeIf(List::isEmpty);
+    return inputs.values().stream()
+        .map(entries -> entries.stream().map(fetched::get).toList())
+        .toList();
+  }
+
+  private CompletableFuture<?> collect(List<StoredSegment> pack) {
+    return CompletableFuture.runAsync(() -> outputs.addAll(pack), context.loop());
+  }
+
+  private CompletableFuture<Result> commit() {
+    if (inputs.isEmpty()) {
+      return CompletableFuture.completedFuture(new Result(0, faulty));
+    }
+    Map<Long, List<StoredSegment>> byBucket =
+        outputs.stream()
+            .collect(
+                Collectors.groupingBy(
+                    output -> schema.segmentGranularity().floor(output.summary().minTime())));
+    List<Command.Swap> swaps = new ArrayList<>();
+    inputs.forEach((bucket, entries) ->
+        swaps.add(
+            new Command.Swap(
+                bucket,
+                entries.stream().map(Entry::key).toList(),
+                byBucket.getOrDefault(bucket, List.of()))));
+    return context
+        .settle(new Command.Merge(context.random().nextLong(), table, swaps), Outcome.Each.class)
+        .thenApply(each -> resultOf(each.outcomes()));
+  }
+
+  private Result resultOf(List<Outcome> outcomes) {
+    long commit = 0;
+    List<List<Entry>> swapped = List.copyOf(inputs.values());
+    for (int i = 0; i < outcomes.size(); i++) {
+      Outcome outcome = outcomes.get(i);
+      if (outcome instanceof Outcome.Done done) {
+        commit = Math.max(commit, done.commit());
+      } else if (outcome instanceof Outcome.Refused refused
+          && refused.reason() == Outcome.Reason.MISMATCH) {
+        LOG.error("A merge of table {} was refused, which is a bug: {}", table, refused.message());
+        faulty.addAll(swapped.get(i));
+      }
+      String result = outcome instanceof Outcome.Done ? "committed" : "refused";
+      context.metrics().counter("varve.worker.merges", "result", result).increment();
+    }
+    return new Result(commit, faulty);
+  }
+}

@@ -1,0 +1,90 @@
+package io.varve.worker;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.cluster.WorkerApi;
+import io.varve.input.BatchReader;
+import io.varve.input.TimeWindow;
+import io.varve.segment.EncodedSegment;
+import io.varve.segment.RowBatch;
+import io.varve.segment.SegmentWriter;
+import io.varve.timeline.Command;
+import io.varve.timeline.Outcome;
+import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Turns the parts of a replace from outside into staged segments. Any thread may call it. */
+public final class PartStager {
+  private static final Duration WARM_WAIT = Duration.ofSeconds(2);
+
+  private final WorkerContext context;
+  private final long maxQueuedBytes;
+  private final AtomicLong queuedBytes = new AtomicLong();
+
+  /** Parts are refused as {@code OVERLOADED} while more than this many bytes of them wait. */
+  public PartStager(WorkerContext context, long maxQueuedBytes) {
+    this.context = context;
+    this.maxQueuedBytes = maxQueuedBytes;
+  }
+
+  /** Stages a part, given a timeline that is no older than its lock. */
+  public CompletableFuture<Outcome.Staged> stage(WorkerApi.Part part, Timeline timeline) {
+    ReplaceLock lock = timeline.lock(part.lock());
+    if (lock == null || lock.job() != 0) {
+      return refuse(ErrorCode.CONFLICT, "Replace " + part.lock() + " is not open for parts");
+    }
+    long bytes = part.body().length;
+    if (queuedBytes.getAndAdd(bytes) > maxQueuedBytes) {
+      queuedBytes.addAndGet(-bytes);
+      return refuse(
+          ErrorCode.OVERLOADED, "The worker has too many parts waiting: send this one again");
+    }
+    return context
+        .heavy()
+        .supply(() -> upload(part, lock))
+        .whenComplete((_, _) -> queuedBytes.addAndGet(-bytes))
+        .thenCompose(segments ->
+            context
+                .warm(lock.table(), segments, WARM_WAIT)
+                .thenCompose(_ ->
+                    // Not retried here: the client hears of an unknown outcome, and sends the part
+                    // again.
+                    context
+                        .metadata()
+                        .submit(
+                            new Command.StagePart(lock.id(), part.part(), segments),
+                            Outcome.Staged.class)));
+  }
+
+  private List<StoredSegment> upload(WorkerApi.Part part, ReplaceLock lock) {
+    AtomicLong heapLeft = new AtomicLong(context.capacity().bytesPerThread());
+    RowBatch rows =
+        BatchReader.read(
+                part.body(),
+                part.format(),
+                lock.schema(),
+                TimeWindow.replacing(lock.interval()),
+                grown -> {
+                  if (heapLeft.addAndGet(-grown) < 0) {
+                    throw new VarveException(
+                        ErrorCode.TOO_LARGE,
+                        "The part has too many rows for the worker's memory: split it");
+                  }
+                })
+            .rows();
+    List<EncodedSegment> segments =
+        rows.byBucket(lock.schema().segmentGranularity()).values().stream()
+            .map(bucket -> SegmentWriter.write(lock.schema(), bucket))
+            .toList();
+    return segments.isEmpty() ? List.of() : Rewriter.upload(context, segments);
+  }
+
+  private static CompletableFuture<Outcome.Staged> refuse(ErrorCode code, String message) {
+    return CompletableFuture.failedFuture(new VarveException(code, message));
+  }
+}

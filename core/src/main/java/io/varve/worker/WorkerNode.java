@@ -1,0 +1,131 @@
+package io.varve.worker;
+
+import io.varve.base.Pools;
+import io.varve.base.ThreadLoop;
+import io.varve.cluster.MetaClient;
+import io.varve.cluster.NodeConfig;
+import io.varve.cluster.NodeContext;
+import io.varve.cluster.RoleNode;
+import io.varve.cluster.Session;
+import io.varve.cluster.StoreApi;
+import io.varve.cluster.WorkerApi;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.Timeline;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+
+/** The worker role on real threads. */
+public final class WorkerNode implements RoleNode {
+  private static final Duration FEED_WAIT = Duration.ofSeconds(5);
+  private static final int CORES_PER_PROMPT_THREAD = 8;
+
+  private final ThreadLoop loop = new ThreadLoop("worker");
+  private final List<ExecutorService> pools = new ArrayList<>();
+  private final NodeContext node;
+  private final MetaClient meta;
+
+  private WorkerNode(NodeContext node) {
+    this.node = node;
+    meta = MetaClient.connect(node);
+  }
+
+  public static RoleNode start(NodeContext node) {
+    WorkerNode worker = new WorkerNode(node);
+    worker.wire(worker.context());
+    return worker;
+  }
+
+  /** Most of the heap is for big rewrites, a thread to a core if it is large enough. */
+  private WorkerContext context() {
+    NodeConfig config = node.config();
+    int cores = Pools.CORES;
+    long rewriteBytes = Runtime.getRuntime().maxMemory() / 5 * 3;
+    Capacity capacity = Capacity.STANDARD.within(rewriteBytes);
+    int affordable = Math.clamp(rewriteBytes / capacity.bytesPerThread(), 1, cores);
+    int heavy = Math.clamp(config.setting("worker.threads", affordable), 1, cores);
+    int prompt = Math.clamp(cores / CORES_PER_PROMPT_THREAD, 1, affordable) + 1;
+    return new WorkerContext(
+        loop,
+        new SecureRandom(),
+        meta,
+        meta.session(),
+        node.objects(),
+        this::warm,
+        lane("merge", prompt),
+        lane("rewrite", heavy),
+        emptyFolder(config.dataDir().resolve("scratch")),
+        capacity,
+        node.metrics());
+  }
+
+  private void wire(WorkerContext context) {
+    PartStager parts = new PartStager(context, Runtime.getRuntime().maxMemory() / 8);
+    node.rpcServer()
+        .serve(
+            WorkerApi.PART,
+            part ->
+                meta.feed()
+                    .await(part.lock(), FEED_WAIT)
+                    .thenCompose(timeline -> parts.stage(part, timeline)));
+    MergeScheduler merges = new MergeScheduler(context);
+    JobScheduler jobs = new JobScheduler(context);
+    merges.start();
+    meta.session().subscribe(_ -> loop.execute(jobs::claimWhatIsFree));
+    meta.feed()
+        .subscribe(timeline ->
+            loop.execute(() -> {
+              merges.onTimeline(timeline);
+              jobs.onTimeline(timeline);
+            }));
+  }
+
+  private CompletableFuture<?> warm(String table, List<StoredSegment> segments) {
+    Timeline timeline = Objects.requireNonNullElse(meta.feed().current(), Timeline.EMPTY);
+    return StoreApi.warm(node.rpc(), timeline, table, segments);
+  }
+
+  private Lane lane(String name, int threads) {
+    ExecutorService pool = Pools.fixed(name, threads);
+    pools.add(pool);
+    return new Lane(pool, threads);
+  }
+
+  /** Removes the downloads that a crash cut short. */
+  private static Path emptyFolder(Path folder) {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(Files.createDirectories(folder))) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+      return folder;
+    } catch (IOException failure) {
+      throw new UncheckedIOException("Cannot prepare " + folder, failure);
+    }
+  }
+
+  @Override
+  public boolean ready() {
+    return meta.feed().current() != null && meta.session().id() != Session.NONE;
+  }
+
+  @Override
+  public CompletableFuture<?> drain() {
+    return meta.session().drain();
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+    pools.forEach(ExecutorService::shutdownNow);
+    meta.close();
+  }
+}

@@ -1,0 +1,70 @@
+package io.varve.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.schema.Slots;
+import io.varve.schema.TableSchema;
+import io.varve.segment.SegmentSummary;
+import io.varve.segment.StorageBenchmark;
+import io.varve.timeline.Entry;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.StoredSegment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The policy at full size, on segments that are only row counts. */
+class MergePolicyTest {
+  private static final TableSchema SCHEMA = StorageBenchmark.CLICKS;
+
+  private final MergePolicy policy = new MergePolicy(SCHEMA, Capacity.STANDARD);
+  private final List<Entry> bucket = new ArrayList<>();
+  private long nextId = 1;
+  private long written;
+
+  @ParameterizedTest
+  @CsvSource({"300000, 14, 7", "3000, 10, 11", "4, 4, 200"})
+  void anHourOfAppendsKeepsFewRunsAtABoundedCost(int rowsASecond, int maxRuns, int maxRewrites) {
+    int mostRuns = 0;
+    long runs = 0;
+    for (int second = 0; second < 3600; second++) {
+      bucket.add(entry(Entry.Source.STREAM, rowsASecond));
+      policy.prompt(bucket).forEach(this::merge);
+      merge(policy.background(bucket, Duration.ZERO));
+      mostRuns = Math.max(mostRuns, bucket.size());
+      runs += bucket.size();
+    }
+    double rewrites = written / (3600.0 * rowsASecond);
+    System.out.printf(
+        "%d rows a second: %.1f runs, at most %d; a row is written %.1f times%n",
+        rowsASecond, runs / 3600.0, mostRuns, rewrites);
+    assertThat(mostRuns).isLessThanOrEqualTo(maxRuns);
+    assertThat(rewrites).isLessThanOrEqualTo(maxRewrites);
+  }
+
+  @Test
+  void aFewLateRowsAreNotWorthRewritingADenseHourUntilItHasLongBeenQuiet() {
+    bucket.addAll(List.of(entry(Entry.Source.MERGE, 200_000_000), entry(Entry.Source.MERGE, 2000)));
+    assertThat(policy.background(bucket, Duration.ofHours(1))).isEmpty();
+    assertThat(policy.background(bucket, Duration.ofDays(2))).hasSize(2);
+  }
+
+  private void merge(List<Entry> inputs) {
+    if (!inputs.isEmpty()) {
+      written += Run.rowsOf(inputs);
+      bucket.add(entry(Entry.Source.MERGE, Run.rowsOf(inputs)));
+      bucket.removeAll(inputs);
+    }
+  }
+
+  private Entry entry(Entry.Source source, long rows) {
+    SegmentSummary summary =
+        new SegmentSummary(
+            rows, 0, 0, 2, Slots.ALL, SegmentSummary.layoutOf(SCHEMA), new long[0], new long[0]);
+    long id = nextId++;
+    return new Entry(id, 0, source, 0, new StoredSegment(new FileRef("", 0, 0), summary), id, id);
+  }
+}

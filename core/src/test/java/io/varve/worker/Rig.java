@@ -1,0 +1,273 @@
+package io.varve.worker;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.varve.base.ErrorCode;
+import io.varve.base.Interval;
+import io.varve.base.VarveException;
+import io.varve.base.VirtualLoop;
+import io.varve.cluster.Metadata;
+import io.varve.cluster.Session;
+import io.varve.objects.MemoryObjectStore;
+import io.varve.query.sql.SqlQuery;
+import io.varve.schema.TableSchema;
+import io.varve.segment.RowBatch;
+import io.varve.segment.SampleRows;
+import io.varve.segment.Segment;
+import io.varve.segment.SegmentWriter;
+import io.varve.timeline.Bucket;
+import io.varve.timeline.Catalog;
+import io.varve.timeline.Command;
+import io.varve.timeline.Entry;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.Node;
+import io.varve.timeline.ObjectKeys;
+import io.varve.timeline.Outcome;
+import io.varve.timeline.Positions;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.StreamProgress;
+import io.varve.timeline.Timeline;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+
+/** Real workers and a real catalog on one thread, in virtual time, with outputs of 2,000 rows. */
+final class Rig {
+  static final String TABLE = "t";
+  static final int OUTPUT_ROWS = 2000;
+  static final Capacity CAPACITY = new Capacity(8L * OUTPUT_ROWS, 10_000, 100_000);
+
+  final VirtualLoop loop = new VirtualLoop();
+  final Random random = new Random(1);
+  final List<Command> log = new ArrayList<>();
+  final List<RowBatch> appended = new ArrayList<>();
+  final List<String> reads = new ArrayList<>();
+  final MemoryObjectStore objects =
+      new MemoryObjectStore() {
+        @Override
+        public byte[] get(String key, long offset, int length) {
+          reads.add(key);
+          return super.get(key, offset, length);
+        }
+      };
+
+  /** Commands that take effect, but whose sender hears {@code NO_QUORUM}. */
+  Predicate<Command> losesReply = _ -> false;
+
+  Duration heavyStep = Duration.ofMillis(5);
+  boolean storesAnswer = true;
+
+  private final Catalog catalog = new Catalog();
+  private final List<Worker> workers = new ArrayList<>();
+  private final Path scratch;
+  private final Worker pusher;
+  private TableSchema schema;
+
+  Rig(Path scratch) {
+    this.scratch = scratch;
+    pusher = new Worker("pusher", Node.WRITER);
+    define(SampleRows.schema(List.of("key")));
+  }
+
+  void define(TableSchema next) {
+    schema = next;
+    done(new Command.PutTable(random.nextLong(), TABLE, next));
+  }
+
+  Worker startWorker() {
+    Worker worker = new Worker("worker-" + workers.size(), Node.WORKER);
+    workers.add(worker);
+    worker.merges.start();
+    worker.hear(timeline());
+    return worker;
+  }
+
+  Timeline timeline() {
+    return catalog.timeline();
+  }
+
+  Outcome apply(Command command) {
+    log.add(command);
+    Catalog.Applied applied = catalog.apply(loop.wallMillis(), List.of(command));
+    workers.forEach(worker -> worker.hear(applied.timeline()));
+    return applied.outcomes().getFirst();
+  }
+
+  long done(Command command) {
+    return apply(command).expect(Outcome.Done.class).commit();
+  }
+
+  /** Pushes some rows to each of some hours, as one pack. */
+  void append(int rows, int... hours) {
+    List<RowBatch> batches = new ArrayList<>();
+    for (int hour : hours) {
+      batches.add(SampleRows.random(random, rows, hour * SampleRows.HOUR));
+    }
+    appended.addAll(batches);
+    List<StoredSegment> pack =
+        Rewriter.upload(
+            pusher.context,
+            batches.stream()
+                .map(batch -> SegmentWriter.writeWithoutRollups(schema, batch))
+                .toList());
+    Command push =
+        new Command.Push(
+            random.nextLong(),
+            TABLE,
+            timeline().requireTable(TABLE).id(),
+            List.of(new Command.Batch(null, 0, 0, pack)));
+    apply(push).expect(Outcome.Each.class).outcomes().getFirst().expect(Outcome.Pushed.class);
+  }
+
+  static Interval hours(int from, int to) {
+    return new Interval(from * SampleRows.HOUR, to * SampleRows.HOUR);
+  }
+
+  long submit(Interval interval, String sql) {
+    String json =
+        sql == null ? null : new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0).toJson();
+    return done(new Command.SubmitJob(random.nextLong(), new JobSpec(TABLE, interval, json, null)));
+  }
+
+  /** Runs until a job has finished, for a virtual minute at most. */
+  Job await(long job) {
+    for (int step = 0; step < 6000 && !timeline().job(job).finished(); step++) {
+      loop.run(10);
+    }
+    return timeline().job(job);
+  }
+
+  Bucket bucket(int hour) {
+    return timeline().requireTable(TABLE).bucket(hour * SampleRows.HOUR);
+  }
+
+  List<Entry> entries() {
+    return timeline().requireTable(TABLE).buckets().stream()
+        .flatMap(bucket -> bucket.committed().stream())
+        .toList();
+  }
+
+  Segment open(Entry entry) {
+    FileRef file = entry.stored().file();
+    return Segment.open(
+        MemorySegment.ofArray(objects.get(file.key())).asSlice(file.offset(), file.length()));
+  }
+
+  RowBatch visible() {
+    return RowBatch.concat(entries().stream().map(entry -> open(entry).raw()).toList());
+  }
+
+  boolean holdsExactlyWhatWasAppended() {
+    return SampleRows.bag(visible()).equals(SampleRows.bag(RowBatch.concat(appended)));
+  }
+
+  <T extends Command> List<T> logged(Class<T> kind) {
+    return log.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  /** One process. Ending its session leaves it running, as a paused process would wake. */
+  final class Worker implements Session, Metadata {
+    final WorkerContext context;
+    private final MergeScheduler merges;
+    private final JobScheduler jobs;
+    private final long id;
+    private long uploads;
+
+    private Worker(String name, String role) {
+      id = done(new Command.OpenSession(random.nextLong(), name, role, "", ""));
+      WorkerContext.Stores stores =
+          (_, _) ->
+              storesAnswer ? CompletableFuture.completedFuture(null) : new CompletableFuture<>();
+      Lane heavy = new Lane(task -> loop.schedule(heavyStep, task), 3);
+      context =
+          new WorkerContext(
+              loop,
+              random,
+              this,
+              this,
+              objects,
+              stores,
+              new Lane(loop, 2),
+              heavy,
+              scratch,
+              CAPACITY,
+              new SimpleMeterRegistry());
+      merges = new MergeScheduler(context);
+      jobs = new JobScheduler(context);
+    }
+
+    private void hear(Timeline timeline) {
+      loop.schedule(
+          Duration.ofMillis(20),
+          () -> {
+            merges.onTimeline(timeline);
+            jobs.onTimeline(timeline);
+          });
+    }
+
+    @Override
+    public CompletableFuture<Outcome> submit(Command command) {
+      return CompletableFuture.supplyAsync(
+          () -> {
+            Outcome outcome = apply(command);
+            if (losesReply.test(command)) {
+              throw new VarveException(ErrorCode.NO_QUORUM, "The reply was lost");
+            }
+            return outcome;
+          },
+          loop);
+    }
+
+    @Override
+    public CompletableFuture<Timeline> input(long lock) {
+      return CompletableFuture.supplyAsync(() -> catalog.image().input(lock), loop);
+    }
+
+    @Override
+    public CompletableFuture<Long> latestCommit() {
+      return CompletableFuture.completedFuture(timeline().commit());
+    }
+
+    @Override
+    public CompletableFuture<Positions> positions(String table) {
+      return CompletableFuture.completedFuture(catalog.image().positions(table));
+    }
+
+    @Override
+    public CompletableFuture<Positions> positionsAt(long lock) {
+      return CompletableFuture.completedFuture(catalog.image().positionsAt(lock));
+    }
+
+    @Override
+    public CompletableFuture<StreamProgress> progress(String table, String stream) {
+      return CompletableFuture.completedFuture(catalog.image().progress(table, stream));
+    }
+
+    @Override
+    public long id() {
+      return id;
+    }
+
+    @Override
+    public void subscribe(LongConsumer listener) {
+      listener.accept(id);
+    }
+
+    @Override
+    public String nextObjectKey() {
+      return ObjectKeys.of(id, ++uploads);
+    }
+
+    @Override
+    public CompletableFuture<?> drain() {
+      return submit(new Command.DrainSession(id));
+    }
+  }
+}
