@@ -5,6 +5,7 @@ import io.varve.base.ThreadLoop;
 import io.varve.cluster.MetaClient;
 import io.varve.cluster.NodeContext;
 import io.varve.cluster.RoleNode;
+import io.varve.router.api.ApiRoutes;
 import io.varve.router.ingest.IngestRoutes;
 import io.varve.router.scatter.Scatter;
 import java.util.concurrent.ExecutorService;
@@ -29,6 +30,7 @@ public final class RouterNode implements RoleNode {
             RandomGenerator.getDefault(),
             node.metrics());
     IngestRoutes.register(node, meta, queries::observe);
+    ApiRoutes.install(node, meta, queries);
   }
 
   public static RoleNode start(NodeContext node) {
