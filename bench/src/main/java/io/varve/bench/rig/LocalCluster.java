@@ -135,8 +135,18 @@ public final class LocalCluster implements AutoCloseable {
   public void close() {
     paused.forEach(pid -> Processes.signal(pid, "CONT"));
     paused.clear();
-    if (Files.exists(dir.resolve("cluster.json"))) {
+    if (!Files.exists(dir.resolve("cluster.json"))) {
+      return;
+    }
+    // Should the command fail, as it does in a checkout that no longer builds, nothing is left.
+    List<ProcessHandle> running =
+        nodes().stream()
+            .flatMap(node -> ProcessHandle.of(node.pid()).filter(this::isOurs).stream())
+            .toList();
+    try {
       varve("down");
+    } finally {
+      running.forEach(ProcessHandle::destroyForcibly);
     }
   }
 
@@ -149,6 +159,11 @@ public final class LocalCluster implements AutoCloseable {
     ProcessBuilder builder = new ProcessBuilder(command);
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     Processes.run(builder, dir.resolveSibling(dir.getFileName() + ".log"), COMMAND_LIMIT);
+  }
+
+  /** A node that died long ago may have left its id to another process. */
+  private boolean isOurs(ProcessHandle process) {
+    return process.info().commandLine().orElse("").contains(dir.toString());
   }
 
   private JsonNode manifest() {

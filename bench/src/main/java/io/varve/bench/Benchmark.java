@@ -1,0 +1,174 @@
+package io.varve.bench;
+
+import io.varve.bench.check.Answer;
+import io.varve.bench.check.Checker;
+import io.varve.bench.load.Crew;
+import io.varve.bench.load.Load;
+import io.varve.bench.load.Span;
+import io.varve.bench.load.Target;
+import io.varve.bench.report.Latency;
+import io.varve.bench.report.Observations;
+import io.varve.bench.report.Report;
+import io.varve.bench.report.Reporter;
+import io.varve.bench.report.Resources;
+import io.varve.bench.report.Resources.Usage;
+import io.varve.bench.report.Resources.Watched;
+import io.varve.bench.report.Verdict;
+import io.varve.bench.rig.Rig;
+import io.varve.bench.workload.Events;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tools.jackson.databind.JsonNode;
+
+/** One run from history to report: warm-up, the timed part, the ladder, and the checks. */
+final class Benchmark {
+  /** At each step of the ladder, connections and queues settle for this long before timing. */
+  private static final Duration LEAD_IN = Duration.ofSeconds(2);
+
+  private static final Duration SIZES_GAP = Duration.ofMinutes(1);
+
+  /** Room for the replaces that are running at the end, during which events go on. */
+  private static final Duration WIND_DOWN = Duration.ofMinutes(3);
+
+  private static final Set<String> NOT_THE_CLUSTER = Set.of("kafka", "bench");
+
+  /** The query rates of a run, and how long each lasts. */
+  record Schedule(
+      int rate,
+      Duration warmup,
+      Duration timed,
+      List<Integer> ladder,
+      Duration step,
+      boolean faults) {
+    Schedule {
+      if (rate <= 0 || ladder.stream().anyMatch(higher -> higher <= 0)) {
+        throw new IllegalArgumentException("query rates must be above 0");
+      } else if (warmup.isNegative() || !step.isPositive()) {
+        throw new IllegalArgumentException("--warmup must be 0 or more, and --step above 0");
+      }
+    }
+
+    Duration longest() {
+      return warmup
+          .plus(timed)
+          .plus(step.plus(LEAD_IN).multipliedBy(ladder.size()))
+          .plus(WIND_DOWN);
+    }
+  }
+
+  private final Rig rig;
+  private final Events events;
+  private final Schedule schedule;
+  private final PrintWriter out;
+  private final Resources resources = new Resources(this::processes);
+  private final Observations seen = new Observations();
+
+  Benchmark(Rig rig, Events events, Schedule schedule, PrintWriter out) {
+    this.rig = rig;
+    this.events = events;
+    this.schedule = schedule;
+    this.out = out;
+  }
+
+  double workerCpuSeconds() {
+    return resources.cpuSeconds("worker");
+  }
+
+  Report run(Load.Plan plan, Map<String, Object> settings) {
+    long start = System.nanoTime();
+    plan.target().loadHistory();
+    double loadSeconds = (System.nanoTime() - start) / 1e9;
+    out.printf("loaded %d rows of history in %.1f s%n", events.layout().historyRows(), loadSeconds);
+    try (Load load = Load.start(events, plan)) {
+      load.queries().setRate(schedule.rate());
+      progress("warm-up", load, load.runFor(schedule.warmup()));
+      runTimed(load, plan.target());
+      climb(load);
+      long ended = System.nanoTime();
+      Checker checker = load.finish();
+      out.printf("wound down and checked in %.1f s%n", (System.nanoTime() - ended) / 1e9);
+      return new Reporter(load, checker, seen).report(settings, plan.tasks());
+    }
+  }
+
+  private void runTimed(Load load, Target target) {
+    try (Crew crew = new Crew()) {
+      crew.start("sizes", () -> watchSizes(crew, load, target));
+      if (schedule.faults()) {
+        var faults = new Faults(rig.cluster().orElseThrow(), load.clock(), seen.faults);
+        faults.start(crew, schedule.timed());
+      }
+      Span span = measure(load, schedule.rate(), schedule.timed());
+      crew.finish();
+      noteSizes(load, target);
+      load.queries().drain();
+      progress("timed", load, span);
+    }
+  }
+
+  private void climb(Load load) {
+    for (int rate : schedule.ladder()) {
+      load.queries().setRate(rate);
+      load.runFor(LEAD_IN);
+      Span span = measure(load, rate, schedule.step());
+      load.queries().drain();
+      if (progress(rate + " queries/s", load, span).p99() >= Verdict.CAPACITY_P99_MILLIS) {
+        return;
+      }
+    }
+  }
+
+  private Span measure(Load load, int rate, Duration duration) {
+    Map<String, Usage> before = resources.sample();
+    Span span = load.runFor(duration);
+    seen.stretches.add(
+        new Observations.Stretch(rate, span, Resources.between(before, resources.sample())));
+    return span;
+  }
+
+  private Latency progress(String phase, Load load, Span span) {
+    Latency latency =
+        Latency.of(
+            load.ledger().answers().stream()
+                .map(Answer::receipt)
+                .filter(receipt -> span.contains(receipt.due())));
+    out.printf("%s: p50 %.2f ms, p99 %.2f ms%n", phase, latency.p50(), latency.p99());
+    return latency;
+  }
+
+  private void watchSizes(Crew crew, Load load, Target target) {
+    while (crew.rest(SIZES_GAP)) {
+      noteSizes(load, target);
+    }
+  }
+
+  private void noteSizes(Load load, Target target) {
+    long now = load.clock().now();
+    List<JsonNode> segments = target.segments(events.span(now));
+    long rows = segments.stream().mapToLong(segment -> segment.path("rows").asLong(0)).sum();
+    long bytes = segments.stream().mapToLong(segment -> segment.path("bytes").asLong(0)).sum();
+    long memory =
+        resources.sample().entrySet().stream()
+            .filter(role -> !NOT_THE_CLUSTER.contains(role.getKey()))
+            .mapToLong(role -> role.getValue().memoryMiB())
+            .sum();
+    var storage =
+        new Report.Storage(
+            segments.size(), rows, (double) bytes / Math.max(1, rows), rig.objectBytes() >> 20);
+    seen.sizes.add(new Observations.Sizes(now, memory, storage));
+  }
+
+  private List<Watched> processes() {
+    List<Watched> all = new ArrayList<>();
+    all.add(new Watched("bench", ProcessHandle.current().pid()));
+    rig.kafka().ifPresent(kafka -> all.add(new Watched("kafka", kafka.pid())));
+    rig.cluster().stream()
+        .flatMap(cluster -> cluster.nodes().stream())
+        .forEach(node -> all.add(new Watched(node.role(), node.pid())));
+    return all;
+  }
+}

@@ -1,0 +1,32 @@
+package io.varve.bench;
+
+import io.varve.bench.workload.Workloads;
+import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+/** The options that say which rows a benchmark makes, and where it keeps them. */
+final class DataOptions {
+  @Option(names = "--workload", description = "One of ${COMPLETION-CANDIDATES}.")
+  Workloads workload = Workloads.CLICKS;
+
+  @Option(
+      names = "--seed",
+      showDefaultValue = Visibility.NEVER,
+      description = "Seeds events, queries and replaces. Default: a fresh one.")
+  long seed = ThreadLocalRandom.current().nextLong(1L << 48);
+
+  @Option(names = "--history-hours", description = "Hours of history.")
+  int historyHours = 720;
+
+  @Option(names = "--history-rows", description = "Rows in each hour of history.")
+  int historyRows = 250_000;
+
+  @Option(names = "--dir", description = "Where to make the run's folder. Default: under /var/tmp.")
+  @Nullable Path dir;
+
+  @Option(names = "--keep", description = "Keep the run's data and logs.")
+  boolean keep;
+}

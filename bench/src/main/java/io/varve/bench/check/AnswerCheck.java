@@ -1,0 +1,78 @@
+package io.varve.bench.check;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import io.varve.bench.workload.Dimension;
+import io.varve.bench.workload.Events;
+import io.varve.bench.workload.QueryShape;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ForkJoinTask;
+import java.util.stream.Stream;
+
+/**
+ * Checks every cell of every dashboard answer: it holds at least the events that were acknowledged
+ * 5 s before it was asked, and at most those sent before it arrived. Where none is in flight, that
+ * is one exact value. The work is split by the values of one dimension, and runs on all cores.
+ */
+final class AnswerCheck {
+  private final Ledger ledger;
+  private final Events events;
+  private final ShapeCheck.Edges edges;
+  private final List<Answer> answers;
+
+  AnswerCheck(Ledger ledger, Floors floors) {
+    this.ledger = ledger;
+    this.events = ledger.events();
+    this.answers = ledger.answers().stream().filter(answer -> answer.cells() != null).toList();
+    this.edges =
+        new ShapeCheck.Edges(
+            Edge.lower(ledger, answers, floors::fresh),
+            Edge.lower(ledger, answers, floors::firm),
+            Edge.upper(ledger, answers));
+  }
+
+  void run() {
+    answers.stream()
+        .collect(groupingBy(answer -> splitBy(answer.query().shape())))
+        .forEach(this::checkSplitBy);
+  }
+
+  /** A dimension in which all rows of any one cell agree, if there is one. */
+  private static Optional<Dimension> splitBy(QueryShape shape) {
+    return Stream.concat(shape.drawn().stream(), shape.groups().stream()).findFirst();
+  }
+
+  private void checkSplitBy(Optional<Dimension> dimension, List<Answer> some) {
+    long since = some.stream().mapToLong(answer -> answer.query().from()).min().orElseThrow();
+    int[][] shards = Shard.split(events, dimension.orElse(null), ledger.sent(), since);
+    // A query that draws no value concerns every shard, and is listed under -1.
+    Map<Integer, List<Answer>> byShard =
+        some.stream()
+            .collect(
+                groupingBy(answer -> {
+                  int[] values = answer.query().values();
+                  return values.length == 0 ? -1 : Shard.of(values[0]);
+                }));
+    List<ForkJoinTask<?>> tasks = new ArrayList<>();
+    for (int i = 0; i < (dimension.isPresent() ? Shard.COUNT : 1); i++) {
+      int number = i;
+      tasks.add(ForkJoinTask.adapt(() -> checkShard(number, shards[number], byShard)).fork());
+    }
+    tasks.forEach(ForkJoinTask::join);
+  }
+
+  private void checkShard(int number, int[] indexes, Map<Integer, List<Answer>> byShard) {
+    Map<String, List<Answer>> byShape =
+        Stream.of(number, -1)
+            .flatMap(key -> byShard.getOrDefault(key, List.of()).stream())
+            .collect(groupingBy(answer -> answer.query().shape().name()));
+    if (!byShape.isEmpty()) {
+      Shard shard = new Shard(events, indexes);
+      List.copyOf(byShape.values()).parallelStream()
+          .forEach(same -> new ShapeCheck(ledger, shard, number, same).run(edges));
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package io.varve.bench.check;
+
+import io.varve.base.Interval;
+import io.varve.bench.workload.Events;
+import io.varve.bench.workload.Query;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
+
+/**
+ * The record of a run: how far events had got at each time, the backfills, and every answer. Times
+ * are nanoseconds since the first live event. It is thread-safe.
+ */
+public final class Ledger {
+  /** How soon an acknowledged event must be visible. */
+  public static final Duration VISIBLE_WITHIN = Duration.ofSeconds(5);
+
+  /** A probe query, of one probe key over some hours, and its answer. */
+  record Probed(int key, Interval hours, Receipt receipt, List<Fingerprint> rows) {}
+
+  private final Events events;
+  private final AtomicInteger sent;
+  private final AtomicIntegerArray laneAcknowledged;
+  private final List<LongArrayList> probeAcknowledgements = new ArrayList<>();
+  private final Watermark acknowledged;
+  private final Watermark read;
+  private final Watermark committed;
+  private final Queue<Backfill> backfills = new ConcurrentLinkedQueue<>();
+  private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
+  private final Queue<Probed> probed = new ConcurrentLinkedQueue<>();
+  private final Findings findings = new Findings();
+
+  public Ledger(Events events) {
+    this.events = events;
+    int history = events.layout().historyRows();
+    int lanes = events.layout().lanes();
+    sent = new AtomicInteger(history);
+    laneAcknowledged =
+        new AtomicIntegerArray(IntStream.range(0, lanes).map(_ -> history).toArray());
+    IntStream.range(0, lanes).forEach(_ -> probeAcknowledgements.add(new LongArrayList()));
+    acknowledged = new Watermark(history);
+    read = new Watermark(history);
+    committed = new Watermark(history);
+  }
+
+  public Events events() {
+    return events;
+  }
+
+  public Findings findings() {
+    return findings;
+  }
+
+  /** Call before sending any event below {@code limit}. */
+  public void sending(int limit) {
+    sent.accumulateAndGet(limit, Math::max);
+  }
+
+  /** No event from this index on has been sent. */
+  public int sent() {
+    return sent.get();
+  }
+
+  /** Kafka, or the cluster for a push, has acknowledged a lane's events below {@code limit}. */
+  public void acknowledge(int lane, int limit, long time) {
+    LongArrayList probes = probeAcknowledgements.get(lane);
+    synchronized (probes) {
+      while (events.probeIndex(probes.size() * events.layout().lanes() + lane) < limit) {
+        probes.add(time);
+      }
+    }
+    laneAcknowledged.accumulateAndGet(lane, limit, Math::max);
+  }
+
+  /** Moves the acknowledged watermark up to the slowest lane. */
+  public void sampleAcknowledged(long time) {
+    IntStream lanes = IntStream.range(0, laneAcknowledged.length());
+    acknowledged.advance(time, lanes.map(laneAcknowledged::get).min().orElseThrow());
+  }
+
+  public Watermark acknowledged() {
+    return acknowledged;
+  }
+
+  /** What the cluster says that it has read. */
+  public Watermark read() {
+    return read;
+  }
+
+  /** What the cluster says that it has committed. */
+  public Watermark committed() {
+    return committed;
+  }
+
+  public void add(Backfill backfill) {
+    backfills.add(backfill);
+  }
+
+  /** Records a dashboard's answer. The body of a failed query is not looked at. */
+  public void add(Query query, Receipt receipt, byte[] body) {
+    Cells cells = null;
+    try {
+      cells = receipt.failed() ? null : Cells.parse(query, body);
+    } catch (WrongAnswer e) {
+      findings.wrong(receipt, () -> describe(e, query.sql(events.workload()), body));
+    }
+    answers.add(new Answer(query, receipt, cells));
+  }
+
+  /** Records the answer to {@code Sql.probes}. */
+  public void addProbes(int key, Interval hours, Receipt receipt, byte[] body) {
+    try {
+      probed.add(
+          new Probed(key, hours, receipt, receipt.failed() ? List.of() : Fingerprint.parse(body)));
+    } catch (WrongAnswer e) {
+      findings.wrong(receipt, () -> describe(e, "probes", body));
+    }
+  }
+
+  public List<Answer> answers() {
+    return new ArrayList<>(answers);
+  }
+
+  public List<Receipt> probeReceipts() {
+    return probed.stream().map(Probed::receipt).toList();
+  }
+
+  List<Probed> probed() {
+    return new ArrayList<>(probed);
+  }
+
+  /** In order of generation, which for any one hour is the order of their commits. */
+  List<Backfill> backfills() {
+    return backfills.stream().sorted(Comparator.comparingInt(Backfill::generation)).toList();
+  }
+
+  /** When a live probe was acknowledged, or {@code Long.MAX_VALUE} if it never was. */
+  long acknowledgedAt(int probeIndex) {
+    int number = events.probeNumber(probeIndex);
+    int lanes = events.layout().lanes();
+    LongArrayList probes = probeAcknowledgements.get(number % lanes);
+    synchronized (probes) {
+      return number / lanes < probes.size() ? probes.getLong(number / lanes) : Long.MAX_VALUE;
+    }
+  }
+
+  private static String describe(WrongAnswer wrong, String query, byte[] body) {
+    String start = new String(body, 0, Math.min(body.length, 200), StandardCharsets.UTF_8);
+    return wrong.getMessage() + ": " + query + " gave " + start;
+  }
+}

@@ -1,0 +1,26 @@
+package io.varve.bench.check;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one query went, apart from its rows. Times are nanoseconds since the first live event.
+ *
+ * @param due when the query was scheduled, which is where its latency counts from
+ * @param error why there is no answer, or null if there is one
+ * @param commit the snapshot that the answer names, or -1
+ * @param rowsSent how many events had been sent when the answer arrived
+ */
+public record Receipt(
+    long due,
+    long sent,
+    long done,
+    @Nullable String error,
+    long commit,
+    boolean stale,
+    boolean partial,
+    int rowsSent) {
+
+  public boolean failed() {
+    return error != null;
+  }
+}

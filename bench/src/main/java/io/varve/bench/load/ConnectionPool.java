@@ -1,0 +1,199 @@
+package io.varve.bench.load;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One I/O thread's connections to one router, each with at most one query in flight. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+final class ConnectionPool {
+  /** Calls beyond this wait here, and the wait counts in their latency. */
+  private static final int MAX_CONNECTIONS = 512;
+
+  /** Opened ahead, so that an ordinary burst does not pay for a handshake. */
+  private static final int READY_CONNECTIONS = 16;
+
+  private static final int MAX_ANSWER_BYTES = 64 << 20;
+  private static final Duration SHUNNED_FOR = Duration.ofMillis(200);
+
+  /** What the pool's owner does at each turn in a call's life. */
+  interface Owner {
+    FullHttpRequest request(Call call, Router router);
+
+    void answered(Call call, Router router, FullHttpResponse response);
+
+    void broke(Call call, String why);
+
+    void timedOut(Call call);
+  }
+
+  private final Router router;
+  private final Owner owner;
+  private final RunClock clock;
+  private final Bootstrap bootstrap;
+  private final Deque<Connection> idle = new ArrayDeque<>();
+  private final Set<Connection> busy = new HashSet<>();
+  private final Deque<Call> waiting = new ArrayDeque<>();
+  private int connecting;
+  private long shunnedUntil;
+
+  ConnectionPool(Router router, Owner owner, RunClock clock, EventLoop loop) {
+    this.router = router;
+    this.owner = owner;
+    this.clock = clock;
+    this.bootstrap =
+        new Bootstrap()
+            .group(loop)
+            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+            .option(ChannelOption.TCP_NODELAY, true)
+            .remoteAddress(router.address().getHost(), router.address().getPort())
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel
+                        .pipeline()
+                        .addLast(new HttpClientCodec())
+                        .addLast(new HttpObjectAggregator(MAX_ANSWER_BYTES))
+                        .addLast(new Connection(channel));
+                  }
+                });
+  }
+
+  /** How many calls are out, or a great many if the router has just failed. */
+  int load() {
+    return clock.now() < shunnedUntil ? Integer.MAX_VALUE : busy.size() + waiting.size();
+  }
+
+  void send(Call call) {
+    Connection connection = idle.pollLast();
+    if (connection != null) {
+      connection.write(call);
+      return;
+    }
+    waiting.add(call);
+    if (busy.size() + connecting < MAX_CONNECTIONS) {
+      connect();
+    }
+  }
+
+  /** Gives up the calls that were due before {@code cutoff}, and tops up the ready connections. */
+  void tend(long cutoff) {
+    while (!waiting.isEmpty() && waiting.getFirst().due < cutoff) {
+      owner.timedOut(waiting.removeFirst());
+    }
+    List.copyOf(busy).forEach(connection -> connection.abandonIfDueBefore(cutoff));
+    int wanted = Math.min(MAX_CONNECTIONS, READY_CONNECTIONS + waiting.size());
+    for (int open = idle.size() + busy.size() + connecting; open < wanted; open++) {
+      connect();
+    }
+  }
+
+  private void connect() {
+    connecting++;
+    bootstrap
+        .connect()
+        .addListener(attempt -> {
+          connecting--;
+          if (!attempt.isSuccess()) {
+            shun();
+            List<Call> stranded = List.copyOf(waiting);
+            waiting.clear();
+            stranded.forEach(call -> owner.broke(call, "cannot connect"));
+          }
+        });
+  }
+
+  private void shun() {
+    router.broke();
+    shunnedUntil = clock.now() + SHUNNED_FOR.toNanos();
+  }
+
+  private final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
+    private final Channel channel;
+    private @Nullable Call call;
+
+    Connection(Channel channel) {
+      this.channel = channel;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      takeNext();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+      Call answered = release();
+      if (answered != null) {
+        owner.answered(answered, router, response);
+        takeNext();
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      Call lost = release();
+      if (idle.remove(this) || lost != null) {
+        shun();
+      }
+      if (lost != null) {
+        owner.broke(lost, "connection closed");
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      channel.close();
+    }
+
+    void write(Call next) {
+      call = next;
+      busy.add(this);
+      channel.writeAndFlush(owner.request(next, router), channel.voidPromise());
+    }
+
+    void abandonIfDueBefore(long cutoff) {
+      Call current = call;
+      if (current != null && current.due < cutoff) {
+        release();
+        channel.close();
+        owner.timedOut(current);
+      }
+    }
+
+    private @Nullable Call release() {
+      Call released = call;
+      call = null;
+      busy.remove(this);
+      return released;
+    }
+
+    private void takeNext() {
+      Call next = waiting.poll();
+      if (next == null) {
+        idle.addLast(this);
+      } else {
+        write(next);
+      }
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package io.varve.bench.load;
+
+import io.varve.bench.check.Checker;
+import io.varve.bench.check.Ledger;
+import io.varve.bench.rig.KafkaBroker;
+import io.varve.bench.workload.Dimension;
+import io.varve.bench.workload.Events;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A workload running against a target: events, probes and replaces from the start, and dashboard
+ * queries at whatever rate is set. Benchmarks and fault tests both use it the same way:
+ *
+ * {@snippet :
+ * target.loadHistory();
+ * try (Load load = Load.start(events, plan)) {
+ *   load.queries().setRate(1500);
+ *   load.runFor(duration);
+ *   load.finish();
+ *   assert load.ledger().findings().wrong().isEmpty();
+ * }
+ * }
+ */
+public final class Load implements AutoCloseable {
+  private static final Duration SAMPLE_GAP = Duration.ofMillis(10);
+  private static final Duration CHECK_GAP = Duration.ofMillis(200);
+
+  /** How long the final totals wait for the last events, if no more are being committed. */
+  private static final Duration STALL_LIMIT = Duration.ofSeconds(60);
+
+  /**
+   * How to drive a target.
+   *
+   * @param broker the Kafka broker to send events through, or null to push them over HTTP
+   * @param tasks how many tasks read the topic
+   * @param backfillCurrentHour whether backfills reach into the hour being written
+   */
+  public record Plan(
+      Target target,
+      @Nullable String broker,
+      int tasks,
+      Duration replaceEvery,
+      boolean backfillCurrentHour,
+      long seed,
+      DoubleSupplier workerCpuSeconds) {}
+
+  private final Ledger ledger;
+  private final RunClock clock = new RunClock();
+  private final Queue<Span> pushWaits = new ConcurrentLinkedQueue<>();
+  private final Feed feed;
+  private final EventPump pump;
+  private final QueryDriver queries;
+  private final Prober prober;
+  private final ReplaceDriver replaces;
+  private final Crew crew = new Crew();
+  private final Crew sampler = new Crew();
+
+  private Load(Events events, Plan plan, String topic) {
+    SplittableRandom random = new SplittableRandom(plan.seed()).split();
+    Target target = plan.target();
+    String broker = plan.broker();
+    ledger = new Ledger(events);
+    feed =
+        broker == null
+            ? new PushFeed(ledger, clock, target.appenders(), pushWaits)
+            : new KafkaFeed(ledger, clock, broker, topic, target);
+    pump = new EventPump(ledger, clock, feed);
+    queries = new QueryDriver(ledger, clock, target.routers(), random.split());
+    prober = new Prober(ledger, clock, target.routers());
+    replaces = new ReplaceDriver(ledger, clock, plan, feed, random.split());
+    sampler.repeat("acknowledged", SAMPLE_GAP, () -> sample(broker == null));
+    crew.start("probes", () -> prober.run(crew, random));
+    crew.start("replaces", () -> replaces.run(crew));
+  }
+
+  /** Starts the clock, on a target that has its history. A Kafka feed gets a fresh topic. */
+  public static Load start(Events events, Plan plan) {
+    String topic = events.workload().table() + "-" + Long.toHexString(System.nanoTime());
+    if (plan.broker() != null) {
+      KafkaBroker.createTopic(plan.broker(), topic, events.layout().lanes());
+      plan.target().readTopic(plan.broker(), topic, plan.tasks());
+    }
+    return new Load(events, plan, topic);
+  }
+
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  public RunClock clock() {
+    return clock;
+  }
+
+  public QueryDriver queries() {
+    return queries;
+  }
+
+  public List<Turn> turns() {
+    return replaces.turns();
+  }
+
+  /** Each pushed batch, from its first sending to its acknowledgement. */
+  public List<Span> pushWaits() {
+    return List.copyOf(pushWaits);
+  }
+
+  /** Lets the load run, and fails early if a part of it has. */
+  public Span runFor(Duration duration) {
+    Span span = new Span(clock.now(), clock.now() + duration.toNanos());
+    while (clock.now() < span.end()) {
+      if (!clock.sleepUntil(Math.min(span.end(), clock.now() + CHECK_GAP.toNanos()))) {
+        throw new IllegalStateException("interrupted");
+      }
+      crew.check();
+      pump.check();
+      feed.check();
+    }
+    return span;
+  }
+
+  /**
+   * Stops the load, waits for running replaces and for the last events to be committed, and checks
+   * every answer and the final totals. What is wrong is in the ledger's findings afterwards.
+   */
+  public Checker finish() {
+    queries.drain();
+    crew.finish();
+    pump.finish();
+    awaitCommitted();
+    for (int key = 0; key < Dimension.PROBE_KEYS; key++) {
+      prober.probe(key, ledger.events().span(clock.now()));
+    }
+    Prober.Asked totals = prober.totals();
+    sampler.finish();
+    Checker checker = new Checker(ledger);
+    checker.checkTotals(totals.receipt(), totals.body());
+    checker.checkAnswers();
+    return checker;
+  }
+
+  @Override
+  public void close() {
+    crew.close();
+    sampler.close();
+    pump.close();
+    queries.close();
+    feed.close();
+  }
+
+  private void sample(boolean acknowledgedIsCommitted) {
+    long now = clock.now();
+    ledger.sampleAcknowledged(now);
+    if (acknowledgedIsCommitted) {
+      ledger.committed().advance(now, ledger.acknowledged().latest());
+    }
+  }
+
+  private void awaitCommitted() {
+    long most = -1;
+    long deadline = clock.now() + STALL_LIMIT.toNanos();
+    while (most < ledger.sent() && clock.now() < deadline && clock.sleep(CHECK_GAP)) {
+      long rows = prober.committedRows();
+      if (rows > most) {
+        most = rows;
+        deadline = clock.now() + STALL_LIMIT.toNanos();
+      }
+    }
+    if (most >= ledger.sent()) {
+      ledger.committed().advance(clock.now(), ledger.sent());
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package io.varve.bench.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import io.varve.bench.check.Ledger;
+import io.varve.bench.check.Receipt;
+import io.varve.bench.workload.Events;
+import io.varve.bench.workload.QueryMix;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * One I/O thread's share of the dashboard queries. It keeps a Poisson schedule of its own, since
+ * such schedules add up to one, so no query crosses threads before its answer has been timed.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Timers end with their loop.
+final class QueryLoop implements ConnectionPool.Owner {
+  private static final int TEND_MILLIS = 50;
+  private static final int MAX_ERROR_BYTES = 300;
+
+  /** What all loops share. */
+  record Shared(
+      Ledger ledger,
+      RunClock clock,
+      List<Router> routers,
+      Executor recorder,
+      AtomicInteger unrecorded) {}
+
+  private final Shared shared;
+  private final Events events;
+  private final RunClock clock;
+  private final EventLoop loop;
+  private final SplittableRandom random;
+  private final QueryMix mix;
+  private final List<ConnectionPool> pools;
+  private int schedule;
+  private int turn;
+
+  QueryLoop(Shared shared, EventLoop loop, SplittableRandom random) {
+    this.shared = shared;
+    this.events = shared.ledger().events();
+    this.clock = shared.clock();
+    this.loop = loop;
+    this.random = random;
+    this.mix = new QueryMix(events.workload(), events.layout());
+    this.pools =
+        shared.routers().stream().map(to -> new ConnectionPool(to, this, clock, loop)).toList();
+    loop.scheduleAtFixedRate(this::tend, 0, TEND_MILLIS, MILLISECONDS);
+  }
+
+  /** Returns once the old schedule has ended. */
+  void setRate(double perSecond) {
+    loop.submit(
+            () -> {
+              schedule++;
+              if (perSecond > 0) {
+                double meanGap = 1e9 / perSecond;
+                tick(schedule, clock.now() + gap(meanGap), meanGap);
+              }
+            })
+        .syncUninterruptibly();
+  }
+
+  private void tick(int itsSchedule, long firstDue, double meanGap) {
+    if (itsSchedule != schedule) {
+      return;
+    }
+    long due = firstDue;
+    for (long now = clock.now(); due <= now; due += gap(meanGap)) {
+      shared.unrecorded().incrementAndGet();
+      dispatch(new Call(mix.draw(random, events.layout().clock(due)), due));
+    }
+    long next = due;
+    loop.schedule(() -> tick(itsSchedule, next, meanGap), next - clock.now(), NANOSECONDS);
+  }
+
+  private long gap(double mean) {
+    return (long) (random.nextExponential() * mean);
+  }
+
+  /** Picks the router with the fewest queries out, as a load balancer would. */
+  private void dispatch(Call call) {
+    turn = (turn + 1) % pools.size();
+    ConnectionPool best = pools.get(turn);
+    for (int i = 1; i < pools.size(); i++) {
+      ConnectionPool other = pools.get((turn + i) % pools.size());
+      best = other.load() < best.load() ? other : best;
+    }
+    call.attempts++;
+    best.send(call);
+  }
+
+  private void tend() {
+    long cutoff = clock.now() - QueryDriver.TIMEOUT.toNanos();
+    pools.forEach(pool -> pool.tend(cutoff));
+  }
+
+  @Override
+  public FullHttpRequest request(Call call, Router router) {
+    String json = "{\"query\":\"" + call.query.sql(events.workload()) + "\"}";
+    ByteBuf body = ByteBufUtil.writeAscii(ByteBufAllocator.DEFAULT, json);
+    var request =
+        new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/druid/v2/sql", body);
+    request
+        .headers()
+        .add(HttpHeaderNames.HOST, router.address().getAuthority())
+        .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+    call.seen = router.seen();
+    call.sent = clock.now();
+    return request;
+  }
+
+  @Override
+  public void answered(Call call, Router router, FullHttpResponse response) {
+    long done = clock.now();
+    byte[] body = ByteBufUtil.getBytes(response.content());
+    int status = response.status().code();
+    if (status != 200 || response.decoderResult().isFailure()) {
+      fail(call, status + " " + new String(body, 0, Math.min(body.length, MAX_ERROR_BYTES), UTF_8));
+      return;
+    }
+    HttpHeaders headers = response.headers();
+    long commit = Long.parseLong(headers.get("X-Varve-Commit", "-1"));
+    boolean stale = headers.contains("X-Varve-Stale");
+    boolean partial = headers.contains("X-Varve-Live");
+    Ledger ledger = shared.ledger();
+    var receipt =
+        new Receipt(call.due, call.sent, done, null, commit, stale, partial, ledger.sent());
+    if (router.wentBack(call.seen, commit)) {
+      ledger.findings().wrong(receipt, () -> "the commit went back from " + call.seen.commit());
+    }
+    record(call, receipt, body);
+  }
+
+  @Override
+  public void broke(Call call, String why) {
+    if (call.attempts < pools.size()) {
+      dispatch(call);
+    } else {
+      fail(call, why);
+    }
+  }
+
+  @Override
+  public void timedOut(Call call) {
+    fail(call, "no answer in " + QueryDriver.TIMEOUT.toSeconds() + " s");
+  }
+
+  private void fail(Call call, String why) {
+    record(
+        call, new Receipt(call.due, call.sent, clock.now(), why, -1, false, false, 0), new byte[0]);
+  }
+
+  private void record(Call call, Receipt receipt, byte[] body) {
+    shared
+        .recorder()
+        .execute(() -> {
+          shared.ledger().add(call.query, receipt, body);
+          shared.unrecorded().decrementAndGet();
+        });
+  }
+}

@@ -1,0 +1,106 @@
+package io.varve.bench.load;
+
+import static io.varve.bench.workload.Layout.HOUR;
+
+import io.varve.base.Interval;
+import io.varve.bench.check.Backfill;
+import io.varve.bench.check.Ledger;
+import io.varve.bench.load.Target.Rewritten;
+import io.varve.bench.workload.Events;
+import io.varve.bench.workload.Grain;
+import io.varve.bench.workload.Layout;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+
+/** Starts a replace at each turn, and tells the ledger exactly which events a backfill rewrote. */
+final class ReplaceDriver {
+  private static final int MAX_BACKFILL_HOURS = 3;
+
+  /** How long a system that names no commits may take to serve a finished backfill. */
+  private static final Duration HANDOFF = Duration.ofSeconds(60);
+
+  private final Ledger ledger;
+  private final Layout layout;
+  private final RunClock clock;
+  private final Load.Plan plan;
+  private final Feed feed;
+  private final SplittableRandom random;
+  private final Queue<Interval> running = new ConcurrentLinkedQueue<>();
+  private final Queue<Turn> turns = new ConcurrentLinkedQueue<>();
+
+  ReplaceDriver(Ledger ledger, RunClock clock, Load.Plan plan, Feed feed, SplittableRandom random) {
+    this.ledger = ledger;
+    this.layout = ledger.events().layout();
+    this.clock = clock;
+    this.plan = plan;
+    this.feed = feed;
+    this.random = random;
+  }
+
+  /** Takes turns until the crew stops. The first is half a gap in. */
+  void run(Crew crew) {
+    long gap = plan.replaceEvery().toNanos();
+    for (int turn = 0; crew.rest(Duration.ofNanos(gap / 2 + turn * gap - clock.now())); turn++) {
+      Turn.Kind kind = Turn.Kind.values()[turn % Turn.Kind.values().length];
+      Interval hours = hours(kind);
+      int generation = turn;
+      if (running.stream().anyMatch(hours::overlaps)) {
+        turns.add(new Turn(kind, hours, new Span(clock.now(), clock.now()), null, 0));
+      } else {
+        running.add(hours);
+        crew.start("replace-" + turn, () -> replace(kind, hours, generation));
+      }
+    }
+  }
+
+  List<Turn> turns() {
+    return List.copyOf(turns);
+  }
+
+  private Interval hours(Turn.Kind kind) {
+    long current = Grain.HOUR.floor(layout.clock(clock.now()));
+    if (kind == Turn.Kind.COMPACT_CURRENT) {
+      return new Interval(current, current + HOUR);
+    } else if (layout.denseRows() > 0) {
+      return layout.denseHour();
+    } else if (kind == Turn.Kind.COMPACT_OLD) {
+      long start = layout.historyStart() + random.nextInt(layout.historyHours()) * HOUR;
+      return new Interval(start, start + HOUR);
+    }
+    int count = 1 + random.nextInt(MAX_BACKFILL_HOURS);
+    long end = current - random.nextInt(Events.RECENT_HOURS - count) * HOUR;
+    return new Interval(end - count * HOUR, plan.backfillCurrentHour() ? current + HOUR : end);
+  }
+
+  private void replace(Turn.Kind kind, Interval hours, int generation) {
+    boolean backfill = kind == Turn.Kind.BACKFILL;
+    double cpu = plan.workerCpuSeconds().getAsDouble();
+    long start = clock.now();
+    Rewritten result =
+        backfill ? plan.target().backfill(hours, generation) : plan.target().compact(hours);
+    Span span = new Span(start, clock.now());
+    if (backfill && result.error() == null) {
+      ledger.add(describe(hours, generation, span, result));
+    }
+    turns.add(new Turn(kind, hours, span, result, plan.workerCpuSeconds().getAsDouble() - cpu));
+    running.remove(hours);
+  }
+
+  private Backfill describe(Interval hours, int generation, Span span, Rewritten result) {
+    JsonNode positions = result.positions();
+    int[] surely = new int[layout.lanes()];
+    int[] perhaps = new int[layout.lanes()];
+    IntStream.range(0, layout.lanes())
+        .forEach(lane -> {
+          surely[lane] = positions == null ? layout.historyRows() : feed.cut(lane, positions);
+          perhaps[lane] = positions == null ? ledger.sent() : surely[lane];
+        });
+    long settled = span.end() + HANDOFF.toNanos();
+    return new Backfill(hours, generation, result.commit(), span.start(), settled, surely, perhaps);
+  }
+}

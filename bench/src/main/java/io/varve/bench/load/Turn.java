@@ -1,0 +1,25 @@
+package io.varve.bench.load;
+
+import io.varve.base.Interval;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One turn of the replace schedule.
+ *
+ * @param result null if the turn was skipped because its hours were still being replaced
+ * @param workerCpuSeconds what all workers used meanwhile, background merges included
+ */
+public record Turn(
+    Kind kind,
+    Interval hours,
+    Span span,
+    Target.@Nullable Rewritten result,
+    double workerCpuSeconds) {
+
+  /** The kinds, in the order that they take turns. */
+  public enum Kind {
+    COMPACT_CURRENT,
+    BACKFILL,
+    COMPACT_OLD
+  }
+}

@@ -1,0 +1,175 @@
+package io.varve.bench.load;
+
+import io.varve.base.Interval;
+import io.varve.bench.rig.Processes;
+import io.varve.bench.rig.VarveClient;
+import io.varve.bench.rig.VarveClient.Reply;
+import io.varve.bench.workload.Events;
+import io.varve.bench.workload.Layout;
+import io.varve.bench.workload.RowText;
+import io.varve.bench.workload.Sql;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import tools.jackson.databind.JsonNode;
+
+/** A Varve cluster, driven through its public API. */
+public final class VarveTarget implements Target {
+  /** The name of the stream that reads the topic. */
+  static final String STREAM = "events";
+
+  /** About 17 MB of CSV, well under the limit of a batch. */
+  private static final int MAX_BATCH_ROWS = 250_000;
+
+  private static final int MAX_LOADERS = 24;
+  private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(12);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration BULK_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration JOB_LIMIT = Duration.ofMinutes(15);
+
+  private final Events events;
+  private final List<URI> routers;
+  private final List<URI> appenders;
+  private final Endpoints control;
+  private final Endpoints watcher;
+  private final String tablePath;
+
+  public VarveTarget(Events events, List<URI> routers, List<URI> appenders) {
+    this.events = events;
+    this.routers = routers;
+    this.appenders = appenders;
+    this.control = new Endpoints(routers, 0, CONTROL_TIMEOUT);
+    this.watcher = new Endpoints(routers, 0, PROGRESS_TIMEOUT);
+    this.tablePath = "/v1/tables/" + events.workload().table();
+  }
+
+  @Override
+  public List<URI> routers() {
+    return routers;
+  }
+
+  @Override
+  public List<URI> appenders() {
+    return appenders;
+  }
+
+  @Override
+  public void loadHistory() {
+    if (control.once(client -> client.send("GET", tablePath, "")).ok()) {
+      throw new IllegalStateException(tablePath + " exists already: name another with --table");
+    }
+    control.call(client -> client.send("PUT", tablePath, events.workload().tableSpec()));
+    long commit = appendHistory();
+    if (events.layout().denseRows() > 0) {
+      Rewritten compacted = compact(events.layout().denseHour());
+      if (compacted.error() != null) {
+        throw new IllegalStateException("cannot compact the dense hour: " + compacted.error());
+      }
+      commit = compacted.commit();
+    }
+    Map<String, ?> context = Map.of("minCommit", commit, "timeout", BULK_TIMEOUT.toMillis());
+    new Endpoints(routers, 0, BULK_TIMEOUT)
+        .call(client -> client.sql(Sql.totals(events.workload()), context));
+  }
+
+  @Override
+  public void readTopic(String broker, String topic, int tasks) {
+    new VarveClient(routers.getFirst())
+        .putStream(events.workload().table(), STREAM, broker, topic, tasks);
+    Processes.await(
+        "the stream's partitions",
+        BULK_TIMEOUT,
+        () -> progress().size() == events.layout().lanes());
+  }
+
+  @Override
+  public List<JsonNode> progress() {
+    try {
+      Reply reply =
+          watcher.once(client -> client.send("GET", tablePath + "/streams/" + STREAM, ""));
+      return reply.ok() ? reply.json().path("partitions").valueStream().toList() : List.of();
+    } catch (UncheckedIOException e) {
+      return List.of();
+    }
+  }
+
+  @Override
+  public Rewritten compact(Interval hours) {
+    return await(control.post(tablePath + "/compact", Map.of("interval", hours.toString())), hours);
+  }
+
+  @Override
+  public Rewritten backfill(Interval hours, int generation) {
+    String sql = Sql.backfill(events.workload(), hours, generation);
+    String requestId = events.workload().table() + "-" + System.nanoTime();
+    return await(control.post("/v1/sql/task", Map.of("query", sql, "requestId", requestId)), hours);
+  }
+
+  @Override
+  public List<JsonNode> segments(Interval hours) {
+    return control
+        .get(tablePath + "/timeline?interval=" + hours)
+        .json()
+        .path("segments")
+        .valueStream()
+        .filter(segment -> segment.path("state").asString().equals("committed"))
+        .toList();
+  }
+
+  private Rewritten await(Reply submitted, Interval hours) {
+    String path = "/v1/jobs/" + submitted.json().path("job").asString();
+    Processes.await(
+        path,
+        JOB_LIMIT,
+        () -> control.get(path).json().path("state").asString().matches("succeeded|failed"));
+    JsonNode job = control.get(path).json();
+    if (job.path("state").asString().equals("failed")) {
+      return Rewritten.failed(job.path("error").toString());
+    }
+    return new Rewritten(
+        null,
+        job.required("commit").asLong(),
+        job.required("positions"),
+        job.path("upgraded").asLong(-1),
+        job.path("carried").asLong(-1),
+        segments(hours).stream().mapToLong(segment -> segment.path("rows").asLong(0)).sum());
+  }
+
+  /** Appends history from several producers at once, and returns the last commit. */
+  private long appendHistory() {
+    Layout layout = events.layout();
+    int batchRows = MAX_BATCH_ROWS / layout.rowsPerHour() * layout.rowsPerHour();
+    int step = batchRows == 0 ? MAX_BATCH_ROWS : batchRows;
+    RowText csv = RowText.csv(events);
+    AtomicInteger batches = new AtomicInteger();
+    AtomicLong lastCommit = new AtomicLong();
+    int loaders = Math.min(MAX_LOADERS, Runtime.getRuntime().availableProcessors());
+    try (Crew crew = new Crew()) {
+      for (int i = 0; i < Math.min(loaders, 2 * appenders.size() + 2); i++) {
+        String path = tablePath + "/append?producer=history-" + i + "&seq=";
+        Endpoints node = new Endpoints(appenders, i, BULK_TIMEOUT);
+        crew.start(
+            "history",
+            () -> {
+              long first;
+              for (int seq = 0;
+                  (first = (long) batches.getAndIncrement() * step) < layout.historyRows();
+                  seq++) {
+                byte[] rows =
+                    csv.batch((int) first, (int) Math.min(first + step, layout.historyRows()));
+                String target = path + seq;
+                Reply reply =
+                    node.call(client -> client.send("POST", target, VarveClient.CSV, rows));
+                lastCommit.accumulateAndGet(reply.json().path("commit").asLong(), Math::max);
+              }
+            });
+      }
+      crew.finish();
+    }
+    return lastCommit.get();
+  }
+}

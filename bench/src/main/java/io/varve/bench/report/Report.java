@@ -1,0 +1,94 @@
+package io.varve.bench.report;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The figures of one run. Unless said otherwise they cover the timed part alone.
+ *
+ * @param faultsOfRun why the run does not count; empty if it does
+ * @param checked dashboard and probe answers that were checked, over the whole run
+ * @param wrong wrong answers over the whole run, the final totals included
+ * @param inDenseHour each query's latency with windows that start in the dense hour
+ * @param aroundReplaces queries due within half a second of a replace's commit
+ * @param sendLag how long after its scheduled time the generator sent a query
+ * @param capacity the highest rate that passed, or 0
+ */
+public record Report(
+    Map<String, Object> settings,
+    List<String> faultsOfRun,
+    int checked,
+    int wrong,
+    List<String> wrongExamples,
+    Phase timed,
+    Map<String, Latency> byQuery,
+    Map<String, Latency> inDenseHour,
+    Latency aroundReplaces,
+    Latency sendLag,
+    Map<String, Long> errors,
+    Latency commitDelay,
+    Latency pushWait,
+    List<Replace> replaces,
+    Storage storage,
+    List<Moment> trend,
+    List<Fault> faults,
+    List<Phase> ladder,
+    int capacity) {
+
+  /**
+   * A stretch at one query rate.
+   *
+   * @param late answers without an event that was acknowledged 5 s before they were asked for
+   */
+  public record Phase(
+      int rate,
+      double seconds,
+      Latency latency,
+      long failed,
+      long stale,
+      long partial,
+      long late,
+      long eventsPerSecond,
+      double visibleP50,
+      double visibleP99,
+      double visibleMax,
+      Map<String, Resources.Usage> usage) {}
+
+  /** One turn of the replace schedule, over the whole run. A figure of -1 is unknown. */
+  public record Replace(
+      String kind,
+      String hours,
+      double atSeconds,
+      double seconds,
+      boolean skipped,
+      @Nullable String error,
+      long upgraded,
+      long carried,
+      long rows,
+      long rowsPerCpuSecond) {}
+
+  /** The visible committed segments, and the files of object storage with what awaits deletion. */
+  public record Storage(int segments, long rows, double bytesPerRow, long objectMiB) {}
+
+  /** The state at one time, and the latency since the moment before. */
+  public record Moment(long atSeconds, double p99, long memoryMiB, int segments, long objectMiB) {}
+
+  /**
+   * A node killed or paused, and the 10 s after. A time of -1 was not seen to end.
+   *
+   * @param commitGapMillis the longest time without an acknowledged append
+   * @param readAgainMillis until every partition had been read past what was sent at the fault
+   */
+  public record Fault(
+      String action,
+      String node,
+      double atSeconds,
+      Phase after,
+      long commitGapMillis,
+      long readAgainMillis) {}
+
+  public boolean counts() {
+    return faultsOfRun.isEmpty();
+  }
+}

@@ -1,0 +1,167 @@
+package io.varve.bench.rig;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fresh folder and the processes that one run starts in it. Closing it, or the JVM's exit, stops
+ * them all and deletes their data.
+ */
+public final class Rig implements AutoCloseable {
+  private static final int CLUSTER_PORT_OFFSET = 10;
+
+  private final Path dir;
+  private final boolean keep;
+  private final @Nullable Integer port;
+  private final PrintWriter out;
+  private final Thread onExit = new Thread(this::stop);
+  private @Nullable KafkaBroker kafka;
+  private @Nullable LocalCluster cluster;
+  private boolean keepLogs;
+  private boolean stopped;
+
+  /**
+   * Makes a folder of its own under {@code parent}, so that it never deletes another's files.
+   *
+   * @param port the first port to use, or null for free ones
+   */
+  public Rig(@Nullable Path parent, boolean keep, @Nullable Integer port, PrintWriter out) {
+    // Where it exists, /var/tmp is on disk, and /tmp may be in memory.
+    Path temporary =
+        Path.of(
+            Files.isWritable(Path.of("/var/tmp"))
+                ? "/var/tmp"
+                : System.getProperty("java.io.tmpdir"));
+    try {
+      Path under = Files.createDirectories(parent == null ? temporary : parent);
+      this.dir = Files.createTempDirectory(under, "varve-run-").toAbsolutePath();
+    } catch (IOException e) {
+      throw new IllegalArgumentException("cannot make a folder for the run: " + e, e);
+    }
+    this.keep = keep;
+    this.port = port;
+    this.out = out;
+    Runtime.getRuntime().addShutdownHook(onExit);
+  }
+
+  public Path dir() {
+    return dir;
+  }
+
+  /** Starts a broker, and returns its address. */
+  public synchronized String startKafka() {
+    Path home = dir.resolve("kafka");
+    kafka = port == null ? KafkaBroker.start(home) : KafkaBroker.start(home, port);
+    out.println("Kafka is at " + kafka.address());
+    return kafka.address();
+  }
+
+  public synchronized LocalCluster startCluster(LocalCluster.Shape shape) {
+    Path home = dir.resolve("cluster");
+    cluster =
+        port == null
+            ? LocalCluster.up(home, shape)
+            : LocalCluster.up(home, port + CLUSTER_PORT_OFFSET, shape);
+    out.println("the cluster is at " + cluster.client().base() + ", in " + home);
+    return cluster;
+  }
+
+  public synchronized Optional<KafkaBroker> kafka() {
+    return Optional.ofNullable(kafka);
+  }
+
+  public synchronized Optional<LocalCluster> cluster() {
+    return Optional.ofNullable(cluster);
+  }
+
+  /** The HTTP addresses of the cluster's nodes of one role. */
+  public List<URI> addresses(String role) {
+    return cluster().orElseThrow().nodes(role).stream().map(LocalCluster.Node::http).toList();
+  }
+
+  /** The size of the cluster's object storage, or 0 without a cluster. */
+  public long objectBytes() {
+    AtomicLong total = new AtomicLong();
+    cluster().ifPresent(own -> walk(own.objects(), (_, size) -> total.addAndGet(size)));
+    return total.get();
+  }
+
+  /** Whether to leave the log files behind, to show why something went wrong. */
+  public synchronized void keepLogs(boolean wanted) {
+    keepLogs = wanted;
+  }
+
+  @Override
+  public void close() {
+    stop();
+    try {
+      Runtime.getRuntime().removeShutdownHook(onExit);
+    } catch (IllegalStateException e) {
+      // The JVM is exiting already, and the hook finds nothing left to stop.
+    }
+  }
+
+  private synchronized void stop() {
+    if (stopped) {
+      return;
+    }
+    stopped = true;
+    try {
+      cluster().ifPresent(LocalCluster::close);
+    } finally {
+      kafka().ifPresent(KafkaBroker::close);
+    }
+    if (keep) {
+      out.println("data and logs are kept in " + dir);
+    } else if (keepLogs) {
+      walk(dir, (file, _) -> deleteUnlessLog(file));
+      out.println("logs are kept in " + dir);
+    } else {
+      Processes.deleteTree(dir);
+    }
+  }
+
+  private void deleteUnlessLog(Path file) throws IOException {
+    if (!file.toString().endsWith(".log") || file.startsWith(dir.resolve("kafka/data"))) {
+      Files.delete(file);
+    }
+  }
+
+  private interface Visitor {
+    void visit(Path file, long size) throws IOException;
+  }
+
+  /** Visits each file, passing over those that a running node deletes meanwhile. */
+  private static void walk(Path root, Visitor visitor) {
+    try {
+      Files.walkFileTree(
+          root,
+          new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes its)
+                throws IOException {
+              visitor.visit(file, its.size());
+              return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException gone) {
+              return FileVisitResult.CONTINUE;
+            }
+          });
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

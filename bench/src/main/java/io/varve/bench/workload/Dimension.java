@@ -1,0 +1,94 @@
+package io.varve.bench.workload;
+
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A column with a finite set of values. The generator and the checker know a value by its code. */
+public final class Dimension {
+  /** The key dimension has this many extra values, which only probe rows take. */
+  public static final int PROBE_KEYS = 8;
+
+  private final String name;
+  private final String type;
+  private final Distribution distribution;
+  private final boolean perKey;
+  private final @Nullable String[] texts;
+  private final Object2IntOpenHashMap<@Nullable String> codes = new Object2IntOpenHashMap<>();
+
+  private Dimension(
+      String name,
+      String type,
+      Distribution distribution,
+      boolean perKey,
+      int size,
+      IntFunction<@Nullable String> text) {
+    this.name = name;
+    this.type = type;
+    this.distribution = distribution;
+    this.perKey = perKey;
+    this.texts = new String[size];
+    codes.defaultReturnValue(-1);
+    for (int code = 0; code < size; code++) {
+      texts[code] = text.apply(code);
+      codes.put(texts[code], code);
+    }
+  }
+
+  /** A column of the given table type. Its texts are distinct, and need no escaping. */
+  public static Dimension of(
+      String name, String type, Distribution values, IntFunction<@Nullable String> text) {
+    return new Dimension(name, type, values, false, values.size(), text);
+  }
+
+  /** The column that tells one customer's rows from another's. */
+  public static Dimension key(
+      String name, String type, Distribution values, IntFunction<@Nullable String> text) {
+    return new Dimension(name, type, values, false, values.size() + PROBE_KEYS, text);
+  }
+
+  /** A long column in which each key has values of its own, as an advertiser has campaigns. */
+  public static Dimension perKey(String name, Dimension key, Distribution values) {
+    int size = key.size() * values.size();
+    return new Dimension(name, "long", values, true, size, code -> Integer.toString(code + 1));
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public String type() {
+    return type;
+  }
+
+  /** How many codes there are. */
+  public int size() {
+    return texts.length;
+  }
+
+  public boolean isPerKey() {
+    return perKey;
+  }
+
+  public boolean isString() {
+    return type.equals("string");
+  }
+
+  /** The code that these random bits stand for, in a row or query with the given key. */
+  public int draw(long bits, int key) {
+    return distribution.draw(bits) + (perKey ? key * distribution.size() : 0);
+  }
+
+  public @Nullable String text(int code) {
+    return texts[code];
+  }
+
+  /** The code of a value as an answer spells it, or -1 if no row can hold it. */
+  public int code(@Nullable String text) {
+    return codes.getInt(text);
+  }
+
+  public String sqlLiteral(int code) {
+    return isString() ? "'" + texts[code] + "'" : String.valueOf(texts[code]);
+  }
+}

@@ -1,0 +1,52 @@
+package io.varve.bench.workload;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/** A weighted choice among 0 to n - 1 that costs one table lookup (Walker's alias method). */
+public final class Distribution {
+  private final float[] keep;
+  private final int[] alias;
+
+  private Distribution(double[] weights) {
+    int size = weights.length;
+    double mean = Arrays.stream(weights).sum() / size;
+    double[] fill = Arrays.stream(weights).map(weight -> weight / mean).toArray();
+    keep = new float[size];
+    alias = IntStream.range(0, size).toArray();
+    IntArrayList under = new IntArrayList();
+    IntArrayList over = new IntArrayList();
+    for (int i = 0; i < size; i++) {
+      (fill[i] < 1 ? under : over).push(i);
+    }
+    while (!under.isEmpty() && !over.isEmpty()) {
+      int small = under.popInt();
+      int large = over.popInt();
+      keep[small] = (float) fill[small];
+      alias[small] = large;
+      fill[large] -= 1 - fill[small];
+      (fill[large] < 1 ? under : over).push(large);
+    }
+  }
+
+  public static Distribution weighted(double... weights) {
+    return new Distribution(weights);
+  }
+
+  /** Zipf's law, with 0 the most frequent. An exponent of 0 is uniform. */
+  public static Distribution zipf(int size, double exponent) {
+    return new Distribution(
+        IntStream.rangeClosed(1, size).mapToDouble(rank -> Math.pow(rank, -exponent)).toArray());
+  }
+
+  public int size() {
+    return keep.length;
+  }
+
+  /** The choice that these 64 random bits stand for. */
+  public int draw(long bits) {
+    int column = (int) (((bits >>> 32) * keep.length) >>> 32);
+    return (bits & 0xFFFFFF) * 0x1p-24f < keep[column] ? column : alias[column];
+  }
+}

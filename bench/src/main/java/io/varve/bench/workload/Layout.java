@@ -1,0 +1,76 @@
+package io.varve.bench.workload;
+
+import io.varve.base.Interval;
+import java.time.Duration;
+
+/**
+ * How many events there are, and when.
+ *
+ * @param currentHour the start of the hour that the event clock starts in; history ends there
+ * @param denseRows extra rows in the last hour of history
+ * @param lanes Kafka partitions or push producers: the units within which events keep their order
+ * @param probesPerLane probe rows a second in each lane
+ */
+public record Layout(
+    long currentHour,
+    int historyHours,
+    int rowsPerHour,
+    int denseRows,
+    int eventsPerSecond,
+    int lanes,
+    int probesPerLane) {
+
+  public static final long HOUR = Grain.HOUR.millis();
+
+  private static final Duration CLOCK_START = Duration.ofMinutes(20);
+
+  /** The checker packs a time's distance from the earliest into 33 bits. */
+  private static final int MAX_HISTORY_HOURS = 2_000;
+
+  public Layout {
+    require(
+        historyHours >= 1 && historyHours <= MAX_HISTORY_HOURS,
+        "history must be 1 to " + MAX_HISTORY_HOURS + " hours");
+    require(rowsPerHour >= 2 * Dimension.PROBE_KEYS, "an hour of history needs 16 rows or more");
+    require(denseRows >= 0, "the dense hour cannot have a negative number of rows");
+    require(lanes >= 1, "there must be at least one partition or producer");
+    require(eventsPerSecond >= 10 * lanes, "send 10 events a second or more for each partition");
+    require(
+        (long) historyHours * rowsPerHour + denseRows < Integer.MAX_VALUE,
+        "history must be under 2^31 rows");
+  }
+
+  /** The index of the first live event. */
+  public int historyRows() {
+    return historyHours * rowsPerHour + denseRows;
+  }
+
+  public long historyStart() {
+    return currentHour - historyHours * HOUR;
+  }
+
+  public Interval denseHour() {
+    return new Interval(currentHour - HOUR, currentHour);
+  }
+
+  /** What the event clock shows this long after the first live event. */
+  public long clock(long nanos) {
+    return currentHour + CLOCK_START.toMillis() + nanos / 1_000_000;
+  }
+
+  /** How many events, history included, are due this long after the first live event. */
+  public int dueBy(long nanos) {
+    return Math.toIntExact(historyRows() + nanos / 1_000 * eventsPerSecond / 1_000_000);
+  }
+
+  /** When a live event is due, in nanoseconds after the first. */
+  public long dueAt(int index) {
+    return (index - historyRows()) * 1_000_000_000L / eventsPerSecond;
+  }
+
+  private static void require(boolean condition, String message) {
+    if (!condition) {
+      throw new IllegalArgumentException(message);
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.varve.bench.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+
+/** Spells events as lines of JSON or CSV, with no allocation for a row. It is thread-safe. */
+public final class RowText {
+  private static final int MAX_ROW_BYTES = 1024;
+
+  /** A growing run of bytes, for one thread at a time. */
+  public static final class Buffer {
+    private byte[] bytes = new byte[2 * MAX_ROW_BYTES];
+    private int size;
+
+    public int size() {
+      return size;
+    }
+
+    /** Returns what was written, and empties the buffer. */
+    public byte[] take() {
+      byte[] taken = Arrays.copyOf(bytes, size);
+      size = 0;
+      return taken;
+    }
+
+    private void makeRoomForRow() {
+      if (size + MAX_ROW_BYTES > bytes.length) {
+        bytes = Arrays.copyOf(bytes, 2 * bytes.length);
+      }
+    }
+
+    private void put(byte[] text) {
+      System.arraycopy(text, 0, bytes, size, text.length);
+      size += text.length;
+    }
+
+    private void put(long positive) {
+      int digits = 1;
+      for (long limit = 10; limit <= positive; limit *= 10) {
+        digits++;
+      }
+      long rest = positive;
+      for (int at = size + digits - 1; at >= size; at--, rest /= 10) {
+        bytes[at] = (byte) ('0' + rest % 10);
+      }
+      size += digits;
+    }
+  }
+
+  private interface Field {
+    void write(int index, Buffer out);
+  }
+
+  private final boolean json;
+  private final List<String> names = new ArrayList<>();
+  private final List<Field> fields = new ArrayList<>();
+  private final byte[] end;
+
+  private RowText(Events events, boolean json) {
+    this.json = json;
+    Workload workload = events.workload();
+    addNumber(workload.columns().time(), events::time);
+    addNumber(workload.columns().id(), events::id);
+    workload.dimensions().forEach(dimension -> addDimension(dimension, events.codes(dimension)));
+    addNumber(workload.columns().source(), events::source);
+    addNumber(workload.measure().name(), events::measure);
+    addNumber(workload.columns().generation(), _ -> 0);
+    end = (json ? "}\n" : "\n").getBytes(UTF_8);
+  }
+
+  public static RowText json(Events events) {
+    return new RowText(events, true);
+  }
+
+  public static RowText csv(Events events) {
+    return new RowText(events, false);
+  }
+
+  public void write(int index, Buffer out) {
+    out.makeRoomForRow();
+    for (int i = 0; i < fields.size(); i++) {
+      fields.get(i).write(index, out);
+    }
+    out.put(end);
+  }
+
+  /** A whole file of the events from {@code first} up to {@code limit}; CSV gets its header. */
+  public byte[] batch(int first, int limit) {
+    Buffer out = new Buffer();
+    if (!json) {
+      out.put((String.join(",", names) + "\n").getBytes(UTF_8));
+    }
+    for (int index = first; index < limit; index++) {
+      write(index, out);
+    }
+    return out.take();
+  }
+
+  private void addNumber(String name, IntToLongFunction value) {
+    byte[] lead = lead(name).getBytes(UTF_8);
+    fields.add((index, out) -> {
+      out.put(lead);
+      out.put(value.applyAsLong(index));
+    });
+  }
+
+  private void addDimension(Dimension dimension, IntUnaryOperator codes) {
+    String lead = lead(dimension.name());
+    byte[][] texts =
+        IntStream.range(0, dimension.size())
+            .mapToObj(code -> (lead + spell(dimension, code)).getBytes(UTF_8))
+            .toArray(byte[][]::new);
+    fields.add((index, out) -> out.put(texts[codes.applyAsInt(index)]));
+  }
+
+  private String spell(Dimension dimension, int code) {
+    String text = dimension.text(code);
+    if (text == null) {
+      return json ? "null" : "";
+    }
+    return json && dimension.isString() ? '"' + text + '"' : text;
+  }
+
+  /** Registers the next column, and returns what comes before its value. */
+  private String lead(String name) {
+    boolean first = names.isEmpty();
+    names.add(name);
+    return json ? (first ? "{\"" : ",\"") + name + "\":" : first ? "" : ",";
+  }
+}
