@@ -8,6 +8,7 @@ import io.varve.cluster.RoleNode;
 import io.varve.router.api.ApiRoutes;
 import io.varve.router.ingest.IngestRoutes;
 import io.varve.router.scatter.Scatter;
+import io.varve.router.sql.SqlRoutes;
 import java.util.concurrent.ExecutorService;
 import java.util.random.RandomGenerator;
 
@@ -31,6 +32,7 @@ public final class RouterNode implements RoleNode {
             node.metrics());
     IngestRoutes.register(node, meta, queries::observe);
     ApiRoutes.install(node, meta, queries);
+    SqlRoutes.install(node, queries, meta.feed(), meta.metadata());
   }
 
   public static RoleNode start(NodeContext node) {

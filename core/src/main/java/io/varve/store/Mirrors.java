@@ -29,15 +29,13 @@ final class Mirrors {
     if (tasks == followed) {
       return;
     }
-    Set<String> streamsWithReaders = new HashSet<>();
-    followed.stream().filter(Mirrors::reads).forEach(task -> streamsWithReaders.add(task.stream()));
     for (Task task : tasks) {
       if (!reads(task) || byTask.containsKey(task.id())) {
         continue;
       }
       TaskMirror mirror = new TaskMirror(target, task.id());
       byTask.put(task.id(), mirror);
-      if (streamsWithReaders.contains(task.stream())) {
+      if (task.inherits()) {
         mirror.expectRows();
       }
       Node writer = nodeOfSession.apply(task.session());
