@@ -11,6 +11,10 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -45,6 +49,7 @@ import org.slf4j.LoggerFactory;
 final class RaftTransport implements RaftServerRpc, ServerFactory {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftTransport.class);
   private static final String PARAMETER = "varve.transport";
+  private static final Duration SLOW = Duration.ofMillis(100);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration SNAPSHOT_CHUNK_TIMEOUT = Duration.ofSeconds(20);
 
@@ -62,7 +67,11 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
   }
 
   /** A follower still accepted our term after this moment. */
-  private record Contact(long term, long sentNanos) {}
+  private record Contact(long term, long sentNanos) {
+    Contact later(Contact other) {
+      return other.sentNanos - sentNanos > 0 ? other : this;
+    }
+  }
 
   private final Peers peers;
   private final Leadership leadership;
@@ -109,18 +118,36 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
-    long sent = Clock.SYSTEM.nanos();
-    String follower = nameOf(request.getServerRequest());
-    RaftApi.Append append = new RaftApi.Append(request, curtain.witnessed());
-    AppendEntriesReplyProto reply =
-        call(request.getServerRequest(), RaftApi.APPEND, append, TIMEOUT);
-    if (reply.getResult() != AppendResult.NOT_LEADER) {
-      contacts.put(follower, new Contact(request.getLeaderTerm(), sent));
-    }
+    AppendEntriesReplyProto reply = await(append(request), () -> keepInTouch(request));
     if (reply.getResult() == AppendResult.INCONSISTENCY) {
-      forgetProgressIfLost(follower, reply.getNextIndex());
+      forgetProgressIfLost(nameOf(request.getServerRequest()), reply.getNextIndex());
     }
     return reply;
+  }
+
+  private CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request) {
+    Contact contact = new Contact(request.getLeaderTerm(), Clock.SYSTEM.nanos());
+    String follower = nameOf(request.getServerRequest());
+    return peers
+        .call(follower, RaftApi.APPEND, new RaftApi.Append(request, curtain.witnessed()), TIMEOUT)
+        .thenApply(reply -> {
+          if (reply.getResult() != AppendResult.NOT_LEADER) {
+            contacts.merge(follower, contact, Contact::later);
+            Objects.requireNonNull(appenders.get(follower)).getFollower().updateLastRpcResponseTime();
+          }
+          return reply;
+        });
+  }
+
+  /**
+   * Ratis sends a follower nothing while it waits for that follower's sync, so a slow disk would
+   * pass for a lost majority. A bare heartbeat needs no disk.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // A reply notes the contact; silence needs nothing.
+  private void keepInTouch(AppendEntriesRequestProto slow) {
+    if (slow.getEntriesCount() > 0) {
+      append(slow.toBuilder().clearEntries().clearPreviousLog().setLeaderCommit(-1).build());
+    }
   }
 
   /** Ratis never resends what a follower has once acknowledged, but a new appender starts over. */
@@ -154,12 +181,20 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
   private <Q, R> R call(RaftRpcRequestProto to, Method<Q, R> method, Q request, Duration timeout)
       throws IOException {
-    try {
-      return peers.call(nameOf(to), method, request, timeout).get();
-    } catch (ExecutionException e) {
-      throw new IOException(VarveException.of(e).getMessage(), e);
-    } catch (InterruptedException e) {
-      throw interrupted();
+    return await(peers.call(nameOf(to), method, request, timeout), () -> {});
+  }
+
+  private static <R> R await(CompletableFuture<R> reply, Runnable whileSlow) throws IOException {
+    while (true) {
+      try {
+        return reply.get(SLOW.toMillis(), TimeUnit.MILLISECONDS);
+      } catch (TimeoutException e) {
+        whileSlow.run();
+      } catch (ExecutionException e) {
+        throw new IOException(VarveException.of(e).getMessage(), e);
+      } catch (InterruptedException e) {
+        throw interrupted();
+      }
     }
   }
 

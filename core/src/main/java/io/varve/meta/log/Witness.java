@@ -15,6 +15,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 
 /**
  * What object storage knows of the log: a chain of numbered {@link Mark}s, each created with {@code
@@ -122,7 +123,11 @@ public final class Witness {
   }
 
   private Mark get(String key) {
-    return Mappers.JSON.readValue(objects.get(key), Mark.class);
+    try {
+      return Mappers.JSON.readValue(objects.get(key), Mark.class);
+    } catch (JacksonException e) {
+      throw new VarveException(ErrorCode.DAMAGED, "The object " + key + " is damaged", e);
+    }
   }
 
   private static String key(long number) {

@@ -1,0 +1,220 @@
+package io.varve.bench.meta;
+
+import static io.varve.bench.meta.MetaUser.HOUR;
+import static io.varve.bench.meta.MetaUser.TABLE;
+import static io.varve.bench.meta.MetaUser.request;
+
+import io.varve.base.Interval;
+import io.varve.bench.rig.Processes;
+import io.varve.cluster.Role;
+import io.varve.timeline.Command;
+import io.varve.timeline.Outcome;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.StreamSpec;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Task;
+import io.varve.timeline.Timeline;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+
+/** One run of the metadata workload on a cluster. It prints each figure as it gets it. */
+final class MetadataBench {
+  private static final int HOURS = 720;
+  private static final int WRITERS = 8;
+  private static final int TASKS_A_WRITER = 60;
+  private static final int QUIET_RATE = 200;
+  private static final int SEGMENTS_A_COMMAND = 1024;
+  private static final int OUTPUTS_AN_HOUR = 64;
+  private static final Duration FAULT_LENGTH = Duration.ofSeconds(3);
+
+  /** What to run. */
+  record Size(int segments, int abandoned, int rate, Duration phase) {}
+
+  private final MetaCluster cluster;
+  private final Size size;
+  private final MetaUser router;
+  private final MetaUser doomed;
+  private final TableView table;
+  private final Appends appends;
+
+  MetadataBench(MetaCluster cluster, Size size) {
+    this.cluster = cluster;
+    this.size = size;
+    router = cluster.connect(Role.ROUTER);
+    table = router.createTable();
+    doomed = cluster.connect(Role.WRITER);
+    doomed.awaitSession();
+    List<MetaUser> writers = Stream.generate(() -> cluster.connect(Role.WRITER)).limit(WRITERS).toList();
+    writers.forEach(MetaUser::awaitSession);
+    startStream((WRITERS + 1) * TASKS_A_WRITER);
+    List<Appends.Committer> tasks = new ArrayList<>();
+    for (MetaUser writer : writers) {
+      tasksOf(writer).forEach(task -> tasks.add(new Appends.Committer(writer, task, HOURS - 1)));
+    }
+    appends = new Appends(tasks);
+  }
+
+  private void startStream(int tasks) {
+    var spec = new StreamSpec("topic", Map.of("bootstrap.servers", "unused"), "json", tasks, StreamSpec.StartAt.EARLIEST);
+    long commit = router.run(new Command.PutStream(request(), TABLE, "stream", spec));
+    Task first = router.awaitCommit(commit).requireTable(TABLE).tasks().getFirst();
+    var ranges = Collections.nCopies(tasks, new Command.OffsetRange(0, 0));
+    router.meta().submit(new Command.StartTask(first.id(), "topic-id", ranges)).join();
+  }
+
+  private List<Task> tasksOf(MetaUser writer) {
+    long session = writer.awaitSession();
+    return latest().requireTable(TABLE).tasks().stream().filter(t -> t.session() == session).toList();
+  }
+
+  private Timeline latest() {
+    return router.meta().latest().join();
+  }
+
+  void run() throws IOException {
+    appends.run(size.rate(), size.phase().dividedBy(2)); // Warms the JVMs.
+    print(QUIET_RATE + " commits/s, no history", appends.run(QUIET_RATE, size.phase()));
+    long heapBefore = liveHeapBytes();
+    load();
+    long each = (liveHeapBytes() - heapBefore) / Math.max(1, size.segments());
+    System.out.printf("Loaded %,d segments: %d bytes of a replica's heap each%n", size.segments(), each);
+    print(QUIET_RATE + " commits/s, with history", appends.run(QUIET_RATE, size.phase()));
+    abandon();
+    print(size.rate() + " commits/s", appends.run(size.rate(), size.phase()));
+    during("  while abandoned allocations go", this::cleanUp);
+    during("  while a backup is taken", cluster.admin()::backUp);
+    restart();
+    failOver();
+    during("  while " + HOURS + " hours are replaced", this::replace);
+  }
+
+  private void load() {
+    for (long first = 0; first < size.segments(); first += SEGMENTS_A_COMMAND) {
+      List<StoredSegment> segments =
+          LongStream.range(first, Math.min(size.segments(), first + SEGMENTS_A_COMMAND))
+              .mapToObj(n -> router.segment(n * HOURS / size.segments()))
+              .toList();
+      var batch = new Command.Batch(null, 0, 0, segments);
+      Command push = new Command.Push(request(), TABLE, table.id(), List.of(batch));
+      router.meta().submit(push, Outcome.Each.class).join().outcomes().getFirst().expect(Outcome.Pushed.class);
+    }
+  }
+
+  private void abandon() {
+    List<Task> tasks = tasksOf(doomed);
+    for (int i = 0; i < tasks.size(); i++) {
+      List<Long> buckets =
+          LongStream.iterate(i, n -> n < size.abandoned(), n -> n + tasks.size())
+              .mapToObj(n -> n / tasks.size() % HOURS * HOUR)
+              .toList();
+      doomed.meta().submit(new Command.Allocate(tasks.get(i).id(), 1, buckets), Outcome.Allocated.class).join();
+    }
+    System.out.printf("Pending segments: %,d%n", latest().pendingSegments());
+  }
+
+  private void cleanUp() {
+    long session = doomed.awaitSession();
+    doomed.vanish();
+    double seconds = secondsOf(() -> await("the session's end", () -> router.current().node(session) == null));
+    System.out.printf("A dead writer's tasks moved after %.2f s, leaving %,d pending segments%n", seconds, latest().pendingSegments());
+  }
+
+  private void restart() {
+    String follower = cluster.othersThan(cluster.awaitLeader()).getFirst();
+    long commit = latest().commit();
+    cluster.kill(follower);
+    double replica =
+        secondsOf(() -> {
+          cluster.start(follower);
+          cluster.awaitCommit(follower, commit);
+        });
+    double newcomer =
+        secondsOf(() -> {
+          MetaUser another = cluster.connect(Role.ROUTER);
+          another.awaitCommit(commit);
+          another.vanish();
+        });
+    System.out.printf("A replica restarts in %.1f s; a new router has the timeline in %.1f s%n", replica, newcomer);
+  }
+
+  private void failOver() {
+    String paused = cluster.awaitLeader();
+    print("Leader paused, " + QUIET_RATE + " commits/s", appends.runDuring(QUIET_RATE, FAULT_LENGTH, () -> cluster.pause(paused)));
+    cluster.resume(paused);
+    cluster.awaitCommit(paused, latest().commit());
+    String killed = cluster.awaitLeader();
+    print("Leader killed, " + QUIET_RATE + " commits/s", appends.runDuring(QUIET_RATE, FAULT_LENGTH, () -> cluster.kill(killed)));
+    cluster.start(killed);
+    cluster.awaitCommit(killed, latest().commit());
+    check(size.segments() + appends.commits());
+    appends.run(size.rate(), size.phase().dividedBy(2)); // Warms the new leader.
+  }
+
+  private void replace() {
+    Interval all = new Interval(0, HOURS * HOUR);
+    long lock = router.run(new Command.LockReplace(request(), TABLE, all, null, Duration.ofMinutes(5)));
+    for (int hour = 0; hour < HOURS; hour++) {
+      int part = hour;
+      List<StoredSegment> output = IntStream.range(0, OUTPUTS_AN_HOUR).mapToObj(_ -> router.segment(part)).toList();
+      router.meta().submit(new Command.StagePart(lock, part, output), Outcome.Staged.class).join();
+    }
+    double seconds = secondsOf(() -> router.run(new Command.CommitReplace(lock, HOURS)));
+    System.out.printf("The replace's commit took %.0f ms%n", seconds * 1000);
+    LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+  }
+
+  /** Fails the run unless the timeline holds exactly one segment for each that was acknowledged. */
+  private void check(long expected) {
+    long found = latest().requireTable(TABLE).buckets().stream().mapToLong(b -> b.committed().size()).sum();
+    if (found != expected) {
+      throw new IllegalStateException("The timeline has " + found + " segments, not " + expected);
+    }
+  }
+
+  private void during(String what, Runnable action) {
+    print(what, appends.runDuring(size.rate(), Duration.ZERO, action));
+  }
+
+  private static void await(String what, BooleanSupplier condition) {
+    Processes.await(what, MetaCluster.PATIENCE, condition);
+  }
+
+  /** The last line of a class histogram is "Total OBJECTS BYTES", taken after a full collection. */
+  private long liveHeapBytes() throws IOException {
+    String follower = cluster.othersThan(cluster.awaitLeader()).getFirst();
+    cluster.awaitCommit(follower, latest().commit());
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    Process process = new ProcessBuilder(jcmd, "" + cluster.pidOf(follower), "GC.class_histogram").start();
+    String text = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
+    cluster.awaitCommit(follower, latest().commit());
+    return Long.parseLong(text.substring(text.lastIndexOf(' ') + 1));
+  }
+
+  private static double secondsOf(Runnable action) {
+    long start = System.nanoTime();
+    action.run();
+    return (System.nanoTime() - start) / 1e9;
+  }
+
+  private static void print(String what, Histogram micros) {
+    System.out.printf(
+        "%-36s %,8d commits  p50 %6.1f  p99 %6.1f  max %7.1f ms%n",
+        what,
+        micros.getTotalCount(),
+        micros.getValueAtPercentile(50) / 1e3,
+        micros.getValueAtPercentile(99) / 1e3,
+        micros.getMaxValue() / 1e3);
+  }
+}

@@ -1,0 +1,75 @@
+package io.varve.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.cluster.MetaApi;
+import io.varve.cluster.MetaApi.Changes;
+import io.varve.cluster.MetaApi.Poll;
+import io.varve.cluster.MetaApi.PollMode;
+import io.varve.timeline.Command;
+import io.varve.timeline.Node;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class FeedTest {
+  private final FakeLeader leader = new FakeLeader();
+
+  private CompletableFuture<Changes> poll(long after, boolean outline, PollMode mode) {
+    CompletableFuture<Changes> reply = leader.feed.poll(new Poll(after, outline, mode));
+    leader.loop.run(0);
+    return reply;
+  }
+
+  @Test
+  void aThousandFollowersShareOneEncodingOfEachChange() {
+    List<CompletableFuture<Changes>> polls =
+        Stream.generate(() -> poll(0, false, PollMode.HELD)).limit(1000).toList();
+    assertThat(polls).noneMatch(CompletableFuture::isDone);
+
+    leader.openSession("store-1", Node.STORE);
+
+    byte[] delta = polls.getFirst().resultNow().deltas().getFirst();
+    assertThat(polls).allSatisfy(p -> assertThat(p.resultNow().deltas()).singleElement().isSameAs(delta));
+  }
+
+  @Test
+  void anOutlinesPollSleepsThroughCommitsThatLeaveItAlone() {
+    CompletableFuture<Changes> quiet = poll(0, true, PollMode.HELD);
+    long commit = leader.run(new Command.RenewLeases());
+    assertThat(quiet).isNotDone();
+
+    leader.loop.run(MetaApi.POLL_HOLD.toMillis());
+    assertThat(quiet.resultNow().commit()).isEqualTo(commit);
+    assertThat(quiet.resultNow().deltas()).isEmpty();
+
+    CompletableFuture<Changes> woken = poll(commit, true, PollMode.HELD);
+    leader.openSession("writer-1", Node.WRITER);
+    assertThat(woken.resultNow().deltas()).hasSize(1);
+  }
+
+  @Test
+  void aCutOffLeaderVouchesOnlyForItsLastContactAndAFollowerForNothing() {
+    leader.contactAgeMillis = 300;
+    assertThat(Duration.ofNanos(poll(0, false, PollMode.NOW).resultNow().confirmedNanos()))
+        .hasMillis(-300);
+
+    leader.reign = null;
+    assertThat(poll(0, false, PollMode.HELD)).isCompletedExceptionally();
+    assertThat(poll(0, false, PollMode.UNCONFIRMED).resultNow().confirmedNanos())
+        .isEqualTo(Changes.UNCONFIRMED);
+  }
+
+  @Test
+  void aNewcomerAndAFollowerBehindTheHistoryNeedASnapshot() {
+    for (int i = 0; i <= DeltaHistory.MAX_DELTAS; i++) {
+      leader.run(new Command.RenewLeases());
+    }
+
+    assertThat(poll(-1, false, PollMode.HELD).resultNow().gap()).isTrue();
+    assertThat(poll(0, false, PollMode.HELD).resultNow().gap()).isTrue();
+    assertThat(poll(1, false, PollMode.HELD).resultNow().gap()).isFalse();
+  }
+}

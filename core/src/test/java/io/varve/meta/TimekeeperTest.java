@@ -1,0 +1,65 @@
+package io.varve.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.meta.log.Log;
+import io.varve.timeline.Node;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TimekeeperTest {
+  private final FakeLeader leader = new FakeLeader();
+  private final Leases leases = new Leases(Duration.ofSeconds(2), Duration.ofSeconds(4));
+  private final long writer = leader.openSession("writer-1", Node.WRITER);
+  private final long store = leader.openSession("store-1", Node.STORE);
+
+  private List<Long> openAfter(long millis) {
+    leader.loop.run(millis);
+    return leader.feed.image().timeline().nodes().stream().map(Node::session).toList();
+  }
+
+  private void start() {
+    new Timekeeper(leader, leader.feed, leader.proposer, leases, leader.loop).start();
+  }
+
+  @Test
+  void aSessionEndsOneLeaseAfterItsLastHeartbeat() {
+    start();
+    leader.loop.run(1000);
+    leases.heard(writer, leader.loop.nanos());
+
+    assertThat(openAfter(1990)).containsExactly(writer, store);
+    assertThat(openAfter(100)).containsExactly(store);
+    assertThat(openAfter(1000)).isEmpty();
+  }
+
+  @Test
+  void anElectionStartsEveryLeaseAfresh() {
+    start();
+    leader.loop.run(1900);
+    leader.reign = new Log.Reign(0, 2);
+
+    assertThat(openAfter(1900)).contains(writer);
+    assertThat(openAfter(300)).doesNotContain(writer);
+  }
+
+  @Test
+  void soDoesTheEndOfAnOutage() {
+    start();
+    leader.loop.run(1900);
+    leader.contactAgeMillis = 1000;
+    leader.loop.run(60_000);
+    leader.contactAgeMillis = 0;
+
+    assertThat(openAfter(1900)).containsExactly(writer, store);
+  }
+
+  @Test
+  void aLeaderThatWasPausedBlamesNobody() {
+    List<Node> nodes = leader.feed.image().timeline().nodes();
+    leases.expire(nodes, 0);
+
+    assertThat(leases.expire(nodes, Duration.ofMinutes(1).toNanos())).isEmpty();
+  }
+}

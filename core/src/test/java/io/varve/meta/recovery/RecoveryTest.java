@@ -1,0 +1,140 @@
+package io.varve.meta.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.varve.base.Clock;
+import io.varve.cluster.StoredImages;
+import io.varve.meta.log.Mark;
+import io.varve.meta.log.Witness;
+import io.varve.objects.MemoryObjectStore;
+import io.varve.schema.TableSchema;
+import io.varve.segment.EncodedSegment;
+import io.varve.segment.SampleRows;
+import io.varve.segment.SegmentWriter;
+import io.varve.timeline.Catalog;
+import io.varve.timeline.Command;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.Node;
+import io.varve.timeline.ObjectKeys;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.Timeline;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RecoveryTest {
+  private static final TableSchema SCHEMA = SampleRows.schema(List.of());
+
+  private final MemoryObjectStore objects = new MemoryObjectStore();
+  private final Witness witness = new Witness(objects, Clock.SYSTEM);
+  private final Catalog catalog = new Catalog();
+  private final Random random = new Random(1);
+  private final long session = apply(new Command.OpenSession(1, "w", Node.WRITER, "h:1", "h:2"));
+  private int batches;
+
+  RecoveryTest() {
+    apply(new Command.PutTable(2, "t", SCHEMA));
+  }
+
+  private long apply(Command command) {
+    return catalog.apply(0, List.of(command)).timeline().commit();
+  }
+
+  private String push() {
+    EncodedSegment segment = SegmentWriter.write(SCHEMA, SampleRows.random(random, 100 + batches, 0));
+    String key = ObjectKeys.of(session, batches);
+    objects.put(key, segment.bytes());
+    var stored = new StoredSegment(new FileRef(key, 0, segment.bytes().length), segment.summary());
+    var batch = new Command.Batch("p", batches++, 0, List.of(stored));
+    long table = catalog.timeline().requireTable("t").id();
+    apply(new Command.Push(random.nextLong(), "t", table, List.of(batch)));
+    return key;
+  }
+
+  private long backUp(Path dir) throws IOException {
+    long commit = catalog.timeline().commit();
+    StoredImages.backups(objects).write(commit, catalog.image(), dir.resolve("scratch"));
+    return commit;
+  }
+
+  private void flipAByte(String key) {
+    byte[] bytes = objects.get(key).clone();
+    bytes[bytes.length / 2] ^= 1;
+    objects.put(key, bytes);
+  }
+
+  @Test
+  void verifyNamesEachMissingShortAndDamagedFile() {
+    push();
+    String missing = push();
+    String cut = push();
+    String damaged = push();
+    objects.put(ObjectKeys.of(session, 99), new byte[7]);
+    assertThat(new Verify(objects, true).run(catalog::timeline).faults()).isEmpty();
+
+    objects.delete(missing);
+    objects.put(cut, Arrays.copyOf(objects.get(cut), 10));
+    flipAByte(damaged);
+
+    Verify.Report report = new Verify(objects, true).run(catalog::timeline);
+    assertThat(report.faults()).extracting(f -> f.file().key()).containsExactly(missing, cut, damaged);
+    assertThat(report.otherBytes()).isEqualTo(7);
+    assertThat(new Verify(objects, false).run(catalog::timeline).faults()).hasSize(2);
+  }
+
+  @Test
+  void aFileThatDiedDuringVerifyIsNoFault() {
+    objects.delete(push());
+    Timeline before = catalog.timeline();
+    apply(new Command.DropTable(3, "t"));
+    Iterator<Timeline> timelines = List.of(before, catalog.timeline()).iterator();
+
+    assertThat(new Verify(objects, true).run(timelines::next).faults()).isEmpty();
+  }
+
+  @Test
+  void restorePassesOverADamagedBackupAndSaysSo(@TempDir Path dir) throws IOException {
+    push();
+    long older = backUp(dir);
+    push();
+    backUp(dir);
+    flipAByte(objects.list("meta/backups/").getLast().key());
+
+    RestoreReport report = new Restore(objects).run();
+
+    assertThat(report.backup().timeline().commit()).isEqualTo(older);
+    assertThat(report.unnamed()).hasSize(1);
+    assertThat(String.join("\n", report.lines()))
+        .contains("Skipped a newer backup", "Table t: 100 rows", "p must send again from seq 1");
+    assertThat(witness.read().incarnation()).isEqualTo(1);
+  }
+
+  @Test
+  void aPreviewOrAMissingBackupChangesNothing(@TempDir Path dir) throws IOException {
+    Mark before = witness.read();
+    assertThatThrownBy(new Restore(objects)::run).hasMessageContaining("no readable backup");
+    backUp(dir);
+    new Restore(objects).preview();
+
+    assertThat(witness.read()).isEqualTo(before);
+  }
+
+  @Test
+  void aRestoreThatWasCutShortRunsAgainAndASecondReusesNoNumber(@TempDir Path dir) throws IOException {
+    backUp(dir);
+    witness.seal();
+    new Restore(objects).run();
+    Timeline first = StoredImages.beginnings(objects).read(1).timeline();
+    new Restore(objects).run();
+    Timeline second = StoredImages.beginnings(objects).read(2).timeline();
+
+    assertThat(second.commit()).isGreaterThan(first.commit());
+    assertThat(second.nextOrigin()).isGreaterThan(first.nextOrigin());
+  }
+}
