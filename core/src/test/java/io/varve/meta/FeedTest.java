@@ -32,7 +32,8 @@ class FeedTest {
     leader.openSession("store-1", Node.STORE);
 
     byte[] delta = polls.getFirst().resultNow().deltas().getFirst();
-    assertThat(polls).allSatisfy(p -> assertThat(p.resultNow().deltas()).singleElement().isSameAs(delta));
+    assertThat(polls)
+        .allSatisfy(p -> assertThat(p.resultNow().deltas()).singleElement().isSameAs(delta));
   }
 
   @Test

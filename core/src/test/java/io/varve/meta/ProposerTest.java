@@ -31,7 +31,8 @@ class ProposerTest {
 
     assertThat(leader.entries).isBetween(200, 202);
     assertThat(outcomes.stream().map(CompletableFuture::resultNow))
-        .containsExactlyElementsOf(LongStream.rangeClosed(1, 5000).mapToObj(Outcome.Done::new).toList());
+        .containsExactlyElementsOf(
+            LongStream.rangeClosed(1, 5000).mapToObj(Outcome.Done::new).toList());
   }
 
   @Test

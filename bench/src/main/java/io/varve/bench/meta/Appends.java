@@ -4,10 +4,10 @@ import io.varve.timeline.Command;
 import io.varve.timeline.Outcome;
 import io.varve.timeline.Task;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.Arrays;
 import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
@@ -50,7 +50,9 @@ final class Appends {
           number,
           List.of(new Command.Sealed(origin, owner.segment(hour))),
           List.of(),
-          List.of(new Command.Advance(task.partitions().getFirst(), (number - 1) * rows, number * rows)),
+          List.of(
+              new Command.Advance(
+                  task.partitions().getFirst(), (number - 1) * rows, number * rows)),
           0,
           null,
           List.of(hour * MetaUser.HOUR),
@@ -89,7 +91,10 @@ final class Appends {
       int task = (int) (commits++ % tasks.size());
       long since = due;
       latest[task] =
-          tasks.get(task).commit().thenRun(() -> micros.recordValue((System.nanoTime() - since) / 1000));
+          tasks
+              .get(task)
+              .commit()
+              .thenRun(() -> micros.recordValue((System.nanoTime() - since) / 1000));
     }
     CompletableFuture.allOf(latest).join();
     acting.join();

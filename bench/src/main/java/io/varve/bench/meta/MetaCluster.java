@@ -49,7 +49,8 @@ final class MetaCluster implements AutoCloseable {
             .mapToObj(i -> member("meta-" + (i + 1), port + i * PORTS_A_NODE))
             .toList();
     String location = dir.resolve("objects").toString();
-    var file = new ClusterFile(dir.toString(), location, HOST, port, null, settings, false, members);
+    var file =
+        new ClusterFile(dir.toString(), location, HOST, port, null, settings, false, members);
     write(file);
     processes = LocalCluster.attached(dir);
     shared = file.configOf(members.getFirst()).toConfig();
@@ -103,7 +104,8 @@ final class MetaCluster implements AutoCloseable {
   }
 
   void kill(List<String> names) {
-    List<ProcessHandle> running = names.stream().flatMap(n -> processes.process(n).stream()).toList();
+    List<ProcessHandle> running =
+        names.stream().flatMap(n -> processes.process(n).stream()).toList();
     running.forEach(ProcessHandle::destroyForcibly);
     running.forEach(process -> process.onExit().join());
   }
@@ -159,7 +161,14 @@ final class MetaCluster implements AutoCloseable {
     users.add(
         new MetaUser(
             new NodeConfig(
-                name, role, HOST, port, dir.resolve(name), shared.objects(), shared.meta(), settings)));
+                name,
+                role,
+                HOST,
+                port,
+                dir.resolve(name),
+                shared.objects(),
+                shared.meta(),
+                settings)));
     return users.getLast();
   }
 

@@ -56,7 +56,8 @@ final class MetadataBench {
     table = router.createTable();
     doomed = cluster.connect(Role.WRITER);
     doomed.awaitSession();
-    List<MetaUser> writers = Stream.generate(() -> cluster.connect(Role.WRITER)).limit(WRITERS).toList();
+    List<MetaUser> writers =
+        Stream.generate(() -> cluster.connect(Role.WRITER)).limit(WRITERS).toList();
     writers.forEach(MetaUser::awaitSession);
     startStream((WRITERS + 1) * TASKS_A_WRITER);
     List<Appends.Committer> tasks = new ArrayList<>();
@@ -67,7 +68,13 @@ final class MetadataBench {
   }
 
   private void startStream(int tasks) {
-    var spec = new StreamSpec("topic", Map.of("bootstrap.servers", "unused"), "json", tasks, StreamSpec.StartAt.EARLIEST);
+    var spec =
+        new StreamSpec(
+            "topic",
+            Map.of("bootstrap.servers", "unused"),
+            "json",
+            tasks,
+            StreamSpec.StartAt.EARLIEST);
     long commit = router.run(new Command.PutStream(request(), TABLE, "stream", spec));
     Task first = router.awaitCommit(commit).requireTable(TABLE).tasks().getFirst();
     var ranges = Collections.nCopies(tasks, new Command.OffsetRange(0, 0));
@@ -76,7 +83,9 @@ final class MetadataBench {
 
   private List<Task> tasksOf(MetaUser writer) {
     long session = writer.awaitSession();
-    return latest().requireTable(TABLE).tasks().stream().filter(t -> t.session() == session).toList();
+    return latest().requireTable(TABLE).tasks().stream()
+        .filter(t -> t.session() == session)
+        .toList();
   }
 
   private Timeline latest() {
@@ -89,7 +98,8 @@ final class MetadataBench {
     long heapBefore = liveHeapBytes();
     load();
     long each = (liveHeapBytes() - heapBefore) / Math.max(1, size.segments());
-    System.out.printf("Loaded %,d segments: %d bytes of a replica's heap each%n", size.segments(), each);
+    System.out.printf(
+        "Loaded %,d segments: %d bytes of a replica's heap each%n", size.segments(), each);
     print(QUIET_RATE + " commits/s, with history", appends.run(QUIET_RATE, size.phase()));
     abandon();
     print(size.rate() + " commits/s", appends.run(size.rate(), size.phase()));
@@ -108,7 +118,13 @@ final class MetadataBench {
               .toList();
       var batch = new Command.Batch(null, 0, 0, segments);
       Command push = new Command.Push(request(), TABLE, table.id(), List.of(batch));
-      router.meta().submit(push, Outcome.Each.class).join().outcomes().getFirst().expect(Outcome.Pushed.class);
+      router
+          .meta()
+          .submit(push, Outcome.Each.class)
+          .join()
+          .outcomes()
+          .getFirst()
+          .expect(Outcome.Pushed.class);
     }
   }
 
@@ -119,7 +135,10 @@ final class MetadataBench {
           LongStream.iterate(i, n -> n < size.abandoned(), n -> n + tasks.size())
               .mapToObj(n -> n / tasks.size() % HOURS * HOUR)
               .toList();
-      doomed.meta().submit(new Command.Allocate(tasks.get(i).id(), 1, buckets), Outcome.Allocated.class).join();
+      doomed
+          .meta()
+          .submit(new Command.Allocate(tasks.get(i).id(), 1, buckets), Outcome.Allocated.class)
+          .join();
     }
     System.out.printf("Pending segments: %,d%n", latest().pendingSegments());
   }
@@ -127,8 +146,11 @@ final class MetadataBench {
   private void cleanUp() {
     long session = doomed.awaitSession();
     doomed.vanish();
-    double seconds = secondsOf(() -> await("the session's end", () -> router.current().node(session) == null));
-    System.out.printf("A dead writer's tasks moved after %.2f s, leaving %,d pending segments%n", seconds, latest().pendingSegments());
+    double seconds =
+        secondsOf(() -> await("the session's end", () -> router.current().node(session) == null));
+    System.out.printf(
+        "A dead writer's tasks moved after %.2f s, leaving %,d pending segments%n",
+        seconds, latest().pendingSegments());
   }
 
   private void restart() {
@@ -146,16 +168,22 @@ final class MetadataBench {
           another.awaitCommit(commit);
           another.vanish();
         });
-    System.out.printf("A replica restarts in %.1f s; a new router has the timeline in %.1f s%n", replica, newcomer);
+    System.out.printf(
+        "A replica restarts in %.1f s; a new router has the timeline in %.1f s%n",
+        replica, newcomer);
   }
 
   private void failOver() {
     String paused = cluster.awaitLeader();
-    print("Leader paused, " + QUIET_RATE + " commits/s", appends.runDuring(QUIET_RATE, FAULT_LENGTH, () -> cluster.pause(paused)));
+    print(
+        "Leader paused, " + QUIET_RATE + " commits/s",
+        appends.runDuring(QUIET_RATE, FAULT_LENGTH, () -> cluster.pause(paused)));
     cluster.resume(paused);
     cluster.awaitCommit(paused, latest().commit());
     String killed = cluster.awaitLeader();
-    print("Leader killed, " + QUIET_RATE + " commits/s", appends.runDuring(QUIET_RATE, FAULT_LENGTH, () -> cluster.kill(killed)));
+    print(
+        "Leader killed, " + QUIET_RATE + " commits/s",
+        appends.runDuring(QUIET_RATE, FAULT_LENGTH, () -> cluster.kill(killed)));
     cluster.start(killed);
     cluster.awaitCommit(killed, latest().commit());
     check(size.segments() + appends.commits());
@@ -164,10 +192,12 @@ final class MetadataBench {
 
   private void replace() {
     Interval all = new Interval(0, HOURS * HOUR);
-    long lock = router.run(new Command.LockReplace(request(), TABLE, all, null, Duration.ofMinutes(5)));
+    long lock =
+        router.run(new Command.LockReplace(request(), TABLE, all, null, Duration.ofMinutes(5)));
     for (int hour = 0; hour < HOURS; hour++) {
       int part = hour;
-      List<StoredSegment> output = IntStream.range(0, OUTPUTS_AN_HOUR).mapToObj(_ -> router.segment(part)).toList();
+      List<StoredSegment> output =
+          IntStream.range(0, OUTPUTS_AN_HOUR).mapToObj(_ -> router.segment(part)).toList();
       router.meta().submit(new Command.StagePart(lock, part, output), Outcome.Staged.class).join();
     }
     double seconds = secondsOf(() -> router.run(new Command.CommitReplace(lock, HOURS)));
@@ -177,7 +207,8 @@ final class MetadataBench {
 
   /** Fails the run unless the timeline holds exactly one segment for each that was acknowledged. */
   private void check(long expected) {
-    long found = latest().requireTable(TABLE).buckets().stream().mapToLong(b -> b.committed().size()).sum();
+    long found =
+        latest().requireTable(TABLE).buckets().stream().mapToLong(b -> b.committed().size()).sum();
     if (found != expected) {
       throw new IllegalStateException("The timeline has " + found + " segments, not " + expected);
     }
@@ -196,8 +227,10 @@ final class MetadataBench {
     String follower = cluster.othersThan(cluster.awaitLeader()).getFirst();
     cluster.awaitCommit(follower, latest().commit());
     String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-    Process process = new ProcessBuilder(jcmd, "" + cluster.pidOf(follower), "GC.class_histogram").start();
-    String text = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
+    Process process =
+        new ProcessBuilder(jcmd, "" + cluster.pidOf(follower), "GC.class_histogram").start();
+    String text =
+        new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
     cluster.awaitCommit(follower, latest().commit());
     return Long.parseLong(text.substring(text.lastIndexOf(' ') + 1));
   }

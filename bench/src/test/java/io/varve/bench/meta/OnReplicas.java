@@ -50,7 +50,9 @@ abstract class OnReplicas {
   /** Copies a replica's disk as a backup tool would, whether or not files change meanwhile. */
   Path copyOf(String name) throws IOException, InterruptedException {
     Path copy = Files.createTempDirectory(dir, name).resolve("copy");
-    new ProcessBuilder("cp", "-r", cluster.diskOf(name).toString(), copy.toString()).start().waitFor();
+    new ProcessBuilder("cp", "-r", cluster.diskOf(name).toString(), copy.toString())
+        .start()
+        .waitFor();
     return copy;
   }
 

@@ -72,7 +72,8 @@ final class Producer {
 
   private boolean attempt(Command command) {
     try {
-      Outcome outcome = user.meta().submit(command, Outcome.Each.class).join().outcomes().getFirst();
+      Outcome outcome =
+          user.meta().submit(command, Outcome.Each.class).join().outcomes().getFirst();
       commit = outcome.expect(Outcome.Pushed.class).commit();
       return true;
     } catch (CompletionException e) {

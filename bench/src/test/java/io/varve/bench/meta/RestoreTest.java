@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 
 /** Backups, the restore command, and the leader's care of object storage. */
 class RestoreTest extends OnReplicas {
-  private static final Map<String, String> BACKUPS_ON_REQUEST = Map.of("meta.backupSeconds", "3600");
+  private static final Map<String, String> BACKUPS_ON_REQUEST =
+      Map.of("meta.backupSeconds", "3600");
 
   @Test
   void afterEveryDiskIsLostARestoreSaysWhatWentAndRunningNodesFollow() throws Exception {
@@ -89,7 +90,9 @@ class RestoreTest extends OnReplicas {
         .extracting(info -> info.key())
         .containsExactlyInAnyOrder(committed, uploading);
     StoredImages stored = StoredImages.backups(cluster.objects());
-    assertThat(stored.list()).extracting(StoredImages.Stored::number).isEqualTo(backups.subList(1, 3));
+    assertThat(stored.list())
+        .extracting(StoredImages.Stored::number)
+        .isEqualTo(backups.subList(1, 3));
   }
 
   private long backUp() {
@@ -97,6 +100,7 @@ class RestoreTest extends OnReplicas {
   }
 
   private void awaitDeleted(String key) {
-    Processes.await(key + " to go", MetaCluster.PATIENCE, () -> cluster.objects().list(key).isEmpty());
+    Processes.await(
+        key + " to go", MetaCluster.PATIENCE, () -> cluster.objects().list(key).isEmpty());
   }
 }

@@ -12,12 +12,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -133,7 +133,9 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         .thenApply(reply -> {
           if (reply.getResult() != AppendResult.NOT_LEADER) {
             contacts.merge(follower, contact, Contact::later);
-            Objects.requireNonNull(appenders.get(follower)).getFollower().updateLastRpcResponseTime();
+            Objects.requireNonNull(appenders.get(follower))
+                .getFollower()
+                .updateLastRpcResponseTime();
           }
           return reply;
         });

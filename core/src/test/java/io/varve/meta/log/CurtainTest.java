@@ -41,7 +41,13 @@ class CurtainTest {
 
     assertThat(List.of(new Position(3, 10), new Position(3, 4), new Position(1, 11)))
         .allMatch(applied::contradicts);
-    assertThat(List.of(applied, Position.NONE, new Position(1, 4), new Position(2, 4), new Position(3, 11)))
+    assertThat(
+            List.of(
+                applied,
+                Position.NONE,
+                new Position(1, 4),
+                new Position(2, 4),
+                new Position(3, 11)))
         .noneMatch(applied::contradicts);
   }
 }

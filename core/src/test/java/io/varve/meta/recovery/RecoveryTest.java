@@ -47,7 +47,8 @@ class RecoveryTest {
   }
 
   private String push() {
-    EncodedSegment segment = SegmentWriter.write(SCHEMA, SampleRows.random(random, 100 + batches, 0));
+    EncodedSegment segment =
+        SegmentWriter.write(SCHEMA, SampleRows.random(random, 100 + batches, 0));
     String key = ObjectKeys.of(session, batches);
     objects.put(key, segment.bytes());
     var stored = new StoredSegment(new FileRef(key, 0, segment.bytes().length), segment.summary());
@@ -83,7 +84,9 @@ class RecoveryTest {
     flipAByte(damaged);
 
     Verify.Report report = new Verify(objects, true).run(catalog::timeline);
-    assertThat(report.faults()).extracting(f -> f.file().key()).containsExactly(missing, cut, damaged);
+    assertThat(report.faults())
+        .extracting(f -> f.file().key())
+        .containsExactly(missing, cut, damaged);
     assertThat(report.otherBytes()).isEqualTo(7);
     assertThat(new Verify(objects, false).run(catalog::timeline).faults()).hasSize(2);
   }
@@ -126,7 +129,8 @@ class RecoveryTest {
   }
 
   @Test
-  void aRestoreThatWasCutShortRunsAgainAndASecondReusesNoNumber(@TempDir Path dir) throws IOException {
+  void aRestoreThatWasCutShortRunsAgainAndASecondReusesNoNumber(@TempDir Path dir)
+      throws IOException {
     backUp(dir);
     witness.seal();
     new Restore(objects).run();
