@@ -73,6 +73,18 @@ public record Bucket(
     return new Bucket(start, version, parentVersion, newCommitted, newPending);
   }
 
+  /**
+   * The next version: the output, what was committed after the cut, and every pending entry. The
+   * last two are upgraded simply by being in it.
+   */
+  Bucket replaced(long newVersion, long cut, List<Entry> output) {
+    Index<Entry.Key, Entry> entries = Index.of(Entry.ORDER, output);
+    for (Entry carried : committedAfter(cut)) {
+      entries = entries.with(carried);
+    }
+    return new Bucket(start, newVersion, version, entries, pending);
+  }
+
   Bucket with(Entry entry) {
     return entry.data() == null
         ? withEntries(committed, pendingIndex().with(entry))

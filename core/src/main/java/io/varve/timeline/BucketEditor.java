@@ -73,19 +73,10 @@ final class BucketEditor {
     put(open(allocation.bucket()).without(new Entry.Key(0, allocation.origin())));
   }
 
-  /**
-   * Makes a new version of a bucket: the output, what was committed after the cut, and every
-   * pending entry. The last two are upgraded simply by being in it.
-   *
-   * @return the entries that it hides
-   */
+  /** Makes a new version of a bucket, and gives the entries that it hides. */
   List<Entry> replace(long start, long version, long cut, List<Entry> output) {
     Bucket old = open(start);
-    Bucket next = new Bucket(start, version, old.version(), output, old.pending());
-    for (Entry carried : old.committedAfter(cut)) {
-      next = next.with(carried);
-    }
-    put(next);
+    put(old.replaced(version, cut, output));
     state.put(state.book(table.name()).with(new TableBook.Replaced(start, version, state.commit)));
     return old.committedThrough(cut);
   }

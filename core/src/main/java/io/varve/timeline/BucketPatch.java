@@ -1,13 +1,11 @@
 package io.varve.timeline;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
-import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a bucket differs from its earlier self. If the version changed, the committed entries are
- * told as a difference from the replace's staged output, which followers already hold.
+ * How a bucket differs from its earlier self. If a replace committed in between, both ends first
+ * work out that switch from the lock, so no output or carried entry is sent again.
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 record BucketPatch(
@@ -40,30 +38,18 @@ record BucketPatch(
 
   private Bucket applyTo(@Nullable Bucket older, Timeline base) {
     Bucket from = startingPoint(older, start, version, base);
-    Bucket hidden = older == null || older.version() == version ? null : older;
-    // A carried entry arrives as a copy, but readers cache by the identity of the original.
-    List<Entry> entries =
-        committed.applyTo(
-            from.committedIndex(),
-            entry ->
-                hidden == null
-                    ? entry
-                    : Objects.requireNonNullElse(hidden.findCommitted(entry.key()), entry));
-    return new Bucket(start, version, parentVersion, entries, pending.applyTo(from.pendingIndex()));
+    return new Bucket(
+        start,
+        version,
+        parentVersion,
+        committed.applyTo(from.committedIndex()),
+        pending.applyTo(from.pendingIndex()));
   }
 
   private static Bucket startingPoint(
       @Nullable Bucket older, long start, long version, Timeline base) {
-    if (older != null && older.version() == version) {
-      return older;
-    }
+    Bucket bucket = older == null ? Bucket.empty(start, 0) : older;
     ReplaceLock lock = base.lock(version);
-    Bucket staged = lock == null ? null : lock.stagedIndex().find(start);
-    return new Bucket(
-        start,
-        version,
-        0,
-        staged == null ? List.of() : staged.committed(),
-        older == null ? List.of() : older.pending());
+    return lock == null ? bucket : bucket.replaced(version, lock.cut(), lock.output(start));
   }
 }

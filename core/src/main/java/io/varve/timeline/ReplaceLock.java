@@ -32,6 +32,11 @@ public record ReplaceLock(
     return interval.contains(bucket) && entry.lastCommit() <= cut;
   }
 
+  List<Entry> output(long start) {
+    Bucket bucket = stagedIndex().find(start);
+    return bucket == null ? List.of() : bucket.committed();
+  }
+
   Index<Long, Bucket> stagedIndex() {
     return Index.of(Bucket.ORDER, staged);
   }
