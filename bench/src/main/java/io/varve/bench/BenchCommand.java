@@ -3,6 +3,7 @@ package io.varve.bench;
 import static java.util.Objects.requireNonNullElse;
 
 import io.varve.base.Mappers;
+import io.varve.bench.load.DruidTarget;
 import io.varve.bench.load.Load;
 import io.varve.bench.load.Target;
 import io.varve.bench.load.VarveTarget;
@@ -11,14 +12,12 @@ import io.varve.bench.report.ReportText;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Rig;
 import io.varve.bench.workload.Events;
-import io.varve.bench.workload.Grain;
 import io.varve.bench.workload.Layout;
 import io.varve.bench.workload.Workload;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -34,6 +33,7 @@ import picocli.CommandLine.Spec;
 /** {@code bin/varve bench}. Its options stay as they are, so that any two versions compare. */
 @Command(
     name = "bench",
+    subcommands = DuckDbCommand.class,
     sortOptions = false,
     description = {
       "Runs a workload on a cluster of its own, checks every answer, and reports.",
@@ -52,6 +52,9 @@ final class BenchCommand implements Callable<Integer> {
 
   /** The ladder that {@code --ladder} climbs when it is given no rates. */
   static final String LADDER = "3000,6000,10000,15000,20000,30000,40000,50000";
+
+  static final String PORT_HELP =
+      "Kafka takes this port and the next, and the cluster those from 10 above. Default: free ones.";
 
   @Spec CommandSpec spec;
 
@@ -110,10 +113,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--workers", description = "Worker processes.")
   int workers = 1;
 
-  @Option(
-      names = "--port",
-      description =
-          "Kafka takes this port and the next, and the cluster those from 10 above. Default: free ones.")
+  @Option(names = "--port", description = PORT_HELP)
   @Nullable Integer port;
 
   @Option(
@@ -121,6 +121,12 @@ final class BenchCommand implements Callable<Integer> {
       split = ",",
       description = "Use the routers at these URLs, and start no cluster.")
   List<URI> urls = List.of();
+
+  @Option(
+      names = "--druid",
+      description =
+          "The Overlord or Router of a Druid on this machine, to use instead of Varve. --url names its Brokers.")
+  @Nullable URI druid;
 
   @Option(names = "--broker", description = "Use this Kafka broker, HOST:PORT, and start none.")
   @Nullable String broker;
@@ -170,11 +176,18 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   private Target target(Rig rig, Events events) {
-    if (!urls.isEmpty()) {
+    if (druid != null) {
+      return new DruidTarget(
+          events, urls.isEmpty() ? List.of(druid) : urls, druid, rig.dir().resolve("history"));
+    } else if (!urls.isEmpty()) {
       return new VarveTarget(events, urls, urls);
     }
     rig.startCluster(shape());
     return new VarveTarget(events, rig.addresses("router"), rig.addresses("writer"));
+  }
+
+  private boolean startsCluster() {
+    return urls.isEmpty() && druid == null;
   }
 
   private LocalCluster.Shape shape() {
@@ -183,17 +196,15 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   private Workload workload() {
-    Workload workload = data.workload.create();
+    // Druid indexes and prunes by strings alone.
+    Workload workload = data.workload.create(druid == null ? "long" : "string");
     workload = variant == Variant.SCATTERED ? workload.scattered() : workload;
     return table == null ? workload : workload.named(table);
   }
 
   private Layout layout() {
     boolean soak = variant == Variant.SOAK;
-    return new Layout(
-        Grain.HOUR.floor(Instant.now().toEpochMilli()),
-        data.historyHours,
-        data.historyRows,
+    return data.layout(
         variant == Variant.DENSE ? denseRows : 0,
         requireNonNullElse(eventRate, soak ? 50_000 : 300_000),
         variant == Variant.PUSH ? producers : partitions,
@@ -201,8 +212,10 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   private Benchmark.Schedule schedule(Layout layout) {
-    if (variant == Variant.FAULTS && !urls.isEmpty()) {
-      throw new IllegalArgumentException("the faults variant needs a cluster of its own: no --url");
+    if (variant == Variant.FAULTS && !startsCluster()) {
+      throw new IllegalArgumentException("the faults variant needs a cluster of its own");
+    } else if (variant == Variant.PUSH && druid != null) {
+      throw new IllegalArgumentException("Druid takes no pushed batches");
     }
     var schedule =
         new Benchmark.Schedule(
@@ -233,7 +246,7 @@ final class BenchCommand implements Callable<Integer> {
     settings.put("run", (data.workload + " " + variant).toLowerCase(Locale.ROOT));
     settings.put("seed", data.seed);
     settings.put("cores", Runtime.getRuntime().availableProcessors());
-    settings.put("cluster", urls.isEmpty() ? shape() : urls);
+    settings.put("cluster", startsCluster() ? shape() : druid == null ? urls : "Druid at " + druid);
     settings.put("data", layout);
     settings.put("warmupSeconds", warmupSeconds);
     settings.put("replaceEverySeconds", replaceEvery.toSeconds());

@@ -1,7 +1,10 @@
 package io.varve.bench;
 
+import io.varve.bench.workload.Grain;
+import io.varve.bench.workload.Layout;
 import io.varve.bench.workload.Workloads;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
@@ -29,4 +32,11 @@ final class DataOptions {
 
   @Option(names = "--keep", description = "Keep the run's data and logs.")
   boolean keep;
+
+  /** This history, ending at the present hour. */
+  Layout layout(int denseRows, int eventsPerSecond, int lanes, int probesPerLane) {
+    long hour = Grain.HOUR.floor(Instant.now().toEpochMilli());
+    return new Layout(
+        hour, historyHours, historyRows, denseRows, eventsPerSecond, lanes, probesPerLane);
+  }
 }

@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
     showDefaultValues = true,
-    subcommands = {BenchCommand.class})
+    subcommands = {BenchCommand.class, DemoCommand.class})
 public final class Main {
   private Main() {}
 

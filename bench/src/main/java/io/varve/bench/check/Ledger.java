@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -131,6 +132,10 @@ public final class Ledger {
 
   public List<Receipt> probeReceipts() {
     return probed.stream().map(Probed::receipt).toList();
+  }
+
+  public Optional<Backfill> backfill(int generation) {
+    return backfills.stream().filter(backfill -> backfill.generation() == generation).findAny();
   }
 
   List<Probed> probed() {

@@ -5,6 +5,7 @@ import io.varve.bench.check.Ledger;
 import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.workload.Dimension;
 import io.varve.bench.workload.Events;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -53,6 +54,7 @@ public final class Load implements AutoCloseable {
   private final Ledger ledger;
   private final RunClock clock = new RunClock();
   private final Queue<Span> pushWaits = new ConcurrentLinkedQueue<>();
+  private final Target target;
   private final Feed feed;
   private final EventPump pump;
   private final QueryDriver queries;
@@ -63,7 +65,7 @@ public final class Load implements AutoCloseable {
 
   private Load(Events events, Plan plan, String topic) {
     SplittableRandom random = new SplittableRandom(plan.seed()).split();
-    Target target = plan.target();
+    target = plan.target();
     String broker = plan.broker();
     ledger = new Ledger(events);
     feed =
@@ -71,7 +73,7 @@ public final class Load implements AutoCloseable {
             ? new PushFeed(ledger, clock, target.appenders(), pushWaits)
             : new KafkaFeed(ledger, clock, broker, topic, target);
     pump = new EventPump(ledger, clock, feed);
-    queries = new QueryDriver(ledger, clock, target.routers(), random.split());
+    queries = new QueryDriver(ledger, clock, target, random.split());
     prober = new Prober(ledger, clock, target.routers());
     replaces = new ReplaceDriver(ledger, clock, plan, feed, random.split());
     sampler.repeat("acknowledged", SAMPLE_GAP, () -> sample(broker == null));
@@ -151,6 +153,11 @@ public final class Load implements AutoCloseable {
     pump.close();
     queries.close();
     feed.close();
+    try {
+      target.stopReading();
+    } catch (UncheckedIOException e) {
+      // A target that cannot be reached has the run's own failure to show for it.
+    }
   }
 
   private void sample(boolean acknowledgedIsCommitted) {

@@ -6,9 +6,9 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.varve.base.Mappers;
 import io.varve.bench.check.Ledger;
 import io.varve.bench.rig.Processes;
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -32,7 +32,7 @@ public final class QueryDriver implements AutoCloseable {
   private final List<QueryLoop> loops;
 
   /** Starts at a rate of 0. */
-  public QueryDriver(Ledger ledger, RunClock clock, List<URI> routers, SplittableRandom random) {
+  public QueryDriver(Ledger ledger, RunClock clock, Target target, SplittableRandom random) {
     int cores = Runtime.getRuntime().availableProcessors();
     int threads = Math.clamp(cores / CORES_PER_THREAD, 1, MAX_THREADS);
     group =
@@ -43,7 +43,12 @@ public final class QueryDriver implements AutoCloseable {
     recorder = Executors.newFixedThreadPool(threads, new DefaultThreadFactory("answers", true));
     var shared =
         new QueryLoop.Shared(
-            ledger, clock, routers.stream().map(Router::new).toList(), recorder, unrecorded);
+            ledger,
+            clock,
+            target.routers().stream().map(Router::new).toList(),
+            Mappers.JSON.writeValueAsString(target.queryContext()),
+            recorder,
+            unrecorded);
     loops =
         Stream.generate(() -> new QueryLoop(shared, group.next(), random.split()))
             .limit(threads)

@@ -39,6 +39,7 @@ final class QueryLoop implements ConnectionPool.Owner {
       Ledger ledger,
       RunClock clock,
       List<Router> routers,
+      String contextJson,
       Executor recorder,
       AtomicInteger unrecorded) {}
 
@@ -113,7 +114,12 @@ final class QueryLoop implements ConnectionPool.Owner {
 
   @Override
   public FullHttpRequest request(Call call, Router router) {
-    String json = "{\"query\":\"" + call.query.sql(events.workload()) + "\"}";
+    String json =
+        "{\"query\":\""
+            + call.query.sql(events.workload())
+            + "\",\"context\":"
+            + shared.contextJson()
+            + "}";
     ByteBuf body = ByteBufUtil.writeAscii(ByteBufAllocator.DEFAULT, json);
     var request =
         new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/druid/v2/sql", body);

@@ -3,6 +3,7 @@ package io.varve.bench.load;
 import io.varve.base.Interval;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -34,11 +35,17 @@ public interface Target {
   /** Where pushed batches go. */
   List<URI> appenders();
 
+  /** The {@code context} that makes dashboard queries exact and bounds their time. */
+  Map<String, Object> queryContext();
+
   /** Creates the table and returns once all of its history can be queried. */
   void loadHistory();
 
   /** Starts reading a topic from its beginning, and returns once it is being read. */
   void readTopic(String broker, String topic, int tasks);
+
+  /** Stops reading the topic, if that was started. The table stays. */
+  void stopReading();
 
   /** Each partition's next offsets as in Varve's API; empty if they can't be had just now. */
   List<JsonNode> progress();

@@ -58,6 +58,16 @@ public final class VarveTarget implements Target {
   }
 
   @Override
+  public Map<String, Object> queryContext() {
+    return Map.of();
+  }
+
+  @Override
+  public void stopReading() {
+    control.once(client -> client.send("DELETE", tablePath + "/streams/" + STREAM, ""));
+  }
+
+  @Override
   public void loadHistory() {
     if (control.once(client -> client.send("GET", tablePath, "")).ok()) {
       throw new IllegalStateException(tablePath + " exists already: name another with --table");

@@ -70,12 +70,17 @@ public final class Processes {
 
   /** Polls until the condition holds, or fails naming {@code what} was awaited. */
   public static void await(String what, Duration limit, BooleanSupplier condition) {
+    await(what, limit, POLL_GAP, condition);
+  }
+
+  /** The same, for a condition that is too costly to poll often. */
+  public static void await(String what, Duration limit, Duration gap, BooleanSupplier condition) {
     long deadline = System.nanoTime() + limit.toNanos();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - deadline > 0) {
         throw new IllegalStateException("waited " + limit.toSeconds() + " s in vain for " + what);
       }
-      LockSupport.parkNanos(POLL_GAP.toNanos());
+      LockSupport.parkNanos(gap.toNanos());
     }
   }
 

@@ -66,6 +66,11 @@ public final class Dimension {
     return texts.length;
   }
 
+  /** How many values a draw chooses among. */
+  public int choices() {
+    return distribution.size();
+  }
+
   public boolean isPerKey() {
     return perKey;
   }

@@ -31,16 +31,21 @@ public enum Workloads {
   ORDERS;
 
   public Workload create() {
+    return create("long");
+  }
+
+  /** The workload, with a numeric key stored as this type. */
+  public Workload create(String numericKeyType) {
     return switch (this) {
-      case CLICKS -> clicks();
+      case CLICKS -> clicks(numericKeyType);
       case REQUESTS -> requests();
-      case METERS -> meters();
+      case METERS -> meters(numericKeyType);
       case ORDERS -> orders();
     };
   }
 
-  private static Workload clicks() {
-    var advertiser = Dimension.key("advertiser_id", "long", zipf(10_000, 1), Workloads::number);
+  private static Workload clicks(String keyType) {
+    var advertiser = Dimension.key("advertiser_id", keyType, zipf(10_000, 1), Workloads::number);
     var campaign = Dimension.perKey("campaign_id", advertiser, zipf(10, 1));
     var publisher =
         Dimension.of("publisher", "string", zipf(5_000, 1), i -> "site" + i + ".example");
@@ -109,8 +114,8 @@ public enum Workloads {
             QueryShape.of("invoice", 5, last(ofDays(14), DAY)).forOne(tenant).by(DAY)));
   }
 
-  private static Workload meters() {
-    var meter = Dimension.key("meter_id", "long", zipf(500_000, 0), i -> "" + (7_919L * i + 13));
+  private static Workload meters(String keyType) {
+    var meter = Dimension.key("meter_id", keyType, zipf(500_000, 0), i -> "" + (7_919L * i + 13));
     var grid = Dimension.of("grid", "string", zipf(60, 0.3), i -> "grid-" + letters(i));
     var tariff = choice("tariff", "string", weighted(6, 3, 1), "day", "night", "peak");
     var volts = Dimension.of("volts", "double", zipf(200, 0), i -> "" + (220 + i / 8.0));

@@ -1,0 +1,2 @@
+/** The bar to beat: a workload's queries on DuckDB, in process, over frozen and sorted data. */
+package io.varve.bench.duckdb;
