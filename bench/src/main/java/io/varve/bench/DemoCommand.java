@@ -45,13 +45,6 @@ final class DemoCommand implements Callable<Integer> {
   private static final Duration REPLACE_EVERY = Duration.ofSeconds(4);
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  /** Ids rise in the order of sending, so a limit on them gives a sum that can be known exactly. */
-  private static final String SPEND =
-      """
-      SELECT COUNT(*) AS clicks, MAX(gen) AS gen, SUM(spend_micros) FILTER (WHERE event_id <= %d) AS spend
-      FROM clicks WHERE __time >= MILLIS_TO_TIMESTAMP(%d) AND __time < MILLIS_TO_TIMESTAMP(%d)
-      """;
-
   @Spec CommandSpec spec;
 
   @Option(names = "--duration", description = "Seconds to run for.")
@@ -125,7 +118,13 @@ final class DemoCommand implements Callable<Integer> {
     long start = Grain.HOUR.floor(ledger.events().layout().clock(load.clock().now()));
     Interval hour = new Interval(start, start + Layout.HOUR);
     int limit = ledger.committed().latest();
-    String sql = SPEND.formatted(limit, hour.start(), hour.end());
+    // Ids rise in the order of sending, so a limit on them gives a sum that is known exactly.
+    String sql =
+        """
+        SELECT COUNT(*) AS clicks, MAX(gen) AS gen, SUM(spend_micros) FILTER (WHERE event_id <= %d) AS spend
+        FROM clicks WHERE __time >= MILLIS_TO_TIMESTAMP(%d) AND __time < MILLIS_TO_TIMESTAMP(%d)
+        """
+            .formatted(limit, hour.start(), hour.end());
     JsonNode answer = router.call(client -> client.sql(sql, Map.of())).json().path(0);
     long spend = answer.path("spend").asLong(0);
     long expected = spendSent(ledger, hour, limit, answer.path("gen").asInt(0));

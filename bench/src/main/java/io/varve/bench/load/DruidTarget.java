@@ -120,13 +120,10 @@ public final class DruidTarget implements Target {
   @Override
   public List<JsonNode> segments(Interval hours) {
     String sql =
-        "SELECT num_rows AS \"rows\", \"size\" AS bytes FROM sys.segments WHERE datasource = '%s'"
-            + " AND is_published = 1 AND is_overshadowed = 0";
-    return broker
-        .call(client -> client.sql(sql.formatted(table), Map.of()))
-        .json()
-        .valueStream()
-        .toList();
+        "SELECT num_rows AS \"rows\", \"size\" AS bytes FROM sys.segments WHERE datasource = '"
+            + table
+            + "' AND is_published = 1 AND is_overshadowed = 0";
+    return broker.call(client -> client.sql(sql, Map.of())).json().valueStream().toList();
   }
 
   @Override
