@@ -1,6 +1,8 @@
 package io.varve.worker;
 
 import io.varve.schema.TableSchema;
+import io.varve.segment.Segment;
+import java.util.List;
 
 /**
  * How large a worker's pieces of work are. Tests shrink them, to reach every path with few rows.
@@ -16,6 +18,14 @@ public record Capacity(long outputCells, long waveRows, long heapBytes) {
   /** An output's cell, its share of the sort and the rollups, and its encoded form. */
   private static final int PEAK_BYTES_PER_CELL = 16;
 
+  private static final int PEAK_BYTES_PER_STORED_BYTE = 4;
+
+  /** What a column takes in even the smallest segment, which says nothing of its rows. */
+  private static final long FIXED_BYTES_PER_COLUMN = 128;
+
+  /** Dozens of tasks may run at once, so each keeps this small a share of memory for its inputs. */
+  private static final int INPUT_SHARE = 64;
+
   /** Outputs smaller than this share of the most are packed together into one object. */
   private static final int PACK_SHARE = 8;
 
@@ -24,6 +34,21 @@ public record Capacity(long outputCells, long waveRows, long heapBytes) {
 
   int outputRows(TableSchema schema) {
     return Math.clamp(outputCells / Math.max(8, schema.columns().size()), 1, Integer.MAX_VALUE);
+  }
+
+  /**
+   * How many ordinary rows each row of some segments counts for: more than one if strings are long.
+   */
+  double bulk(TableSchema schema, List<Segment> segments) {
+    double rows = (double) segments.stream().mapToLong(Segment::rows).sum();
+    double bytes =
+        (double)
+            segments.stream()
+                .mapToLong(
+                    segment -> segment.sizeBytes() - segment.raw().width() * FIXED_BYTES_PER_COLUMN)
+                .sum();
+    return Math.max(
+        1, PEAK_BYTES_PER_STORED_BYTE * bytes * outputRows(schema) / (rows * bytesPerThread()));
   }
 
   int packRows(TableSchema schema) {
@@ -39,8 +64,11 @@ public record Capacity(long outputCells, long waveRows, long heapBytes) {
     return outputCells * PEAK_BYTES_PER_CELL;
   }
 
-  /** This capacity, with smaller outputs if one thread may have no more heap than given. */
+  /** This capacity, made smaller if rewrites may have no more heap than given. */
   Capacity within(long bytes) {
-    return new Capacity(Math.min(outputCells, bytes / PEAK_BYTES_PER_CELL), waveRows, heapBytes);
+    return new Capacity(
+        Math.min(outputCells, bytes / PEAK_BYTES_PER_CELL),
+        waveRows,
+        Math.min(heapBytes, bytes / INPUT_SHARE));
   }
 }

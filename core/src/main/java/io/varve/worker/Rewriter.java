@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 /** Merges each of some buckets' segments and uploads the outputs, using a whole lane. */
 final class Rewriter {
 
-  private record Output(SegmentMerger merger, int index) {}
+  private record Output(SegmentMerger merger, int index, long weight) {}
 
   private final WorkerContext context;
   private final Lane lane;
@@ -74,15 +74,14 @@ final class Rewriter {
   private List<List<Output>> packsOf(List<List<Segment>> buckets) {
     List<Output> outputs = new ArrayList<>();
     for (List<Segment> segments : buckets) {
-      SegmentMerger merger = new SegmentMerger(schema, segments, maxRows);
+      double bulk = context.capacity().bulk(schema, segments);
+      SegmentMerger merger = new SegmentMerger(schema, segments, (int) Math.ceil(maxRows / bulk));
       for (int index = 0; index < merger.outputs(); index++) {
-        outputs.add(new Output(merger, index));
+        long weight = context.capacity().weight((long) (merger.rowsOf(index) * bulk), 1);
+        outputs.add(new Output(merger, index, weight));
       }
     }
-    return Batches.of(
-        outputs,
-        output -> context.capacity().weight(output.merger().rowsOf(output.index()), 1),
-        context.capacity().packRows(schema));
+    return Batches.of(outputs, Output::weight, context.capacity().packRows(schema));
   }
 
   private static List<EncodedSegment> encode(List<Output> pack) {

@@ -22,15 +22,13 @@ final class Spool {
   private final TableSchema schema;
   private final Interval interval;
   private final Workspace workspace;
-  private final int bufferRows;
+
   private final SortedMap<Long, List<Segment>> buckets = new TreeMap<>();
 
-  Spool(TableSchema schema, Interval interval, Workspace workspace, Capacity capacity) {
+  Spool(TableSchema schema, Interval interval, Workspace workspace) {
     this.schema = schema;
     this.interval = interval;
     this.workspace = workspace;
-    // Buffered rows are on the heap three times over: as they came, joined, and sorted.
-    bufferRows = Math.ceilDiv(capacity.outputRows(schema), 4);
   }
 
   synchronized Collection<List<Segment>> buckets() {
@@ -44,7 +42,12 @@ final class Spool {
   /** One thread's way in. */
   final class Buffer implements Consumer<RowBatch> {
     private final List<RowBatch> batches = new ArrayList<>();
+    private final long bufferRows;
     private long rows;
+
+    Buffer(long bufferRows) {
+      this.bufferRows = bufferRows;
+    }
 
     @Override
     public void accept(RowBatch batch) {

@@ -109,7 +109,7 @@ final class SqlSource implements JobSource {
                   CompletableFuture.runAsync(() -> scan.add(segment), context.heavy().executor()))
           .thenApply(_ -> List.of());
     }
-    Spool spool = new Spool(target, interval, workspace, context.capacity());
+    Spool spool = new Spool(target, interval, workspace);
     List<List<Segment>> shares =
         Batches.of(segments, Segment::rows, context.capacity().packRows(target));
     return context
@@ -119,7 +119,10 @@ final class SqlSource implements JobSource {
   }
 
   private void stream(List<Segment> segments, Spool spool) {
-    Spool.Buffer buffer = spool.new Buffer();
+    // Buffered rows are on the heap three times over: as they came, joined, and sorted.
+    double rowsThatFit =
+        context.capacity().outputRows(target) / context.capacity().bulk(target, segments);
+    Spool.Buffer buffer = spool.new Buffer((long) (rowsThatFit / 4));
     Scan scan =
         first.stream(
             query.params(), limits, rows -> buffer.accept(LocalStages.run(query, 1, rows, limits)));
@@ -133,8 +136,8 @@ final class SqlSource implements JobSource {
     return context
         .heavy()
         .supply(() -> {
-          Spool spool = new Spool(target, interval, workspace, context.capacity());
-          Spool.Buffer buffer = spool.new Buffer();
+          Spool spool = new Spool(target, interval, workspace);
+          Spool.Buffer buffer = spool.new Buffer(1);
           if (query.source() instanceof Source.Nothing) {
             buffer.accept(LocalStages.run(query, 0, RowBatch.of(1, List.of()), limits));
           } else if (gathered != null) {

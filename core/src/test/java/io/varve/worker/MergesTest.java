@@ -2,6 +2,7 @@ package io.varve.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.segment.RowBatchBuilder;
 import io.varve.segment.SampleRows;
 import io.varve.timeline.Command;
 import io.varve.timeline.Entry;
@@ -156,6 +157,22 @@ class MergesTest {
     rig.objects.setFailing(false);
     rig.loop.run(5000);
     assertThat(rig.entries()).hasSize(1);
+  }
+
+  @Test
+  void longStringsMakeOutputsShorter() {
+    RowBatchBuilder rows = new RowBatchBuilder(SampleRows.schema(List.of()).types());
+    for (int row = 0; row < 1000; row++) {
+      rows.putLong(0, row);
+      rows.putString(2, row + "x".repeat(1000));
+      rows.endRow();
+    }
+    rig.append(List.of(rows.build()));
+    rig.startWorker();
+    rig.loop.run(5000);
+    assertThat(rig.entries())
+        .allMatch(entry -> entry.stored().file().length() < Rig.CAPACITY.bytesPerThread() / 3);
+    assertThat(rig.holdsExactlyWhatWasAppended()).isTrue();
   }
 
   @Test

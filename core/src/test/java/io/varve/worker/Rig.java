@@ -110,6 +110,10 @@ final class Rig {
     for (int hour : hours) {
       batches.add(SampleRows.random(random, rows, hour * SampleRows.HOUR));
     }
+    append(batches);
+  }
+
+  void append(List<RowBatch> batches) {
     appended.addAll(batches);
     List<StoredSegment> pack =
         Rewriter.upload(
