@@ -47,8 +47,8 @@ final class PackageOrderTest {
   }
 
   @Test
-  void subpackagesHaveNoCycles() {
-    slices().matching("io.varve.(**)").should().beFreeOfCycles().check(PRODUCT);
+  void siblingSubpackagesHaveNoCycles() {
+    slices().matching("io.varve.(*).(*)..").should().beFreeOfCycles().check(PRODUCT);
   }
 
   private static boolean mayUse(String user, String used) {

@@ -21,7 +21,7 @@ final class Intervals {
       new DateTimeFormatterBuilder()
           .appendPattern("uuuu-MM-dd['T'HH[:mm[:ss")
           .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
-          .appendPattern("]]][XXX][X]")
+          .appendPattern("]][XXX][X]]")
           .parseDefaulting(ChronoField.HOUR_OF_DAY, 0)
           .parseDefaulting(ChronoField.OFFSET_SECONDS, ZoneOffset.UTC.getTotalSeconds())
           .toFormatter(Locale.ROOT)
@@ -35,7 +35,7 @@ final class Intervals {
       throw VarveException.badInput("'interval' is required");
     }
     // In a URL, an offset's unescaped plus arrives as a space.
-    String[] ends = text.strip().replace(' ', '+').split("/", -1);
+    String[] ends = text.strip().replaceAll("(T[0-9:.]+) ", "$1+").split("/", -1);
     try {
       if (ends.length != 2) {
         throw new DateTimeException("it needs one slash");

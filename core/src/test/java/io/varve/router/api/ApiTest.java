@@ -1,0 +1,276 @@
+package io.varve.router.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.base.Mappers;
+import io.varve.cli.InProcessCluster;
+import io.varve.http.RawClient;
+import io.varve.http.RawClient.Reply;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The endpoints as a client sees them, with every role behind them. JSON here uses single quotes.
+ */
+@Timeout(120)
+final class ApiTest {
+  private static final String TIME = "'time': {'field': 'ts', 'format': 'seconds'}";
+  private static final String COLUMNS =
+      "'columns': [{'name': 'n', 'type': 'long'}, {'name': 's', 'type': 'string'}]";
+  private static final String FIRST_HOUR =
+      "{'interval': '1970-01-01T00:00:00Z/1970-01-01T01:00:00Z'}";
+  private static final String CSV = "Content-Type: text/csv";
+
+  private static InProcessCluster cluster;
+  private final String name = "t" + UUID.randomUUID().toString().replace("-", "");
+  private final String table = "/v1/tables/" + name;
+
+  @BeforeAll
+  @Timeout(120)
+  static void start(@TempDir Path dir) throws Exception {
+    cluster = new InProcessCluster(dir);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTable() throws IOException {
+    ok("PUT " + table, "{" + TIME + "," + COLUMNS + "}");
+  }
+
+  @Test
+  void aTableCanBeShownPutBackExtendedAndDropped() throws IOException {
+    ok("PUT " + table, ok("GET " + table, "").toString());
+    ok(
+        "PUT " + table,
+        "{"
+            + TIME
+            + ","
+            + COLUMNS.replace("[", "[{'name': 'd', 'type': 'DOUBLE'}, ")
+            + ", 'clusterBy': ['s'], 'retention': 'P2W'}");
+
+    JsonNode shown = ok("GET " + table, "");
+    assertThat(shown.path("columns").findValuesAsString("name")).containsExactly("n", "s", "d");
+    assertThat(shown.path("retention").asString()).isEqualTo("P14D");
+    assertThat(ok("GET /v1/tables", "").toString()).contains(name);
+    assertRefused(409, "Column d", "PUT " + table, "{" + TIME + "," + COLUMNS + "}");
+
+    ok("DELETE " + table, "");
+    assertRefused(404, name, "GET " + table, "");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {COLUMNS} | 'time' is required
+          {TIME} | 'columns' is required
+          {COLUMNS, 'time': {'field': 'ts', 'format': 'days'}} | 'time.format' must be one of seconds, millis
+          {TIME, 'columns': [{'name': 'a', 'type': 'int'}]} | 'columns[0].type' must be one of long
+          {TIME, 'columns': [null]} | 'columns[0]' is required
+          {TIME, 'columns': [{'name': '__time', 'type': 'long'}]} | leave it out
+          {TIME, 'columns': [{'name': 'a', 'type': 'long'}, {'name': 'a', 'type': 'long'}]} | twice
+          {TIME, COLUMNS, 'clusterby': ['n']} | Unknown field 'clusterby'
+          {TIME, COLUMNS, 'clusterBy': 'n'} | 'clusterBy' must be an array
+          {TIME, COLUMNS, 'clusterBy': ['x']} | no column named x
+          {TIME, COLUMNS, 'clusterBy': [null]} | 'clusterBy'
+          {TIME, COLUMNS, 'projections': [{'granularity': 'hour', 'measures': ['s']}]} | s is a string
+          {TIME, COLUMNS, 'retention': 'P1M'} | fixed length
+          {TIME, COLUMNS, 'retention': 'P0D'} | positive
+          """)
+  void aBadDefinitionIsRefusedByName(String definition, String cause) throws IOException {
+    assertRefused(
+        400,
+        cause,
+        "PUT " + table + "2",
+        definition.replace("TIME", TIME).replace("COLUMNS", COLUMNS));
+  }
+
+  @Test
+  void aReplaceHidesItsInputAndCarriesLaterAppends() throws IOException {
+    append(0, "1,1\n2,2\n3601,100\n");
+    JsonNode lock = ok("POST " + table + "/replaces", FIRST_HOUR);
+    String replace = "/v1/replaces/" + lock.path("id");
+    append(1, "3,4\n");
+
+    assertThat(lock.at("/positions/producers/p").asLong()).isEqualTo(1);
+    assertRefused(409, "holds", "POST " + table + "/replaces", FIRST_HOUR);
+    assertThat(
+            ok("POST " + replace + "/data?part=0", "ts,n\n1,10\n", CSV)
+                .path("duplicate")
+                .asBoolean())
+        .isFalse();
+    assertThat(
+            ok("POST " + replace + "/data?part=0", "ts,n\n1,10\n", CSV)
+                .path("duplicate")
+                .asBoolean())
+        .isTrue();
+    assertThat(ok("GET " + table + "/timeline", "").at("/locks/0/id")).isEqualTo(lock.path("id"));
+    assertRefused(409, "parts", "POST " + replace + "/commit", "{'parts': 2}");
+    assertThat(sum()).isEqualTo(107);
+
+    JsonNode committed = ok("POST " + replace + "/commit", "{'parts': 1}");
+
+    assertThat(sum()).isEqualTo(114);
+    assertThat(ok("POST " + replace + "/commit", "")).isEqualTo(committed);
+    JsonNode segments =
+        ok("GET " + table + "/timeline?interval=1970-01-01/PT1H", "").path("segments");
+    assertThat(segments.findValues("version")).containsOnly(committed.path("version"));
+    assertThat(segments.findValues("rows").stream().mapToLong(JsonNode::asLong).sum()).isEqualTo(2);
+  }
+
+  @Test
+  void aCommitCannotOvertakeAPartThatIsArriving() throws Exception {
+    String replace = lockFirstHour();
+    String neverMet = "{'parts': 9}";
+
+    try (var slow = new RawClient(cluster.routerPort())) {
+      slow.head("POST " + replace + "/data?part=3", 100, CSV).send("ts,n\n");
+      await(
+          () -> ask("POST " + replace + "/commit", neverMet).body(),
+          body -> body.contains("Part 3 is still arriving"));
+      assertRefused(409, "arriving", "POST " + replace + "/commit", "");
+    }
+
+    await(() -> ask("POST " + replace + "/commit", "").status(), status -> status == 200);
+  }
+
+  @Test
+  void aRefusedPartHoldsNothingBack() throws IOException {
+    append(0, "1,1\n");
+    String replace = lockFirstHour();
+
+    assertRefused(400, "outside", "POST " + replace + "/data?part=0", "ts,n\n3600,1\n", CSV);
+    assertRefused(400, "part=", "POST " + replace + "/data", "ts,n\n1,1\n", CSV);
+    ok("POST " + replace + "/commit", "");
+
+    assertThat(ok("GET " + table + "/timeline", "").path("segments")).isEmpty();
+  }
+
+  @Test
+  void aReplaceThatExpiredOrWasGivenUpCannotCommit() throws Exception {
+    String brief = FIRST_HOUR.replace("}", ", 'leaseSeconds': 1}");
+    JsonNode expired = ok("POST " + table + "/replaces", brief).path("id");
+    await(() -> ok("GET " + table + "/timeline", "").path("locks"), JsonNode::isEmpty);
+    String givenUp = lockFirstHour();
+    ok("POST " + givenUp + "/renew", "");
+    ok("DELETE " + givenUp, "");
+
+    assertRefused(409, "expired", "POST /v1/replaces/" + expired + "/commit", "");
+    assertRefused(409, "given up", "POST " + givenUp + "/commit", "");
+    assertRefused(404, "no replace", "POST /v1/replaces/nothing/commit", "");
+    assertRefused(
+        400,
+        "whole buckets",
+        "POST " + table + "/replaces",
+        FIRST_HOUR.replace("01:00:00Z", "01:30:00Z"));
+  }
+
+  @Test
+  void aCompactionReportsWhereItCutAndKeepsTheRows() throws Exception {
+    append(0, "1,1\n");
+    append(1, "2,2\n");
+
+    String job = "GET /v1/jobs/" + ok("POST " + table + "/compact", FIRST_HOUR).path("job");
+    JsonNode done =
+        await(
+            () -> ok(job, ""), state -> state.path("state").asString().matches("succeeded|failed"));
+
+    assertThat(done.path("state").asString()).isEqualTo("succeeded");
+    assertThat(done.path("commit").asLong()).isGreaterThan(done.path("lockCommit").asLong());
+    assertThat(done.at("/positions/producers/p").asLong()).isEqualTo(2);
+    assertThat(ok("GET /v1/jobs?table=" + name, "").path("jobs")).hasSize(1);
+    assertThat(sum()).isEqualTo(3);
+  }
+
+  @Test
+  void aJobWaitsBehindALockAndCanBeCancelled() throws IOException {
+    lockFirstHour();
+    String job = "/v1/jobs/" + ok("POST " + table + "/compact", FIRST_HOUR).path("job");
+
+    assertThat(ok("GET " + job, "").path("state").asString()).isEqualTo("queued");
+    assertThat(ok("DELETE " + job, "").path("error").asString()).contains("cancelled");
+    assertRefused(404, "no job", "GET /v1/jobs/999999999", "");
+  }
+
+  @Test
+  void statusShowsALostWorkerAndPartsGoToTheOther() throws Exception {
+    String replace = lockFirstHour();
+
+    cluster.stop("worker-2");
+
+    for (int part = 0; part < 2; part++) {
+      ok("POST " + replace + "/data?part=" + part, "ts,n\n1,1\n", CSV);
+    }
+    JsonNode status =
+        await(
+            () -> ok("GET /v1/status", ""),
+            now -> now.findValuesAsString("alive").contains("false"));
+    assertThat(status.path("leader").asString()).isEqualTo("meta-1");
+    assertThat(status.path("nodes").valueStream().filter(node -> !node.path("alive").asBoolean()))
+        .extracting(node -> node.path("name").asString())
+        .containsExactly("worker-2");
+    assertThat(ok("GET /status", "").path("version").asString()).matches("\\d+\\.\\d+.*");
+    assertThat(ask("GET /metrics", "").body())
+        .contains("varve_http_responses_total{status=\"200\"}");
+  }
+
+  private String lockFirstHour() throws IOException {
+    return "/v1/replaces/" + ok("POST " + table + "/replaces", FIRST_HOUR).path("id");
+  }
+
+  private void append(int seq, String rows) throws IOException {
+    ok("POST " + table + "/append?producer=p&seq=" + seq, "ts,n\n" + rows, CSV);
+  }
+
+  private long sum() throws IOException {
+    return ok("POST /v1/sql", "{'query': 'SELECT SUM(n) AS total FROM " + name + "'}")
+        .at("/0/total")
+        .asLong();
+  }
+
+  private static <T> T await(Callable<T> probe, Predicate<T> wanted) throws Exception {
+    T value = probe.call();
+    while (!wanted.test(value)) {
+      Thread.sleep(20);
+      value = probe.call();
+    }
+    return value;
+  }
+
+  private static void assertRefused(
+      int status, String cause, String request, String body, String... headers) throws IOException {
+    Reply reply = ask(request, body, headers);
+    assertThat(reply.status()).as(reply.body()).isEqualTo(status);
+    assertThat(Mappers.JSON.readTree(reply.body()).path("errorMessage").asString()).contains(cause);
+  }
+
+  private static JsonNode ok(String request, String body, String... headers) throws IOException {
+    Reply reply = ask(request, body, headers);
+    assertThat(reply.status()).as(reply.body()).isEqualTo(200);
+    return Mappers.JSON.readTree(reply.body());
+  }
+
+  private static Reply ask(String request, String body, String... headers) throws IOException {
+    try (var client = new RawClient(cluster.routerPort())) {
+      return client.ask(request, body.replace('\'', '"'), headers);
+    }
+  }
+}
