@@ -124,7 +124,7 @@ record RandomQuery(String name, Twin sql, String zone) {
       List<Twin> terms = new ArrayList<>();
       for (int i = 0; i < keys.size(); i++) {
         Twin key = keys.get(i);
-        String repeated = key.varve().matches("[-0-9.]+") ? "c" + i : key.varve();
+        String repeated = key.varve().matches("[-0-9.() ]+") ? "c" + i : key.varve();
         terms.add(new Twin(dice.form("" + (i + 1), "c" + i, repeated), "" + (i + 1)));
       }
       return keys.isEmpty() ? text("") : both(" GROUP BY %s", join(", ", terms));

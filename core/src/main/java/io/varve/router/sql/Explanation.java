@@ -42,7 +42,7 @@ final class Explanation {
     facts.put("stages", PlanText.stagesOf(plan));
     facts.put("nodes", answer == null ? List.of() : answer.nodes());
     if (answer != null) {
-      facts.put("read", read(ScanStats.NONE, plan.input()));
+      facts.put("read", read(answer.stats(), plan.input()));
     }
     facts.put("resultRows", result.rows().rows());
     RowBatchBuilder rows = new RowBatchBuilder(List.of(ColumnType.STRING));

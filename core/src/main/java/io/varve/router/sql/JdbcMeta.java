@@ -1,0 +1,233 @@
+package io.varve.router.sql;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.query.function.Times;
+import io.varve.query.plan.Value;
+import io.varve.query.sql.Lexed;
+import io.varve.query.sql.PlannedQuery;
+import io.varve.query.sql.SqlQuery;
+import io.varve.router.sql.JdbcConnections.Held;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.apache.calcite.avatica.ColumnMetaData;
+import org.apache.calcite.avatica.MetaImpl;
+import org.apache.calcite.avatica.NoSuchStatementException;
+import org.apache.calcite.avatica.QueryState;
+import org.apache.calcite.avatica.remote.TypedValue;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one request of a JDBC driver. Catalog calls that are not overridden give no rows. */
+final class JdbcMeta extends MetaImpl {
+  private final JdbcConnections connections;
+  private final SqlService service;
+  private final QueryMetrics metrics;
+  private final CompletableFuture<Void> abandoned;
+
+  JdbcMeta(JdbcConnections connections, SqlService service, QueryMetrics metrics, CompletableFuture<Void> abandoned) {
+    super(null);
+    this.connections = connections;
+    this.service = service;
+    this.metrics = metrics;
+    this.abandoned = abandoned;
+  }
+
+  @Override
+  public void openConnection(ConnectionHandle handle, @Nullable Map<String, String> properties) {
+    connections.open(handle.id, properties == null ? Map.of() : properties);
+  }
+
+  @Override
+  public void closeConnection(ConnectionHandle handle) {
+    connections.close(handle.id);
+  }
+
+  @Override
+  public StatementHandle createStatement(ConnectionHandle handle) {
+    return new StatementHandle(handle.id, connections.createStatement(handle.id), null);
+  }
+
+  @Override
+  public void closeStatement(StatementHandle statement) {
+    connections.closeStatement(statement.connectionId, statement.id);
+  }
+
+  @Override
+  public StatementHandle prepare(ConnectionHandle handle, String sql, long maxRows) {
+    int parameters = Lexed.countParameters(sql);
+    Signature signature = JdbcTypes.signature(sql, columnsOf(sql, parameters, connections.context(handle.id)), parameters);
+    int statement = connections.createStatement(handle.id);
+    connections.hold(statement, new Held(sql, null));
+    return new StatementHandle(handle.id, statement, signature);
+  }
+
+  /** Plans with null parameters. If one of them can't be null, executing gives the columns. */
+  private List<Column> columnsOf(String sql, int parameters, QueryContext context) {
+    List<Value> nulls = Collections.nCopies(parameters, Value.nullOf(ColumnType.STRING));
+    try {
+      PlannedQuery plan = service.plan(query(sql, nulls, context), context.options(abandoned)).join();
+      return plan.explain() ? Explanation.COLUMNS : plan.columns();
+    } catch (CompletionException e) {
+      if (parameters > 0 && VarveException.of(e).code() == ErrorCode.SQL_INVALID) {
+        return List.of();
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public ExecuteResult prepareAndExecute(
+      StatementHandle statement, String sql, long maxRows, int firstFrameRows, PrepareCallback callback)
+      throws NoSuchStatementException {
+    if (!connections.isOpen(statement.connectionId, statement.id)) {
+      throw new NoSuchStatementException(statement);
+    }
+    return execute(statement, sql, List.of(), maxRows);
+  }
+
+  @Override
+  public ExecuteResult execute(StatementHandle statement, List<TypedValue> values, int firstFrameRows) {
+    Held held = connections.held(statement.connectionId, statement.id);
+    if (held == null) {
+      throw new VarveException(ErrorCode.NOT_FOUND, "The router no longer has this statement: prepare it again");
+    }
+    return execute(statement, held.sql(), values, 0);
+  }
+
+  private ExecuteResult execute(StatementHandle statement, String sql, List<TypedValue> values, long maxRows) {
+    connections.hold(statement.id, new Held(sql, null));
+    JdbcResult result = run(statement.connectionId, sql, values, maxRows);
+    Frame first = result.frame(0);
+    if (!first.done) {
+      connections.hold(statement.id, new Held(sql, result));
+    }
+    Signature signature = JdbcTypes.signature(sql, result.result().columns(), values.size());
+    return new ExecuteResult(List.of(MetaResultSet.create(statement.connectionId, statement.id, false, signature, first)));
+  }
+
+  private JdbcResult run(String connectionId, String sql, List<TypedValue> values, long maxRows) {
+    QueryContext context = connections.context(connectionId);
+    long start = System.nanoTime();
+    try {
+      ZoneId zone = Times.zone(context.zone());
+      List<Value> parameters = values.stream().map(value -> JdbcTypes.parameter(value, zone)).toList();
+      SqlResult result = service.execute(query(sql, parameters, context), context.options(abandoned)).join();
+      metrics.answered(result, start);
+      int rows = result.rows().rows();
+      return new JdbcResult(result, maxRows > 0 ? (int) Math.min(maxRows, rows) : rows, zone);
+    } catch (RuntimeException e) {
+      metrics.failed(VarveException.of(e), start);
+      throw e;
+    }
+  }
+
+  private static SqlQuery query(String sql, List<Value> parameters, QueryContext context) {
+    return new SqlQuery(sql, parameters, context.zone(), context.now(System.currentTimeMillis()));
+  }
+
+  /**
+   * A lost result is a plain failure. Told that it is merely missing, the driver would either end
+   * the result there, or splice in the rest from a second run on another snapshot.
+   */
+  @Override
+  public Frame fetch(StatementHandle statement, long offset, int rows) {
+    Held held = connections.held(statement.connectionId, statement.id);
+    if (held == null || held.result() == null) {
+      throw lostResult();
+    }
+    return held.result().frame(offset);
+  }
+
+  @Override
+  public boolean syncResults(StatementHandle statement, QueryState state, long offset) {
+    throw lostResult();
+  }
+
+  private static VarveException lostResult() {
+    return new VarveException(ErrorCode.NOT_FOUND, "The router no longer has the rest of this result: run the query again");
+  }
+
+  @Override
+  public MetaResultSet getCatalogs(ConnectionHandle handle) {
+    return listing(handle, JdbcCatalog.CATALOGS);
+  }
+
+  @Override
+  public MetaResultSet getSchemas(ConnectionHandle handle, String catalog, Pat schema) {
+    return listing(handle, JdbcCatalog.schemas(schema));
+  }
+
+  @Override
+  public MetaResultSet getTableTypes(ConnectionHandle handle) {
+    return listing(handle, JdbcCatalog.TABLE_TYPES);
+  }
+
+  @Override
+  public MetaResultSet getTables(ConnectionHandle handle, String catalog, Pat schema, Pat table, List<String> types) {
+    return listing(handle, JdbcCatalog.tables(schema, table, types));
+  }
+
+  @Override
+  public MetaResultSet getColumns(ConnectionHandle handle, String catalog, Pat schema, Pat table, Pat column) {
+    return listing(handle, JdbcCatalog.columns(schema, table, column));
+  }
+
+  /** All in one frame, so that no statement is left open. */
+  private MetaResultSet listing(ConnectionHandle handle, String sql) {
+    JdbcResult result = run(handle.id, sql, List.of(), 0);
+    List<Object> rows = new ArrayList<>();
+    while (rows.size() < result.rows()) {
+      result.frame(rows.size()).rows.forEach(rows::add);
+    }
+    Signature signature = JdbcTypes.signature(sql, result.result().columns(), 0);
+    return MetaResultSet.create(handle.id, connections.unusedStatementId(), true, signature, Frame.create(0, true, rows));
+  }
+
+  @Override
+  protected MetaResultSet createResultSet(
+      Map<String, Object> parameters, List<ColumnMetaData> columns, CursorFactory cursor, Frame empty) {
+    Signature signature = Signature.create(columns, "", List.of(), CursorFactory.LIST, StatementType.SELECT);
+    return MetaResultSet.create("", connections.unusedStatementId(), true, signature, empty);
+  }
+
+  /** Queries change nothing, so there is nothing to commit or roll back. */
+  @Override
+  public void commit(ConnectionHandle handle) {}
+
+  @Override
+  public void rollback(ConnectionHandle handle) {}
+
+  @Override
+  public ExecuteBatchResult prepareAndExecuteBatch(StatementHandle statement, List<String> sql) {
+    throw noBatches();
+  }
+
+  @Override
+  public ExecuteBatchResult executeBatch(StatementHandle statement, List<List<TypedValue>> values) {
+    throw noBatches();
+  }
+
+  private static VarveException noBatches() {
+    return new VarveException(ErrorCode.SQL_UNSUPPORTED, "JDBC is for queries, so batches are not supported");
+  }
+
+  @Deprecated
+  @Override
+  public ExecuteResult prepareAndExecute(StatementHandle statement, String sql, long maxRows, PrepareCallback callback)
+      throws NoSuchStatementException {
+    return prepareAndExecute(statement, sql, maxRows, 0, callback);
+  }
+
+  @Deprecated
+  @Override
+  public ExecuteResult execute(StatementHandle statement, List<TypedValue> values, long maxRows) {
+    return execute(statement, values, 0);
+  }
+}

@@ -1,0 +1,91 @@
+package io.varve.router.sql;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.query.plan.Value;
+import io.varve.query.sql.SqlTypes;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import java.math.BigDecimal;
+import java.sql.Types;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.calcite.avatica.AvaticaParameter;
+import org.apache.calcite.avatica.ColumnMetaData;
+import org.apache.calcite.avatica.ColumnMetaData.Rep;
+import org.apache.calcite.avatica.Meta;
+import org.apache.calcite.avatica.MetaImpl;
+import org.apache.calcite.avatica.remote.TypedValue;
+import org.jspecify.annotations.Nullable;
+
+/** Converts to and from Avatica's types. It sends a time as a wall-clock reading in milliseconds. */
+final class JdbcTypes {
+  private JdbcTypes() {}
+
+  static Meta.Signature signature(String sql, List<Column> columns, int parameters) {
+    return Meta.Signature.create(
+        IntStream.range(0, columns.size()).mapToObj(i -> describe(columns.get(i), i)).toList(),
+        sql,
+        IntStream.range(0, parameters)
+            .mapToObj(i -> new AvaticaParameter(false, 0, 0, Types.JAVA_OBJECT, "ANY", Object.class.getName(), "?" + i))
+            .toList(),
+        Meta.CursorFactory.LIST,
+        Meta.StatementType.SELECT);
+  }
+
+  private static ColumnMetaData describe(Column column, int index) {
+    Rep rep =
+        switch (column.type()) {
+          case LONG -> Rep.LONG;
+          case DOUBLE -> Rep.DOUBLE;
+          case STRING -> Rep.STRING;
+          case BOOLEAN -> Rep.BOOLEAN;
+          case TIMESTAMP -> Rep.NUMBER;
+        };
+    int id = SqlTypes.jdbc(column.type()).getVendorTypeNumber();
+    return MetaImpl.columnMetaData(column.name(), index, ColumnMetaData.scalar(id, SqlTypes.name(column.type()), rep), true);
+  }
+
+  static Value parameter(@Nullable TypedValue typed, ZoneId zone) {
+    if (typed == null) {
+      throw VarveException.badInput("A parameter of the statement was not set");
+    }
+    return switch (typed.value) {
+      case null -> Value.nullOf(ColumnType.STRING);
+      case Boolean flag -> Value.ofBoolean(flag);
+      case Number number -> number(number, typed.type, zone);
+      case String text when typed.type == Rep.STRING || typed.type == Rep.CHARACTER -> Value.ofString(text);
+      default -> throw unsupported(typed.type);
+    };
+  }
+
+  private static Value number(Number number, Rep type, ZoneId zone) {
+    return switch (type) {
+      case JAVA_SQL_TIMESTAMP, JAVA_UTIL_DATE -> fromWallClock(number.longValue(), zone);
+      case JAVA_SQL_DATE -> fromWallClock(Duration.ofDays(number.intValue()).toMillis(), zone);
+      case JAVA_SQL_TIME -> throw unsupported(type);
+      case FLOAT, DOUBLE, PRIMITIVE_FLOAT, PRIMITIVE_DOUBLE -> Value.ofDouble(number.doubleValue());
+      default ->
+          new BigDecimal(number.toString()).compareTo(BigDecimal.valueOf(number.longValue())) == 0
+              ? Value.ofLong(number.longValue())
+              : Value.ofDouble(number.doubleValue());
+    };
+  }
+
+  static long toWallClock(long millis, ZoneId zone) {
+    return millis + 1000L * zone.getRules().getOffset(Instant.ofEpochMilli(millis)).getTotalSeconds();
+  }
+
+  private static Value fromWallClock(long reading, ZoneId zone) {
+    return Value.ofTimestamp(
+        Instant.ofEpochMilli(reading).atZone(ZoneOffset.UTC).withZoneSameLocal(zone).toInstant().toEpochMilli());
+  }
+
+  private static VarveException unsupported(Rep type) {
+    return new VarveException(ErrorCode.SQL_UNSUPPORTED, "A parameter of the type " + type + " is not supported");
+  }
+}
