@@ -29,7 +29,8 @@ final class DuckDb implements AutoCloseable {
           "CREATE TABLE events (__time TIMESTAMP, id BIGINT, k BIGINT, n BIGINT, x DOUBLE, s VARCHAR, u VARCHAR, b BOOLEAN)");
     }
     try (PreparedStatement insert =
-        connection.prepareStatement("INSERT INTO events VALUES (epoch_ms(?::BIGINT), ?, ?, ?, ?, ?, ?, ?)")) {
+        connection.prepareStatement(
+            "INSERT INTO events VALUES (epoch_ms(?::BIGINT), ?, ?, ?, ?, ?, ?, ?)")) {
       for (List<Object> row : rows) {
         for (int column = 0; column < row.size(); column++) {
           insert.setObject(column + 1, row.get(column));
@@ -46,7 +47,8 @@ final class DuckDb implements AutoCloseable {
       for (int i = 0; i < Math.max(rows.size(), actual.size()); i++) {
         List<Object> wanted = i < rows.size() ? rows.get(i) : List.of();
         List<Object> got = i < actual.size() ? actual.get(i) : List.of();
-        if (wanted.size() != got.size() || !IntStream.range(0, got.size()).allMatch(c -> same(wanted.get(c), got.get(c)))) {
+        if (wanted.size() != got.size()
+            || !IntStream.range(0, got.size()).allMatch(c -> same(wanted.get(c), got.get(c)))) {
           fail("Row %d is %s, but DuckDB gives %s. Rows are %s. %s", i, got, wanted, layout, query);
         }
       }

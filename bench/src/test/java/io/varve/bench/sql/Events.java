@@ -19,12 +19,19 @@ final class Events {
 
   /** The clock changes of New York and Berlin in 2026, and a new year. */
   static final List<Long> LANDMARKS =
-      Stream.of("2026-03-08T07:00:00Z", "2026-03-29T01:00:00Z", "2026-10-25T01:00:00Z", "2026-11-01T06:00:00Z", "2027-01-01T00:00:00Z")
+      Stream.of(
+              "2026-03-08T07:00:00Z",
+              "2026-03-29T01:00:00Z",
+              "2026-10-25T01:00:00Z",
+              "2026-11-01T06:00:00Z",
+              "2027-01-01T00:00:00Z")
           .map(time -> Instant.parse(time).toEpochMilli())
           .toList();
 
   static final List<String> WORDS =
-      List.of("", "a", "ab", "Ab", "abc", " b a ", "bab", "café", "50%", "a_b", "it's", "x,\"y\"", "z\\");
+      List.of(
+          "", "a", "ab", "Ab", "abc", " b a ", "bab", "café", "50%", "a_b", "it's", "x,\"y\"",
+          "z\\");
 
   static final List<Column> COLUMNS =
       List.of(
@@ -45,8 +52,10 @@ final class Events {
 
   private Events() {}
 
-  static TableSchema schema(Granularity buckets, List<String> clusterBy, List<Projection> projections) {
-    return new TableSchema(new TimeSpec("ts", TimeSpec.Format.MILLIS), COLUMNS, buckets, clusterBy, projections, null);
+  static TableSchema schema(
+      Granularity buckets, List<String> clusterBy, List<Projection> projections) {
+    return new TableSchema(
+        new TimeSpec("ts", TimeSpec.Format.MILLIS), COLUMNS, buckets, clusterBy, projections, null);
   }
 
   /** Each row has a value or null for each of {@link #COLUMNS}. */

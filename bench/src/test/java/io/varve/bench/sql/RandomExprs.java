@@ -10,7 +10,8 @@ import java.util.function.IntFunction;
 
 /** Random expressions of each type, too small to overflow and exact unless they say otherwise. */
 record RandomExprs(Dice dice, RandomTimes times) {
-  private static final List<String> PATTERNS = List.of("a%", "%b", "%a%", "_", "_b%", "%", "", "50!%", "a!_b", "%é", "%a%b%");
+  private static final List<String> PATTERNS =
+      List.of("a%", "%b", "%a%", "_", "_b%", "%", "", "50!%", "a!_b", "%é", "%a%b%");
 
   Twin any(int depth) {
     return switch (dice.shape().nextInt(6)) {
@@ -30,8 +31,14 @@ record RandomExprs(Dice dice, RandomTimes times) {
     return switch (dice.shape().nextInt(12)) {
       case 0, 1 -> both("(%s %s %s)", whole(less), text(dice.form("+", "-", "*")), whole(less));
       case 2 -> of("(%s / NULLIF(%s, 0))", "(%s // NULLIF(%s, 0))", whole(less), whole(less));
-      case 3 -> both(dice.form("MOD(%s, NULLIF(%s, 0))", "(%s %% NULLIF(%s, 0))"), whole(less), whole(less));
-      case 4 -> both(dice.form("ABS(%s)", "(- %s)", "SIGN(%s)"), both("(%s)", whole(less))).typed("BIGINT");
+      case 3 ->
+          both(
+              dice.form("MOD(%s, NULLIF(%s, 0))", "(%s %% NULLIF(%s, 0))"),
+              whole(less),
+              whole(less));
+      case 4 ->
+          both(dice.form("ABS(%s)", "(- %s)", "SIGN(%s)"), both("(%s)", whole(less)))
+              .typed("BIGINT");
       case 5 -> both("LENGTH(%s)", string(less));
       case 6 -> both(dice.form("STRPOS(%s, %s)", "POSITION(%s IN %s)"), string(less), string(0));
       case 7 -> of("CAST(%s AS BIGINT)", "CAST(trunc(%s) AS BIGINT)", real(less));
@@ -51,8 +58,14 @@ record RandomExprs(Dice dice, RandomTimes times) {
     }
     int less = dice.shape().nextInt(depth);
     return switch (dice.shape().nextInt(7)) {
-      case 0, 1 -> both("(%s %s %s)", real(less), text(dice.form("+", "-")), dice.oneIn(2) ? real(less) : whole(0));
-      case 2 -> both(dice.form("(%s * 2)", "(%s / 4)", "ABS(%s)", "FLOOR(%s)", "CEIL(%s)", "ROUND(%s)"), real(less));
+      case 0, 1 ->
+          both(
+              "(%s %s %s)",
+              real(less), text(dice.form("+", "-")), dice.oneIn(2) ? real(less) : whole(0));
+      case 2 ->
+          both(
+              dice.form("(%s * 2)", "(%s / 4)", "ABS(%s)", "FLOOR(%s)", "CEIL(%s)", "ROUND(%s)"),
+              real(less));
       case 3 -> of("TRUNCATE(%s)", "trunc(%s)", real(less));
       case 4 -> both("CAST(%s AS DOUBLE)", whole(0));
       default -> choice(this::real, less);
@@ -63,7 +76,12 @@ record RandomExprs(Dice dice, RandomTimes times) {
   Twin inexact() {
     return switch (dice.shape().nextInt(3)) {
       case 0 -> both(dice.form("SQRT", "LN", "LOG10") + "(ABS(%s) + 1)", real(1));
-      case 1 -> both(dice.form("SIN(%s)", "COS(%s)", "ATAN(%s)", "DEGREES(%s)", "EXP(%s / 100)", "ROUND(%s / 7, 2)"), real(0));
+      case 1 ->
+          both(
+              dice.form(
+                  "SIN(%s)",
+                  "COS(%s)", "ATAN(%s)", "DEGREES(%s)", "EXP(%s / 100)", "ROUND(%s / 7, 2)"),
+              real(0));
       default -> both("POWER(%s, 3) * PI()", real(1));
     };
   }
@@ -75,14 +93,21 @@ record RandomExprs(Dice dice, RandomTimes times) {
     int less = dice.shape().nextInt(depth);
     Twin count = text(1 + dice.values().nextInt(4));
     return switch (dice.shape().nextInt(12)) {
-      case 0 -> both(dice.form("UPPER", "LOWER", "REVERSE", "TRIM", "LTRIM", "RTRIM") + "(%s)", string(less));
-      case 1 -> of(dice.form("(%s || %s)", "CONCAT(%s, %s)"), "(%s || %s)", string(less), string(less));
-      case 2 -> both(dice.form("SUBSTRING", "LEFT", "RIGHT", "REPEAT") + "(%s, %s)", string(less), count);
-      case 3 -> both(dice.form("SUBSTR(%s, %s, 2)", "SUBSTRING(%s FROM 2 FOR %s)"), string(less), count);
+      case 0 ->
+          both(
+              dice.form("UPPER", "LOWER", "REVERSE", "TRIM", "LTRIM", "RTRIM") + "(%s)",
+              string(less));
+      case 1 ->
+          of(dice.form("(%s || %s)", "CONCAT(%s, %s)"), "(%s || %s)", string(less), string(less));
+      case 2 ->
+          both(dice.form("SUBSTRING", "LEFT", "RIGHT", "REPEAT") + "(%s, %s)", string(less), count);
+      case 3 ->
+          both(dice.form("SUBSTR(%s, %s, 2)", "SUBSTRING(%s FROM 2 FOR %s)"), string(less), count);
       case 4 -> both(dice.form("LPAD", "RPAD") + "(%s, %s, 'xy')", string(less), count);
       case 5 -> both("REPLACE(%s, %s, %s)", string(less), string(0), stringLiteral());
       case 6 -> both("CAST(%s AS VARCHAR)", whole(less));
-      case 7 -> both("TRIM(" + dice.form("BOTH", "LEADING", "TRAILING") + " 'a ' FROM %s)", string(less));
+      case 7 ->
+          both("TRIM(" + dice.form("BOTH", "LEADING", "TRAILING") + " 'a ' FROM %s)", string(less));
       case 8 -> regex(string(less));
       case 9 -> times.string();
       default -> choice(this::string, less);
@@ -101,9 +126,19 @@ record RandomExprs(Dice dice, RandomTimes times) {
 
   private Twin choice(IntFunction<Twin> value, int depth) {
     return switch (dice.shape().nextInt(4)) {
-      case 0 -> both("CASE WHEN %s THEN %s ELSE %s END", condition(depth), value.apply(depth), value.apply(depth));
-      case 1 -> both("CASE k WHEN %s THEN %s WHEN %s THEN %s END", wholeLiteral(), value.apply(depth), wholeLiteral(), value.apply(0));
-      default -> both(dice.form("COALESCE", "NULLIF", "GREATEST", "LEAST") + "(%s, %s)", value.apply(depth), value.apply(depth));
+      case 0 ->
+          both(
+              "CASE WHEN %s THEN %s ELSE %s END",
+              condition(depth), value.apply(depth), value.apply(depth));
+      case 1 ->
+          both(
+              "CASE k WHEN %s THEN %s WHEN %s THEN %s END",
+              wholeLiteral(), value.apply(depth), wholeLiteral(), value.apply(0));
+      default ->
+          both(
+              dice.form("COALESCE", "NULLIF", "GREATEST", "LEAST") + "(%s, %s)",
+              value.apply(depth),
+              value.apply(depth));
     };
   }
 
@@ -112,16 +147,38 @@ record RandomExprs(Dice dice, RandomTimes times) {
       return simpleCondition();
     }
     int less = dice.shape().nextInt(depth);
-    IntFunction<Twin> side = dice.<IntFunction<Twin>>form(List.of(this::whole, this::real, this::string));
+    IntFunction<Twin> side =
+        dice.<IntFunction<Twin>>form(List.of(this::whole, this::real, this::string));
     return switch (dice.shape().nextInt(10)) {
-      case 0, 1 -> both("(%s)", join(dice.form(" AND ", " OR "), dice.some(2, 3, () -> condition(less))));
-      case 2 -> both(dice.form("NOT (%s)", "(%s) IS TRUE", "(%s) IS NOT TRUE", "(%s) IS NOT FALSE"), condition(less));
+      case 0, 1 ->
+          both("(%s)", join(dice.form(" AND ", " OR "), dice.some(2, 3, () -> condition(less))));
+      case 2 ->
+          both(
+              dice.form("NOT (%s)", "(%s) IS TRUE", "(%s) IS NOT TRUE", "(%s) IS NOT FALSE"),
+              condition(less));
       case 3 -> both("%s IS " + dice.form("", "NOT ") + "NULL", any(less));
-      case 4 -> both("%s " + dice.form("", "NOT ") + "BETWEEN %s AND %s", side.apply(less), side.apply(0), side.apply(0));
-      case 5 -> both("%s " + dice.form("", "NOT ") + "IN (%s" + dice.form("", ", NULL") + ")", side.apply(less), join(", ", dice.some(1, 4, () -> side.apply(0))));
-      case 6 -> both("%s " + dice.form("", "NOT ") + "LIKE '%s' ESCAPE '!'", string(less), text(dice.value(PATTERNS)));
+      case 4 ->
+          both(
+              "%s " + dice.form("", "NOT ") + "BETWEEN %s AND %s",
+              side.apply(less),
+              side.apply(0),
+              side.apply(0));
+      case 5 ->
+          both(
+              "%s " + dice.form("", "NOT ") + "IN (%s" + dice.form("", ", NULL") + ")",
+              side.apply(less),
+              join(", ", dice.some(1, 4, () -> side.apply(0))));
+      case 6 ->
+          both(
+              "%s " + dice.form("", "NOT ") + "LIKE '%s' ESCAPE '!'",
+              string(less),
+              text(dice.value(PATTERNS)));
       case 7 -> of("CONTAINS_STRING(%s, %s)", "contains(%s, %s)", string(less), string(0));
-      case 8 -> both("(%s IS " + dice.form("", "NOT ") + "DISTINCT FROM %s)", side.apply(less), side.apply(less));
+      case 8 ->
+          both(
+              "(%s IS " + dice.form("", "NOT ") + "DISTINCT FROM %s)",
+              side.apply(less),
+              side.apply(less));
       default -> both("%s %s %s", side.apply(less), comparison(), side.apply(less));
     };
   }

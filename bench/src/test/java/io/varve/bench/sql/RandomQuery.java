@@ -60,7 +60,8 @@ record RandomQuery(String name, Twin sql, String zone) {
 
     private Twin distinct() {
       List<Twin> items = dice.some(1, 3, this::key);
-      return both("SELECT DISTINCT %s FROM %s%s%s", aliased(items), from(), where(), ending(items.size()));
+      return both(
+          "SELECT DISTINCT %s FROM %s%s%s", aliased(items), from(), where(), ending(items.size()));
     }
 
     private Twin groups() {
@@ -71,19 +72,31 @@ record RandomQuery(String name, Twin sql, String zone) {
       if (dice.oneIn(3)) {
         items.add(both("AVG(%s)", measure()));
       }
-      Twin having = dice.oneIn(4) ? both(" HAVING %s %s %s", count(), exprs.comparison(), exprs.wholeLiteral()) : text("");
-      return both("SELECT %s FROM %s%s%s%s%s", aliased(items), from(), where(), groupBy(keys), having, ending(exact));
+      Twin having =
+          dice.oneIn(4)
+              ? both(" HAVING %s %s %s", count(), exprs.comparison(), exprs.wholeLiteral())
+              : text("");
+      return both(
+          "SELECT %s FROM %s%s%s%s%s",
+          aliased(items), from(), where(), groupBy(keys), having, ending(exact));
     }
 
     private Twin overGroups() {
-      Twin inner = both("SELECT %s FROM %s%s GROUP BY 1, 2", aliased(List.of(key(), key(), count())), from(), where());
-      String outer = "SELECT c0, COUNT(*) AS c1, SUM(g.c2) AS c2, MAX(g.c1) AS c3 FROM %s WHERE g.c2 > 1 GROUP BY c0";
-      String form = dice.oneIn(2) ? outer.formatted("(%s) AS g") : "WITH g AS (%s) " + outer.formatted("g");
+      Twin inner =
+          both(
+              "SELECT %s FROM %s%s GROUP BY 1, 2",
+              aliased(List.of(key(), key(), count())), from(), where());
+      String outer =
+          "SELECT c0, COUNT(*) AS c1, SUM(g.c2) AS c2, MAX(g.c1) AS c3 FROM %s WHERE g.c2 > 1 GROUP BY c0";
+      String form =
+          dice.oneIn(2) ? outer.formatted("(%s) AS g") : "WITH g AS (%s) " + outer.formatted("g");
       return both(form + "%s", inner, ending(4));
     }
 
     private Twin from() {
-      return dice.oneIn(8) ? both("(SELECT * FROM events WHERE %s) AS e", exprs.condition(depth)) : text("events");
+      return dice.oneIn(8)
+          ? both("(SELECT * FROM events WHERE %s) AS e", exprs.condition(depth))
+          : text("events");
     }
 
     private Twin where() {
@@ -105,7 +118,9 @@ record RandomQuery(String name, Twin sql, String zone) {
     }
 
     private Twin count() {
-      return dice.oneIn(2) ? text("COUNT(*)") : both(dice.form("COUNT(%s)", "COUNT(DISTINCT %s)"), key());
+      return dice.oneIn(2)
+          ? text("COUNT(*)")
+          : both(dice.form("COUNT(%s)", "COUNT(DISTINCT %s)"), key());
     }
 
     private Twin aggregate() {
@@ -131,7 +146,11 @@ record RandomQuery(String name, Twin sql, String zone) {
     }
 
     private static Twin aliased(List<Twin> items) {
-      return join(", ", IntStream.range(0, items.size()).mapToObj(i -> both("%s AS c" + i, items.get(i))).toList());
+      return join(
+          ", ",
+          IntStream.range(0, items.size())
+              .mapToObj(i -> both("%s AS c" + i, items.get(i)))
+              .toList());
     }
 
     private Twin ending(int columns) {
@@ -140,7 +159,12 @@ record RandomQuery(String name, Twin sql, String zone) {
       for (int i = 0; i < columns; i++) {
         int column = (first + i) % columns;
         Twin direction =
-            dice.form(List.of(new Twin("", " NULLS FIRST"), new Twin(" DESC", " DESC NULLS LAST"), text(" NULLS LAST"), text(" DESC NULLS FIRST")));
+            dice.form(
+                List.of(
+                    new Twin("", " NULLS FIRST"),
+                    new Twin(" DESC", " DESC NULLS LAST"),
+                    text(" NULLS LAST"),
+                    text(" DESC NULLS FIRST")));
         order.add(both(dice.form("" + (column + 1), "c" + column) + "%s", direction));
       }
       String limit = dice.form("", "", " LIMIT %s", " LIMIT %s OFFSET 2");

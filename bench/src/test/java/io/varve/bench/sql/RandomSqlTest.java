@@ -58,14 +58,19 @@ class RandomSqlTest {
             new Layout("in a sorted batch", List.of(scan -> scan.add(sorted))),
             segments("in plain segments", Events.schema(Granularity.DAY, List.of(), List.of())),
             segments("in hours by k with projections", byKey),
-            segments("in days by u with projections", Events.schema(Granularity.DAY, List.of("u", "k"), Events.PROJECTIONS)));
-    List<RandomQuery> queries = RandomQuery.ofShapes(Integer.getInteger("sql.first", 0), Integer.getInteger("sql.shapes", 600));
+            segments(
+                "in days by u with projections",
+                Events.schema(Granularity.DAY, List.of("u", "k"), Events.PROJECTIONS)));
+    List<RandomQuery> queries =
+        RandomQuery.ofShapes(
+            Integer.getInteger("sql.first", 0), Integer.getInteger("sql.shapes", 600));
     int withRows = 0;
     try (DuckDb duck = new DuckDb(ROWS)) {
       for (RandomQuery query : queries) {
         DuckDb.Expected expected = duck.answer(query);
         withRows += expected.rows().isEmpty() ? 0 : 1;
-        layouts.forEach(layout -> expected.check(layout.name(), run(query.sql().varve(), query.zone(), layout)));
+        layouts.forEach(layout ->
+            expected.check(layout.name(), run(query.sql().varve(), query.zone(), layout)));
       }
     }
     assertThat(withRows).as("queries with rows").isGreaterThan(queries.size() / 2);
@@ -82,7 +87,8 @@ class RandomSqlTest {
             layout);
     try (DuckDb duck = new DuckDb(ROWS)) {
       List<List<Object>> exact =
-          duck.rows("SELECT b, COUNT(DISTINCT id), COUNT(DISTINCT s), quantile_disc(id, 0.9) FROM events GROUP BY 1 ORDER BY 1 NULLS FIRST");
+          duck.rows(
+              "SELECT b, COUNT(DISTINCT id), COUNT(DISTINCT s), quantile_disc(id, 0.9) FROM events GROUP BY 1 ORDER BY 1 NULLS FIRST");
       assertThat(actual).hasSameSizeAs(exact);
       for (int row = 0; row < exact.size(); row++) {
         for (int column = 1; column <= 3; column++) {
@@ -95,20 +101,27 @@ class RandomSqlTest {
 
   private List<List<Object>> run(String sql, String zone, Layout layout) {
     try {
-      PlannedQuery plan = planner.plan(Lexed.of(new SqlQuery(sql, List.of(), zone, 0)), _ -> Events.COLUMNS);
+      PlannedQuery plan =
+          planner.plan(Lexed.of(new SqlQuery(sql, List.of(), zone, 0)), _ -> Events.COLUMNS);
       RowBatch rows = LocalStages.run(plan, 1, scatter(plan, layout), Limits.NONE);
       return IntStream.range(0, rows.rows())
-          .mapToObj(row -> IntStream.range(0, rows.width()).mapToObj(column -> rows.value(column, row)).toList())
+          .mapToObj(row ->
+              IntStream.range(0, rows.width()).mapToObj(column -> rows.value(column, row)).toList())
           .toList();
     } catch (RuntimeException e) {
-      throw new AssertionError("Failed with rows " + layout.name() + " and zone " + zone + ": " + sql, e);
+      throw new AssertionError(
+          "Failed with rows " + layout.name() + " and zone " + zone + ": " + sql, e);
     }
   }
 
   /** As in a cluster, the plan and the partial results travel as bytes. */
   private RowBatch scatter(PlannedQuery plan, Layout layout) {
-    Select sent = Mappers.BINARY.readValue(Mappers.BINARY.writeValueAsBytes(plan.stages().getFirst()), Select.class);
-    CompiledSelect select = CompiledSelect.compile(sent, plan.input().stream().map(Column::type).toList(), Functions.LIBRARY);
+    Select sent =
+        Mappers.BINARY.readValue(
+            Mappers.BINARY.writeValueAsBytes(plan.stages().getFirst()), Select.class);
+    CompiledSelect select =
+        CompiledSelect.compile(
+            sent, plan.input().stream().map(Column::type).toList(), Functions.LIBRARY);
     Scan router = select.open(plan.params(), Limits.NONE);
     for (int store = 0; store < STORES; store++) {
       Scan scan = select.open(plan.params(), Limits.NONE);
@@ -126,16 +139,22 @@ class RandomSqlTest {
   private static Layout segments(String name, TableSchema schema) {
     List<Consumer<Scan>> parts = new ArrayList<>();
     ROWS.stream()
-        .collect(groupingBy(row -> schema.segmentGranularity().floor((Long) row.getFirst()), TreeMap::new, toList()))
+        .collect(
+            groupingBy(
+                row -> schema.segmentGranularity().floor((Long) row.getFirst()),
+                TreeMap::new,
+                toList()))
         .forEach((_, rows) -> {
-          Segment segment = Segment.open(MemorySegment.ofArray(SegmentWriter.write(schema, batch(rows)).bytes()));
+          Segment segment =
+              Segment.open(MemorySegment.ofArray(SegmentWriter.write(schema, batch(rows)).bytes()));
           parts.add(scan -> scan.add(segment));
         });
     return new Layout(name, parts);
   }
 
   private static RowBatch batch(List<List<Object>> rows) {
-    RowBatchBuilder builder = new RowBatchBuilder(Events.COLUMNS.stream().map(Column::type).toList());
+    RowBatchBuilder builder =
+        new RowBatchBuilder(Events.COLUMNS.stream().map(Column::type).toList());
     for (List<Object> row : rows) {
       for (int column = 0; column < row.size(); column++) {
         switch (row.get(column)) {

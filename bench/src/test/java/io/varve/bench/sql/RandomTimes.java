@@ -17,7 +17,8 @@ import java.util.List;
  * @param zone the query's {@code sqlTimeZone}
  */
 record RandomTimes(Dice dice, String zone) {
-  static final List<String> ZONES = List.of("UTC", "America/New_York", "Europe/Berlin", "Asia/Kolkata");
+  static final List<String> ZONES =
+      List.of("UTC", "America/New_York", "Europe/Berlin", "Asia/Kolkata");
 
   private static final Twin TIME = text("__time");
 
@@ -33,7 +34,8 @@ record RandomTimes(Dice dice, String zone) {
           new Period("P1M", "month", 0),
           new Period("P3M", "quarter", 0),
           new Period("P1Y", "year", 0));
-  private static final List<Period> FRACTIONS = List.of(new Period("PT5M", "", 5), new Period("PT15M", "", 15));
+  private static final List<Period> FRACTIONS =
+      List.of(new Period("PT5M", "", 5), new Period("PT15M", "", 15));
 
   Twin time() {
     Twin count = text(dice.values().nextInt(30));
@@ -56,51 +58,77 @@ record RandomTimes(Dice dice, String zone) {
       case 2 -> new Twin("CAST(__time AS DATE)", floor(UNITS.get(2), zone));
       case 3 -> timeFloor(dice.value(FRACTIONS), other);
       case 4 -> timeFloor(dice.value(UNITS), other);
-      default -> new Twin("TIME_FLOOR(CAST(__time AS TIMESTAMP), '" + period.iso() + "')", floor(period, zone));
+      default ->
+          new Twin(
+              "TIME_FLOOR(CAST(__time AS TIMESTAMP), '" + period.iso() + "')", floor(period, zone));
     };
   }
 
   private static Twin timeFloor(Period period, String zone) {
-    return new Twin("TIME_FLOOR(__time, '%s', NULL, '%s')".formatted(period.iso(), zone), floor(period, zone));
+    return new Twin(
+        "TIME_FLOOR(__time, '%s', NULL, '%s')".formatted(period.iso(), zone), floor(period, zone));
   }
 
   /** The hour that a clock change repeats is two periods, so short ones are found by distance. */
   private static String floor(Period period, String zone) {
     String local = local("__time", zone);
     return period.minutes() > 0
-        ? "(__time - to_milliseconds(epoch_ms(%s) %% %d))".formatted(local, period.minutes() * 60_000)
+        ? "(__time - to_milliseconds(epoch_ms(%s) %% %d))"
+            .formatted(local, period.minutes() * 60_000)
         : utc("date_trunc('%s', %s)::TIMESTAMP".formatted(period.unit(), local), zone);
   }
 
   private Twin ceilingOfDay() {
-    String day = "date_trunc('day', %s)::TIMESTAMP".formatted(local("__time - to_milliseconds(1)", zone));
-    return new Twin(dice.form("CEIL(__time TO DAY)", "TIME_CEIL(__time, 'P1D')"), utc(day + " + to_days(1)", zone));
+    String day =
+        "date_trunc('day', %s)::TIMESTAMP".formatted(local("__time - to_milliseconds(1)", zone));
+    return new Twin(
+        dice.form("CEIL(__time TO DAY)", "TIME_CEIL(__time, 'P1D')"),
+        utc(day + " + to_days(1)", zone));
   }
 
   /** From midnight, which no clock change here skips or repeats. */
   private Twin calendarShift(Twin count) {
     String midnight = "date_trunc('day', %s)::TIMESTAMP".formatted(local("__time", zone));
     return dice.oneIn(2)
-        ? of("TIME_SHIFT(FLOOR(__time TO DAY), 'P1D', -%s)", utc(midnight + " - to_days(%s)", zone), count)
-        : of("(FLOOR(__time TO DAY) + INTERVAL '%s' MONTH)", utc(midnight + " + to_months(%s)", zone), count);
+        ? of(
+            "TIME_SHIFT(FLOOR(__time TO DAY), 'P1D', -%s)",
+            utc(midnight + " - to_days(%s)", zone), count)
+        : of(
+            "(FLOOR(__time TO DAY) + INTERVAL '%s' MONTH)",
+            utc(midnight + " + to_months(%s)", zone), count);
   }
 
   Twin number() {
-    String unit = dice.form("YEAR", "QUARTER", "MONTH", "WEEK", "DAY", "DOY", "ISODOW", "ISOYEAR", "HOUR", "MINUTE", "SECOND");
+    String unit =
+        dice.form(
+            "YEAR", "QUARTER", "MONTH", "WEEK", "DAY", "DOY", "ISODOW", "ISOYEAR", "HOUR", "MINUTE",
+            "SECOND");
     String other = dice.value(ZONES);
     String extract = "EXTRACT(" + unit + " FROM %s)";
     return switch (dice.shape().nextInt(3)) {
       case 0 -> of(extract, extract.formatted(local("%s", zone)), time());
-      case 1 -> of("TIME_EXTRACT(%s, '" + unit + "', '" + other + "')", extract.formatted(local("%s", other)), time());
-      default -> of("TIMESTAMPDIFF(DAY, %s, %s)", "((-epoch_ms(%s) + epoch_ms(%s)) // 86400000)", constant(), time());
+      case 1 ->
+          of(
+              "TIME_EXTRACT(%s, '" + unit + "', '" + other + "')",
+              extract.formatted(local("%s", other)),
+              time());
+      default ->
+          of(
+              "TIMESTAMPDIFF(DAY, %s, %s)",
+              "((-epoch_ms(%s) + epoch_ms(%s)) // 86400000)", constant(), time());
     };
   }
 
   Twin string() {
     String other = dice.value(ZONES);
     return dice.oneIn(2)
-        ? of("CAST(%s AS VARCHAR)", "strftime(" + local("%s", zone) + ", '%%Y-%%m-%%d %%H:%%M:%%S')", time())
-        : of("TIME_FORMAT(%s, 'EEE dd MMM YYYY HH:mm', '" + other + "')", "strftime(" + local("%s", other) + ", '%%a %%d %%b %%Y %%H:%%M')", time());
+        ? of(
+            "CAST(%s AS VARCHAR)",
+            "strftime(" + local("%s", zone) + ", '%%Y-%%m-%%d %%H:%%M:%%S')", time())
+        : of(
+            "TIME_FORMAT(%s, 'EEE dd MMM YYYY HH:mm', '" + other + "')",
+            "strftime(" + local("%s", other) + ", '%%a %%d %%b %%Y %%H:%%M')",
+            time());
   }
 
   Twin condition() {
@@ -114,7 +142,8 @@ record RandomTimes(Dice dice, String zone) {
           new Twin(
               "TIME_IN_INTERVAL(__time, '" + Instant.ofEpochMilli(millis) + "/PT30H')",
               "(epoch_ms(__time) - %d BETWEEN 0 AND %d)".formatted(millis, 30 * Events.HOUR - 1));
-      case 4 -> of("%s %s '" + wallClock(millis) + "'", "%s %s " + exactly(firstOf(millis)), TIME, op);
+      case 4 ->
+          of("%s %s '" + wallClock(millis) + "'", "%s %s " + exactly(firstOf(millis)), TIME, op);
       default -> both("__time %s %s", op, constant());
     };
   }

@@ -21,7 +21,8 @@ final class JdbcConnections {
   private static final long MAX_HELD_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
   private final AtomicInteger lastStatement = new AtomicInteger();
-  private final Cache<String, Connection> connections = Caffeine.newBuilder().expireAfterAccess(MAX_IDLE).build();
+  private final Cache<String, Connection> connections =
+      Caffeine.newBuilder().expireAfterAccess(MAX_IDLE).build();
 
   /** Prepared SQL and results that are being fetched, by statement. */
   private final Cache<Integer, Held> held =

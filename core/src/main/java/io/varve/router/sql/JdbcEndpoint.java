@@ -38,8 +38,10 @@ final class JdbcEndpoint {
 
   private HttpResponse respond(HttpRequest http) {
     JdbcMeta meta = new JdbcMeta(connections, service, metrics, http.abandoned());
-    Handler.HandlerResponse<String> response = new Protocol(meta).apply(new String(http.body(), UTF_8));
-    return HttpResponse.of(response.getStatusCode(), HttpResponse.JSON, response.getResponse().getBytes(UTF_8));
+    Handler.HandlerResponse<String> response =
+        new Protocol(meta).apply(new String(http.body(), UTF_8));
+    return HttpResponse.of(
+        response.getStatusCode(), HttpResponse.JSON, response.getResponse().getBytes(UTF_8));
   }
 
   /** Reports a failure by its message, where Avatica would send stack traces. */
@@ -69,9 +71,11 @@ final class JdbcEndpoint {
 
     private static String message(Exception failure) {
       return switch (failure) {
-        case NoSuchConnectionException _ -> "This router does not know the connection: it was idle too long, or the router restarted";
+        case NoSuchConnectionException _ ->
+            "This router does not know the connection: it was idle too long, or the router restarted";
         case JsonProcessingException _ -> "The body is not an Avatica request in JSON";
-        default -> VarveException.of(failure).code() + ": " + VarveException.of(failure).getMessage();
+        default ->
+            VarveException.of(failure).code() + ": " + VarveException.of(failure).getMessage();
       };
     }
   }

@@ -31,7 +31,11 @@ final class JdbcMeta extends MetaImpl {
   private final QueryMetrics metrics;
   private final CompletableFuture<Void> abandoned;
 
-  JdbcMeta(JdbcConnections connections, SqlService service, QueryMetrics metrics, CompletableFuture<Void> abandoned) {
+  JdbcMeta(
+      JdbcConnections connections,
+      SqlService service,
+      QueryMetrics metrics,
+      CompletableFuture<Void> abandoned) {
     super(null);
     this.connections = connections;
     this.service = service;
@@ -62,7 +66,9 @@ final class JdbcMeta extends MetaImpl {
   @Override
   public StatementHandle prepare(ConnectionHandle handle, String sql, long maxRows) {
     int parameters = Lexed.countParameters(sql);
-    Signature signature = JdbcTypes.signature(sql, columnsOf(sql, parameters, connections.context(handle.id)), parameters);
+    Signature signature =
+        JdbcTypes.signature(
+            sql, columnsOf(sql, parameters, connections.context(handle.id)), parameters);
     int statement = connections.createStatement(handle.id);
     connections.hold(statement, new Held(sql, null));
     return new StatementHandle(handle.id, statement, signature);
@@ -72,7 +78,8 @@ final class JdbcMeta extends MetaImpl {
   private List<Column> columnsOf(String sql, int parameters, QueryContext context) {
     List<Value> nulls = Collections.nCopies(parameters, Value.nullOf(ColumnType.STRING));
     try {
-      PlannedQuery plan = service.plan(query(sql, nulls, context), context.options(abandoned)).join();
+      PlannedQuery plan =
+          service.plan(query(sql, nulls, context), context.options(abandoned)).join();
       return plan.explain() ? Explanation.COLUMNS : plan.columns();
     } catch (CompletionException e) {
       if (parameters > 0 && VarveException.of(e).code() == ErrorCode.SQL_INVALID) {
@@ -84,7 +91,11 @@ final class JdbcMeta extends MetaImpl {
 
   @Override
   public ExecuteResult prepareAndExecute(
-      StatementHandle statement, String sql, long maxRows, int firstFrameRows, PrepareCallback callback)
+      StatementHandle statement,
+      String sql,
+      long maxRows,
+      int firstFrameRows,
+      PrepareCallback callback)
       throws NoSuchStatementException {
     if (!connections.isOpen(statement.connectionId, statement.id)) {
       throw new NoSuchStatementException(statement);
@@ -93,15 +104,18 @@ final class JdbcMeta extends MetaImpl {
   }
 
   @Override
-  public ExecuteResult execute(StatementHandle statement, List<TypedValue> values, int firstFrameRows) {
+  public ExecuteResult execute(
+      StatementHandle statement, List<TypedValue> values, int firstFrameRows) {
     Held held = connections.held(statement.connectionId, statement.id);
     if (held == null) {
-      throw new VarveException(ErrorCode.NOT_FOUND, "The router no longer has this statement: prepare it again");
+      throw new VarveException(
+          ErrorCode.NOT_FOUND, "The router no longer has this statement: prepare it again");
     }
     return execute(statement, held.sql(), values, 0);
   }
 
-  private ExecuteResult execute(StatementHandle statement, String sql, List<TypedValue> values, long maxRows) {
+  private ExecuteResult execute(
+      StatementHandle statement, String sql, List<TypedValue> values, long maxRows) {
     connections.hold(statement.id, new Held(sql, null));
     JdbcResult result = run(statement.connectionId, sql, values, maxRows);
     Frame first = result.frame(0);
@@ -109,7 +123,9 @@ final class JdbcMeta extends MetaImpl {
       connections.hold(statement.id, new Held(sql, result));
     }
     Signature signature = JdbcTypes.signature(sql, result.result().columns(), values.size());
-    return new ExecuteResult(List.of(MetaResultSet.create(statement.connectionId, statement.id, false, signature, first)));
+    return new ExecuteResult(
+        List.of(
+            MetaResultSet.create(statement.connectionId, statement.id, false, signature, first)));
   }
 
   private JdbcResult run(String connectionId, String sql, List<TypedValue> values, long maxRows) {
@@ -117,8 +133,10 @@ final class JdbcMeta extends MetaImpl {
     long start = System.nanoTime();
     try {
       ZoneId zone = Times.zone(context.zone());
-      List<Value> parameters = values.stream().map(value -> JdbcTypes.parameter(value, zone)).toList();
-      SqlResult result = service.execute(query(sql, parameters, context), context.options(abandoned)).join();
+      List<Value> parameters =
+          values.stream().map(value -> JdbcTypes.parameter(value, zone)).toList();
+      SqlResult result =
+          service.execute(query(sql, parameters, context), context.options(abandoned)).join();
       metrics.answered(result, start);
       int rows = result.rows().rows();
       return new JdbcResult(result, maxRows > 0 ? (int) Math.min(maxRows, rows) : rows, zone);
@@ -151,7 +169,9 @@ final class JdbcMeta extends MetaImpl {
   }
 
   private static VarveException lostResult() {
-    return new VarveException(ErrorCode.NOT_FOUND, "The router no longer has the rest of this result: run the query again");
+    return new VarveException(
+        ErrorCode.NOT_FOUND,
+        "The router no longer has the rest of this result: run the query again");
   }
 
   @Override
@@ -170,12 +190,14 @@ final class JdbcMeta extends MetaImpl {
   }
 
   @Override
-  public MetaResultSet getTables(ConnectionHandle handle, String catalog, Pat schema, Pat table, List<String> types) {
+  public MetaResultSet getTables(
+      ConnectionHandle handle, String catalog, Pat schema, Pat table, List<String> types) {
     return listing(handle, JdbcCatalog.tables(schema, table, types));
   }
 
   @Override
-  public MetaResultSet getColumns(ConnectionHandle handle, String catalog, Pat schema, Pat table, Pat column) {
+  public MetaResultSet getColumns(
+      ConnectionHandle handle, String catalog, Pat schema, Pat table, Pat column) {
     return listing(handle, JdbcCatalog.columns(schema, table, column));
   }
 
@@ -187,13 +209,18 @@ final class JdbcMeta extends MetaImpl {
       result.frame(rows.size()).rows.forEach(rows::add);
     }
     Signature signature = JdbcTypes.signature(sql, result.result().columns(), 0);
-    return MetaResultSet.create(handle.id, connections.unusedStatementId(), true, signature, Frame.create(0, true, rows));
+    return MetaResultSet.create(
+        handle.id, connections.unusedStatementId(), true, signature, Frame.create(0, true, rows));
   }
 
   @Override
   protected MetaResultSet createResultSet(
-      Map<String, Object> parameters, List<ColumnMetaData> columns, CursorFactory cursor, Frame empty) {
-    Signature signature = Signature.create(columns, "", List.of(), CursorFactory.LIST, StatementType.SELECT);
+      Map<String, Object> parameters,
+      List<ColumnMetaData> columns,
+      CursorFactory cursor,
+      Frame empty) {
+    Signature signature =
+        Signature.create(columns, "", List.of(), CursorFactory.LIST, StatementType.SELECT);
     return MetaResultSet.create("", connections.unusedStatementId(), true, signature, empty);
   }
 
@@ -215,12 +242,14 @@ final class JdbcMeta extends MetaImpl {
   }
 
   private static VarveException noBatches() {
-    return new VarveException(ErrorCode.SQL_UNSUPPORTED, "JDBC is for queries, so batches are not supported");
+    return new VarveException(
+        ErrorCode.SQL_UNSUPPORTED, "JDBC is for queries, so batches are not supported");
   }
 
   @Deprecated
   @Override
-  public ExecuteResult prepareAndExecute(StatementHandle statement, String sql, long maxRows, PrepareCallback callback)
+  public ExecuteResult prepareAndExecute(
+      StatementHandle statement, String sql, long maxRows, PrepareCallback callback)
       throws NoSuchStatementException {
     return prepareAndExecute(statement, sql, maxRows, 0, callback);
   }

@@ -22,7 +22,9 @@ import org.apache.calcite.avatica.MetaImpl;
 import org.apache.calcite.avatica.remote.TypedValue;
 import org.jspecify.annotations.Nullable;
 
-/** Converts to and from Avatica's types. It sends a time as a wall-clock reading in milliseconds. */
+/**
+ * Converts to and from Avatica's types. It sends a time as a wall-clock reading in milliseconds.
+ */
 final class JdbcTypes {
   private JdbcTypes() {}
 
@@ -31,7 +33,9 @@ final class JdbcTypes {
         IntStream.range(0, columns.size()).mapToObj(i -> describe(columns.get(i), i)).toList(),
         sql,
         IntStream.range(0, parameters)
-            .mapToObj(i -> new AvaticaParameter(false, 0, 0, Types.JAVA_OBJECT, "ANY", Object.class.getName(), "?" + i))
+            .mapToObj(i ->
+                new AvaticaParameter(
+                    false, 0, 0, Types.JAVA_OBJECT, "ANY", Object.class.getName(), "?" + i))
             .toList(),
         Meta.CursorFactory.LIST,
         Meta.StatementType.SELECT);
@@ -47,7 +51,8 @@ final class JdbcTypes {
           case TIMESTAMP -> Rep.NUMBER;
         };
     int id = SqlTypes.jdbc(column.type()).getVendorTypeNumber();
-    return MetaImpl.columnMetaData(column.name(), index, ColumnMetaData.scalar(id, SqlTypes.name(column.type()), rep), true);
+    return MetaImpl.columnMetaData(
+        column.name(), index, ColumnMetaData.scalar(id, SqlTypes.name(column.type()), rep), true);
   }
 
   static Value parameter(@Nullable TypedValue typed, ZoneId zone) {
@@ -58,7 +63,8 @@ final class JdbcTypes {
       case null -> Value.nullOf(ColumnType.STRING);
       case Boolean flag -> Value.ofBoolean(flag);
       case Number number -> number(number, typed.type, zone);
-      case String text when typed.type == Rep.STRING || typed.type == Rep.CHARACTER -> Value.ofString(text);
+      case String text when typed.type == Rep.STRING || typed.type == Rep.CHARACTER ->
+          Value.ofString(text);
       default -> throw unsupported(typed.type);
     };
   }
@@ -77,15 +83,21 @@ final class JdbcTypes {
   }
 
   static long toWallClock(long millis, ZoneId zone) {
-    return millis + 1000L * zone.getRules().getOffset(Instant.ofEpochMilli(millis)).getTotalSeconds();
+    return millis
+        + 1000L * zone.getRules().getOffset(Instant.ofEpochMilli(millis)).getTotalSeconds();
   }
 
   private static Value fromWallClock(long reading, ZoneId zone) {
     return Value.ofTimestamp(
-        Instant.ofEpochMilli(reading).atZone(ZoneOffset.UTC).withZoneSameLocal(zone).toInstant().toEpochMilli());
+        Instant.ofEpochMilli(reading)
+            .atZone(ZoneOffset.UTC)
+            .withZoneSameLocal(zone)
+            .toInstant()
+            .toEpochMilli());
   }
 
   private static VarveException unsupported(Rep type) {
-    return new VarveException(ErrorCode.SQL_UNSUPPORTED, "A parameter of the type " + type + " is not supported");
+    return new VarveException(
+        ErrorCode.SQL_UNSUPPORTED, "A parameter of the type " + type + " is not supported");
   }
 }

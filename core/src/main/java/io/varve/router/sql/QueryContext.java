@@ -17,7 +17,15 @@ import org.jspecify.annotations.Nullable;
  * which is all that JDBC's properties can be.
  */
 record QueryContext(Map<String, ? extends @Nullable Object> values) {
-  static final Set<String> KEYS = Set.of("sqlTimeZone", "sqlCurrentTimestamp", "timeout", "minCommit", "live", "replace", "fastPaths");
+  static final Set<String> KEYS =
+      Set.of(
+          "sqlTimeZone",
+          "sqlCurrentTimestamp",
+          "timeout",
+          "minCommit",
+          "live",
+          "replace",
+          "fastPaths");
 
   private static final long DEFAULT_TIMEOUT_MILLIS = 60_000;
   private static final long MAX_TIMEOUT_MILLIS = 3_600_000;
