@@ -55,7 +55,7 @@ final class DuckDb implements AutoCloseable {
     }
 
     private static boolean same(Object wanted, Object got) {
-      return wanted instanceof Double a && got instanceof Double b
+      return (wanted instanceof Double a && got instanceof Double b)
           ? Math.abs(a - b) <= 1e-12 * Math.max(1, Math.abs(a))
           : Objects.equals(wanted, got);
     }

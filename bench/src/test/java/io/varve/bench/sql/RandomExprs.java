@@ -1,8 +1,8 @@
 package io.varve.bench.sql;
 
 import static io.varve.bench.sql.Twin.both;
+import static io.varve.bench.sql.Twin.each;
 import static io.varve.bench.sql.Twin.join;
-import static io.varve.bench.sql.Twin.of;
 import static io.varve.bench.sql.Twin.text;
 
 import java.util.List;
@@ -30,7 +30,7 @@ record RandomExprs(Dice dice, RandomTimes times) {
     int less = dice.shape().nextInt(depth);
     return switch (dice.shape().nextInt(12)) {
       case 0, 1 -> both("(%s %s %s)", whole(less), text(dice.form("+", "-", "*")), whole(less));
-      case 2 -> of("(%s / NULLIF(%s, 0))", "(%s // NULLIF(%s, 0))", whole(less), whole(less));
+      case 2 -> each("(%s / NULLIF(%s, 0))", "(%s // NULLIF(%s, 0))", whole(less), whole(less));
       case 3 ->
           both(
               dice.form("MOD(%s, NULLIF(%s, 0))", "(%s %% NULLIF(%s, 0))"),
@@ -41,15 +41,15 @@ record RandomExprs(Dice dice, RandomTimes times) {
               .typed("BIGINT");
       case 5 -> both("LENGTH(%s)", string(less));
       case 6 -> both(dice.form("STRPOS(%s, %s)", "POSITION(%s IN %s)"), string(less), string(0));
-      case 7 -> of("CAST(%s AS BIGINT)", "CAST(trunc(%s) AS BIGINT)", real(less));
+      case 7 -> each("CAST(%s AS BIGINT)", "CAST(trunc(%s) AS BIGINT)", real(less));
       case 8 -> times.number();
-      case 9 -> of("SAFE_DIVIDE(%s, %s)", "(%s // NULLIF(%s, 0))", whole(less), whole(less));
+      case 9 -> each("SAFE_DIVIDE(%s, %s)", "(%s // NULLIF(%s, 0))", whole(less), whole(less));
       default -> choice(this::whole, less);
     };
   }
 
   Twin wholeLiteral() {
-    return of("%s", "(%s)::BIGINT", text(dice.form("", "", "", "-") + dice.values().nextInt(8)));
+    return each("%s", "(%s)::BIGINT", text(dice.form("", "", "", "-") + dice.values().nextInt(8)));
   }
 
   Twin real(int depth) {
@@ -66,7 +66,7 @@ record RandomExprs(Dice dice, RandomTimes times) {
           both(
               dice.form("(%s * 2)", "(%s / 4)", "ABS(%s)", "FLOOR(%s)", "CEIL(%s)", "ROUND(%s)"),
               real(less));
-      case 3 -> of("TRUNCATE(%s)", "trunc(%s)", real(less));
+      case 3 -> each("TRUNCATE(%s)", "trunc(%s)", real(less));
       case 4 -> both("CAST(%s AS DOUBLE)", whole(0));
       default -> choice(this::real, less);
     };
@@ -98,7 +98,7 @@ record RandomExprs(Dice dice, RandomTimes times) {
               dice.form("UPPER", "LOWER", "REVERSE", "TRIM", "LTRIM", "RTRIM") + "(%s)",
               string(less));
       case 1 ->
-          of(dice.form("(%s || %s)", "CONCAT(%s, %s)"), "(%s || %s)", string(less), string(less));
+          each(dice.form("(%s || %s)", "CONCAT(%s, %s)"), "(%s || %s)", string(less), string(less));
       case 2 ->
           both(dice.form("SUBSTRING", "LEFT", "RIGHT", "REPEAT") + "(%s, %s)", string(less), count);
       case 3 ->
@@ -116,8 +116,9 @@ record RandomExprs(Dice dice, RandomTimes times) {
 
   private Twin regex(Twin input) {
     return dice.oneIn(2)
-        ? of("REGEXP_REPLACE(%s, '(a)b', '$1-')", "regexp_replace(%s, '(a)b', '\\1-', 'g')", input)
-        : of("REGEXP_EXTRACT(%s, 'a(.)', 1)", "NULLIF(regexp_extract(%s, 'a(.)', 1), '')", input);
+        ? each(
+            "REGEXP_REPLACE(%s, '(a)b', '$1-')", "regexp_replace(%s, '(a)b', '\\1-', 'g')", input)
+        : each("REGEXP_EXTRACT(%s, 'a(.)', 1)", "NULLIF(regexp_extract(%s, 'a(.)', 1), '')", input);
   }
 
   Twin stringLiteral() {
@@ -173,7 +174,7 @@ record RandomExprs(Dice dice, RandomTimes times) {
               "%s " + dice.form("", "NOT ") + "LIKE '%s' ESCAPE '!'",
               string(less),
               text(dice.value(PATTERNS)));
-      case 7 -> of("CONTAINS_STRING(%s, %s)", "contains(%s, %s)", string(less), string(0));
+      case 7 -> each("CONTAINS_STRING(%s, %s)", "contains(%s, %s)", string(less), string(0));
       case 8 ->
           both(
               "(%s IS " + dice.form("", "NOT ") + "DISTINCT FROM %s)",

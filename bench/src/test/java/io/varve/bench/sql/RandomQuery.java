@@ -108,7 +108,7 @@ record RandomQuery(String name, Twin sql, String zone) {
       return switch (dice.shape().nextInt(depth == 0 ? 4 : 7)) {
         case 0, 1 -> text(dice.form("k", "k", "s", "u", "b"));
         case 2 -> exprs.times().floor();
-        case 3 -> Twin.of("TIMESTAMP_TO_MILLIS(%s)", "epoch_ms(%s)", exprs.times().floor());
+        case 3 -> Twin.each("TIMESTAMP_TO_MILLIS(%s)", "epoch_ms(%s)", exprs.times().floor());
         default -> exprs.any(depth);
       };
     }

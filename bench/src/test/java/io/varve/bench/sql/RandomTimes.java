@@ -1,7 +1,7 @@
 package io.varve.bench.sql;
 
 import static io.varve.bench.sql.Twin.both;
-import static io.varve.bench.sql.Twin.of;
+import static io.varve.bench.sql.Twin.each;
 import static io.varve.bench.sql.Twin.text;
 
 import java.time.Instant;
@@ -41,8 +41,8 @@ record RandomTimes(Dice dice, String zone) {
     Twin count = text(dice.values().nextInt(30));
     return switch (dice.shape().nextInt(10)) {
       case 0, 1, 2, 3 -> floor();
-      case 4 -> of("(__time - INTERVAL '%s' HOUR)", "(__time - to_hours(%s))", count);
-      case 5 -> of("TIMESTAMPADD(MINUTE, %s, __time)", "(__time + to_minutes(%s))", count);
+      case 4 -> each("(__time - INTERVAL '%s' HOUR)", "(__time - to_hours(%s))", count);
+      case 5 -> each("TIMESTAMPADD(MINUTE, %s, __time)", "(__time + to_minutes(%s))", count);
       case 6 -> calendarShift(count);
       case 7 -> ceilingOfDay();
       default -> TIME;
@@ -90,10 +90,10 @@ record RandomTimes(Dice dice, String zone) {
   private Twin calendarShift(Twin count) {
     String midnight = "date_trunc('day', %s)::TIMESTAMP".formatted(local("__time", zone));
     return dice.oneIn(2)
-        ? of(
+        ? each(
             "TIME_SHIFT(FLOOR(__time TO DAY), 'P1D', -%s)",
             utc(midnight + " - to_days(%s)", zone), count)
-        : of(
+        : each(
             "(FLOOR(__time TO DAY) + INTERVAL '%s' MONTH)",
             utc(midnight + " + to_months(%s)", zone), count);
   }
@@ -106,14 +106,14 @@ record RandomTimes(Dice dice, String zone) {
     String other = dice.value(ZONES);
     String extract = "EXTRACT(" + unit + " FROM %s)";
     return switch (dice.shape().nextInt(3)) {
-      case 0 -> of(extract, extract.formatted(local("%s", zone)), time());
+      case 0 -> each(extract, extract.formatted(local("%s", zone)), time());
       case 1 ->
-          of(
+          each(
               "TIME_EXTRACT(%s, '" + unit + "', '" + other + "')",
               extract.formatted(local("%s", other)),
               time());
       default ->
-          of(
+          each(
               "TIMESTAMPDIFF(DAY, %s, %s)",
               "((-epoch_ms(%s) + epoch_ms(%s)) // 86400000)", constant(), time());
     };
@@ -122,10 +122,10 @@ record RandomTimes(Dice dice, String zone) {
   Twin string() {
     String other = dice.value(ZONES);
     return dice.oneIn(2)
-        ? of(
+        ? each(
             "CAST(%s AS VARCHAR)",
             "strftime(" + local("%s", zone) + ", '%%Y-%%m-%%d %%H:%%M:%%S')", time())
-        : of(
+        : each(
             "TIME_FORMAT(%s, 'EEE dd MMM YYYY HH:mm', '" + other + "')",
             "strftime(" + local("%s", other) + ", '%%a %%d %%b %%Y %%H:%%M')",
             time());
@@ -135,7 +135,8 @@ record RandomTimes(Dice dice, String zone) {
     Twin op = text(dice.form(">=", ">=", "<", "<", ">", "<=", "=", "<>"));
     long millis = Events.time(dice.values());
     return switch (dice.shape().nextInt(7)) {
-      case 0 -> of("TIMESTAMP_TO_MILLIS(__time) %s %s", "epoch_ms(__time) %s %s", op, text(millis));
+      case 0 ->
+          each("TIMESTAMP_TO_MILLIS(__time) %s %s", "epoch_ms(__time) %s %s", op, text(millis));
       case 1 -> both("%s %s %s", time(), op, constant());
       case 2 -> both("__time BETWEEN %s AND %s", constant(), constant());
       case 3 ->
@@ -143,7 +144,7 @@ record RandomTimes(Dice dice, String zone) {
               "TIME_IN_INTERVAL(__time, '" + Instant.ofEpochMilli(millis) + "/PT30H')",
               "(epoch_ms(__time) - %d BETWEEN 0 AND %d)".formatted(millis, 30 * Events.HOUR - 1));
       case 4 ->
-          of("%s %s '" + wallClock(millis) + "'", "%s %s " + exactly(firstOf(millis)), TIME, op);
+          each("%s %s '" + wallClock(millis) + "'", "%s %s " + exactly(firstOf(millis)), TIME, op);
       default -> both("__time %s %s", op, constant());
     };
   }

@@ -8,10 +8,10 @@ import java.util.stream.Collectors;
 record Twin(String varve, String duck) {
   /** Fills in a form that both dialects share. */
   static Twin both(String form, Twin... parts) {
-    return of(form, form, parts);
+    return each(form, form, parts);
   }
 
-  static Twin of(String varveForm, String duckForm, Twin... parts) {
+  static Twin each(String varveForm, String duckForm, Twin... parts) {
     return new Twin(
         varveForm.formatted(Arrays.stream(parts).map(Twin::varve).toArray()),
         duckForm.formatted(Arrays.stream(parts).map(Twin::duck).toArray()));

@@ -246,7 +246,7 @@ final class JdbcMeta extends MetaImpl {
         ErrorCode.SQL_UNSUPPORTED, "JDBC is for queries, so batches are not supported");
   }
 
-  @Deprecated
+  @SuppressWarnings("deprecation") // Avatica no longer calls this, but still requires it.
   @Override
   public ExecuteResult prepareAndExecute(
       StatementHandle statement, String sql, long maxRows, PrepareCallback callback)
@@ -254,7 +254,7 @@ final class JdbcMeta extends MetaImpl {
     return prepareAndExecute(statement, sql, maxRows, 0, callback);
   }
 
-  @Deprecated
+  @SuppressWarnings("deprecation") // Avatica no longer calls this, but still requires it.
   @Override
   public ExecuteResult execute(StatementHandle statement, List<TypedValue> values, long maxRows) {
     return execute(statement, values, 0);
