@@ -7,6 +7,7 @@ import io.varve.bench.load.DruidTarget;
 import io.varve.bench.load.Load;
 import io.varve.bench.load.Target;
 import io.varve.bench.load.VarveTarget;
+import io.varve.bench.meta.MetadataCommand;
 import io.varve.bench.report.Report;
 import io.varve.bench.report.ReportText;
 import io.varve.bench.rig.LocalCluster;
@@ -33,7 +34,7 @@ import picocli.CommandLine.Spec;
 /** {@code bin/varve bench}. Its options stay as they are, so that any two versions compare. */
 @Command(
     name = "bench",
-    subcommands = DuckDbCommand.class,
+    subcommands = {DuckDbCommand.class, MetadataCommand.class},
     sortOptions = false,
     description = {
       "Runs a workload on a cluster of its own, checks every answer, and reports.",
