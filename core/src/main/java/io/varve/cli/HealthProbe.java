@@ -31,10 +31,14 @@ final class HealthProbe {
     READY
   }
 
+  private record Reply(int status, boolean stale, byte[] body) {}
+
   private final @Nullable SSLContext https;
+  private final @Nullable String token;
 
   HealthProbe(ClusterFile cluster) {
     Path secrets = cluster.secrets() == null ? null : Path.of(cluster.secrets());
+    token = secrets == null ? null : Secrets.readTokens(secrets).weakest();
     https =
         secrets != null && Secrets.servesHttps(secrets)
             ? trusting(secrets.resolve(Secrets.HTTPS_CERTIFICATE))
@@ -44,25 +48,49 @@ final class HealthProbe {
   /** Another program on the node's port counts as silence. */
   Stage stageOf(Member node) {
     try {
-      var url = URI.create(node.http() + "/health").toURL();
-      var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
-      connection.setConnectTimeout(TIMEOUT_MILLIS);
-      connection.setReadTimeout(TIMEOUT_MILLIS);
-      if (https != null && connection instanceof HttpsURLConnection secure) {
-        secure.setSSLSocketFactory(https.getSocketFactory());
-        // Only the node's own certificate is trusted, and it may name the machine differently.
-        secure.setHostnameVerifier((_, session) -> session.isValid());
+      Reply health = get(node, "/health", null);
+      if (Mappers.JSON.readValue(health.body(), NodeServer.Health.class).pid() != node.pid()) {
+        return Stage.SILENT;
       }
-      boolean ready = connection.getResponseCode() == 200;
-      try (InputStream body = ready ? connection.getInputStream() : connection.getErrorStream()) {
-        if (body == null
-            || Mappers.JSON.readValue(body, NodeServer.Health.class).pid() != node.pid()) {
-          return Stage.SILENT;
-        }
-        return ready ? Stage.READY : Stage.ANSWERING;
-      }
+      return health.status() == 200 ? Stage.READY : Stage.ANSWERING;
     } catch (IOException | JacksonException notYet) {
       return Stage.SILENT;
+    }
+  }
+
+  boolean answers(Member node) {
+    return stageOf(node) != Stage.SILENT;
+  }
+
+  /** A router is healthy even without quorum, but only with one can it take every request. */
+  boolean hasCaughtUp(Member router) {
+    try {
+      Reply tables = get(router, "/v1/tables", token);
+      return tables.status() == 200 && !tables.stale();
+    } catch (IOException notYet) {
+      return false;
+    }
+  }
+
+  private Reply get(Member node, String path, @Nullable String bearer) throws IOException {
+    var url = URI.create(node.http() + path).toURL();
+    var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
+    connection.setConnectTimeout(TIMEOUT_MILLIS);
+    connection.setReadTimeout(TIMEOUT_MILLIS);
+    connection.setInstanceFollowRedirects(false);
+    if (bearer != null) {
+      connection.setRequestProperty("Authorization", "Bearer " + bearer);
+    }
+    if (https != null && connection instanceof HttpsURLConnection secure) {
+      secure.setSSLSocketFactory(https.getSocketFactory());
+      // Only the node's own certificate is trusted, and it may name the machine differently.
+      secure.setHostnameVerifier((_, session) -> session.isValid());
+    }
+    int status = connection.getResponseCode();
+    boolean stale = connection.getHeaderField("X-Varve-Stale") != null;
+    try (InputStream body =
+        status == 200 ? connection.getInputStream() : connection.getErrorStream()) {
+      return new Reply(status, stale, body == null ? new byte[0] : body.readAllBytes());
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** Starts and stops a cluster of processes on this machine. */
 public final class LocalCluster {
@@ -76,7 +77,8 @@ public final class LocalCluster {
     var probe = new HealthProbe(cluster);
     try {
       launchAll(cluster, probe);
-      await(file().nodes(), Stage.READY, 0, probe);
+      await(file().nodes(), 0, node -> probe.stageOf(node) == Stage.READY);
+      await(file().nodes(Role.ROUTER), 0, probe::hasCaughtUp);
     } catch (VarveException failure) {
       if (failure.code() != ErrorCode.TIMEOUT) {
         stop(file().nodes().stream().filter(node -> children.containsKey(node.pid())).toList());
@@ -92,7 +94,7 @@ public final class LocalCluster {
     // A process that was just killed takes a moment to go.
     waitUntil(() -> process(old).isEmpty(), DYING_LIMIT);
     Member node = launch(name);
-    await(List.of(node), Stage.ANSWERING, 0, new HealthProbe(file()));
+    await(List.of(node), 0, new HealthProbe(file())::answers);
     return node;
   }
 
@@ -127,7 +129,7 @@ public final class LocalCluster {
         cluster.nodes().stream()
             .sorted(Comparator.comparing(n -> n.role() != Role.META))
             .toList()) {
-      starting = await(starting, Stage.ANSWERING, atOnce - 1, probe);
+      starting = await(starting, atOnce - 1, probe::answers);
       starting.add(launch(node.name()));
     }
   }
@@ -147,13 +149,13 @@ public final class LocalCluster {
     return cluster.withPid(name, child.pid());
   }
 
-  /** Waits until at most {@code allowed} of the nodes are short of a stage, and returns those. */
-  private List<Member> await(List<Member> nodes, Stage stage, int allowed, HealthProbe probe) {
+  /** Waits until at most {@code allowed} of the nodes have not arrived, and returns those. */
+  private List<Member> await(List<Member> nodes, int allowed, Predicate<Member> arrived) {
     List<Member> behind = new ArrayList<>(nodes);
     BooleanSupplier done =
         () -> {
           if (behind.size() > allowed) {
-            behind.removeIf(node -> probe.stageOf(node).compareTo(stage) >= 0);
+            behind.removeIf(arrived);
             behind.forEach(this::checkRunning);
           }
           return behind.size() <= allowed;

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's credentials, read from the folder that {@code varve secrets} writes. */
@@ -25,25 +26,53 @@ public record Secrets(Tokens tokens, @Nullable ClusterKey clusterKey, @Nullable 
   public static final String HTTPS_CERTIFICATE = "https.crt";
   public static final String HTTPS_KEY = "https.key";
 
-  /** The contents of {@link #TOKENS}. */
-  public record TokenFile(
-      @Nullable List<String> read, @Nullable List<String> write, @Nullable List<String> admin) {}
+  /** The contents of {@link #TOKENS}, in which a level may be left out. */
+  public record TokenFile(List<String> read, List<String> write, List<String> admin) {
+    public TokenFile {
+      read = Objects.requireNonNullElse(read, List.of());
+      write = Objects.requireNonNullElse(write, List.of());
+      admin = Objects.requireNonNullElse(admin, List.of());
+    }
+
+    /** A token that grants as little as any does. */
+    public @Nullable String weakest() {
+      return Stream.of(read, write, admin)
+          .flatMap(List::stream)
+          .filter(Objects::nonNull)
+          .findFirst()
+          .orElse(null);
+    }
+  }
 
   public static Secrets load(Path folder) {
+    TokenFile file = readTokens(folder);
     try {
-      TokenFile file = JsonBody.parse(Files.readAllBytes(folder.resolve(TOKENS)), TokenFile.class);
       Tokens tokens =
           Tokens.of(
               Map.of(
-                  Access.READ, Objects.requireNonNullElse(file.read(), List.of()),
-                  Access.WRITE, Objects.requireNonNullElse(file.write(), List.of()),
-                  Access.ADMIN, Objects.requireNonNullElse(file.admin(), List.of())));
+                  Access.READ,
+                  file.read(),
+                  Access.WRITE,
+                  file.write(),
+                  Access.ADMIN,
+                  file.admin()));
       return new Secrets(tokens, ClusterKey.load(folder.resolve(CLUSTER_KEY)), https(folder));
     } catch (IOException | IllegalArgumentException | VarveException e) {
-      String reason = e instanceof VarveException ? e.getMessage() : e.toString();
-      throw new VarveException(
-          ErrorCode.BAD_INPUT, "Cannot use the secrets in " + folder + ": " + reason, e);
+      throw unusable(folder, e);
     }
+  }
+
+  public static TokenFile readTokens(Path folder) {
+    try {
+      return JsonBody.parse(Files.readAllBytes(folder.resolve(TOKENS)), TokenFile.class);
+    } catch (IOException | VarveException e) {
+      throw unusable(folder.resolve(TOKENS), e);
+    }
+  }
+
+  private static VarveException unusable(Path secrets, Exception cause) {
+    String reason = cause instanceof VarveException ? cause.getMessage() : cause.toString();
+    return new VarveException(ErrorCode.BAD_INPUT, "Cannot use " + secrets + ": " + reason, cause);
   }
 
   /** Half a pair counts, so that a misplaced file is an error and not a quiet fall to HTTP. */

@@ -6,6 +6,8 @@ import io.varve.cluster.MetaClient;
 import io.varve.cluster.NodeConfig;
 import io.varve.cluster.NodeContext;
 import io.varve.cluster.RoleNode;
+import io.varve.cluster.Session;
+import io.varve.cluster.StoreApi;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +60,11 @@ public final class StoreNode implements RoleNode {
 
   @Override
   public boolean ready() {
-    return store.status().warmSlots() != 0;
+    StoreApi.Status status = store.status();
+    long session = meta.session().id();
+    // Among dozens of stores, one may be given no slot at all.
+    boolean spare = status.slots() == 0 && session != Session.NONE && status.commit() >= session;
+    return status.warmSlots() != 0 || spare;
   }
 
   @Override

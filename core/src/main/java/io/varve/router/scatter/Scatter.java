@@ -3,7 +3,6 @@ package io.varve.router.scatter;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
@@ -66,8 +65,6 @@ public final class Scatter implements QueryRunner {
     nextId = new AtomicLong(random.nextLong());
     Counter hedges = metrics.counter("varve.query.hedges");
     means = new RunningQuery.Means(loop, snapshots.stores(), mergers, hedges::increment);
-    Gauge.builder("varve.timeline.staleness.seconds", () -> snapshots.age().toMillis() / 1e3)
-        .register(metrics);
   }
 
   @Override
