@@ -87,7 +87,8 @@ record JvmFlags(Role role, long heapMebibytes, int cores) {
       case META -> List.of("-XX:+UseZGC");
       case WRITER -> List.of(cores <= 2 ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
       // The parallel collector's full pauses could outlast a worker's lease.
-      case WORKER -> List.of("-XX:+UseG1GC");
+      // Rewrites stream through fresh memory, where small pages cost a third of their time.
+      case WORKER -> List.of("-XX:+UseG1GC", "-XX:+UseTransparentHugePages");
     };
   }
 }

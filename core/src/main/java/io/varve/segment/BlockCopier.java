@@ -1,6 +1,7 @@
 package io.varve.segment;
 
 import io.varve.schema.ColumnType;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -12,6 +13,29 @@ final class BlockCopier {
   record Part(Block block, long[] ranges) {
     static Part whole(Block block) {
       return new Part(block, new long[] {RowRange.of(0, block.rows())});
+    }
+
+    /** The same rows, in parts of at most {@code maxRows}. */
+    List<Part> split(int maxRows) {
+      List<Part> pieces = new ArrayList<>();
+      LongArrayList piece = new LongArrayList();
+      int room = maxRows;
+      for (long range : ranges) {
+        for (int from = RowRange.from(range), to; from < RowRange.to(range); from = to) {
+          to = from + Math.min(room, RowRange.to(range) - from);
+          piece.add(RowRange.of(from, to));
+          room -= to - from;
+          if (room == 0) {
+            pieces.add(new Part(block, piece.toLongArray()));
+            piece.clear();
+            room = maxRows;
+          }
+        }
+      }
+      if (!piece.isEmpty()) {
+        pieces.add(new Part(block, piece.toLongArray()));
+      }
+      return pieces;
     }
 
     int rows() {
@@ -71,8 +95,9 @@ final class BlockCopier {
         end += RowRange.size(range);
       }
       if (type == ColumnType.STRING) {
-        new Recoder(block.dictionary(column), strings, end - start)
-            .recode(values, nulls, start, end);
+        Dictionary own = block.dictionary(column);
+        new Recoder(own, end - start)
+            .recode(values, nulls, start, end, code -> strings.add(own.get(code)));
       }
     }
     return new Vector(type, values, nulls, strings.build());

@@ -1,5 +1,7 @@
 package io.varve.segment;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -9,29 +11,39 @@ final class Recoder {
   /** With this many strings to a row, a table of them all costs more than a hash map. */
   private static final int SPARSE_RATIO = 32;
 
-  private final IntUnaryOperator translate;
+  // Both hold a new code plus one, so that 0 is unknown. The table is used unless it is empty.
+  private final int[] table;
+  private final Int2IntMap map;
 
-  Recoder(Dictionary source, DictionaryBuilder target, int expectedRows) {
-    if (source.size() / SPARSE_RATIO > expectedRows) {
-      Int2IntOpenHashMap known = new Int2IntOpenHashMap();
-      IntUnaryOperator lookUp = code -> target.add(source.get(code));
-      translate = code -> known.computeIfAbsent(code, lookUp);
+  Recoder(Dictionary source, int expectedRows) {
+    boolean sparse = isSparse(source, expectedRows);
+    table = new int[sparse ? 0 : source.size()];
+    map = sparse ? new Int2IntOpenHashMap() : Int2IntMaps.EMPTY_MAP;
+  }
+
+  static boolean isSparse(Dictionary source, int rows) {
+    return source.size() / SPARSE_RATIO > rows;
+  }
+
+  void put(int code, int newCode) {
+    if (table.length > 0) {
+      table[code] = newCode + 1;
     } else {
-      int[] knownPlusOne = new int[source.size()];
-      translate =
-          code -> {
-            if (knownPlusOne[code] == 0) {
-              knownPlusOne[code] = target.add(source.get(code)) + 1;
-            }
-            return knownPlusOne[code] - 1;
-          };
+      map.put(code, newCode + 1);
     }
   }
 
-  void recode(long[] codes, boolean @Nullable [] nulls, int from, int to) {
+  /** Translates in place, and asks {@code lookUp} for each code that it has not met. */
+  void recode(long[] codes, boolean @Nullable [] nulls, int from, int to, IntUnaryOperator lookUp) {
     for (int row = from; row < to; row++) {
       if (nulls == null || !nulls[row]) {
-        codes[row] = translate.applyAsInt((int) codes[row]);
+        int code = (int) codes[row];
+        int newCode = (table.length > 0 ? table[code] : map.get(code)) - 1;
+        if (newCode < 0) {
+          newCode = lookUp.applyAsInt(code);
+          put(code, newCode);
+        }
+        codes[row] = newCode;
       }
     }
   }

@@ -6,19 +6,16 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * A stable radix sort of rows by several columns, nulls first.
+ * A stable sort of rows by several columns, nulls first.
  *
  * <p>Columns are packed into as few 64-bit words as their ranges allow, last column lowest, so a
- * key and a time within one hour usually take a single word and three or four passes.
+ * key and a time within one hour usually take a single word.
  */
 final class RowSorter {
-  private static final int MAX_DIGIT_BITS = 12;
 
   private final int rows;
-  private int[] order;
-  private long[] words;
-  private int[] spareOrder = {};
-  private long[] spareWords = {};
+  private final int[] order;
+  private final long[] words;
   private int usedBits;
   private boolean manyWords;
 
@@ -117,50 +114,6 @@ final class RowSorter {
   }
 
   private void sortByWords() {
-    if (isSorted()) {
-      return;
-    }
-    if (spareOrder.length < rows) {
-      spareOrder = new int[rows];
-      spareWords = new long[rows];
-    }
-    // Few rows get narrow digits, or the counters would cost more than the rows.
-    int widest = Math.min(MAX_DIGIT_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(rows));
-    int digitBits = Math.ceilDiv(usedBits, Math.ceilDiv(usedBits, widest));
-    for (int shift = 0; shift < usedBits; shift += digitBits) {
-      distribute(shift, (1 << digitBits) - 1);
-    }
-  }
-
-  private boolean isSorted() {
-    for (int i = 1; i < rows; i++) {
-      if (Long.compareUnsigned(words[i - 1], words[i]) > 0) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private void distribute(int shift, int mask) {
-    long[] fromWords = words;
-    int[] fromOrder = order;
-    long[] toWords = spareWords;
-    int[] toOrder = spareOrder;
-    int[] next = new int[mask + 2];
-    for (long word : fromWords) {
-      next[((int) (word >>> shift) & mask) + 1]++;
-    }
-    for (int digit = 1; digit <= mask; digit++) {
-      next[digit] += next[digit - 1];
-    }
-    for (int i = 0; i < fromWords.length; i++) {
-      int to = next[(int) (fromWords[i] >>> shift) & mask]++;
-      toWords[to] = fromWords[i];
-      toOrder[to] = fromOrder[i];
-    }
-    words = toWords;
-    order = toOrder;
-    spareWords = fromWords;
-    spareOrder = fromOrder;
+    WordSorter.sort(words, order);
   }
 }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Merges segments of one bucket into outputs of bounded size. Each output is computed by itself,
@@ -17,6 +18,8 @@ import java.util.List;
  * one output is cut inside, which in effect splits a giant key by time.
  */
 public final class SegmentMerger {
+  private static final int BATCHES_PER_OUTPUT = 16;
+
   /** The rows of cells {@code from} up to {@code to}, less the first {@code skip}. */
   private record Cut(int from, int to, long skip, long rows) {}
 
@@ -81,8 +84,16 @@ public final class SegmentMerger {
 
   /** Computes one output. Safe to call from many threads. */
   public EncodedSegment write(int output) {
-    BlockCopier rows = new BlockCopier(partsOf(cuts.get(output)));
-    return SegmentWriter.write(schema, rows.rows(), rows.width(), rows::column);
+    return SegmentWriter.write(schema, new BlockCopier(partsOf(cuts.get(output))));
+  }
+
+  /** Hands over one output's rows instead of writing them: unsorted, a bounded batch at a time. */
+  public void read(int output, Consumer<RowBatch> sink) {
+    for (BlockCopier.Part part : partsOf(cuts.get(output))) {
+      for (BlockCopier.Part piece : part.split(Math.ceilDiv(maxRows, BATCHES_PER_OUTPUT))) {
+        sink.accept(new BlockCopier(List.of(piece)).toBatch());
+      }
+    }
   }
 
   private List<BlockCopier.Part> partsOf(Cut cut) {

@@ -20,7 +20,7 @@ public final class SegmentWriter {
 
   /** Sorts and encodes at least one row, all of one bucket, with the rollups that pay. */
   public static EncodedSegment write(TableSchema schema, RowBatch rows) {
-    return write(schema, rows.rows(), rows.width(), rows::column);
+    return withRollups(schema, sort(schema, rows.rows(), rows.width(), rows::column));
   }
 
   /** As {@link #write}, for a segment that will be merged before rollups could repay their cost. */
@@ -28,10 +28,17 @@ public final class SegmentWriter {
     return encode(schema, sort(schema, rows.rows(), rows.width(), rows::column), List.of());
   }
 
-  /** Asks for one column at a time, so that a merge never holds its rows twice. */
-  static EncodedSegment write(
-      TableSchema schema, int rows, int width, IntFunction<Vector> columns) {
-    RowBatch sorted = sort(schema, rows, width, columns);
+  /** Writes several batches as one segment. */
+  public static EncodedSegment write(TableSchema schema, List<RowBatch> batches) {
+    return write(schema, new BlockCopier(batches.stream().map(BlockCopier.Part::whole).toList()));
+  }
+
+  /** Copies one column at a time, so that the rows are never on the heap unsorted. */
+  static EncodedSegment write(TableSchema schema, BlockCopier rows) {
+    return withRollups(schema, sort(schema, rows.rows(), rows.width(), rows::column));
+  }
+
+  private static EncodedSegment withRollups(TableSchema schema, RowBatch sorted) {
     return encode(schema, sorted, RollupChooser.choose(schema, sorted));
   }
 

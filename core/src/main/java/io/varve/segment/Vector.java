@@ -2,7 +2,9 @@ package io.varve.segment;
 
 import io.varve.schema.ColumnType;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One column's values on the heap, coded as {@link Block} describes. Nobody changes its arrays. */
@@ -40,14 +42,10 @@ public final class Vector {
   }
 
   private static boolean anyOf(boolean @Nullable [] flags) {
-    if (flags != null) {
-      for (boolean flag : flags) {
-        if (flag) {
-          return true;
-        }
-      }
-    }
-    return false;
+    // Comparing each flag with the next is a search that the JDK vectorizes.
+    return flags != null
+        && flags.length > 0
+        && (flags[0] || !Arrays.equals(flags, 0, flags.length - 1, flags, 1, flags.length));
   }
 
   public ColumnType type() {
@@ -116,10 +114,8 @@ public final class Vector {
     if (type != ColumnType.STRING) {
       return this;
     }
-    DictionaryBuilder used = new DictionaryBuilder();
-    long[] codes = values.clone();
-    new Recoder(dictionary, used, codes.length).recode(codes, nulls, 0, codes.length);
-    return new Vector(type, codes, nulls, used.build());
+    int[] used = usedCodes();
+    return used.length == dictionary.size() ? this : renumbered(used);
   }
 
   /** As {@link #compacted}, with codes that ascend with their strings. */
@@ -127,17 +123,49 @@ public final class Vector {
     if (type != ColumnType.STRING) {
       return this;
     }
-    Vector compact = compacted();
-    String[] sorted = new String[compact.dictionary.size()];
-    Arrays.setAll(sorted, compact.dictionary::get);
-    Arrays.sort(sorted);
-    DictionaryBuilder ranks = new DictionaryBuilder();
-    for (String value : sorted) {
-      ranks.append(value);
+    int[] used = usedCodes();
+    String[] strings = IntStream.of(used).mapToObj(dictionary::get).toArray(String[]::new);
+    int[] byString = IntStream.range(0, used.length).toArray();
+    IntArrays.mergeSort(byString, (one, other) -> strings[one].compareTo(strings[other]));
+    return renumbered(IntStream.of(byString).map(i -> used[i]).toArray());
+  }
+
+  /** Ascending. Its cost follows the rows, even if they use little of a large dictionary. */
+  private int[] usedCodes() {
+    if (Recoder.isSparse(dictionary, values.length)) {
+      return IntStream.range(0, values.length)
+          .filter(row -> !isNull(row))
+          .map(row -> (int) values[row])
+          .sorted()
+          .distinct()
+          .toArray();
     }
-    long[] codes = compact.values;
-    new Recoder(compact.dictionary, ranks, codes.length).recode(codes, nulls, 0, codes.length);
-    return new Vector(type, codes, nulls, new HeapDictionary(sorted));
+    boolean[] used = new boolean[dictionary.size()];
+    for (int row = 0; row < values.length; row++) {
+      if (!isNull(row)) {
+        used[(int) values[row]] = true;
+      }
+    }
+    return IntStream.range(0, used.length).filter(code -> used[code]).toArray();
+  }
+
+  /** The same values, with a dictionary of the given codes' strings in the given order. */
+  private Vector renumbered(int[] oldCodes) {
+    String[] strings = IntStream.of(oldCodes).mapToObj(dictionary::get).toArray(String[]::new);
+    Recoder recoder = new Recoder(dictionary, values.length);
+    for (int code = 0; code < oldCodes.length; code++) {
+      recoder.put(oldCodes[code], code);
+    }
+    long[] codes = values.clone();
+    recoder.recode(
+        codes,
+        nulls,
+        0,
+        codes.length,
+        _ -> {
+          throw new IllegalStateException("Every code in use was put");
+        });
+    return new Vector(type, codes, nulls, new HeapDictionary(strings));
   }
 
   /** Where each run of equal values starts, and then the row count. */

@@ -3,8 +3,6 @@ package io.varve.worker;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.sql.SqlQuery;
-import io.varve.schema.TableSchema;
-import io.varve.segment.Segment;
 import io.varve.timeline.Command;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
@@ -14,10 +12,8 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,82 +82,61 @@ final class JobAttempt {
             lock, failure.getMessage(), WorkerContext.isPassing(failure.code())));
   }
 
-  private CompletableFuture<Void> rewrite(Timeline pinned) {
+  private CompletableFuture<?> rewrite(Timeline pinned) {
     TableView table = pinned.requireTable(job.spec().table());
     String sql = job.spec().sql();
     JobSource source =
         sql == null
-            ? new JobSource.Unchanged(JobSource.committedIn(table, job.spec().interval()))
+            ? new JobSource.Compaction(
+                JobSource.committedIn(table, job.spec().interval()),
+                Rewriter.merging(context, context.heavy(), table.schema()))
             : new SqlSource(context, pinned, job.spec(), SqlQuery.fromJson(sql), () -> cancelled);
     long inputRows = source.input().stream().mapToLong(Run::rowsOf).sum();
-    Output output = new Output(table.schema(), inputRows);
+    Rewriter.Sink sink =
+        segments ->
+            CompletableFuture.completedFuture(segments)
+                .thenComposeAsync(_ -> stage(segments, inputRows), context.loop());
     List<List<List<Entry>>> waves =
         Batches.of(source.input(), Run::rowsOf, context.capacity().waveRows());
-    return Lane.inTurn(
-            waves,
-            wave ->
-                output.write(workspace ->
-                    read(wave, workspace)
-                        .thenCompose(buckets -> source.transform(buckets, workspace))))
-        .thenCompose(_ -> output.write(source::remainder));
+    return Lane.inTurn(waves, wave -> process(wave, source, sink))
+        .thenCompose(_ -> source.finish(sink));
   }
 
-  private CompletableFuture<List<List<Segment>>> read(List<List<Entry>> wave, Workspace workspace) {
+  private CompletableFuture<?> process(
+      List<List<Entry>> wave, JobSource source, Rewriter.Sink sink) {
     checkLock();
+    Workspace workspace = new Workspace(context);
     return Inputs.fetch(wave.stream().flatMap(List::stream).toList(), workspace, context.heavy())
         .thenApply(inputs ->
-            wave.stream().map(entries -> entries.stream().map(inputs::get).toList()).toList());
+            wave.stream().map(entries -> entries.stream().map(inputs::get).toList()).toList())
+        .thenCompose(buckets -> source.process(buckets, workspace, sink))
+        .whenComplete((_, _) -> workspace.close());
+  }
+
+  private CompletableFuture<?> stage(List<StoredSegment> segments, long inputRows) {
+    checkLock();
+    if (segments.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    stagedRows += segments.stream().mapToLong(segment -> segment.summary().rows()).sum();
+    // Exact for a compaction, and too low for SQL that drops rows.
+    reportProgress(Math.min(1, (double) stagedRows / Math.max(1, inputRows)));
+    warming.add(context.warm(job.spec().table(), segments, WARM_WAIT));
+    return context.settle(new Command.StagePart(lock, parts++, segments), Outcome.Staged.class);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The next report makes up for a lost one.
+  private void reportProgress(double fraction) {
+    long now = context.loop().nanos();
+    if (now - lastReport >= PROGRESS_GAP.toNanos()) {
+      lastReport = now;
+      context.metadata().submit(new Command.ReportProgress(lock, fraction));
+    }
   }
 
   private void checkLock() {
     if (cancelled) {
       throw new VarveException(ErrorCode.CANCELLED, "The job's lock has ended");
-    }
-  }
-
-  /** Writes and stages the job's rows. */
-  private final class Output {
-    private final TableSchema schema;
-    private final long inputRows;
-
-    Output(TableSchema schema, long inputRows) {
-      this.schema = schema;
-      this.inputRows = inputRows;
-    }
-
-    /** Writes the buckets that a step makes, and then frees the step's workspace. */
-    CompletableFuture<Void> write(
-        Function<Workspace, CompletableFuture<Collection<List<Segment>>>> step) {
-      Workspace workspace = new Workspace(context);
-      Rewriter rewriter = new Rewriter(context, context.heavy(), schema, workspace);
-      return CompletableFuture.completedFuture(workspace)
-          .thenCompose(step)
-          .thenCompose(buckets ->
-              rewriter.rewrite(
-                  buckets,
-                  pack ->
-                      CompletableFuture.completedFuture(pack)
-                          .thenComposeAsync(this::stage, context.loop())))
-          .whenComplete((_, _) -> workspace.close());
-    }
-
-    private CompletableFuture<Outcome.Staged> stage(List<StoredSegment> pack) {
-      checkLock();
-      stagedRows += pack.stream().mapToLong(segment -> segment.summary().rows()).sum();
-      reportProgress();
-      warming.add(context.warm(job.spec().table(), pack, WARM_WAIT));
-      return context.settle(new Command.StagePart(lock, parts++, pack), Outcome.Staged.class);
-    }
-
-    /** Rows written over rows to read: exact for a compaction, and low for SQL that drops rows. */
-    @SuppressWarnings("FutureReturnValueIgnored") // The next report makes up for a lost one.
-    private void reportProgress() {
-      long now = context.loop().nanos();
-      if (now - lastReport >= PROGRESS_GAP.toNanos()) {
-        lastReport = now;
-        double fraction = Math.min(1, (double) stagedRows / Math.max(1, inputRows));
-        context.metadata().submit(new Command.ReportProgress(lock, fraction));
-      }
     }
   }
 }

@@ -5,7 +5,6 @@ import io.varve.segment.Segment;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.TableView;
-import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,13 +13,13 @@ interface JobSource {
   /** The committed entries to read, one list for each bucket. */
   List<List<Entry>> input();
 
-  /** Turns some of the input into output rows, as one list of segments for each target bucket. */
-  CompletableFuture<Collection<List<Segment>>> transform(
-      List<List<Segment>> buckets, Workspace workspace);
+  /** Takes some buckets of the input, and uploads the rows that come of them. */
+  CompletableFuture<?> process(
+      List<List<Segment>> buckets, Workspace workspace, Rewriter.Sink sink);
 
-  /** The rows that could only be known once all input was seen. */
-  default CompletableFuture<Collection<List<Segment>>> remainder(Workspace workspace) {
-    return CompletableFuture.completedFuture(List.of());
+  /** Uploads the rows that could only be known once all input was seen. */
+  default CompletableFuture<?> finish(Rewriter.Sink sink) {
+    return CompletableFuture.completedFuture(null);
   }
 
   /** The committed entries of an interval, one list for each bucket. */
@@ -31,12 +30,12 @@ interface JobSource {
         .toList();
   }
 
-  /** A compaction: the same rows. */
-  record Unchanged(List<List<Entry>> input) implements JobSource {
+  /** The same rows. */
+  record Compaction(List<List<Entry>> input, Rewriter rewriter) implements JobSource {
     @Override
-    public CompletableFuture<Collection<List<Segment>>> transform(
-        List<List<Segment>> buckets, Workspace workspace) {
-      return CompletableFuture.completedFuture(buckets);
+    public CompletableFuture<?> process(
+        List<List<Segment>> buckets, Workspace workspace, Rewriter.Sink sink) {
+      return rewriter.rewrite(buckets, workspace, sink);
     }
   }
 }

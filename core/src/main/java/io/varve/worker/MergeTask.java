@@ -60,9 +60,9 @@ final class MergeTask {
 
   CompletableFuture<Result> run() {
     Workspace workspace = new Workspace(context);
-    Rewriter rewriter = new Rewriter(context, lane, schema, workspace);
+    Rewriter rewriter = Rewriter.merging(context, lane, schema);
     return Inputs.fetch(inputs.values().stream().flatMap(List::stream).toList(), workspace, lane)
-        .thenCompose(fetched -> rewriter.rewrite(readable(fetched), this::collect))
+        .thenCompose(fetched -> rewriter.rewrite(readable(fetched), workspace, this::collect))
         .whenComplete((_, _) -> workspace.close())
         .thenCompose(_ -> context.warm(table, outputs, warmWait))
         .thenCompose(_ -> commit());

@@ -5,7 +5,6 @@ import io.varve.base.VarveException;
 import io.varve.cluster.WorkerApi;
 import io.varve.input.BatchReader;
 import io.varve.input.TimeWindow;
-import io.varve.segment.EncodedSegment;
 import io.varve.segment.RowBatch;
 import io.varve.segment.SegmentWriter;
 import io.varve.timeline.Command;
@@ -77,11 +76,11 @@ public final class PartStager {
                   }
                 })
             .rows();
-    List<EncodedSegment> segments =
-        rows.byBucket(lock.schema().segmentGranularity()).values().stream()
-            .map(bucket -> SegmentWriter.write(lock.schema(), bucket))
-            .toList();
-    return segments.isEmpty() ? List.of() : Rewriter.upload(context, segments);
+    Packer packer = new Packer(context);
+    for (RowBatch bucket : rows.byBucket(lock.schema().segmentGranularity()).values()) {
+      packer.add(SegmentWriter.write(lock.schema(), bucket));
+    }
+    return packer.finish();
   }
 
   private static CompletableFuture<Outcome.Staged> refuse(ErrorCode code, String message) {

@@ -1,60 +1,62 @@
 package io.varve.worker;
 
 import io.varve.schema.TableSchema;
-import io.varve.segment.EncodedSegment;
 import io.varve.segment.Segment;
 import io.varve.segment.SegmentMerger;
 import io.varve.segment.SegmentWriter;
-import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredSegment;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Merges each of some buckets' segments and uploads the outputs, using a whole lane. */
+/** Cuts each of some buckets' rows into pieces by key, and rewrites the pieces on a whole lane. */
 final class Rewriter {
+  /** Turns one of a merger's outputs into segments. */
+  interface Step {
+    void write(SegmentMerger merger, int output, Packer packer);
+  }
 
-  private record Output(SegmentMerger merger, int index, long weight) {}
+  /** Takes uploaded segments, on any thread. Its failure stops the rewrite. */
+  interface Sink {
+    CompletableFuture<?> take(List<StoredSegment> segments);
+  }
+
+  private record Piece(SegmentMerger merger, int output, long weight) {}
 
   private final WorkerContext context;
   private final Lane lane;
   private final TableSchema schema;
-  private final Workspace workspace;
   private final int maxRows;
+  private final Step step;
 
-  Rewriter(WorkerContext context, Lane lane, TableSchema schema, Workspace workspace) {
+  /** A rewriter of inputs with this schema, in pieces of at most {@code maxRows} ordinary rows. */
+  Rewriter(WorkerContext context, Lane lane, TableSchema schema, int maxRows, Step step) {
     this.context = context;
     this.lane = lane;
     this.schema = schema;
-    this.workspace = workspace;
-    maxRows = context.capacity().outputRows(schema);
+    this.maxRows = maxRows;
+    this.step = step;
   }
 
-  /**
-   * Rewrites buckets, each given as its segments.
-   *
-   * @param onPack gets the segments of each uploaded object, on any thread. Its failure stops the
-   *     rest.
-   */
-  CompletableFuture<Void> rewrite(
-      Collection<List<Segment>> buckets,
-      Function<List<StoredSegment>, CompletableFuture<?>> onPack) {
+  /** A rewriter that keeps the rows as they are. */
+  static Rewriter merging(WorkerContext context, Lane lane, TableSchema schema) {
+    Step merge = (merger, output, packer) -> packer.add(merger.write(output));
+    return new Rewriter(context, lane, schema, context.capacity().outputRows(schema), merge);
+  }
+
+  /** Rewrites buckets, each given as its segments. */
+  CompletableFuture<Void> rewrite(List<List<Segment>> buckets, Workspace workspace, Sink sink) {
     List<List<Segment>> inputs = buckets.stream().<List<Segment>>map(ArrayList::new).toList();
-    return Lane.inTurn(inputs, this::resort)
-        .thenCompose(_ -> lane.supply(() -> packsOf(inputs)))
-        .thenCompose(packs ->
+    return Lane.inTurn(inputs, segments -> resort(segments, workspace))
+        .thenCompose(_ -> lane.supply(() -> sharesOf(inputs)))
+        .thenCompose(shares ->
             lane.forEachAsync(
-                packs,
-                pack ->
-                    lane.supply(() -> upload(context, encode(pack))).thenCompose(onPack::apply)));
+                shares, share -> lane.supply(() -> write(share)).thenCompose(sink::take)));
   }
 
-  /** Sorts inputs that have another key, or each output would have to search all their rows. */
-  private CompletableFuture<Void> resort(List<Segment> inputs) {
+  /** Sorts inputs that have another key, or each piece would have to search all their rows. */
+  private CompletableFuture<Void> resort(List<Segment> inputs, Workspace workspace) {
     int key = schema.keyColumn();
     boolean split = key >= 0 && inputs.stream().mapToLong(Segment::rows).sum() > maxRows;
     List<Integer> unsorted =
@@ -71,41 +73,24 @@ final class Rewriter {
                     SegmentWriter.writeWithoutRollups(schema, inputs.get(i).toBatch()).bytes())));
   }
 
-  private List<List<Output>> packsOf(List<List<Segment>> buckets) {
-    List<Output> outputs = new ArrayList<>();
+  /** The pieces, with small ones grouped to share a thread and an object. */
+  private List<List<Piece>> sharesOf(List<List<Segment>> buckets) {
+    Capacity capacity = context.capacity();
+    List<Piece> pieces = new ArrayList<>();
     for (List<Segment> segments : buckets) {
-      double bulk = context.capacity().bulk(schema, segments);
+      double bulk = capacity.bulk(schema, segments);
       SegmentMerger merger = new SegmentMerger(schema, segments, (int) Math.ceil(maxRows / bulk));
-      for (int index = 0; index < merger.outputs(); index++) {
-        long weight = context.capacity().weight((long) (merger.rowsOf(index) * bulk), 1);
-        outputs.add(new Output(merger, index, weight));
+      for (int output = 0; output < merger.outputs(); output++) {
+        pieces.add(
+            new Piece(merger, output, capacity.weight((long) (merger.rowsOf(output) * bulk), 1)));
       }
     }
-    return Batches.of(outputs, Output::weight, context.capacity().packRows(schema));
+    return Batches.of(pieces, Piece::weight, capacity.packRows(schema));
   }
 
-  private static List<EncodedSegment> encode(List<Output> pack) {
-    return pack.stream().map(output -> output.merger().write(output.index())).toList();
-  }
-
-  /** Uploads segments as one object. */
-  static List<StoredSegment> upload(WorkerContext context, List<EncodedSegment> segments) {
-    List<StoredSegment> stored = new ArrayList<>();
-    String key = context.session().nextObjectKey();
-    ByteBuffer pack =
-        ByteBuffer.allocate(segments.stream().mapToInt(segment -> segment.bytes().length).sum());
-    for (EncodedSegment segment : segments) {
-      stored.add(
-          new StoredSegment(
-              new FileRef(key, pack.position(), segment.bytes().length), segment.summary()));
-      pack.put(segment.bytes());
-      context
-          .metrics()
-          .counter("varve.worker.rows.written")
-          .increment((double) segment.summary().rows());
-    }
-    context.objects().put(key, pack.array());
-    context.metrics().counter("varve.worker.bytes.written").increment(pack.capacity());
-    return stored;
+  private List<StoredSegment> write(List<Piece> share) {
+    Packer packer = new Packer(context);
+    share.forEach(piece -> step.write(piece.merger(), piece.output(), packer));
+    return packer.finish();
   }
 }

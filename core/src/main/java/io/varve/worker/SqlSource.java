@@ -17,11 +17,12 @@ import io.varve.schema.Column;
 import io.varve.schema.TableSchema;
 import io.varve.segment.RowBatch;
 import io.varve.segment.Segment;
+import io.varve.segment.SegmentMerger;
 import io.varve.timeline.Entry;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
-import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -29,10 +30,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a REPLACE's query. One that maps rows to rows streams on every thread, at any size.
- * One that groups, sorts or limits runs on one thread, and its result must fit in memory.
+ * Its input is cut by key first, so that unless it changes keys or buckets, each piece becomes one
+ * finished segment in one pass. One that groups, sorts or limits runs on one thread, and its result
+ * must fit in memory.
  */
 final class SqlSource implements JobSource {
   private final WorkerContext context;
+  private final TableSchema source;
   private final TableSchema target;
   private final Interval interval;
   private final PlannedQuery query;
@@ -70,15 +74,15 @@ final class SqlSource implements JobSource {
         query.stages().stream().allMatch(SqlSource::mapsRows)
             ? null
             : first.open(query.params(), limits);
-    input =
+    TableView read =
         switch (query.source()) {
-          case Source.Table table ->
-              JobSource.committedIn(
-                  pinned.requireTable(table.name()), first.timeRange(query.params()));
-          case Source.Nothing _ -> List.of();
+          case Source.Table table -> pinned.requireTable(table.name());
+          case Source.Nothing _ -> null;
           case Source.SystemTable table ->
               throw new VarveException(ErrorCode.SQL_UNSUPPORTED, "REPLACE cannot read " + table);
         };
+    source = read == null ? target : read.schema();
+    input = read == null ? List.of() : JobSource.committedIn(read, first.timeRange(query.params()));
   }
 
   private static @Nullable TableSchema schemaOf(@Nullable TableView table) {
@@ -98,53 +102,52 @@ final class SqlSource implements JobSource {
   }
 
   @Override
-  public CompletableFuture<Collection<List<Segment>>> transform(
-      List<List<Segment>> buckets, Workspace workspace) {
-    List<Segment> segments = buckets.stream().flatMap(List::stream).toList();
+  public CompletableFuture<?> process(
+      List<List<Segment>> buckets, Workspace workspace, Rewriter.Sink sink) {
     Scan scan = gathered;
     if (scan != null) {
+      List<Segment> segments = buckets.stream().flatMap(List::stream).toList();
       return Lane.inTurn(
-              segments,
-              segment ->
-                  CompletableFuture.runAsync(() -> scan.add(segment), context.heavy().executor()))
-          .thenApply(_ -> List.of());
+          segments,
+          segment ->
+              CompletableFuture.runAsync(() -> scan.add(segment), context.heavy().executor()));
     }
-    Spool spool = new Spool(target, interval, workspace);
-    List<List<Segment>> shares =
-        Batches.of(segments, Segment::rows, context.capacity().packRows(target));
-    return context
-        .heavy()
-        .forEach(shares, share -> stream(share, spool))
-        .thenApply(_ -> spool.buckets());
+    // Smaller pieces than a merge takes, since the result is held once as it came and once sorted.
+    int outputRows =
+        Math.min(context.capacity().outputRows(source), context.capacity().outputRows(target));
+    return new Rewriter(
+            context, context.heavy(), source, Math.ceilDiv(2 * outputRows, 3), this::stream)
+        .rewrite(buckets, workspace, sink);
   }
 
-  private void stream(List<Segment> segments, Spool spool) {
-    // Buffered rows are on the heap three times over: as they came, joined, and sorted.
-    double rowsThatFit =
-        context.capacity().outputRows(target) / context.capacity().bulk(target, segments);
-    Spool.Buffer buffer = spool.new Buffer((long) (rowsThatFit / 4));
+  private void stream(SegmentMerger merger, int output, Packer packer) {
+    ResultWriter result = resultWriter(packer);
     Scan scan =
         first.stream(
-            query.params(), limits, rows -> buffer.accept(LocalStages.run(query, 1, rows, limits)));
-    segments.forEach(scan::add);
+            query.params(), limits, rows -> result.add(LocalStages.run(query, 1, rows, limits)));
+    merger.read(output, scan::add);
     scan.finish();
-    buffer.flush();
+    result.flush();
   }
 
   @Override
-  public CompletableFuture<Collection<List<Segment>>> remainder(Workspace workspace) {
-    return context
-        .heavy()
-        .supply(() -> {
-          Spool spool = new Spool(target, interval, workspace);
-          Spool.Buffer buffer = spool.new Buffer(1);
-          if (query.source() instanceof Source.Nothing) {
-            buffer.accept(LocalStages.run(query, 0, RowBatch.of(1, List.of()), limits));
-          } else if (gathered != null) {
-            buffer.accept(LocalStages.run(query, 1, gathered.finish(), limits));
-          }
-          buffer.flush();
-          return spool.buckets();
-        });
+  public CompletableFuture<?> finish(Rewriter.Sink sink) {
+    return context.heavy().supply(this::writeRemainder).thenCompose(sink::take);
+  }
+
+  private List<StoredSegment> writeRemainder() {
+    Packer packer = new Packer(context);
+    ResultWriter result = resultWriter(packer);
+    if (query.source() instanceof Source.Nothing) {
+      result.add(LocalStages.run(query, 0, RowBatch.of(1, List.of()), limits));
+    } else if (gathered != null) {
+      result.add(LocalStages.run(query, 1, gathered.finish(), limits));
+    }
+    result.flush();
+    return packer.finish();
+  }
+
+  private ResultWriter resultWriter(Packer packer) {
+    return new ResultWriter(target, interval, context.capacity().bytesPerThread() / 2, packer);
   }
 }

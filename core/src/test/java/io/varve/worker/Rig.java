@@ -115,12 +115,9 @@ final class Rig {
 
   void append(List<RowBatch> batches) {
     appended.addAll(batches);
-    List<StoredSegment> pack =
-        Rewriter.upload(
-            pusher.context,
-            batches.stream()
-                .map(batch -> SegmentWriter.writeWithoutRollups(schema, batch))
-                .toList());
+    Packer packer = new Packer(pusher.context);
+    batches.forEach(batch -> packer.add(SegmentWriter.writeWithoutRollups(schema, batch)));
+    List<StoredSegment> pack = packer.finish();
     Command push =
         new Command.Push(
             random.nextLong(),

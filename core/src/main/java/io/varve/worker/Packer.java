@@ -1,0 +1,63 @@
+package io.varve.worker;
+
+import io.varve.segment.EncodedSegment;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.StoredSegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Uploads segments, the small ones packed into shared objects. For one thread, which it blocks. */
+final class Packer {
+  private static final long PACK_BYTES = 16 << 20;
+
+  private final WorkerContext context;
+  private final List<EncodedSegment> waiting = new ArrayList<>();
+  private final List<StoredSegment> uploaded = new ArrayList<>();
+  private int waitingBytes;
+
+  Packer(WorkerContext context) {
+    this.context = context;
+  }
+
+  void add(EncodedSegment segment) {
+    if ((long) waitingBytes + segment.bytes().length > PACK_BYTES) {
+      upload();
+    }
+    waiting.add(segment);
+    waitingBytes += segment.bytes().length;
+  }
+
+  /** Uploads what is left, and tells where every segment is. */
+  List<StoredSegment> finish() {
+    upload();
+    return uploaded;
+  }
+
+  private void upload() {
+    if (waiting.isEmpty()) {
+      return;
+    }
+    String key = context.session().nextObjectKey();
+    context.objects().put(key, waiting.size() == 1 ? waiting.getFirst().bytes() : joined());
+    long offset = 0;
+    for (EncodedSegment segment : waiting) {
+      uploaded.add(
+          new StoredSegment(new FileRef(key, offset, segment.bytes().length), segment.summary()));
+      offset += segment.bytes().length;
+      context
+          .metrics()
+          .counter("varve.worker.rows.written")
+          .increment((double) segment.summary().rows());
+    }
+    context.metrics().counter("varve.worker.bytes.written").increment(waitingBytes);
+    waiting.clear();
+    waitingBytes = 0;
+  }
+
+  private byte[] joined() {
+    ByteBuffer pack = ByteBuffer.allocate(waitingBytes);
+    waiting.forEach(segment -> pack.put(segment.bytes()));
+    return pack.array();
+  }
+}
