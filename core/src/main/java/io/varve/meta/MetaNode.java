@@ -33,7 +33,7 @@ public final class MetaNode implements RoleNode {
             config.name(),
             replicas.names(),
             config.dataDir(),
-            Duration.ofMillis(positive(config, "meta.electionMillis", 350)),
+            Duration.ofMillis(positive(config, "meta.electionMillis", 250)),
             positive(config, "meta.snapshotBytes", 8 << 20));
     log = new ReplicatedLog(settings, new Witness(node.objects(), Clock.SYSTEM), replicas::call);
   }

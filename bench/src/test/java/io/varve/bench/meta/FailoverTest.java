@@ -34,6 +34,28 @@ class FailoverTest extends OnReplicas {
   }
 
   @Test
+  void aLeaderThatCannotWriteGivesWayAndReturnsWhenItCan() throws Exception {
+    start(3, Map.of());
+    producer.push(10);
+    String full = cluster.awaitLeader();
+
+    limitFileSize(full, "1");
+    producer.push(10);
+    assertThat(cluster.awaitLeader()).isNotEqualTo(full);
+
+    limitFileSize(full, "unlimited");
+    awaitAllCaughtUp();
+    cluster.kill(cluster.othersThan(full).getFirst());
+    producer.assertNothingLostOrDoubled();
+  }
+
+  private void limitFileSize(String replica, String bytes) {
+    var prlimit =
+        new ProcessBuilder("prlimit", "--pid=" + cluster.pidOf(replica), "--fsize=" + bytes + ":");
+    Processes.run(prlimit, dir.resolve("prlimit.log"), MetaCluster.PATIENCE);
+  }
+
+  @Test
   void anyMajorityResumesAfterAllAreKilled() throws Exception {
     start(3, FREQUENT_SNAPSHOTS);
     for (String absent : cluster.names()) {

@@ -22,7 +22,7 @@ public interface Machine {
   /** Takes the state that an incarnation has before its first entry. */
   Change begin(long incarnation) throws IOException;
 
-  /** Takes the state that an {@link Image} wrote. */
+  /** Takes the state that an {@link Image} wrote, and fails if it is damaged. */
   Change load(InputStream in) throws IOException;
 
   /** Applies a committed entry. An empty one changes nothing. */

@@ -34,7 +34,7 @@ final class RaftMachine extends BaseStateMachine {
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
   /** A large state is written again once the log has grown by this fraction of its size. */
-  private static final int SNAPSHOT_TO_LOG_RATIO = 4;
+  private static final int SNAPSHOT_TO_LOG_RATIO = 8;
 
   /** What the replica around this machine needs to hear, all on the applying thread. */
   interface Events {

@@ -131,7 +131,7 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
 
   boolean followsALeader() {
     long silence = Clock.SYSTEM.nanos() - heardLeaderNanos;
-    return heardLeader && silence < settings.electionTimeout().toNanos();
+    return heardLeader && silence < settings.electionTimeout().multipliedBy(2).toNanos();
   }
 
   /** A sole replica asks for no votes, so it meets the witness only after it has won. */

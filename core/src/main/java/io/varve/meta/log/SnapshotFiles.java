@@ -49,12 +49,9 @@ final class SnapshotFiles extends SimpleStateMachineStorage {
     super.init(storage);
   }
 
-  /** Checks a snapshot, and syncs it, which Ratis does not do for one that it received. */
+  /** Opens a snapshot, and syncs it, which Ratis does not do for one that it received. */
   static InputStream open(SingleFileSnapshotInfo snapshot) throws IOException {
     Path path = snapshot.getFile().getPath();
-    if (!MD5FileUtil.computeMd5ForFile(path.toFile()).equals(snapshot.getFile().getFileDigest())) {
-      throw new IOException(path + " does not match its checksum");
-    }
     sync(path);
     sync(path.resolveSibling(""));
     return new BufferedInputStream(Files.newInputStream(path), BUFFER_BYTES);
