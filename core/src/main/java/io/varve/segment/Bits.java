@@ -19,7 +19,7 @@ final class Bits {
   static final ValueLayout.OfInt INT =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
-  private static final int MAX_UNALIGNED_WIDTH = 57;
+  static final int MAX_UNALIGNED_WIDTH = 57;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   private Bits() {}
@@ -71,7 +71,8 @@ final class Bits {
     }
   }
 
-  private static long load(MemorySegment file, long bit) {
+  /** At least {@link #MAX_UNALIGNED_WIDTH} bits from a position, at the low end of a long. */
+  static long load(MemorySegment file, long bit) {
     return file.get(LONG, bit >>> 3) >>> (bit & 7);
   }
 }

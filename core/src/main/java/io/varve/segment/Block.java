@@ -36,28 +36,17 @@ public interface Block {
   void gather(int column, int[] rows, int count, long[] out);
 
   /**
-   * Lists which of {@code count} rows, starting at {@code from}, hold a value from {@code low} to
-   * {@code high}, and returns how many do. A null row may be listed only if 0 is in that range.
+   * Sets bit i of {@code bits} to whether row {@code from + i} holds a value from {@code low} to
+   * {@code high}. The rows must lie in one zone, and the range must not be empty. The bits of null
+   * rows are arbitrary, as are those from {@code count} on.
    *
+   * @param bits room for a bit a row, and a word more
    * @param work room for {@code count} values
    */
-  default int select(
-      int column, int from, int count, long low, long high, int[] rows, long[] work) {
+  default void match(
+      int column, int from, int count, long low, long high, long[] bits, long[] work) {
     read(column, from, count, work);
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      rows[kept] = from + i;
-      kept += oneIfWithin(work[i], low, high);
-    }
-    return kept;
-  }
-
-  /** 1 if a value is in a range that is not empty, else 0, without a branch to mispredict. */
-  static int oneIfWithin(long value, long low, long high) {
-    long offset = value - low;
-    long span = high - low;
-    long borrow = (~span & offset) | (~(span ^ offset) & (span - offset));
-    return (int) (~borrow >>> 63);
+    Matches.ofValues(work, 0, count, low, high, bits);
   }
 
   /** False promises that no row is null, so that a kernel need not ask again. */
@@ -102,4 +91,12 @@ public interface Block {
    * block.
    */
   long keyRange(long key);
+
+  /**
+   * Reads the memory where {@link #keyRange} would start to look, without waiting to learn what it
+   * holds. The result means nothing, but must be used, or the compiler drops the read.
+   */
+  default long touchKey(long key) {
+    return 0;
+  }
 }

@@ -101,6 +101,10 @@ record KeyDirectory(
     }
   }
 
+  long touch(MemorySegment file, long key) {
+    return Bits.load(file, bitOf(Bits.home(key, capacity)));
+  }
+
   private int next(int entry) {
     return entry + 1 == capacity ? 0 : entry + 1;
   }

@@ -128,11 +128,46 @@ final class RawBlock extends StoredBlock {
       Arrays.fill(out, 0, count, 0);
       return;
     }
-    int table = offsets[2 * column];
-    for (int i = 0; i < count; i++) {
-      out[i] = value(table, selected[i]);
+    for (int done = 0; done < count; ) {
+      done = gatherFromPage(column, selected, done, count, out);
     }
     zeroNulls(nullsOffset(column), selected, count, out);
+  }
+
+  /**
+   * Decodes selected rows from {@code first} on while they share a page. Returns where it ended.
+   */
+  private int gatherFromPage(int column, int[] selected, int first, int count, long[] out) {
+    int zone = selected[first] >>> PAGE_SHIFT;
+    long page = pageOf(column, zone);
+    long base = file.get(Bits.LONG, page);
+    long place = file.get(Bits.LONG, page + PAGE_PLACE);
+    long mask = Bits.mask(widthOf(place));
+    int i = first;
+    for (; i < count && selected[i] >>> PAGE_SHIFT == zone; i++) {
+      out[i] = base + (Bits.load(file, bitOf(place, selected[i])) & mask);
+    }
+    return i;
+  }
+
+  @Override
+  public void match(
+      int column, int from, int count, long low, long high, long[] bits, long[] work) {
+    int zone = from >>> PAGE_SHIFT;
+    long base = zoneMin(column, zone);
+    long least = Math.max(low, base);
+    long greatest = Math.min(high, zoneMax(column, zone));
+    if (least > greatest) {
+      Arrays.fill(bits, 0, Math.ceilDiv(count, Long.SIZE), 0);
+      return;
+    }
+    long place = file.get(Bits.LONG, pageOf(column, zone) + PAGE_PLACE);
+    int width = widthOf(place);
+    if (width == 0 || width == Long.SIZE) {
+      super.match(column, from, count, low, high, bits, work);
+    } else {
+      Matches.ofFields(file, bitOf(place, from), width, count, least - base, greatest - base, bits);
+    }
   }
 
   private long pageOf(int column, int zone) {
@@ -186,6 +221,12 @@ final class RawBlock extends StoredBlock {
 
   @Override
   public Dictionary dictionary(int column) {
-    return has(column) ? dictionaries[column] : Dictionary.EMPTY;
+    if (!has(column)) {
+      return Dictionary.EMPTY;
+    }
+    if (dictionaries[column] instanceof StoredDictionary stored && stored.worthSharing(rows())) {
+      dictionaries[column] = stored.shared(); // It is immutable, so a race only repeats the work.
+    }
+    return dictionaries[column];
   }
 }

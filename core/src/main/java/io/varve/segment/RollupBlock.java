@@ -28,8 +28,11 @@ final class RollupBlock extends StoredBlock implements Rollup {
   private final RollupShape shape;
   private final int laneTable;
 
-  /** Each lane's min and place. The rest of its entry is seldom needed, and stays in the file. */
+  /** Each lane's min and place. Its nulls are seldom needed, and their offset stays in the file. */
   private final long[] lanes;
+
+  /** The max of each lane of the groups, which filters ask for. */
+  private final long[] maxes;
 
   RollupBlock(Cursor contents, RawBlock raw) {
     super(contents);
@@ -41,6 +44,8 @@ final class RollupBlock extends StoredBlock implements Rollup {
       lanes[2 * lane] = file.get(Bits.LONG, entryOf(lane));
       lanes[2 * lane + 1] = file.get(Bits.LONG, entryOf(lane) + Long.BYTES);
     }
+    maxes = new long[shape.groupedBy().size()];
+    Arrays.setAll(maxes, this::storedMax);
   }
 
   static long place(long firstBit, int stride, int width, boolean hasNulls) {
@@ -124,9 +129,14 @@ final class RollupBlock extends StoredBlock implements Rollup {
 
   @Override
   public long max(int column) {
-    return has(column)
-        ? file.get(Bits.LONG, entryOf(shape.laneOf(column)) + LANE_MAX) * unitOf(column)
-        : Long.MIN_VALUE;
+    int lane = shape.laneOf(column);
+    return lane < 0
+        ? Long.MIN_VALUE
+        : (lane < maxes.length ? maxes[lane] : storedMax(lane)) * unitOf(column);
+  }
+
+  private long storedMax(int lane) {
+    return file.get(Bits.LONG, entryOf(lane) + LANE_MAX);
   }
 
   @Override

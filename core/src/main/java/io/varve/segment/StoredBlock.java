@@ -43,6 +43,11 @@ abstract sealed class StoredBlock implements Block permits RawBlock, RollupBlock
   }
 
   @Override
+  public final long touchKey(long key) {
+    return keys == null ? 0 : keys.touch(file, key);
+  }
+
+  @Override
   public final boolean hasNulls(int column) {
     return !has(column) || nullsOffset(column) != 0;
   }

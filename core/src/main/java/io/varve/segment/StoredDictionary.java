@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.ref.SoftReference;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class StoredDictionary implements Dictionary {
   /** Larger dictionaries decode a string each time that it is asked for. */
   private static final int MAX_CACHED = 1 << 14;
+
+  private static final int MAX_SHARED = 512;
+  private static final int MAX_SHARED_BYTES = 16 << 10;
+  private static final int MIN_ROWS_PER_SHARED = 16;
 
   private final MemorySegment file;
   private final int offset;
@@ -54,6 +59,20 @@ final class StoredDictionary implements Dictionary {
     }
     body.setInt(offset + size * Integer.BYTES, body.size());
     return offset;
+  }
+
+  /**
+   * Whether it is small, and so much smaller than its rows that other segments may have its like.
+   */
+  boolean worthSharing(int rows) {
+    return size <= Math.min(MAX_SHARED, rows / MIN_ROWS_PER_SHARED)
+        && start(size) - start(0) <= MAX_SHARED_BYTES;
+  }
+
+  Dictionary shared() {
+    String[] values = new String[size];
+    Arrays.setAll(values, code -> decode(code).intern());
+    return SharedDictionary.of(values);
   }
 
   private static int capacity(int size) {

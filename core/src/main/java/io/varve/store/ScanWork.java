@@ -4,6 +4,7 @@ import io.varve.cluster.ScanRequest;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Scan;
 import io.varve.schema.Slots;
+import io.varve.segment.RowBatch;
 import io.varve.segment.Segment;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,17 +37,28 @@ final class ScanWork {
     }
   }
 
+  /** Adds no rows, but speeds up the pieces that follow it. */
+  private record Prefetch(List<Segment> segments, List<RowBatch> fresh) implements Piece {
+    @Override
+    public void addTo(Scan scan) {
+      scan.prefetch(segments);
+      scan.prefetchBlocks(fresh);
+    }
+  }
+
   private final List<Piece> pieces = new ArrayList<>();
   private final List<CachedSegment> missing = new ArrayList<>();
+  private List<Segment> prefetched = List.of();
   private long coverage;
 
   /** {@code scan} only estimates here. */
   ScanWork(TableImage image, ScanRequest request, CompiledSelect select, Scan scan) {
     ScanRequest.Query query = request.query();
-    for (BucketImage bucket :
+    List<BucketImage> buckets =
         image
             .buckets()
-            .overlapping(select.timeRange(query.params()), image.schema().segmentGranularity())) {
+            .overlapping(select.timeRange(query.params()), image.schema().segmentGranularity());
+    for (BucketImage bucket : select.prefersNewestFirst() ? buckets.reversed() : buckets) {
       coverage += bucket.coverage();
       long[] fileSlots = bucket.fileSlots();
       for (int i = 0; i < fileSlots.length; i++) {
@@ -56,7 +68,10 @@ final class ScanWork {
       }
     }
     long originSlots = image.schema().keyColumn() < 0 ? request.slots() : Slots.ALL;
+    List<RowBatch> fresh = new ArrayList<>();
+    pieces.add(new Prefetch(List.of(), fresh));
     for (TailSlice slice : image.tail()) {
+      fresh.add(slice.block().rows());
       pieces.add(
           new Fresh(slice.block(), slice.visibleTags(query.live(), request.cut(), originSlots)));
     }
@@ -93,6 +108,11 @@ final class ScanWork {
   }
 
   private void addSegment(Segment segment, Scan scan) {
+    if (prefetched.size() % Scan.PREFETCH_SEGMENTS == 0) {
+      prefetched = new ArrayList<>(Scan.PREFETCH_SEGMENTS);
+      pieces.add(new Prefetch(prefetched, List.of()));
+    }
+    prefetched.add(segment);
     int parts = segment.rows() < LARGE_ROWS ? 1 : 1 + (int) (scan.cost(segment) / ROWS_PER_PART);
     for (int part = 0; part < parts; part++) {
       pieces.add(new Part(segment, part, parts));

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * returns. A scan that failed or is no longer wanted is simply dropped.
  */
 public final class Scan {
+  /** Enough to keep memory busy, and few enough that the first is still cached when it is read. */
+  public static final int PREFETCH_SEGMENTS = 32;
+
   private final CompiledSelect stage;
   private final Limits limits;
   private final Workspace workspace;
@@ -56,6 +59,19 @@ public final class Scan {
       keyColumn = column;
       slots = effective;
     }
+  }
+
+  /**
+   * A hint that these segments, about {@link #PREFETCH_SEGMENTS} of them, will be added next. A
+   * query on one key then waits for their memory once, instead of for each in turn.
+   */
+  public void prefetch(List<Segment> upcoming) {
+    reader().prefetch(upcoming);
+  }
+
+  /** The same hint for blocks. */
+  public void prefetchBlocks(List<? extends Block> upcoming) {
+    reader().prefetchBlocks(upcoming);
   }
 
   public void add(Segment segment) {

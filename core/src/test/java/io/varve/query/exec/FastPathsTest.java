@@ -169,6 +169,7 @@ class FastPathsTest {
     scan.restrictTo(keyColumn, slots);
     helper.restrictTo(keyColumn, slots);
     Interval window = stage.timeRange(Params.NONE);
+    scan.prefetch(segments);
     for (Segment segment : stage.prefersNewestFirst() ? segments.reversed() : segments) {
       if (!window.overlaps(new Interval(segment.minTime(), segment.maxTime() + 1))) {
         continue;
@@ -181,6 +182,7 @@ class FastPathsTest {
         scan.add(segment);
       }
     }
+    scan.prefetchBlocks(tails.stream().map(Tail::rows).toList());
     tails.forEach(tail -> scan.add(tail.rows(), tail.tags(), tail.visible()));
     scan.merge(helper);
     return scan;

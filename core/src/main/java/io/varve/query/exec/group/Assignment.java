@@ -19,10 +19,13 @@ final class Assignment {
   /** After a batch without runs, this many batches are not searched for any. */
   private static final int PAUSE_BATCHES = 7;
 
+  /** Fewer lookups don't repay the passes that a {@link DirectIndex} makes over the batch. */
+  private static final int MIN_DIRECT_LOOKUPS = 48;
+
   /** A whole batch of values below this cannot overflow a long. */
   private static final long SAFE_MAGNITUDE = (1L << 62) / Cells.CAPACITY;
 
-  private final boolean findRuns;
+  private final @Nullable DirectIndex direct;
   private final int[] starts;
   private final int[] groupOfRun;
   private final int[] groupOfRow;
@@ -32,8 +35,9 @@ final class Assignment {
   private boolean expanded;
   private int pause;
 
-  Assignment(Scratch scratch, boolean findRuns) {
-    this.findRuns = findRuns;
+  /** Without {@code direct}, it takes no shortcut: each row is looked up in the table. */
+  Assignment(Scratch scratch, @Nullable DirectIndex direct) {
+    this.direct = direct;
     starts = scratch.ints();
     groupOfRun = scratch.ints();
     groupOfRow = scratch.ints();
@@ -56,16 +60,21 @@ final class Assignment {
     runs = 0;
     if (pause > 0) {
       pause--;
-    } else if (findRuns) {
+    } else if (direct != null) {
       int found = findRuns(words, firstVarying);
       runs = 4 * found <= 3 * count ? found : 0;
       pause = runs == 0 ? PAUSE_BATCHES : 0;
     }
     expanded = runs == 0;
-    if (expanded) {
-      table.number(words, EVERY_ROW, count, groupOfRow);
+    int[] looked = expanded ? EVERY_ROW : starts;
+    int lookups = expanded ? count : runs;
+    int[] out = expanded ? groupOfRow : groupOfRun;
+    if (direct != null
+        && lookups >= MIN_DIRECT_LOOKUPS
+        && direct.prepare(words, firstVarying, count)) {
+      direct.number(table, words, looked, lookups, out);
     } else {
-      table.number(words, starts, runs, groupOfRun);
+      table.number(words, looked, lookups, out);
     }
   }
 

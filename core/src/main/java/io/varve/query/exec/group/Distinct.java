@@ -23,7 +23,7 @@ final class Distinct implements Accumulator {
     pairGroups = scratch.cells().values;
     pairValues = scratch.cells().values;
     numbers = scratch.ints();
-    fresh = new Assignment(scratch, false);
+    fresh = new Assignment(scratch, null);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.KeptStrings;
 import io.varve.query.exec.kernel.Kernel;
 import io.varve.query.exec.kernel.Kernels;
+import io.varve.query.exec.kernel.Scratch;
 import io.varve.query.exec.kernel.StringPool;
 import io.varve.query.exec.kernel.Workspace;
 import io.varve.query.plan.Aggregate;
@@ -29,12 +30,15 @@ public final class Grouper {
   private final List<Accumulator> accumulators = new ArrayList<>();
   private int capacity;
 
-  public Grouper(Select select, Workspace workspace, boolean findRuns) {
+  public Grouper(Select select, Workspace workspace, boolean shortcuts) {
     this.select = select;
     this.workspace = workspace;
     kept = new KeptStrings(workspace.strings());
     keys = new GroupKeys(select.groupBy(), workspace, kept);
-    assignment = new Assignment(workspace.scratch(), findRuns);
+    Scratch scratch = workspace.scratch();
+    assignment =
+        new Assignment(
+            scratch, shortcuts ? new DirectIndex(select.groupBy().size() + 1, scratch) : null);
     for (Aggregate aggregate : select.aggregates()) {
       accumulators.add(accumulatorOf(aggregate));
     }

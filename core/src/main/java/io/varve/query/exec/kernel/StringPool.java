@@ -1,53 +1,84 @@
 package io.varve.query.exec.kernel;
 
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 
-/** Numbers strings from 0, so that kernels compare and group ids instead of text. */
+/**
+ * Numbers strings from 0, so that kernels compare and group ids instead of text. Its table holds
+ * each hash beside the id, so neither a collision nor growth reads a string, which is seldom in the
+ * processor's cache.
+ */
 public final class StringPool {
-  private static final int ABSENT = -1;
   private static final int BYTES_PER_ENTRY = 64;
+  private static final int FIRST_CAPACITY = 16;
+  private static final int FAST_GROWTH_BELOW = 1 << 12;
 
-  private final Object2IntOpenHashMap<String> ids = new Object2IntOpenHashMap<>(4);
-  private final List<String> texts = new ArrayList<>();
+  /** Open addressing, at most half full: a hash in the high half, and an id plus one in the low. */
+  private long[] table = new long[2 * FIRST_CAPACITY];
+
+  private String[] texts = new String[FIRST_CAPACITY];
+  private int size;
   private int pinned;
   private long pinnedBytes;
   private long bytes;
   private int epoch;
 
   public int idOf(String text) {
-    int id = ids.getOrDefault(text, ABSENT);
-    if (id == ABSENT) {
-      id = texts.size();
-      ids.put(text, id);
-      texts.add(text);
-      bytes += bytesOf(text);
+    int hash = HashCommon.mix(text.hashCode());
+    int mask = table.length - 1;
+    int slot = hash & mask;
+    for (long entry = table[slot]; entry != 0; entry = table[slot]) {
+      if ((int) (entry >>> Integer.SIZE) == hash && text.equals(texts[(int) entry - 1])) {
+        return (int) entry - 1;
+      }
+      slot = (slot + 1) & mask;
     }
-    return id;
+    texts[size++] = text;
+    table[slot] = (long) hash << Integer.SIZE | size;
+    bytes += bytesOf(text);
+    if (size == texts.length) {
+      rebuild(Math.multiplyExact(size, size < FAST_GROWTH_BELOW ? 4 : 2));
+    }
+    return size - 1;
+  }
+
+  /** Moves the strings with ids below {@code size} to new arrays. */
+  private void rebuild(int capacity) {
+    long[] old = table;
+    texts = Arrays.copyOf(texts, capacity);
+    table = new long[2 * capacity];
+    for (long entry : old) {
+      if (entry != 0 && (int) entry <= size) {
+        int slot = (int) (entry >>> Integer.SIZE) & (table.length - 1);
+        while (table[slot] != 0) {
+          slot = (slot + 1) & (table.length - 1);
+        }
+        table[slot] = entry;
+      }
+    }
   }
 
   /** The id of a constant, which no {@link #forget} takes away. */
   int pin(String text) {
     int id = idOf(text);
     if (id >= pinned) {
-      pinned = texts.size();
+      pinned = size;
       pinnedBytes = bytes;
     }
     return id;
   }
 
   public String text(long id) {
-    return texts.get((int) id);
+    return texts[(int) id];
   }
 
   /** The strings, by id. */
   public String[] toArray() {
-    return texts.toArray(String[]::new);
+    return Arrays.copyOf(texts, size);
   }
 
   public int size() {
-    return texts.size();
+    return size;
   }
 
   /** About how much memory {@link #forget} would free. */
@@ -60,13 +91,11 @@ public final class StringPool {
     return (long) BYTES_PER_ENTRY + text.length();
   }
 
-  /** Drops all but constants, and starts a new epoch. No vector may hold an id at that moment. */
+  /** Drops all but constants, and starts a new epoch. No batch may hold an id at that moment. */
   public void forget() {
-    texts.subList(pinned, texts.size()).clear();
-    ids.clear();
-    for (int id = 0; id < pinned; id++) {
-      ids.put(texts.get(id), id);
-    }
+    Arrays.fill(texts, pinned, size, "");
+    size = pinned;
+    rebuild(texts.length);
     bytes = pinnedBytes;
     epoch++;
   }

@@ -1,6 +1,7 @@
 package io.varve.query.exec.read;
 
 import io.varve.segment.Block;
+import io.varve.segment.RowRange;
 import org.jspecify.annotations.Nullable;
 
 /** Moves the rows of a block that pass into batches, a zone at a time. Or only counts the work. */
@@ -22,8 +23,12 @@ final class BlockReader {
   record Part(int index, int count) {
     static final Part WHOLE = new Part(0, 1);
 
-    int start(int from, int to, int share) {
-      return from + (int) ((long) (to - from) * share / count);
+    long of(long range) {
+      return count == 1 ? range : RowRange.of(start(range, index), start(range, index + 1));
+    }
+
+    private int start(long range, int share) {
+      return RowRange.from(range) + (int) ((long) RowRange.size(range) * share / count);
     }
   }
 
@@ -35,32 +40,31 @@ final class BlockReader {
 
   /** How many rows are left to look at after seeking. */
   long cost(Block block, int filters) {
-    long[] rows = {0};
-    finder.seek(block, filters, (from, to, _) -> rows[0] += to - from);
-    return rows[0];
+    long rows = 0;
+    for (int i = finder.seek(block, filters) - 1; i >= 0; i--) {
+      rows += RowRange.size(finder.range(i));
+    }
+    return rows;
   }
 
   void read(Block block, int filters, Part part, @Nullable Tags tags, Gatherer out) {
-    finder.seek(
-        block,
-        filters,
-        (from, to, pending) -> {
-          boolean whole = part.count() == 1;
-          int start = whole ? from : part.start(from, to, part.index());
-          int end = whole ? to : part.start(from, to, part.index() + 1);
-          readRange(block, start, end, pending, tags, out);
-        });
+    int ranges = finder.seek(block, filters);
+    for (int i = 0; i < ranges; i++) {
+      long range = part.of(finder.range(i));
+      readRange(block, RowRange.from(range), RowRange.to(range), finder.pending(i), tags, out);
+    }
     worked(ROWS_PER_BLOCK);
   }
 
   private void readRange(
       Block block, int from, int to, int pending, @Nullable Tags tags, Gatherer out) {
+    boolean plain = tags == null || (to - from > tags.visible().length && !tags.hidesAny());
     for (int at = from; at < to && !sink.full(); ) {
       int count = Math.min(to - at, Block.ZONE_ROWS - at % Block.ZONE_ROWS);
       int open =
           count < MIN_ZONE_ROWS ? pending : finder.judgeZone(block, at / Block.ZONE_ROWS, pending);
       if (open >= 0) {
-        readZone(block, at, count, open, tags, out);
+        readZone(block, at, count, open, plain ? null : tags, out);
       }
       worked(open >= 0 ? count : 1);
       at += count;

@@ -26,8 +26,10 @@ abstract class ColumnFilter {
     return Verdict.SOME;
   }
 
-  /** Lists which of {@code count} rows from {@code from} pass, and returns how many do. */
-  abstract int select(Block block, int from, int count, int[] rows, long[] work);
+  /** Whether this is a {@link ValueFilter} whose range alone decides the block's rows. */
+  boolean isPlainRange(Block block) {
+    return false;
+  }
 
   /** Keeps the listed rows that pass, and returns how many do. */
   abstract int refine(Block block, int[] rows, int count, long[] work);

@@ -2,11 +2,8 @@ package io.varve.query.exec.read;
 
 import io.varve.query.exec.kernel.Batch;
 import io.varve.query.exec.kernel.Cells;
-import io.varve.query.exec.kernel.CodeMemo;
-import io.varve.query.exec.kernel.StringPool;
 import io.varve.query.exec.kernel.Workspace;
 import io.varve.segment.Block;
-import io.varve.segment.Dictionary;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +23,6 @@ final class Gatherer {
   private final Batch batch;
   private final IntConsumer consumer;
   private final Input[] inputs;
-  private final StringPool strings;
-  private final CodeMemo memo;
   private final long[] work;
   private final boolean[] workNulls;
   private int size;
@@ -37,20 +32,7 @@ final class Gatherer {
   /** The rows that were looked at, whether or not they passed. */
   long rowsRead;
 
-  private static final class Input {
-    final int source;
-    final boolean text;
-    final Cells cells;
-    @Nullable Dictionary dictionary;
-    int epoch;
-    long memoBase;
-
-    Input(int source, boolean text, Cells cells) {
-      this.source = source;
-      this.text = text;
-      this.cells = cells;
-    }
-  }
+  private record Input(int source, Cells cells, @Nullable Recoder strings) {}
 
   Gatherer(Reading reading, Workspace workspace, RowSink sink) {
     batch = new Batch(workspace, reading.indexes(), reading.residual());
@@ -58,10 +40,10 @@ final class Gatherer {
     inputs = new Input[reading.indexes().length];
     for (int i = 0; i < inputs.length; i++) {
       Cells cells = batch.column(reading.indexes()[i]);
-      inputs[i] = new Input(reading.sources()[i], reading.strings()[i], cells);
+      int source = reading.sources()[i];
+      inputs[i] =
+          new Input(source, cells, reading.strings()[i] ? new Recoder(source, workspace) : null);
     }
-    strings = workspace.strings();
-    memo = workspace.scratch().codeMemo();
     work = workspace.scratch().cells().values;
     workNulls = workspace.scratch().mask();
   }
@@ -94,8 +76,8 @@ final class Gatherer {
       if (input.cells.nulls != null || (!time && block.hasNulls(input.source))) {
         readNulls(block, input, from, rows, count);
       }
-      if (input.text) {
-        recode(block.dictionary(input.source), input, count);
+      if (input.strings != null) {
+        input.strings.recode(block.dictionary(input.source), input.cells, size, size + count);
       }
     }
     size += count;
@@ -135,29 +117,6 @@ final class Gatherer {
       block.gatherNulls(input.source, rows, count, workNulls);
     }
     System.arraycopy(workNulls, 0, input.cells.writableNulls(size), size, count);
-  }
-
-  /** Turns a block's codes into the scan's ids, looking each distinct code up once. */
-  @SuppressWarnings("ReferenceEquality") // Codes mean the same only in the very same dictionary.
-  private void recode(Dictionary dictionary, Input input, int count) {
-    if (input.dictionary != dictionary || input.epoch != strings.epoch()) {
-      input.dictionary = dictionary;
-      input.epoch = strings.epoch();
-      input.memoBase = memo.claim(input.source, dictionary.size());
-    }
-    long[] values = input.cells.values;
-    boolean[] nulls = input.cells.nulls;
-    for (int i = size; i < size + count; i++) {
-      if (nulls == null || !nulls[i]) {
-        long tag = input.memoBase + values[i];
-        int id = memo.get(tag);
-        if (id == CodeMemo.ABSENT) {
-          id = strings.idOf(dictionary.get((int) values[i]));
-          memo.put(tag, id);
-        }
-        values[i] = id;
-      }
-    }
   }
 
   /** Runs the kernels on the rows gathered so far. */

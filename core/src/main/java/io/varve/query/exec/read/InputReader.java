@@ -19,18 +19,24 @@ public final class InputReader {
   private static final long MAX_PASSING_STRING_BYTES = 4 << 20;
 
   private static final int TIME_FILTER = 1;
+  private static final int[] ROW_COUNT_ONLY = {Rollup.ROW_COUNT};
 
   private final ReadPlan plan;
   private final Workspace workspace;
   private final RowSink sink;
   private final @Nullable Span window;
   private final NumberFilter timeFilter = new NumberFilter(Exprs.TIME, Span.ALL);
+  private final List<ValueFilter> valueFilters;
+  private final Prefetcher prefetcher = new Prefetcher();
   private final int slotColumn;
   private final int filters;
   private final BlockReader reader;
   private final TimeCuts cuts;
+  private final SegmentCover cover;
+  private final SegmentCover.Spans readSpan = this::readSpan;
   private final Source raw;
   private final List<Source> projections = new ArrayList<>();
+  private Part part = Part.WHOLE;
 
   /** Raw rows, or all the projections of one shape, which may be of no use. */
   private final class Source {
@@ -59,7 +65,8 @@ public final class InputReader {
     Pushdown pushdown = plan.pushdown();
     window = pushdown.window(workspace.bindings());
     List<ColumnFilter> all = new ArrayList<>(List.of(timeFilter));
-    all.addAll(pushdown.filters(workspace.bindings()));
+    valueFilters = pushdown.filters(workspace.bindings());
+    all.addAll(valueFilters);
     boolean restricted =
         slots != Slots.ALL && (pushdown.slots(workspace.bindings(), keyColumn) & ~slots) != 0;
     slotColumn = restricted ? keyColumn : -1;
@@ -69,27 +76,87 @@ public final class InputReader {
     filters = (1 << all.size()) - 1;
     reader = new BlockReader(new RowFinder(all, workspace.scratch()), sink, this::checkpoint);
     cuts = new TimeCuts(plan.timeUses(), workspace.bindings());
+    cover = new SegmentCover(cuts, shape -> sourceOf(shape).reading != null);
     raw = new Source(null, plan.raw());
   }
 
   /** Reads a segment's rows within the {@code useful} times, or one of several parts of them. */
   public void read(Segment segment, Span useful, int partIndex, int parts) {
-    Part part = new Part(partIndex, parts);
-    cover(
-        segment,
-        useful,
-        (rollup, first, last) -> {
-          Gatherer out = (rollup == null ? raw : sourceOf(rollup.shape())).gatherer();
-          boolean allAlike = plan.fast() && cuts.after(first) > last;
-          out.standIn(rollup != null || allAlike ? first : Long.MIN_VALUE, allAlike);
-          int active = filtersFor(segment, rollup, first, last);
-          reader.read(rollup == null ? segment.raw() : rollup, active, part, null, out);
-        });
+    part = parts == 1 ? Part.WHOLE : new Part(partIndex, parts);
+    cover(segment, useful, readSpan);
+  }
+
+  private void readSpan(Segment segment, @Nullable Rollup rollup, long first, long last) {
+    Gatherer out = sourceOf(rollup).gatherer();
+    boolean allAlike = plan.fast() && cuts.after(first) > last;
+    out.standIn(rollup != null || allAlike ? first : Long.MIN_VALUE, allAlike);
+    int active = filtersFor(segment, rollup, first, last);
+    reader.read(rollup == null ? segment.raw() : rollup, active, part, null, out);
   }
 
   public void read(Block block, @Nullable Tags tags) {
     raw.gatherer().standIn(Long.MIN_VALUE, false);
     reader.read(block, filtersForWindow(), Part.WHOLE, tags, raw.gatherer());
+  }
+
+  /**
+   * Warms the processor's cache for segments that are about to be read. It helps only a query on
+   * one key, and guesses that each segment is read from the same source as the middle one.
+   */
+  public void prefetch(List<Segment> segments) {
+    if (segments.isEmpty() || !hasEquality()) {
+      return;
+    }
+    Source source = lastSource(segments.get(segments.size() / 2));
+    List<Block> blocks = new ArrayList<>(segments.size());
+    for (Segment segment : segments) {
+      blocks.add(blockOf(segment, source.shape));
+    }
+    // A projection interleaves the columns that are most read, so one stands for all.
+    prefetch(blocks, source.shape == null ? plan.raw().sources() : ROW_COUNT_ONLY);
+  }
+
+  /** The same for blocks of raw rows. */
+  public void prefetchBlocks(List<? extends Block> blocks) {
+    if (!blocks.isEmpty() && hasEquality()) {
+      prefetch(new ArrayList<>(blocks), plan.raw().sources());
+    }
+  }
+
+  private boolean hasEquality() {
+    for (ValueFilter filter : valueFilters) {
+      if (filter.isEquality()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void prefetch(List<Block> blocks, int[] columns) {
+    int keyColumn = blocks.getFirst().sortColumn(0);
+    blocks.removeIf(block -> block.sortColumn(0) != keyColumn);
+    for (ValueFilter filter : valueFilters) {
+      if (filter.column == keyColumn && filter.isEquality()) {
+        prefetcher.touch(blocks, filter, columns);
+      }
+    }
+  }
+
+  private Source lastSource(Segment segment) {
+    Source[] found = {raw};
+    cover(segment, Span.ALL, (_, rollup, _, _) -> found[0] = sourceOf(rollup));
+    return found[0];
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal shapes are one object.
+  private static Block blockOf(Segment segment, @Nullable RollupShape shape) {
+    List<Rollup> rollups = segment.projections();
+    for (int i = 0; shape != null && i < rollups.size(); i++) {
+      if (rollups.get(i).shape() == shape) {
+        return rollups.get(i);
+      }
+    }
+    return segment.raw();
   }
 
   /** How many rows reading a segment would look at. */
@@ -98,7 +165,7 @@ public final class InputReader {
     cover(
         segment,
         Span.ALL,
-        (rollup, first, last) -> {
+        (_, rollup, first, last) -> {
           int active = filtersFor(segment, rollup, first, last);
           rows[0] += reader.cost(rollup == null ? segment.raw() : rollup, active);
         });
@@ -110,18 +177,20 @@ public final class InputReader {
   }
 
   private void cover(Segment segment, Span useful, SegmentCover.Spans spans) {
-    Span wanted = window == null ? useful : useful.intersect(window);
-    long first = Math.max(wanted.low(), segment.minTime());
-    long last = Math.min(wanted.high(), segment.maxTime());
+    long first = Math.max(useful.low(), segment.minTime());
+    long last = Math.min(useful.high(), segment.maxTime());
+    if (window != null) {
+      first = Math.max(first, window.low());
+      last = Math.min(last, window.high());
+    }
     if (first > last) {
       return;
     }
     // A row's slot may depend on its exact time, which projections lack.
     if (plan.usesProjections() && slotColumn != Exprs.TIME) {
-      new SegmentCover(cuts, shape -> sourceOf(shape).reading != null, spans)
-          .cover(segment, first, last);
+      cover.cover(segment, first, last, spans);
     } else {
-      spans.accept(null, first, last);
+      spans.accept(segment, null, first, last);
     }
   }
 
@@ -141,6 +210,10 @@ public final class InputReader {
     }
     timeFilter.setRange(window.low(), window.high());
     return filters;
+  }
+
+  private Source sourceOf(@Nullable Rollup rollup) {
+    return rollup == null ? raw : sourceOf(rollup.shape());
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal shapes are one object.

@@ -48,6 +48,16 @@ final class NumberFilter extends ValueFilter {
   }
 
   @Override
+  boolean isEquality() {
+    return low == high;
+  }
+
+  @Override
+  long soleValueIn(Block block) {
+    return low;
+  }
+
+  @Override
   long slots() {
     long slots = 0;
     if (members != null) {

@@ -153,8 +153,8 @@ public final class Pushdown {
         : buckets.next(Math.max(time, Long.MIN_VALUE / 2)) - 1;
   }
 
-  List<ColumnFilter> filters(Bindings bindings) {
-    List<ColumnFilter> filters = new ArrayList<>();
+  List<ValueFilter> filters(Bindings bindings) {
+    List<ValueFilter> filters = new ArrayList<>();
     termsByColumn.forEach((column, terms) -> filters.add(filter(column, terms, bindings)));
     return filters;
   }

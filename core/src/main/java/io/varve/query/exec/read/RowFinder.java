@@ -4,6 +4,7 @@ import io.varve.query.exec.kernel.Scratch;
 import io.varve.query.exec.read.ColumnFilter.Verdict;
 import io.varve.segment.Block;
 import io.varve.segment.RowRange;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 
 /**
@@ -14,36 +15,59 @@ final class RowFinder {
   /** Fewer rows than this are tested sooner than searched. */
   private static final int MIN_SEARCH_ROWS = 24;
 
-  /** Takes the ranges that seeking has left, each with the filters that it has not settled. */
-  interface Ranges {
-    void accept(int from, int to, int pending);
-  }
+  /** Once only one row in this many is left, testing just those beats testing all at once. */
+  private static final int SPARSE_SHARE = 16;
 
   private final ColumnFilter[] filters;
   private final int[] selected;
+  private final LongArrayList ranges = new LongArrayList();
   private final long[] work;
+  private final long[] matches;
+  private final long[] survivors;
 
   RowFinder(List<ColumnFilter> filters, Scratch scratch) {
     this.filters = filters.toArray(ColumnFilter[]::new);
     selected = scratch.ints();
     work = scratch.cells().values;
+    matches = scratch.cells().values;
+    survivors = scratch.cells().values;
   }
 
-  /** Narrows a block to the ranges that may hold rows that pass the {@code active} filters. */
-  void seek(Block block, int active, Ranges ranges) {
+  /**
+   * Narrows a block to the ranges that may hold rows that pass the {@code active} filters, and
+   * returns how many there are. They are valid until the next call.
+   */
+  int seek(Block block, int active) {
+    ranges.clear();
     int pending = active;
     for (int left = active; left != 0; left &= left - 1) {
       Verdict verdict = filters[Integer.numberOfTrailingZeros(left)].bind(block);
       if (verdict == Verdict.NONE) {
-        return;
+        return 0;
       }
       pending &= verdict == Verdict.ALL ? ~Integer.lowestOneBit(left) : -1;
     }
-    seek(block, 0, RowRange.of(0, block.rows()), pending, ranges);
+    seek(block, 0, RowRange.of(0, block.rows()), pending);
+    return ranges.size() / 2;
+  }
+
+  /** One of the ranges found, as a {@link RowRange}. */
+  long range(int index) {
+    return ranges.getLong(2 * index);
+  }
+
+  /** The filters that seeking has not settled for a range. */
+  int pending(int index) {
+    return (int) ranges.getLong(2 * index + 1);
+  }
+
+  private void found(long range, int pending) {
+    ranges.add(range);
+    ranges.add(pending);
   }
 
   /** Within {@code range}, the sort columns before {@code position} are constant. */
-  private void seek(Block block, int position, long range, int pending, Ranges ranges) {
+  private void seek(Block block, int position, long range, int pending) {
     int size = RowRange.size(range);
     if (size == 0) {
       return;
@@ -52,11 +76,11 @@ final class RowFinder {
     int column = worthIt ? block.sortColumn(position) : -1;
     int index = column < 0 ? -1 : valueFilterOf(column, pending);
     if (index >= 0) {
-      narrow(block, position, range, index, pending, ranges);
+      narrow(block, position, range, index, pending);
     } else if (column >= 0 && block.min(column) == block.max(column) && !block.hasNulls(column)) {
-      seek(block, position + 1, range, pending, ranges);
+      seek(block, position + 1, range, pending);
     } else {
-      ranges.accept(RowRange.from(range), RowRange.to(range), pending);
+      found(range, pending);
     }
   }
 
@@ -70,16 +94,15 @@ final class RowFinder {
     return -1;
   }
 
-  private void narrow(
-      Block block, int position, long range, int index, int pending, Ranges ranges) {
+  private void narrow(Block block, int position, long range, int index, int pending) {
     ValueFilter filter = (ValueFilter) filters[index];
     int rest = pending & ~(1 << index);
     long[] members = filter.members;
     if (filter.low == filter.high) {
-      seek(block, position + 1, rowsOf(block, position, range, filter.low), rest, ranges);
+      seek(block, position + 1, rowsOf(block, position, range, filter.low), rest);
     } else if (members != null && members.length <= RowRange.size(range) / MIN_SEARCH_ROWS + 1) {
       for (long member : members) {
-        seek(block, position + 1, rowsOf(block, position, range, member), rest, ranges);
+        seek(block, position + 1, rowsOf(block, position, range, member), rest);
       }
     } else {
       int from = RowRange.firstAtLeast(block, filter.column, range, filter.low);
@@ -88,7 +111,7 @@ final class RowFinder {
         to = RowRange.firstAtLeast(block, filter.column, RowRange.of(from, to), filter.high + 1);
       }
       if (from < to) {
-        ranges.accept(from, to, members == null ? rest : pending);
+        found(RowRange.of(from, to), members == null ? rest : pending);
       }
     }
   }
@@ -112,22 +135,72 @@ final class RowFinder {
     return open;
   }
 
-  /** Tests rows against at least one filter, lists those that pass, and returns how many do. */
+  /**
+   * Tests rows of one zone, and returns how many pass. Unless all do, they are then listed in
+   * {@link #selected}. While many rows remain, ranges are tested on all of them, into a bitmap. The
+   * other tests see only the rows that are left.
+   */
   int select(Block block, int from, int count, int pending) {
     int passed = count;
     int left = pending;
-    while (left != 0 && passed > 0) {
+    while (left != 0 && passed > count / SPARSE_SHARE) {
       int index = mostSelective(left);
-      ColumnFilter filter = filters[index];
+      if (!(filters[index] instanceof ValueFilter range)) {
+        break;
+      }
       int before = passed;
-      passed =
-          before == count
-              ? filter.select(block, from, count, selected, work)
-              : filter.refine(block, selected, before, work);
-      filter.record(before, passed);
+      block.match(range.column, from, count, range.low, range.high, matches, work);
+      passed = intersect(count, before == count);
+      if (!range.isPlainRange(block)) {
+        break;
+      }
+      range.record(before, passed);
+      left &= ~(1 << index);
+    }
+    if (passed == count && left == 0) {
+      return count;
+    }
+    list(from, count, passed);
+    return refine(block, passed, left);
+  }
+
+  private int refine(Block block, int count, int pending) {
+    int passed = count;
+    for (int left = pending; left != 0 && passed > 0; ) {
+      int index = mostSelective(left);
+      int before = passed;
+      passed = filters[index].refine(block, selected, before, work);
+      filters[index].record(before, passed);
       left &= ~(1 << index);
     }
     return passed;
+  }
+
+  /** Keeps the survivors that the last test matched, and counts them. */
+  private int intersect(int count, boolean allSurvived) {
+    int last = (count - 1) / Long.SIZE;
+    matches[last] &= -1L >>> -count;
+    int passed = 0;
+    for (int word = 0; word <= last; word++) {
+      survivors[word] = allSurvived ? matches[word] : matches[word] & survivors[word];
+      passed += Long.bitCount(survivors[word]);
+    }
+    return passed;
+  }
+
+  private void list(int from, int count, int passed) {
+    if (passed == count) {
+      for (int i = 0; i < count; i++) {
+        selected[i] = from + i;
+      }
+      return;
+    }
+    for (int word = 0, listed = 0; listed < passed; word++) {
+      int first = from + word * Long.SIZE;
+      for (long bits = survivors[word]; bits != 0; bits &= bits - 1) {
+        selected[listed++] = first + Long.numberOfTrailingZeros(bits);
+      }
+    }
   }
 
   /** The rows that {@link #select} listed. */

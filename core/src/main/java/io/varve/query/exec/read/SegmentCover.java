@@ -17,15 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class SegmentCover {
   /** Takes the spans in order. Both ends are included; no rollup means raw rows. */
   interface Spans {
-    void accept(@Nullable Rollup rollup, long first, long last);
+    void accept(Segment segment, @Nullable Rollup rollup, long first, long last);
   }
 
   private final TimeCuts cuts;
   private final Predicate<RollupShape> usable;
-  private final Spans spans;
-  private List<Rollup> rollups = List.of();
-  private long minTime;
-  private long maxTime;
 
   // Neighbouring spans of one source are joined here before they are handed on.
   private @Nullable Rollup heldRollup;
@@ -33,55 +29,55 @@ final class SegmentCover {
   private long heldLast;
   private boolean holding;
 
-  SegmentCover(TimeCuts cuts, Predicate<RollupShape> usable, Spans spans) {
+  SegmentCover(TimeCuts cuts, Predicate<RollupShape> usable) {
     this.cuts = cuts;
     this.usable = usable;
-    this.spans = spans;
   }
 
   /** {@code first} and {@code last} lie within the segment's own times. */
-  void cover(Segment segment, long first, long last) {
-    rollups = segment.projections();
-    minTime = segment.minTime();
-    maxTime = segment.maxTime();
+  void cover(Segment segment, long first, long last, Spans spans) {
     holding = false;
-    cover(0, Long.MAX_VALUE, first, last);
-    spans.accept(heldRollup, heldFirst, heldLast);
+    cover(segment, 0, Long.MAX_VALUE, first, last, spans);
+    spans.accept(segment, heldRollup, heldFirst, heldLast);
   }
 
-  private void cover(int fromIndex, long finerThan, long first, long last) {
+  private void cover(
+      Segment segment, int fromIndex, long finerThan, long first, long last, Spans spans) {
+    List<Rollup> rollups = segment.projections();
     for (int index = fromIndex; index < rollups.size(); index++) {
       RollupShape shape = rollups.get(index).shape();
       if (shape.grainMillis() < finerThan && usable.test(shape)) {
-        coverWith(index, shape.grainMillis(), first, last);
+        coverWith(segment, index, first, last, spans);
         return;
       }
     }
-    emit(null, first, last);
+    emit(segment, null, first, last, spans);
   }
 
-  private void coverWith(int index, long grain, long first, long last) {
+  private void coverWith(Segment segment, int index, long first, long last, Spans spans) {
+    Rollup rollup = segment.projections().get(index);
+    long grain = rollup.shape().grainMillis();
     long at = first;
     while (at <= last) {
       long alike = Math.min(last, cuts.after(at) - 1);
-      boolean startsBucket = at == minTime || at % grain == 0;
-      long exact = alike == maxTime ? alike : alike - Math.floorMod(alike + 1, grain);
+      boolean startsBucket = at == segment.minTime() || at % grain == 0;
+      long exact = alike == segment.maxTime() ? alike : alike - Math.floorMod(alike + 1, grain);
       if (startsBucket && exact >= at) {
-        emit(rollups.get(index), at, exact);
+        emit(segment, rollup, at, exact, spans);
         at = exact + 1;
       } else {
         long endOfBucket = Math.min(last, at - Math.floorMod(at, grain) + grain - 1);
-        cover(index + 1, grain, at, endOfBucket);
+        cover(segment, index + 1, grain, at, endOfBucket, spans);
         at = endOfBucket + 1;
       }
     }
   }
 
   @SuppressWarnings("ReferenceEquality") // A segment has one object for each projection.
-  private void emit(@Nullable Rollup rollup, long first, long last) {
+  private void emit(Segment segment, @Nullable Rollup rollup, long first, long last, Spans spans) {
     if (!holding || rollup != heldRollup) {
       if (holding) {
-        spans.accept(heldRollup, heldFirst, heldLast);
+        spans.accept(segment, heldRollup, heldFirst, heldLast);
       }
       holding = true;
       heldRollup = rollup;

@@ -35,21 +35,8 @@ final class SlotFilter extends ColumnFilter {
   }
 
   @Override
-  int select(Block block, int from, int count, int[] rows, long[] work) {
-    for (int i = 0; i < count; i++) {
-      rows[i] = from + i;
-    }
-    block.read(column, from, count, work);
-    return keep(block, rows, count, work);
-  }
-
-  @Override
-  int refine(Block block, int[] rows, int count, long[] work) {
-    block.gather(column, rows, count, work);
-    return keep(block, rows, count, work);
-  }
-
-  private int keep(Block block, int[] rows, int count, long[] keys) {
+  int refine(Block block, int[] rows, int count, long[] keys) {
+    block.gather(column, rows, count, keys);
     Dictionary texts = block.type(column) == ColumnType.STRING ? block.dictionary(column) : null;
     boolean nullable = block.hasNulls(column);
     int kept = 0;

@@ -2,6 +2,15 @@ package io.varve.query.exec.read;
 
 /** Hides some of a block's rows: a row counts only if its tag is visible. */
 public record Tags(int[] tagOfRow, boolean[] visible) {
+  boolean hidesAny() {
+    for (boolean shown : visible) {
+      if (!shown) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Lists the visible rows of a range, and returns how many there are. */
   int select(int from, int count, int[] rows) {
     int kept = 0;

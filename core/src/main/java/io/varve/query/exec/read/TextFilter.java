@@ -102,6 +102,16 @@ final class TextFilter extends ValueFilter {
   }
 
   @Override
+  boolean isEquality() {
+    return texts != null && texts.length == 1;
+  }
+
+  @Override
+  long soleValueIn(Block block) {
+    return texts == null ? 0 : block.dictionary(column).codeOf(texts[0]);
+  }
+
+  @Override
   long slots() {
     if (texts == null) {
       return Slots.ALL;

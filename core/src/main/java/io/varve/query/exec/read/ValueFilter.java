@@ -4,6 +4,7 @@ import io.varve.query.exec.kernel.Bindings;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
 import io.varve.segment.Block;
+import io.varve.segment.Matches;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +29,12 @@ abstract class ValueFilter extends ColumnFilter {
 
   /** The slots of the values that can pass. */
   abstract long slots();
+
+  /** Whether it passes just one value. */
+  abstract boolean isEquality();
+
+  /** That one value as a block stores it, or any value if the block lacks it. */
+  abstract long soleValueIn(Block block);
 
   final void setRange(long newLow, long newHigh) {
     low = newLow;
@@ -61,9 +68,8 @@ abstract class ValueFilter extends ColumnFilter {
   }
 
   @Override
-  final int select(Block block, int from, int count, int[] rows, long[] work) {
-    int kept = block.select(column, from, count, low, high, rows, work);
-    return withoutNulls(block, rows, onlyMembers(block, rows, kept, work));
+  final boolean isPlainRange(Block block) {
+    return members == null && !block.hasNulls(column);
   }
 
   @Override
@@ -72,7 +78,7 @@ abstract class ValueFilter extends ColumnFilter {
     int kept = 0;
     for (int i = 0; i < count; i++) {
       rows[kept] = rows[i];
-      kept += Block.oneIfWithin(work[i], low, high);
+      kept += Matches.oneIfWithin(work[i], low, high);
     }
     return withoutNulls(block, rows, onlyMembers(block, rows, kept, work));
   }

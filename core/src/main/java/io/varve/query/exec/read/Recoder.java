@@ -1,0 +1,99 @@
+package io.varve.query.exec.read;
+
+import io.varve.query.exec.kernel.Cells;
+import io.varve.query.exec.kernel.CodeMemo;
+import io.varve.query.exec.kernel.StringPool;
+import io.varve.query.exec.kernel.Workspace;
+import io.varve.segment.Dictionary;
+import org.jspecify.annotations.Nullable;
+
+/** Turns one column's dictionary codes into the scan's string ids, looking each code up once. */
+final class Recoder {
+  /** In the memo: a code that this call has already listed as new. */
+  private static final int LISTED = -2;
+
+  /** New strings are fetched this many at a time, so that their cache misses overlap. */
+  private static final int FETCH_AT_ONCE = 32;
+
+  private final int column;
+  private final StringPool strings;
+  private final CodeMemo memo;
+  private final int[] newCodes;
+  private final String[] fetched = new String[FETCH_AT_ONCE];
+  private @Nullable Dictionary current;
+  private int epoch;
+  private long base;
+
+  /** Hashes are summed here only so that the compiler keeps the early reads. */
+  long unused;
+
+  Recoder(int column, Workspace workspace) {
+    this.column = column;
+    strings = workspace.strings();
+    memo = workspace.scratch().codeMemo();
+    newCodes = workspace.scratch().ints();
+  }
+
+  /** Recodes the rows from {@code from} up to {@code to} in place. */
+  @SuppressWarnings("ReferenceEquality") // Codes mean the same only in the very same dictionary.
+  void recode(Dictionary dictionary, Cells cells, int from, int to) {
+    if (current != dictionary || epoch != strings.epoch()) {
+      current = dictionary;
+      epoch = strings.epoch();
+      base = memo.claim(column, dictionary.size());
+    }
+    int firstNew = recodeKnown(cells, from, to);
+    if (firstNew == to) {
+      return;
+    }
+    int count = listNew(cells, firstNew, to);
+    for (int done = 0; done < count; done += FETCH_AT_ONCE) {
+      learn(dictionary, done, Math.min(FETCH_AT_ONCE, count - done));
+    }
+    // In a dictionary larger than the memo, one new code may have evicted another.
+    for (int row = recodeKnown(cells, firstNew, to);
+        row < to;
+        row = recodeKnown(cells, row + 1, to)) {
+      cells.values[row] = strings.idOf(dictionary.get((int) cells.values[row]));
+    }
+  }
+
+  /** Recodes rows until one has a code that the memo lacks, and returns that row, or the end. */
+  private int recodeKnown(Cells cells, int from, int to) {
+    long[] values = cells.values;
+    boolean[] nulls = cells.nulls;
+    for (int row = from; row < to; row++) {
+      if (nulls == null || !nulls[row]) {
+        int id = memo.get(base + values[row]);
+        if (id < 0) {
+          return row;
+        }
+        values[row] = id;
+      }
+    }
+    return to;
+  }
+
+  private int listNew(Cells cells, int from, int to) {
+    int count = 0;
+    for (int row = from; row < to; row++) {
+      if (!cells.isNull(row) && memo.get(base + cells.values[row]) == CodeMemo.ABSENT) {
+        memo.put(base + cells.values[row], LISTED);
+        newCodes[count++] = (int) cells.values[row];
+      }
+    }
+    return count;
+  }
+
+  private void learn(Dictionary dictionary, int first, int count) {
+    for (int i = 0; i < count; i++) {
+      fetched[i] = dictionary.get(newCodes[first + i]);
+    }
+    for (int i = 0; i < count; i++) {
+      unused += fetched[i].hashCode();
+    }
+    for (int i = 0; i < count; i++) {
+      memo.put(base + newCodes[first + i], strings.idOf(fetched[i]));
+    }
+  }
+}

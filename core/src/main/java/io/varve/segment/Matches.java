@@ -1,0 +1,61 @@
+package io.varve.segment;
+
+import java.lang.foreign.MemorySegment;
+
+/** Finds the values that lie in a range, as a bitmap, with no branch that depends on them. */
+public final class Matches {
+  private Matches() {}
+
+  /** 1 if a value is in a range that is not empty, else 0. */
+  public static int oneIfWithin(long value, long low, long high) {
+    long offset = value - low;
+    long span = high - low;
+    long beyond = span >= 0 ? offset | (span - offset) : offset & (span - offset);
+    return (int) (~beyond >>> 63);
+  }
+
+  /** Sets bit i of {@code bits} to whether {@code values[from + i]} is in the range. */
+  static void ofValues(long[] values, int from, int count, long low, long high, long[] bits) {
+    for (int done = 0; done < count; done += Long.SIZE) {
+      long word = 0;
+      int first = from + done;
+      int length = Math.min(count - done, Long.SIZE);
+      for (int i = 0; i < length; i++) {
+        word |= (long) oneIfWithin(values[first + i], low, high) << i;
+      }
+      bits[done / Long.SIZE] = word;
+    }
+  }
+
+  /**
+   * The same for adjacent bit fields, without decoding them: all the fields of one load are
+   * compared at once. The bounds must fit a field. Bits from {@code count} on are arbitrary.
+   */
+  static void ofFields(
+      MemorySegment file, long firstBit, int width, int count, long low, long high, long[] bits) {
+    int perLoad = Bits.MAX_UNALIGNED_WIDTH / width;
+    long ones = Bits.mask(perLoad * width) / Bits.mask(width);
+    long tops = ones << (width - 1);
+    long lows = low * ones;
+    long highs = high * ones;
+    long at = firstBit;
+    long word = 0;
+    for (int done = 0; done < count; done += perLoad) {
+      long fields = Bits.load(file, at);
+      long found = Long.compress(atLeast(fields, lows, tops) & atLeast(highs, fields, tops), tops);
+      at += (long) perLoad * width;
+      word |= found << done;
+      if ((done & (Long.SIZE - 1)) + perLoad >= Long.SIZE) {
+        bits[done / Long.SIZE] = word;
+        word = found >>> -done;
+      }
+    }
+    bits[Math.ceilDiv(count, perLoad) * perLoad / Long.SIZE] = word;
+  }
+
+  /** Each field's top bit tells whether it is at least as great in {@code a} as in {@code b}. */
+  private static long atLeast(long a, long b, long tops) {
+    long lowerBitsAtLeast = (a | tops) - (b & ~tops);
+    return (a & ~b) | (~(a ^ b) & lowerBitsAtLeast);
+  }
+}

@@ -1,0 +1,50 @@
+package io.varve.segment;
+
+import com.github.benmanes.caffeine.cache.Interner;
+import java.util.Arrays;
+
+/**
+ * A small dictionary that all segments with the same strings share. A column such as a country has
+ * the same few values hour after hour, and a query that sees the same dictionary again need not
+ * look its strings up again.
+ */
+final class SharedDictionary implements Dictionary {
+  private static final Interner<SharedDictionary> ALL = Interner.newWeakInterner();
+
+  private final String[] values;
+  private final Dictionary lookup;
+
+  private SharedDictionary(String[] values) {
+    this.values = values;
+    lookup = new HeapDictionary(values);
+  }
+
+  static Dictionary of(String[] values) {
+    return ALL.intern(new SharedDictionary(values));
+  }
+
+  @Override
+  public int size() {
+    return values.length;
+  }
+
+  @Override
+  public String get(int code) {
+    return values[code];
+  }
+
+  @Override
+  public int codeOf(String value) {
+    return lookup.codeOf(value);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof SharedDictionary that && Arrays.equals(values, that.values);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(values);
+  }
+}
