@@ -1,4 +1,5 @@
 package io.varve.bench.load;
+import io.netty.handler.codec.http.HttpResponseStatus;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -54,6 +55,10 @@ final class ConnectionPool {
   private final Deque<Call> waiting = new ArrayDeque<>();
   private int connecting;
   private long shunnedUntil;
+
+  /** From a broken connection to the next answer, when a 503 means that it is starting again. */
+  private boolean suspect;
+
 
   ConnectionPool(Router router, Owner owner, RunClock clock, EventLoop loop) {
     this.router = router;
@@ -124,6 +129,7 @@ final class ConnectionPool {
 
   private void shun() {
     router.broke();
+ suspect = true;
     shunnedUntil = clock.now() + SHUNNED_FOR.toNanos();
   }
 
@@ -143,10 +149,17 @@ final class ConnectionPool {
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
       Call answered = release();
-      if (answered != null) {
-        owner.answered(answered, router, response);
-        takeNext();
+      if (answered == null) {
+        return;
       }
+      if (suspect && response.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+        shun();
+        owner.broke(answered, "503 from a router that is starting");
+      } else {
+        suspect = false;
+        owner.answered(answered, router, response);
+      }
+      takeNext();
     }
 
     @Override

@@ -39,6 +39,7 @@ public record Report(
   /**
    * A stretch at one query rate.
    *
+   * @param failed dashboard queries; a failed probe query shows only among the errors
    * @param late answers without an event that was acknowledged 5 s before they were asked for
    */
   public record Phase(

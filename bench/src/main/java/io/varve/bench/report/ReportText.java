@@ -51,7 +51,7 @@ public final class ReportText {
       row("push ack", report.pushWait());
     }
     line(
-        "events %d/s; visible ms p50 %.0f p99 %.0f max %.0f; committed ms max %.0f",
+        "events %d/s; visible ms p50 %.0f p99 %.0f, oldest missing %.0f; committed ms max %.0f",
         timed.eventsPerSecond(),
         timed.visibleP50(),
         timed.visibleP99(),

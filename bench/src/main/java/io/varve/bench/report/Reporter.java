@@ -102,7 +102,7 @@ public final class Reporter {
         stretch.rate(),
         span.seconds(),
         Latency.of(receipts(span)),
-        all.stream().filter(Receipt::failed).count(),
+        receipts(span).filter(Receipt::failed).count(),
         all.stream().filter(Receipt::stale).count(),
         all.stream().filter(Receipt::partial).count(),
         ledger.findings().late().stream().filter(receipt -> span.contains(receipt.due())).count(),
