@@ -73,13 +73,12 @@ class BenchTest {
   @Test
   void aBatchStoredTwiceFailsTheRun() throws IOException {
     Run run =
-        tampered(
-            (request, router) -> {
-              if (request.path().endsWith("producer=producer-1&seq=3")) {
-                request.with(request.path().replaceAll("\\?.*", ""), request.body()).sendTo(router);
-              }
-              return request.sendTo(router);
-            });
+        tampered((request, router) -> {
+          if (request.path().endsWith("producer=producer-1&seq=3")) {
+            request.with(request.path().replaceAll("\\?.*", ""), request.body()).sendTo(router);
+          }
+          return request.sendTo(router);
+        });
     assertThat(run.exit()).isEqualTo(1);
     assertThat(run.report().counts()).isFalse();
     assertThat(run.report().wrongExamples())
@@ -91,15 +90,14 @@ class BenchTest {
   void aCommitThatGoesBackFailsTheRun() throws IOException {
     AtomicInteger dashboards = new AtomicInteger();
     Run run =
-        tampered(
-            (request, router) -> {
-              Reply reply = request.sendTo(router);
-              if (!request.body().contains("'PT1M'") || dashboards.incrementAndGet() != 20) {
-                return reply;
-              }
-              var old = HttpHeaders.of(Map.of("X-Varve-Commit", List.of("1")), (_, _) -> true);
-              return new Reply(reply.status(), old, reply.body());
-            });
+        tampered((request, router) -> {
+          Reply reply = request.sendTo(router);
+          if (!request.body().contains("'PT1M'") || dashboards.incrementAndGet() != 20) {
+            return reply;
+          }
+          var old = HttpHeaders.of(Map.of("X-Varve-Commit", List.of("1")), (_, _) -> true);
+          return new Reply(reply.status(), old, reply.body());
+        });
     assertThat(run.exit()).isEqualTo(1);
     assertThat(run.report().wrongExamples()).singleElement().asString().contains("went back");
   }

@@ -17,7 +17,10 @@ class DemoTest {
     StringWriter text = new StringWriter();
     PrintWriter out = new PrintWriter(text, true);
     int exit =
-        Main.commandLine().setOut(out).setErr(out).execute("demo", "--duration=10", "--port=" + port);
+        Main.commandLine()
+            .setOut(out)
+            .setErr(out)
+            .execute("demo", "--duration=10", "--port=" + port);
     assertThat(text.toString()).contains(" exact\n", "all right").doesNotContain("DIFFERENT");
     assertThat(exit).isZero();
     assertThat(IntStream.range(port, port + ports)).allMatch(Processes::isFree);

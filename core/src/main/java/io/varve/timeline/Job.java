@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param progress from 0 to 1
  * @param commit the commit that switched its hours, or 0
  * @param upgraded the pending segments that its commit upgraded
+ * @param upgradedTasks the stream tasks that own those segments
  * @param carried the segments, committed while it ran, that its commit carried
  * @param error why the latest attempt failed
  */
@@ -24,6 +25,7 @@ public record Job(
     double progress,
     long commit,
     long upgraded,
+    long upgradedTasks,
     long carried,
     @Nullable String error) {
   static final Order<Long, Job> ORDER = Order.byLong(Job::id);
@@ -41,20 +43,42 @@ public record Job(
   }
 
   Job claimed(long bySession, long newLock) {
-    return new Job(id, spec, State.RUNNING, attempts + 1, bySession, newLock, 0, 0, 0, 0, error);
+    return new Job(id, spec, State.RUNNING, attempts + 1, bySession, newLock, 0, 0, 0, 0, 0, error);
   }
 
   Job progressed(double fraction) {
     return new Job(
-        id, spec, state, attempts, session, lock, fraction, commit, upgraded, carried, error);
+        id,
+        spec,
+        state,
+        attempts,
+        session,
+        lock,
+        fraction,
+        commit,
+        upgraded,
+        upgradedTasks,
+        carried,
+        error);
   }
 
-  Job succeeded(long atCommit, long pending, long appended) {
+  Job succeeded(long atCommit, long pending, long tasks, long appended) {
     return new Job(
-        id, spec, State.SUCCEEDED, attempts, session, lock, 1, atCommit, pending, appended, null);
+        id,
+        spec,
+        State.SUCCEEDED,
+        attempts,
+        session,
+        lock,
+        1,
+        atCommit,
+        pending,
+        tasks,
+        appended,
+        null);
   }
 
   Job stopped(State next, String why) {
-    return new Job(id, spec, next, attempts, session, lock, 0, 0, 0, 0, why);
+    return new Job(id, spec, next, attempts, session, lock, 0, 0, 0, 0, 0, why);
   }
 }

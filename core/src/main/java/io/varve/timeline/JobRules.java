@@ -37,7 +37,8 @@ final class JobRules {
               state.jobs.stream().filter(Job::finished).findFirst().orElseThrow().id());
     }
     state.jobs =
-        state.jobs.with(new Job(state.commit, spec, Job.State.QUEUED, 0, 0, 0, 0, 0, 0, 0, null));
+        state.jobs.with(
+            new Job(state.commit, spec, Job.State.QUEUED, 0, 0, 0, 0, 0, 0, 0, 0, null));
     return flushes.request(spec.table());
   }
 

@@ -180,9 +180,15 @@ final class ReplaceRules {
     if (job != null) {
       List<Bucket> buckets = state.table(lock.table()).buckets(lock.interval());
       long upgraded = buckets.stream().mapToLong(bucket -> bucket.pending().size()).sum();
+      long tasks =
+          buckets.stream()
+              .flatMap(bucket -> bucket.pending().stream())
+              .mapToLong(Entry::owner)
+              .distinct()
+              .count();
       long carried =
           buckets.stream().mapToLong(bucket -> bucket.committedAfter(lock.cut()).size()).sum();
-      state.jobs = state.jobs.with(job.succeeded(state.commit, upgraded, carried));
+      state.jobs = state.jobs.with(job.succeeded(state.commit, upgraded, tasks, carried));
     }
   }
 

@@ -1,5 +1,4 @@
 package io.varve.bench.load;
-import io.netty.handler.codec.http.HttpResponseStatus;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -15,6 +14,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -58,7 +58,6 @@ final class ConnectionPool {
 
   /** From a broken connection to the next answer, when a 503 means that it is starting again. */
   private boolean suspect;
-
 
   ConnectionPool(Router router, Owner owner, RunClock clock, EventLoop loop) {
     this.router = router;
@@ -129,7 +128,7 @@ final class ConnectionPool {
 
   private void shun() {
     router.broke();
- suspect = true;
+    suspect = true;
     shunnedUntil = clock.now() + SHUNNED_FOR.toNanos();
   }
 

@@ -142,7 +142,7 @@ public final class DruidTarget implements Target {
     await(path, () -> !overlord.get(path).json().at("/status/status").asString().equals("RUNNING"));
     JsonNode status = overlord.get(path).json().path("status");
     return status.path("status").asString().equals("SUCCESS")
-        ? new Rewritten(null, -1, null, -1, -1, -1)
+        ? new Rewritten(null, -1, null, -1, -1, -1, -1)
         : Rewritten.failed(status.path("errorMsg").toString());
   }
 

@@ -14,6 +14,7 @@ public interface Target {
    *
    * @param positions what was committed when it took its lock, as Varve's API spells it
    * @param upgraded in-flight segments that it upgraded
+   * @param upgradedTasks the tasks that own those segments
    * @param carried appends that were committed while it ran, and that it carried over
    */
   record Rewritten(
@@ -21,11 +22,12 @@ public interface Target {
       long commit,
       @Nullable JsonNode positions,
       long upgraded,
+      long upgradedTasks,
       long carried,
       long rows) {
 
     static Rewritten failed(String error) {
-      return new Rewritten(error, -1, null, -1, -1, -1);
+      return new Rewritten(error, -1, null, -1, -1, -1, -1);
     }
   }
 

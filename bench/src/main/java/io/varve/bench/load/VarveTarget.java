@@ -145,6 +145,7 @@ public final class VarveTarget implements Target {
         job.required("commit").asLong(),
         job.required("positions"),
         job.path("upgraded").asLong(-1),
+        job.path("upgradedTasks").asLong(-1),
         job.path("carried").asLong(-1),
         segments(hours).stream().mapToLong(segment -> segment.path("rows").asLong(0)).sum());
   }

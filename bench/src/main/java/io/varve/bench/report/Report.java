@@ -65,6 +65,7 @@ public record Report(
       boolean skipped,
       @Nullable String error,
       long upgraded,
+      long upgradedTasks,
       long carried,
       long rows,
       long rowsPerCpuSecond) {}

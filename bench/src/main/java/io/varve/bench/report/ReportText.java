@@ -81,11 +81,12 @@ public final class ReportText {
             : turn.error() != null
                 ? "FAILED " + turn.error()
                 : format(
-                    "%.2f s, %d rows, %d rows a CPU second, %d upgraded, %d carried",
+                    "%.2f s, %d rows, %d rows a CPU second, %d upgraded in %d tasks, %d carried",
                     turn.seconds(),
                     turn.rows(),
                     turn.rowsPerCpuSecond(),
                     turn.upgraded(),
+                    turn.upgradedTasks(),
                     turn.carried());
     line("at %5.0f s: %s %s: %s", turn.atSeconds(), turn.kind(), turn.hours(), outcome);
   }

@@ -54,7 +54,7 @@ public final class Reporter {
   /**
    * Makes the report.
    *
-   * @param tasks how many in-flight segments a replace of the current hour must upgrade
+   * @param tasks how many tasks must have a segment upgraded by a replace of the current hour
    */
   public Report report(Map<String, Object> settings, int tasks) {
     List<Report.Phase> phases = seen.stretches.stream().map(this::phase).toList();
@@ -208,6 +208,7 @@ public final class Reporter {
         result == null,
         result == null ? null : result.error(),
         result == null ? -1 : result.upgraded(),
+        result == null ? -1 : result.upgradedTasks(),
         result == null ? -1 : result.carried(),
         rows,
         rows < 0 || turn.workerCpuSeconds() <= 0 ? -1 : (long) (rows / turn.workerCpuSeconds()));

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * The rules for whether a run counts, and for what capacity it shows.
  *
- * @param tasks how many in-flight segments a replace of the current hour must upgrade
+ * @param tasks how many tasks must have a segment upgraded by a replace of the current hour
  * @param underFaults whether lateness and marked answers are only reported
  */
 public record Verdict(int eventsPerSecond, int tasks, boolean underFaults) {
@@ -59,7 +59,7 @@ public record Verdict(int eventsPerSecond, int tasks, boolean underFaults) {
             .filter(replace -> replace.kind().equals("compact-current") && !replace.skipped())
             .toList();
     return !current.isEmpty()
-        && current.stream().allMatch(replace -> Math.max(0, replace.upgraded()) >= tasks);
+        && current.stream().allMatch(replace -> Math.max(0, replace.upgradedTasks()) >= tasks);
   }
 
   private static void add(List<String> faults, boolean happened, String fault) {

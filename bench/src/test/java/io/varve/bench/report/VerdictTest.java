@@ -29,7 +29,8 @@ class VerdictTest {
     assertThat(STANDARD.faultsOfRun(0, GOOD, SLOW, RACED)).hasSize(1);
     assertThat(STANDARD.faultsOfRun(0, GOOD, QUICK, List.of(turn(false, null, 47)))).hasSize(1);
     assertThat(STANDARD.faultsOfRun(0, GOOD, QUICK, List.of(turn(false, "no", 48)))).hasSize(1);
-    assertThat(STANDARD.faultsOfRun(0, GOOD, QUICK, List.of(RACED.getFirst(), turn(true, null, -1))))
+    assertThat(
+            STANDARD.faultsOfRun(0, GOOD, QUICK, List.of(RACED.getFirst(), turn(true, null, -1))))
         .hasSize(1);
   }
 
@@ -56,8 +57,9 @@ class VerdictTest {
     Latency latency =
         Latency.of(
             IntStream.range(0, 100)
-                .mapToObj(
-                    i -> new Receipt(0, 2_000_000, 3_000_000, i < 2 ? "429" : null, 1, false, false, 0)));
+                .mapToObj(i ->
+                    new Receipt(
+                        0, 2_000_000, 3_000_000, i < 2 ? "429" : null, 1, false, false, 0)));
     assertThat(latency.p50()).isEqualTo(3);
     assertThat(latency.p99()).isEqualTo(10_000);
   }
@@ -67,6 +69,6 @@ class VerdictTest {
   }
 
   private static Report.Replace turn(boolean skipped, String error, int upgraded) {
-    return new Report.Replace("compact-current", "", 0, 1, skipped, error, upgraded, 0, 0, 0);
+    return new Report.Replace("compact-current", "", 0, 1, skipped, error, 96, upgraded, 0, 0, 0);
   }
 }

@@ -33,6 +33,7 @@ record JobRoutes(CatalogLink catalog) {
       @Nullable Long commit,
       @Nullable Long lockCommit,
       long upgraded,
+      long upgradedTasks,
       long carried,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Positions positions,
       @Nullable String error) {
@@ -49,6 +50,7 @@ record JobRoutes(CatalogLink catalog) {
           job.commit() == 0 ? null : job.commit(),
           job.lock() == 0 ? null : job.lock(),
           job.upgraded(),
+          job.upgradedTasks(),
           job.carried(),
           positions,
           job.error());
