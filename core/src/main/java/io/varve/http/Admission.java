@@ -23,7 +23,7 @@ record Admission(HttpRoutes routes, Tokens tokens, Semaphore bodyBudget) {
     CompletableFuture<HttpResponse> handle() {
       try {
         return handler.apply(head.withBody(body.join()));
-      } catch (RuntimeException | StackOverflowError e) {
+      } catch (RuntimeException | Error e) {
         return CompletableFuture.failedFuture(e);
       }
     }

@@ -3,6 +3,7 @@ package io.varve.http;
 import io.netty.buffer.ByteBuf;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -19,6 +20,10 @@ final class RequestBody {
 
   private static final int MAX_PIECE_BYTES = 128 << 10;
 
+  /** A body that trickles in would otherwise hold its part of the budget for ever. */
+  private static final Duration ARRIVAL_LIMIT = Duration.ofMinutes(10);
+
+  private final long begunNanos = System.nanoTime();
   private final Semaphore budget;
   private final long declared;
   private final List<byte[]> pieces = new ArrayList<>(1);
@@ -38,6 +43,10 @@ final class RequestBody {
   }
 
   void add(ByteBuf chunk) {
+    if (System.nanoTime() - begunNanos > ARRIVAL_LIMIT.toNanos()) {
+      throw new VarveException(
+          ErrorCode.TIMEOUT, "A body must arrive within 10 minutes; send smaller batches");
+    }
     charge((long) size + chunk.readableBytes());
     while (chunk.isReadable()) {
       if (room == 0) {

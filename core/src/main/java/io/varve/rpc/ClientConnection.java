@@ -34,7 +34,7 @@ final class ClientConnection extends FrameHandler {
         if (!result.isDone()) {
           result.complete(Frames.readReply(frame, codec));
         }
-      } catch (RuntimeException e) {
+      } catch (RuntimeException | Error e) {
         result.completeExceptionally(VarveException.of(e));
       }
     }

@@ -41,7 +41,7 @@ final class Frames {
   static <R> ByteBuf reply(long id, Codec<R> codec, R reply) {
     try {
       return frame(id, out -> codec.write(reply, out.writeByte(SUCCEEDED)));
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       return failure(id, VarveException.of(e));
     }
   }

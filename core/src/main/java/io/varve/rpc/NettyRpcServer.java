@@ -39,7 +39,7 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
       CompletableFuture<R> result;
       try {
         result = handler.apply(method.request().read(request));
-      } catch (RuntimeException | StackOverflowError e) {
+      } catch (RuntimeException | Error e) {
         result = CompletableFuture.failedFuture(e);
       }
       result.whenComplete((reply, failure) ->

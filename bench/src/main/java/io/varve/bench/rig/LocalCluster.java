@@ -180,7 +180,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** The {@code bin/varve} of the checkout or archive that these classes were loaded from. */
-  private static Path launcher() {
+  static Path launcher() {
     URI code =
         URI.create(LocalCluster.class.getProtectionDomain().getCodeSource().getLocation() + "");
     for (Path at = Path.of(code); at != null; at = at.getParent()) {
