@@ -48,7 +48,9 @@ public record SegmentSummary(
     int key = schema.keyColumn();
     long slots = key < 0 ? Slots.ALL : 0;
     for (int row = 0; slots != Slots.ALL && row < batch.rows(); row++) {
-      slots |= Slots.only(batch.slot(key, row));
+      if (row == 0 || !batch.column(key).same(row, row - 1)) {
+        slots |= Slots.only(batch.slot(key, row));
+      }
     }
     return new SegmentSummary(
         batch.rows(), batch.min(0), batch.max(0), key, slots, layoutOf(schema), nonNulls, sums);

@@ -5,6 +5,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.base.VirtualLoop;
+import io.varve.cluster.MemoryMetadata;
 import io.varve.cluster.Metadata;
 import io.varve.cluster.Session;
 import io.varve.objects.MemoryObjectStore;
@@ -15,7 +16,6 @@ import io.varve.segment.SampleRows;
 import io.varve.segment.Segment;
 import io.varve.segment.SegmentWriter;
 import io.varve.timeline.Bucket;
-import io.varve.timeline.Catalog;
 import io.varve.timeline.Command;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
@@ -64,7 +64,7 @@ final class Rig {
   Duration heavyStep = Duration.ofMillis(5);
   boolean storesAnswer = true;
 
-  private final Catalog catalog = new Catalog();
+  private final MemoryMetadata metadata = new MemoryMetadata(loop);
   private final List<Worker> workers = new ArrayList<>();
   private final Path scratch;
   private final Worker pusher;
@@ -90,14 +90,14 @@ final class Rig {
   }
 
   Timeline timeline() {
-    return catalog.timeline();
+    return metadata.image().timeline();
   }
 
   Outcome apply(Command command) {
     log.add(command);
-    Catalog.Applied applied = catalog.apply(loop.wallMillis(), List.of(command));
-    workers.forEach(worker -> worker.hear(applied.timeline()));
-    return applied.outcomes().getFirst();
+    Outcome outcome = metadata.apply(command);
+    workers.forEach(worker -> worker.hear(timeline()));
+    return outcome;
   }
 
   long done(Command command) {
@@ -228,27 +228,27 @@ final class Rig {
 
     @Override
     public CompletableFuture<Timeline> input(long lock) {
-      return CompletableFuture.supplyAsync(() -> catalog.image().input(lock), loop);
+      return metadata.input(lock);
     }
 
     @Override
     public CompletableFuture<Long> latestCommit() {
-      return CompletableFuture.completedFuture(timeline().commit());
+      return metadata.latestCommit();
     }
 
     @Override
     public CompletableFuture<Positions> positions(String table) {
-      return CompletableFuture.completedFuture(catalog.image().positions(table));
+      return metadata.positions(table);
     }
 
     @Override
     public CompletableFuture<Positions> positionsAt(long lock) {
-      return CompletableFuture.completedFuture(catalog.image().positionsAt(lock));
+      return metadata.positionsAt(lock);
     }
 
     @Override
     public CompletableFuture<StreamProgress> progress(String table, String stream) {
-      return CompletableFuture.completedFuture(catalog.image().progress(table, stream));
+      return metadata.progress(table, stream);
     }
 
     @Override
