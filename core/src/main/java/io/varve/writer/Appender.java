@@ -11,10 +11,12 @@ import io.varve.cluster.WriterApi.Appended;
 import io.varve.input.BatchReader;
 import io.varve.input.TimeWindow;
 import io.varve.schema.TableSchema;
+import io.varve.segment.RowBatch;
 import io.varve.timeline.Outcome;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -96,14 +98,14 @@ public final class Appender {
             schema,
             TimeWindow.retained(schema, loop.wallMillis()),
             bytes -> share.grow(COPIES_OF_ROWS * bytes));
-    BucketedRows rows = BucketedRows.of(batch.rows(), schema.segmentGranularity());
-    if (rows.buckets().length > MAX_BUCKETS) {
+    Collection<RowBatch> buckets = batch.rows().byBucket(schema.segmentGranularity()).values();
+    if (buckets.size() > MAX_BUCKETS) {
       throw new VarveException(
           ErrorCode.TOO_LARGE,
           "The batch has rows in %d segment buckets, and the limit is %d: check its times, or split it"
-              .formatted(rows.buckets().length, MAX_BUCKETS));
+              .formatted(buckets.size(), MAX_BUCKETS));
     }
-    var segments = SegmentPack.encode(schema, rows);
+    var segments = SegmentPack.encode(schema, buckets);
     share.shrinkTo(append.body().length + 2 * SegmentPack.size(segments));
     return new PushQueue.Encoded(append.producer(), append.seq(), batch.digest(), segments);
   }

@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 
 /**
- * Rows in one run for each bucket. Within a run they keep their order.
+ * A chunk's rows, as one batch with a run for each bucket. Within a run they keep their order.
  *
  * @param buckets each run's bucket start, ascending
  * @param ends where each run ends in {@code rows}
@@ -42,9 +42,5 @@ record BucketedRows(long[] buckets, int[] ends, RowBatch rows) {
 
   int size(int run) {
     return ends[run] - (run == 0 ? 0 : ends[run - 1]);
-  }
-
-  RowBatch run(int run) {
-    return buckets.length == 1 ? rows : rows.slice(ends[run] - size(run), ends[run]);
   }
 }

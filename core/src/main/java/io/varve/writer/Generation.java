@@ -7,6 +7,7 @@ import io.varve.timeline.Command.Sealed;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredSegment;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,7 @@ final class Generation {
   }
 
   private List<Sealed> uploadRows(WriterEnv env, TableSchema schema, List<Long> origins) {
-    BucketedRows all = BucketedRows.of(RowBatch.concat(batches), schema.segmentGranularity());
+    Collection<RowBatch> all = RowBatch.concat(batches).byBucket(schema.segmentGranularity()).values();
     List<StoredSegment> stored = SegmentPack.upload(env, SegmentPack.encode(schema, all));
     return IntStream.range(0, stored.size())
         .mapToObj(run -> new Sealed(origins.get(run), stored.get(run)))

@@ -2,11 +2,13 @@ package io.varve.writer;
 
 import io.varve.schema.TableSchema;
 import io.varve.segment.EncodedSegment;
+import io.varve.segment.RowBatch;
 import io.varve.segment.SegmentWriter;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredSegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -18,9 +20,8 @@ final class SegmentPack {
   private SegmentPack() {}
 
   /** One segment for each bucket, in order. */
-  static List<EncodedSegment> encode(TableSchema schema, BucketedRows rows) {
-    return IntStream.range(0, rows.buckets().length)
-        .mapToObj(rows::run)
+  static List<EncodedSegment> encode(TableSchema schema, Collection<RowBatch> buckets) {
+    return buckets.stream()
         .map(run ->
             run.rows() < MIN_ROWS_FOR_ROLLUPS
                 ? SegmentWriter.writeWithoutRollups(schema, run)
