@@ -84,7 +84,7 @@ class AppendTest {
         append(router, "frozen", seq, "ts\n1\n").orThrow();
       }
     } finally {
-      cluster.resumeAll();
+      cluster.nodes().forEach(node -> cluster.resume(node.name()));
     }
     assertThat(number("SELECT COUNT(*) AS n FROM frozen")).isEqualTo(12);
   }

@@ -36,7 +36,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Streams against a real broker and a real cluster. Each test has its own topic and table. */
 class KafkaStreamTest {
-  private static final Duration PATIENCE = Duration.ofSeconds(90);
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   @TempDir private static Path dir;
   private static KafkaBroker kafka;
@@ -91,7 +91,7 @@ class KafkaStreamTest {
       kafka.createTopic(name, 2);
       produce(0, newLength);
     } finally {
-      cluster.resumeAll();
+      cluster.nodes().forEach(node -> cluster.resume(node.name()));
     }
     assertThat(awaitState("failed").path("error").asString()).contains("recreated");
     assertThat(ids()).hasSize(1_000);
