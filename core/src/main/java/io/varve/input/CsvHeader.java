@@ -15,14 +15,15 @@ import org.jspecify.annotations.Nullable;
  * A CSV file's header: the first row that names the time field. The separator is the one under
  * which such a row exists.
  *
+ * @param padded whether a space follows every separator, as people type it
  * @param columns the table's column for each cell, or {@link #UNKNOWN}
  */
-record CsvHeader(char separator, long line, int[] columns) {
+record CsvHeader(char separator, boolean padded, long line, int[] columns) {
   static final int UNKNOWN = -1;
 
   private static final char[] SEPARATORS = {',', ';', '\t', '|'};
   private static final int MAX_TITLE_ROWS = 10;
-  private static final Pattern WORD_BREAK = Pattern.compile("[\\h_-]+");
+  private static final Pattern WORD_BREAK = Pattern.compile("[\\h\"_-]+");
 
   /** Finds the header in the start of a file. The time field is the first of the field names. */
   static CsvHeader find(String start, List<String> fieldNames) {
@@ -52,7 +53,10 @@ record CsvHeader(char separator, long line, int[] columns) {
         if (Arrays.stream(columns).anyMatch(column -> column == 0)) {
           above.forEach(title -> requireTitle(title, columns.length));
           requireDistinct(columns, row, fieldNames);
-          return new CsvHeader(separator, row.getStartingLineNumber(), columns);
+          boolean padded =
+              columns.length > 1
+                  && row.getFields().stream().skip(1).allMatch(cell -> cell.startsWith(" "));
+          return new CsvHeader(separator, padded, row.getStartingLineNumber(), columns);
         }
         above.add(row);
         if (above.size() > MAX_TITLE_ROWS) {

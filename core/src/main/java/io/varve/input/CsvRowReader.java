@@ -46,7 +46,10 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
   }
 
   private void readRows(Reader text) throws IOException {
-    try (CsvReader<Boolean> rows = CsvHeader.dialect(header.separator()).build(this, text)) {
+    try (CsvReader<Boolean> rows =
+        CsvHeader.dialect(header.separator())
+            .trimWhitespacesAroundQuotes(header.padded())
+            .build(this, text)) {
       rows.forEach(_ -> endRow());
     } catch (UncheckedIOException failure) {
       if (failure.getCause() instanceof CharacterCodingException) {
@@ -72,6 +75,11 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
 
   @Override
   protected void handleField(int cell, char[] text, int offset, int length, boolean quoted) {
+    int pad = header.padded() && cell > 0 && !quoted && length > 0 && text[offset] == ' ' ? 1 : 0;
+    readCell(cell, text, offset + pad, length - pad, quoted);
+  }
+
+  private void readCell(int cell, char[] text, int offset, int length, boolean quoted) {
     if (getStartingLineNumber() <= header.line() || (length == 0 && !quoted)) {
       return;
     }

@@ -46,7 +46,10 @@ final class Committer {
           submit(plan, uploaded, then);
         },
         failure -> {
-          channel.report(STORAGE, "Rows can't be stored: " + failure.getMessage());
+          // Each attempt names another object, which is no news.
+          if (!channel.hasProblem(STORAGE)) {
+            channel.report(STORAGE, "Rows can't be stored: " + failure.getMessage());
+          }
           channel.schedule(UPLOAD_RETRY_DELAY, () -> upload(plan, then));
         });
   }

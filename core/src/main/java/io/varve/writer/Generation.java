@@ -55,7 +55,8 @@ final class Generation {
   }
 
   private List<Sealed> uploadRows(WriterEnv env, TableSchema schema, List<Long> origins) {
-    Collection<RowBatch> all = RowBatch.concat(batches).byBucket(schema.segmentGranularity()).values();
+    Collection<RowBatch> all =
+        RowBatch.concat(batches).byBucket(schema.segmentGranularity()).values();
     List<StoredSegment> stored = SegmentPack.upload(env, SegmentPack.encode(schema, all));
     return IntStream.range(0, stored.size())
         .mapToObj(run -> new Sealed(origins.get(run), stored.get(run)))

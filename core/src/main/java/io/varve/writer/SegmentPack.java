@@ -10,7 +10,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Puts all of a commit's segments in one object, so that late events cost no extra upload. */
 final class SegmentPack {

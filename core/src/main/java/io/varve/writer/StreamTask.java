@@ -39,6 +39,9 @@ public final class StreamTask {
    */
   static final int MAX_BUCKETS = 1_000;
 
+  /** Short records make big rows in a wide table, so a fetch's size in bytes is no bound. */
+  private static final int MAX_CHUNK_CELLS = 1 << 19;
+
   private final Loop loop;
   private final TaskLimits limits;
   private final TaskChannel channel;
@@ -144,8 +147,10 @@ public final class StreamTask {
       advance(records);
       return;
     }
-    Chunk chunk = Chunk.decode(records.records(), schema, loop.wallMillis());
-    if (chunk.rows().buckets().length <= MAX_BUCKETS) {
+    long cells = (long) records.records().size() * schema.columns().size();
+    Chunk chunk =
+        cells > MAX_CHUNK_CELLS ? null : Chunk.decode(records.records(), schema, loop.wallMillis());
+    if (chunk != null && chunk.rows().buckets().length <= MAX_BUCKETS) {
       allocateAndPublish(chunk, records);
     } else {
       splitInHalves(records);

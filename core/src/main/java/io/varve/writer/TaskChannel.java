@@ -111,6 +111,10 @@ final class TaskChannel {
     sendReport();
   }
 
+  boolean hasProblem(String subject) {
+    return problems.containsKey(subject);
+  }
+
   private void sendReport() {
     String error = problems.isEmpty() ? null : String.join(" ", problems.values());
     if (reporting || Objects.equals(error, reported)) {

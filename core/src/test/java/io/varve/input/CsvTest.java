@@ -23,6 +23,8 @@ class CsvTest {
         CLEAN.replace("\n", "\r\n"),
         CLEAN.replace("\n", "\r"),
         CLEAN.replace(',', ';'),
+        CLEAN.replace(",", ", "),
+        CLEAN.replaceAll("(é|name)", "\"$1\"").replace(",", ", "),
         CLEAN.replace(',', '\t'),
         "sep=;\n" + CLEAN.replace(',', ';'),
         "\n" + CLEAN.replace("\n", "\n\n") + ",,,,\n",

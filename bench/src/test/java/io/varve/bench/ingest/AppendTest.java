@@ -33,7 +33,9 @@ class AppendTest {
   }
 
   private static void putTable(String name, String columns) {
-    router.putTable(name, "{\"time\": {\"field\": \"ts\", \"format\": \"millis\"}, \"columns\": [" + columns + "]}");
+    router.putTable(
+        name,
+        "{\"time\": {\"field\": \"ts\", \"format\": \"millis\"}, \"columns\": [" + columns + "]}");
   }
 
   private static Reply append(VarveClient to, String table, long seq, String csv) {
@@ -49,9 +51,16 @@ class AppendTest {
     putTable("once", ID);
     putTable("once", ID + ", {\"name\": \"added\", \"type\": \"long\"}");
     List<LocalCluster.Node> writers = cluster.nodes("writer");
-    List<VarveClient> nodes = List.of(new VarveClient(writers.get(0).http()), new VarveClient(writers.get(1).http()), router);
+    List<VarveClient> nodes =
+        List.of(
+            new VarveClient(writers.get(0).http()), new VarveClient(writers.get(1).http()), router);
     assertThat(nodes)
-        .map(node -> append(node, "once", 0, "ts,added\n1,7\n").orThrow().json().path("duplicate").asBoolean())
+        .map(node ->
+            append(node, "once", 0, "ts,added\n1,7\n")
+                .orThrow()
+                .json()
+                .path("duplicate")
+                .asBoolean())
         .containsExactly(false, true, true);
     assertThat(number("SELECT SUM(added) AS n FROM once")).isEqualTo(7);
   }
