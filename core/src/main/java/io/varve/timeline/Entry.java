@@ -3,6 +3,7 @@ package io.varve.timeline;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.annotation.JsonDeserialize;
 
 /**
  * One origin's place in a bucket. An upgrade keeps this very object: the bucket that holds it gives
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastCommit likewise the latest
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+@JsonDeserialize(using = Packing.EntryReader.class)
 public record Entry(
     long origin,
     long firstVersion,

@@ -2,6 +2,7 @@ package io.varve.timeline;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import java.util.List;
+import tools.jackson.databind.annotation.JsonDeserialize;
 
 /**
  * The part of the {@link State} that says which objects are still needed. See {@link FileRules}.
@@ -27,6 +28,7 @@ final class FileBook {
 
   /** How many segments name an object. At zero it is condemned. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  @JsonDeserialize(using = Packing.ReferencesReader.class)
   record References(long session, long number, int count) {
     ObjectKeys.Upload upload() {
       return new ObjectKeys.Upload(session, number);

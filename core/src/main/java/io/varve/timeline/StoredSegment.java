@@ -1,8 +1,10 @@
 package io.varve.timeline;
 
-import com.fasterxml.jackson.annotation.JsonFormat;
 import io.varve.segment.SegmentSummary;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /** An uploaded segment: where it is, and what it holds. Its rows all lie in one bucket. */
-@JsonFormat(shape = JsonFormat.Shape.ARRAY)
+@JsonSerialize(using = Packing.SegmentWriter.class)
+@JsonDeserialize(using = Packing.SegmentReader.class)
 public record StoredSegment(FileRef file, SegmentSummary summary) {}

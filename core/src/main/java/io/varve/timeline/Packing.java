@@ -1,0 +1,106 @@
+package io.varve.timeline;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.varve.rpc.Wire;
+import io.varve.segment.SegmentSummary;
+import java.util.List;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
+
+/**
+ * Hand-written encodings of the records that a snapshot holds by the million. Jackson's reflective
+ * record creators took most of a restart.
+ */
+final class Packing {
+  private static final int TYPICAL_SEGMENT_BYTES = 192;
+  private static final List<Entry.Source> SOURCES = List.of(Entry.Source.values());
+
+  private Packing() {}
+
+  /** One binary value, of varints in the order of the records' components. */
+  static final class SegmentWriter extends ValueSerializer<StoredSegment> {
+    @Override
+    public void serialize(StoredSegment segment, JsonGenerator to, SerializationContext context) {
+      ByteBuf out = Unpooled.buffer(TYPICAL_SEGMENT_BYTES);
+      SegmentSummary summary = segment.summary();
+      Wire.writeString(out, segment.file().key());
+      Wire.writeVarLong(out, segment.file().offset());
+      Wire.writeVarLong(out, segment.file().length());
+      Wire.writeVarLong(out, summary.rows());
+      Wire.writeSignedVarLong(out, summary.minTime());
+      Wire.writeSignedVarLong(out, summary.maxTime());
+      Wire.writeSignedVarLong(out, summary.keyColumn());
+      out.writeLong(summary.slots()).writeInt(summary.layout());
+      Wire.writeLongs(out, summary.nonNulls());
+      Wire.writeLongs(out, summary.sums());
+      to.writeBinary(out.array(), out.arrayOffset(), out.writerIndex());
+    }
+  }
+
+  static final class SegmentReader extends ValueDeserializer<StoredSegment> {
+    @Override
+    public StoredSegment deserialize(JsonParser from, DeserializationContext context) {
+      return readSegment(from);
+    }
+  }
+
+  private static StoredSegment readSegment(JsonParser from) {
+    ByteBuf in = Unpooled.wrappedBuffer(from.getBinaryValue());
+    return new StoredSegment(
+        new FileRef(Wire.readString(in), Wire.readVarLong(in), Wire.readVarLong(in)),
+        new SegmentSummary(
+            Wire.readVarLong(in),
+            Wire.readSignedVarLong(in),
+            Wire.readSignedVarLong(in),
+            (int) Wire.readSignedVarLong(in),
+            in.readLong(),
+            in.readInt(),
+            Wire.readLongs(in),
+            Wire.readLongs(in)));
+  }
+
+  /** Reads the array that Jackson writes. */
+  static final class EntryReader extends ValueDeserializer<Entry> {
+    @Override
+    public Entry deserialize(JsonParser from, DeserializationContext context) {
+      Entry entry =
+          new Entry(
+              nextLong(from),
+              nextLong(from),
+              SOURCES.get((int) nextLong(from)),
+              nextLong(from),
+              from.nextToken() == JsonToken.VALUE_NULL ? null : readSegment(from),
+              nextLong(from),
+              nextLong(from));
+      endArray(from, context);
+      return entry;
+    }
+  }
+
+  /** Reads the array that Jackson writes. */
+  static final class ReferencesReader extends ValueDeserializer<FileBook.References> {
+    @Override
+    public FileBook.References deserialize(JsonParser from, DeserializationContext context) {
+      var counted = new FileBook.References(nextLong(from), nextLong(from), (int) nextLong(from));
+      endArray(from, context);
+      return counted;
+    }
+  }
+
+  private static long nextLong(JsonParser from) {
+    from.nextToken();
+    return from.getLongValue();
+  }
+
+  private static void endArray(JsonParser from, DeserializationContext context) {
+    if (from.nextToken() != JsonToken.END_ARRAY) {
+      context.reportWrongTokenException(Object.class, JsonToken.END_ARRAY, "too many components");
+    }
+  }
+}
