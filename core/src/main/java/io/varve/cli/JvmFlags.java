@@ -80,11 +80,16 @@ record JvmFlags(Role role, long heapMebibytes, int cores) {
     return options;
   }
 
+  /** Left alone, this collector fills the whole heap. The rest is for large queries and outages. */
+  private String softLimit() {
+    return "-XX:SoftMaxHeapSize=" + Math.min(heapMebibytes, Math.max(384, heapMebibytes / 5)) + "m";
+  }
+
   private List<String> collector() {
     return switch (role) {
       // Queries and commits wait on these. The regular cycle unmaps files that are no longer used.
-      case STORE, ROUTER -> List.of("-XX:+UseZGC", "-XX:ZCollectionIntervalMajor=30");
-      case META -> List.of("-XX:+UseZGC");
+      case STORE, ROUTER -> List.of("-XX:+UseZGC", softLimit(), "-XX:ZCollectionIntervalMajor=30");
+      case META -> List.of("-XX:+UseZGC", softLimit());
       case WRITER -> List.of(cores <= 2 ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
       // The parallel collector's full pauses could outlast a worker's lease.
       // Rewrites stream through fresh memory, where small pages cost a third of their time.

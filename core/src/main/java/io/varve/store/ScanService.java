@@ -76,30 +76,34 @@ final class ScanService {
           MAX_AD_HOC,
           () ->
               AdHocImage.of(around, cache, request, view)
-                  .thenComposeAsync(image -> answer(request, image), around.quickScans()));
+                  .thenCompose(image -> answerSoon(request, image)));
     }
     long commit = request.query().commit();
     return images
         .await(status -> status.commit() >= commit, COMMIT_WAIT)
-        .thenComposeAsync(
-            _ -> {
-              TableImage image = images.find(commit, request.query().table());
-              return image == null || (request.slots() & ~image.slots()) != 0
-                  ? CompletableFuture.completedFuture(new ScanReply.NeedsView())
-                  : answer(request, image);
-            },
-            around.quickScans());
+        .thenCompose(_ -> {
+          // Found before it queues, so that a busy store does not outlive the commit.
+          TableImage image = images.find(commit, request.query().table());
+          return image == null || (request.slots() & ~image.slots()) != 0
+              ? CompletableFuture.completedFuture(new ScanReply.NeedsView())
+              : answerSoon(request, image);
+        });
   }
 
-  private CompletableFuture<ScanReply> answer(ScanRequest request, TableImage image) {
+  private CompletableFuture<ScanReply> answerSoon(ScanRequest request, TableImage image) {
+    long now = around.loop().nanos();
+    return CompletableFuture.completedFuture(image)
+        .thenComposeAsync(_ -> answer(request, image, now), around.quickScans());
+  }
+
+  private CompletableFuture<ScanReply> answer(ScanRequest request, TableImage image, long askedAt) {
     if (request.want() == ScanRequest.Want.CUT) {
       return CompletableFuture.completedFuture(new ScanReply.Cut(image.cut()));
     }
     LiveCut cut = request.cut();
     boolean partial =
         request.query().live()
-            && (image.partialAt(around.loop().nanos())
-                || (cut != null && !image.cut().reaches(cut)));
+            && (image.partialAt(askedAt) || (cut != null && !image.cut().reaches(cut)));
     CompiledSelect select = compile(request.query().select(), image.schema());
     int key = image.schema().keyColumn();
     Supplier<Scan> scans = opener(request, select, key);

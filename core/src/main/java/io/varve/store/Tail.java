@@ -114,7 +114,7 @@ final class Tail {
     List<TailSlice> slices = new ArrayList<>();
     bytes = 0;
     for (TailBlock block : blocks) {
-      bytes += block.rows().heapBytes();
+      bytes += block.bytes();
       TailSlice slice = TailSlice.of(block, tasksWithHoles);
       if (slice != null) {
         slices.add(slice);
@@ -126,7 +126,7 @@ final class Tail {
   private void add(TailBlock block) {
     if (block.size() > 0) {
       arrived.add(block);
-      bytes += block.rows().heapBytes();
+      bytes += block.bytes();
     }
   }
 

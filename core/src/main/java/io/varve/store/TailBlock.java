@@ -10,7 +10,11 @@ import java.util.List;
  * Fresh rows of many origins in one batch. Each row has a tag, by which a snapshot shows or hides
  * it.
  */
-record TailBlock(RowBatch rows, int[] tagOfRow, List<Tag> tags) {
+record TailBlock(RowBatch rows, int[] tagOfRow, List<Tag> tags, long bytes) {
+  TailBlock(RowBatch rows, int[] tagOfRow, List<Tag> tags) {
+    this(rows, tagOfRow, tags, rows.heapBytes());
+  }
+
   /** The rows of one origin that arrived together, in the chunk numbered {@code seq}. */
   record Tag(FreshOrigin origin, long seq, int rows) {}
 

@@ -81,7 +81,7 @@ final class RunningQuery {
       Plan plan = planner.get();
       List<Leg> legs = means.stores.route(plan.slots(), plan.snapshot().commit(), avoided);
       if (legs != null
-          && (silent.health() == Health.UNREACHABLE || legs.stream().allMatch(Leg::followed))) {
+          && (silent.health() == Health.UNREACHABLE || legs.stream().allMatch(Leg::promising))) {
         means.onHedge.run();
         launch(plan, legs);
       } else {

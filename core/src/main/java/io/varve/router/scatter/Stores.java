@@ -29,6 +29,10 @@ final class Stores {
     boolean followed() {
       return (slots & ~store.status().slots()) == 0;
     }
+
+    boolean promising() {
+      return followed() && store.health() == Health.ANSWERING;
+    }
   }
 
   private final Loop loop;
