@@ -17,6 +17,16 @@ record JvmFlags(Role role, long heapMebibytes, int cores) {
   private static final int ALONE_CAP_FACTOR = 4;
   private static final long MIN_DIRECT_MEBIBYTES = 768;
 
+  /** One of a crowd. Its heap grows for a large append, and must not stay that size. */
+  private static final List<String> SMALL_WRITER =
+      List.of(
+          "-XX:+UseSerialGC",
+          "-Xmn24m",
+          "-Xms64m",
+          "-XX:MinHeapFreeRatio=20",
+          "-XX:MaxHeapFreeRatio=40",
+          "-XX:-ShrinkHeapInSteps");
+
   /** The part of a machine's memory that all of a role's heaps share, and one heap's bounds. */
   private record Share(int percent, long minMebibytes, long maxMebibytes) {
     static Share of(Role role) {
@@ -90,7 +100,7 @@ record JvmFlags(Role role, long heapMebibytes, int cores) {
       // Queries and commits wait on these. The regular cycle unmaps files that are no longer used.
       case STORE, ROUTER -> List.of("-XX:+UseZGC", softLimit(), "-XX:ZCollectionIntervalMajor=30");
       case META -> List.of("-XX:+UseZGC", softLimit());
-      case WRITER -> List.of(cores <= 2 ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
+      case WRITER -> cores <= 2 ? SMALL_WRITER : List.of("-XX:+UseG1GC");
       // The parallel collector's full pauses could outlast a worker's lease.
       // Rewrites stream through fresh memory, where small pages cost a third of their time.
       case WORKER -> List.of("-XX:+UseG1GC", "-XX:+UseTransparentHugePages");

@@ -28,8 +28,9 @@ final class NodeProcess {
   static List<String> command(NodeFile node, JvmFlags flags, boolean attached) {
     NodeConfig config = node.toConfig();
     List<String> command = new ArrayList<>();
-    if (config.role() == Role.WORKER) {
-      command.addAll(List.of("nice", "-n", "10"));
+    // On a shared machine queries and commits come first, then ingestion, then rewrites.
+    if (config.role() == Role.WRITER || config.role() == Role.WORKER) {
+      command.addAll(List.of("nice", "-n", config.role() == Role.WRITER ? "6" : "10"));
     }
     command.add(jdkTool("java"));
     command.add(marker(config.dataDir().toString()));
