@@ -10,6 +10,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.varve.base.Mappers;
 import java.util.Random;
 import java.util.stream.Stream;
 
@@ -50,7 +53,22 @@ final class Events {
           new Projection(Granularity.HOUR, List.of("k", "u"), List.of("n", "x")),
           new Projection(Granularity.HOUR, List.of("s", "b"), List.of("n")));
 
+  /** The same table for the HTTP API. */
+  static final String DEFINITION =
+      Mappers.JSON.writeValueAsString(
+          Map.of(
+              "time", Map.of("field", "ts", "format", "millis"),
+              "columns", COLUMNS.subList(1, COLUMNS.size()),
+              "clusterBy", List.of("k"),
+              "projections", PROJECTIONS));
+
   private Events() {}
+
+  static String json(List<Object> row) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    COLUMNS.forEach(column -> fields.put(column.equals(Column.TIME) ? "ts" : column.name(), row.get(fields.size())));
+    return Mappers.JSON.writeValueAsString(fields);
+  }
 
   static TableSchema schema(
       Granularity buckets, List<String> clusterBy, List<Projection> projections) {

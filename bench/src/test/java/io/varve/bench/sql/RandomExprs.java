@@ -40,7 +40,7 @@ record RandomExprs(Dice dice, RandomTimes times) {
           both(dice.form("ABS(%s)", "(- %s)", "SIGN(%s)"), both("(%s)", whole(less)))
               .typed("BIGINT");
       case 5 -> both("LENGTH(%s)", string(less));
-      case 6 -> both(dice.form("STRPOS(%s, %s)", "POSITION(%s IN %s)"), string(less), string(0));
+      case 6 -> both(dice.form("STRPOS(%s, %s)", "POSITION(%s IN %s)"), string(0), string(less));
       case 7 -> each("CAST(%s AS BIGINT)", "CAST(trunc(%s) AS BIGINT)", real(less));
       case 8 -> times.number();
       case 9 -> each("SAFE_DIVIDE(%s, %s)", "(%s // NULLIF(%s, 0))", whole(less), whole(less));

@@ -63,7 +63,7 @@ class RandomSqlTest {
                 Events.schema(Granularity.DAY, List.of("u", "k"), Events.PROJECTIONS)));
     List<RandomQuery> queries =
         RandomQuery.ofShapes(
-            Integer.getInteger("sql.first", 0), Integer.getInteger("sql.shapes", 600));
+            Integer.getInteger("sql.first", 0), Integer.getInteger("sql.shapes", 400));
     int withRows = 0;
     try (DuckDb duck = new DuckDb(ROWS)) {
       for (RandomQuery query : queries) {

@@ -5,7 +5,6 @@ import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -104,7 +103,7 @@ record ExprBinder(
     if (found == null && input.find(name) == null && !identifier.isComponentQuoted(0)) {
       found = niladic(name.toUpperCase(Locale.ROOT));
     }
-    return binding.size().copied(Objects.requireNonNullElseGet(found, () -> input.require(name)));
+    return found == null ? input.require(name) : found;
   }
 
   /** A function that is called without parentheses. */

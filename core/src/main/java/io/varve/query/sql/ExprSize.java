@@ -11,10 +11,13 @@ final class ExprSize {
   static final int MAX_DEPTH = 128;
   static final int MAX_TERMS = 100_000;
 
+  /** The sizes of all subexpressions added up, which the time to plan follows. */
+  private static final int MAX_WORK = 10 * MAX_TERMS;
+
   private record Size(int terms, int depth) {}
 
   private final IdentityHashMap<Expr, Size> measured = new IdentityHashMap<>();
-  private int copiedTerms;
+  private int work;
   private int nesting;
 
   /** Called on the way into a syntax node, before the stack can overflow. */
@@ -28,14 +31,12 @@ final class ExprSize {
     nesting--;
   }
 
+  /** Counts an expression against the statement, each time that it is made or used again. */
   Expr checked(Expr expr) {
-    measure(expr);
-    return expr;
-  }
-
-  /** Counts one more use of an expression against the whole statement. */
-  Expr copied(Expr expr) {
-    copiedTerms = checkTerms(copiedTerms + measure(expr).terms());
+    work += measure(expr).terms();
+    if (work > MAX_WORK) {
+      throw SqlErrors.pastLimit("number of terms", MAX_TERMS);
+    }
     return expr;
   }
 

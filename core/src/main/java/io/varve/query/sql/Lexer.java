@@ -16,6 +16,9 @@ final class Lexer {
   static final int MAX_LENGTH = 256 * 1024;
   static final int MAX_PARENTHESES = 64;
 
+  /** The bound on words and operators. Calcite's time grows with the square of a run of them. */
+  static final int MAX_WORDS = 20_000;
+
   /** The number of slot 0, which sets slots apart from any literal that the parser makes up. */
   static final int FIRST_SLOT = 1000;
 
@@ -32,6 +35,7 @@ final class Lexer {
   private final List<Value> slots = new ArrayList<>();
   private int at;
   private int depth;
+  private int words;
   private int parameters;
 
   Lexer(SqlQuery query) {
@@ -119,6 +123,9 @@ final class Lexer {
       if (depth > MAX_PARENTHESES) {
         throw SqlErrors.pastLimit("nesting of parentheses", MAX_PARENTHESES);
       }
+      if (c != ',' && c != '(' && c != ')') {
+        countWord();
+      }
       text.append(c);
       at++;
     }
@@ -135,7 +142,14 @@ final class Lexer {
     }
   }
 
+  private void countWord() {
+    if (++words > MAX_WORDS) {
+      throw SqlErrors.pastLimit("number of words and operators", MAX_WORDS);
+    }
+  }
+
   private void word() {
+    countWord();
     int start = at;
     while (isWordPart(peek(0))) {
       at++;

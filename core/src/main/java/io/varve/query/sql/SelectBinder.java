@@ -69,7 +69,7 @@ final class SelectBinder {
       if (item instanceof SqlIdentifier star && star.isStar()) {
         input.checkQualifier(star.names.subList(0, star.names.size() - 1));
         names.addAll(input.names());
-        input.exprs().forEach(expr -> exprs.add(binding.size().copied(expr)));
+        input.exprs().forEach(expr -> exprs.add(binding.size().checked(expr)));
       } else {
         boolean aliased = item.getKind() == SqlKind.AS;
         SqlNode name = aliased ? ((SqlCall) item).operand(1) : item;
@@ -156,7 +156,7 @@ final class SelectBinder {
       throw SqlErrors.invalid(
           binder.clause() + " " + position + " is not a position in the select list");
     }
-    return binding.size().copied(items.exprs().get((int) position - 1));
+    return binding.size().checked(items.exprs().get((int) position - 1));
   }
 
   private Select grouped(Select rows, @Nullable Expr having) {

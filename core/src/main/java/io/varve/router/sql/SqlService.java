@@ -1,5 +1,7 @@
 package io.varve.router.sql;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import io.varve.cluster.TimelineFeed;
 import io.varve.query.exec.Limits;
 import io.varve.query.sql.Lexed;
@@ -61,10 +63,14 @@ final class SqlService {
 
   private CompletableFuture<Timeline> snapshot(QueryOptions options) {
     Timeline serving = runner.serving();
-    return serving != null && serving.commit() >= options.minCommit()
-        ? CompletableFuture.completedFuture(serving)
-        : feed.await(options.minCommit(), options.timeout())
+    if (serving != null && serving.commit() >= options.minCommit()) {
+      return CompletableFuture.completedFuture(serving);
+    }
+    CompletableFuture<Timeline> arrival =
+        feed.await(options.minCommit(), options.timeout())
             .thenCompose(timeline -> runner.observe(timeline.commit()).thenApply(_ -> timeline));
+    var _ = options.cancellation().thenRun(() -> arrival.completeExceptionally(new VarveException(ErrorCode.CANCELLED, "The query was cancelled")));
+    return arrival;
   }
 
   private CompletableFuture<SqlResult> planAndRun(Execution execution, Timeline timeline) {

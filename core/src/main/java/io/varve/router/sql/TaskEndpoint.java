@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 record TaskEndpoint(Metadata metadata, TimelineFeed feed, Executor pool) {
   private static final Duration CATCH_UP = Duration.ofSeconds(2);
 
-  private record Submitted(String job) {}
+  private record Submitted(long job) {}
 
   CompletableFuture<HttpResponse> submit(HttpRequest http) {
     SqlRequest request = SqlRequest.of(http);
@@ -39,7 +39,7 @@ record TaskEndpoint(Metadata metadata, TimelineFeed feed, Executor pool) {
             metadata.submit(
                 new Command.SubmitJob(ThreadLocalRandom.current().nextLong(), job),
                 Outcome.Done.class))
-        .thenApply(done -> HttpResponse.json(new Submitted(Long.toString(done.commit()))));
+        .thenApply(done -> HttpResponse.json(new Submitted(done.commit())));
   }
 
   private static JobSpec job(SqlQuery query, @Nullable String requestId, Timeline timeline) {
