@@ -1,5 +1,6 @@
 package io.varve.bench.sql;
 
+import io.varve.base.Mappers;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
@@ -9,10 +10,9 @@ import io.varve.schema.TimeSpec;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import io.varve.base.Mappers;
 import java.util.Random;
 import java.util.stream.Stream;
 
@@ -66,7 +66,8 @@ final class Events {
 
   static String json(List<Object> row) {
     Map<String, Object> fields = new LinkedHashMap<>();
-    COLUMNS.forEach(column -> fields.put(column.equals(Column.TIME) ? "ts" : column.name(), row.get(fields.size())));
+    COLUMNS.forEach(column ->
+        fields.put(column.equals(Column.TIME) ? "ts" : column.name(), row.get(fields.size())));
     return Mappers.JSON.writeValueAsString(fields);
   }
 

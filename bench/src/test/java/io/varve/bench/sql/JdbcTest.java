@@ -28,7 +28,9 @@ class JdbcTest extends OnEventsCluster {
     Properties settings = new Properties();
     settings.setProperty("sqlTimeZone", "America/New_York");
     return DriverManager.getConnection(
-        "jdbc:avatica:remote:url=" + client.base() + "/druid/v2/sql/avatica/;timeZone=America/New_York;transparent_reconnection=true",
+        "jdbc:avatica:remote:url="
+            + client.base()
+            + "/druid/v2/sql/avatica/;timeZone=America/New_York;transparent_reconnection=true",
         settings);
   }
 
@@ -57,7 +59,8 @@ class JdbcTest extends OnEventsCluster {
   void readsEveryTypeAcrossFrames() throws SQLException {
     try (Connection connection = connect();
         Statement statement = connection.createStatement()) {
-      assertThat(rows(statement.executeQuery("SELECT id, k, n, x, s, u, b FROM events ORDER BY id")))
+      assertThat(
+              rows(statement.executeQuery("SELECT id, k, n, x, s, u, b FROM events ORDER BY id")))
           .isEqualTo(ROWS.stream().map(row -> row.subList(1, row.size())).toList());
       statement.setMaxRows(3);
       assertThat(rows(statement.executeQuery("SELECT id FROM events"))).hasSize(3);
@@ -72,7 +75,8 @@ class JdbcTest extends OnEventsCluster {
     Instant time = Instant.parse("2027-01-05T03:30:00.250Z");
     try (Connection connection = connect();
         PreparedStatement statement =
-            connection.prepareStatement("SELECT id, TIME_FLOOR(?, ?), TIMESTAMP_TO_MILLIS(?), ?, ?, ? FROM events WHERE id = ?")) {
+            connection.prepareStatement(
+                "SELECT id, TIME_FLOOR(?, ?), TIMESTAMP_TO_MILLIS(?), ?, ?, ? FROM events WHERE id = ?")) {
       statement.setTimestamp(1, Timestamp.from(time));
       statement.setString(2, "P1D");
       statement.setString(3, "2027-01-04 22:30:00.250");
@@ -82,7 +86,13 @@ class JdbcTest extends OnEventsCluster {
       for (long id = 1; id <= 2; id++) {
         statement.setLong(7, id);
         assertThat(rows(statement.executeQuery()).getFirst())
-            .containsExactly(id, Instant.parse("2027-01-04T05:00:00Z").toEpochMilli(), time.toEpochMilli(), 1.5, true, null);
+            .containsExactly(
+                id,
+                Instant.parse("2027-01-04T05:00:00Z").toEpochMilli(),
+                time.toEpochMilli(),
+                1.5,
+                true,
+                null);
       }
     }
   }
@@ -92,13 +102,18 @@ class JdbcTest extends OnEventsCluster {
     try (Connection connection = connect()) {
       DatabaseMetaData meta = connection.getMetaData();
       assertThat(column(meta.getCatalogs(), "TABLE_CAT")).containsExactly("druid");
-      assertThat(column(meta.getSchemas(), "TABLE_SCHEM")).containsExactly("INFORMATION_SCHEMA", "druid", "sys");
-      assertThat(column(meta.getTableTypes(), "TABLE_TYPE")).containsExactly("SYSTEM_TABLE", "TABLE");
-      assertThat(column(meta.getTables(null, null, "%", new String[] {"TABLE"}), "TABLE_NAME")).containsExactly("events");
-      assertThat(column(meta.getColumns(null, "druid", "events", "\\_%"), "TYPE_NAME")).containsExactly("TIMESTAMP");
+      assertThat(column(meta.getSchemas(), "TABLE_SCHEM"))
+          .containsExactly("INFORMATION_SCHEMA", "druid", "sys");
+      assertThat(column(meta.getTableTypes(), "TABLE_TYPE"))
+          .containsExactly("SYSTEM_TABLE", "TABLE");
+      assertThat(column(meta.getTables(null, null, "%", new String[] {"TABLE"}), "TABLE_NAME"))
+          .containsExactly("events");
+      assertThat(column(meta.getColumns(null, "druid", "events", "\\_%"), "TYPE_NAME"))
+          .containsExactly("TIMESTAMP");
       assertThat(rows(meta.getPrimaryKeys(null, "druid", "events"))).isEmpty();
       assertThat(meta.getSQLKeywords()).isNotNull();
-      try (PreparedStatement prepared = connection.prepareStatement("SELECT x FROM events WHERE k = ?")) {
+      try (PreparedStatement prepared =
+          connection.prepareStatement("SELECT x FROM events WHERE k = ?")) {
         assertThat(prepared.getMetaData().getColumnType(1)).isEqualTo(Types.DOUBLE);
       }
     }
@@ -112,10 +127,13 @@ class JdbcTest extends OnEventsCluster {
       String router = cluster.nodes("router").getFirst().name();
       cluster.kill(router);
       cluster.start(router);
-      Processes.await("the router", Duration.ofMinutes(1), () -> client.sql("SELECT 1", Map.of()).ok());
+      Processes.await(
+          "the router", Duration.ofMinutes(1), () -> client.sql("SELECT 1", Map.of()).ok());
 
-      assertThatThrownBy(() -> rows(unfinished)).hasMessageContaining("no longer has the rest of this result");
-      assertThat(rows(statement.executeQuery("SELECT COUNT(*) FROM events"))).containsExactly(List.of((long) ROWS.size()));
+      assertThatThrownBy(() -> rows(unfinished))
+          .hasMessageContaining("no longer has the rest of this result");
+      assertThat(rows(statement.executeQuery("SELECT COUNT(*) FROM events")))
+          .containsExactly(List.of((long) ROWS.size()));
     }
   }
 }

@@ -36,13 +36,20 @@ class RandomSqlOnClusterTest {
   @Test
   void agreesWithDuckDb(@TempDir Path dir) throws SQLException {
     try (DuckDb duck = new DuckDb(rows)) {
-      RandomQuery.ofShapes(100_000, Integer.getInteger("sql.shapes", 100)).forEach(query -> answers.add(duck.answer(query)));
+      RandomQuery.ofShapes(100_000, Integer.getInteger("sql.shapes", 100))
+          .forEach(query -> answers.add(duck.answer(query)));
     }
     try (KafkaBroker kafka = KafkaBroker.start(dir.resolve("kafka"));
         LocalCluster cluster = LocalCluster.at(dir.resolve("cluster"))) {
       // Three stores, so that none holds every key. Writers commit only when a replace asks.
       int port = Processes.freePorts(new LocalCluster.Shape(1, 2, 3, 1, 1).ports());
-      cluster.varve("up", "--detach", "--port=" + port, "--meta=1", "--stores=3", "--set=writer.commitMillis=" + 3650 * DAY);
+      cluster.varve(
+          "up",
+          "--detach",
+          "--port=" + port,
+          "--meta=1",
+          "--stores=3",
+          "--set=writer.commitMillis=" + 3650 * DAY);
       VarveClient client = cluster.client();
       client.putTable("events", Events.DEFINITION);
       produce(kafka);
@@ -52,8 +59,15 @@ class RandomSqlOnClusterTest {
       compare(client, "live", true);
       assertThat(count(client, false)).as("rows committed while they were to be live").isZero();
 
-      String lock = client.send("POST", "/v1/tables/events/replaces", "{\"interval\": \"" + ALL + "\"}").orThrow().json().path("id").asString();
-      Processes.await("every row to be committed", PATIENCE, () -> count(client, false) == rows.size());
+      String lock =
+          client
+              .send("POST", "/v1/tables/events/replaces", "{\"interval\": \"" + ALL + "\"}")
+              .orThrow()
+              .json()
+              .path("id")
+              .asString();
+      Processes.await(
+          "every row to be committed", PATIENCE, () -> count(client, false) == rows.size());
       compare(client, "committed", false);
       client.send("DELETE", "/v1/replaces/" + lock, "").orThrow();
 
@@ -66,29 +80,46 @@ class RandomSqlOnClusterTest {
   private void produce(KafkaBroker kafka) {
     kafka.createTopic("events", 4);
     try (var producer =
-        new KafkaProducer<>(Map.of("bootstrap.servers", kafka.address()), new StringSerializer(), new StringSerializer())) {
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", kafka.address()),
+            new StringSerializer(),
+            new StringSerializer())) {
       for (List<Object> row : rows) {
-        var _ = producer.send(new ProducerRecord<>("events", row.get(1).toString(), Events.json(row)));
+        var _ =
+            producer.send(new ProducerRecord<>("events", row.get(1).toString(), Events.json(row)));
       }
     }
   }
 
   private static long count(VarveClient client, boolean live) {
-    return client.sql("SELECT COUNT(*) AS n FROM events", Map.of("live", live)).orThrow().json().get(0).path("n").asLong();
+    return client
+        .sql("SELECT COUNT(*) AS n FROM events", Map.of("live", live))
+        .orThrow()
+        .json()
+        .get(0)
+        .path("n")
+        .asLong();
   }
 
   private void compare(VarveClient client, String state, boolean live) {
     for (DuckDb.Expected expected : answers) {
       Map<String, Object> request =
           Map.of(
-              "query", expected.query().sql().varve(),
-              "resultFormat", "array",
-              "header", true,
-              "sqlTypesHeader", true,
-              "context", Map.of("sqlTimeZone", expected.query().zone(), "live", live));
-      VarveClient.Reply reply = client.send("POST", "/v1/sql", Mappers.JSON.writeValueAsString(request));
+              "query",
+              expected.query().sql().varve(),
+              "resultFormat",
+              "array",
+              "header",
+              true,
+              "sqlTypesHeader",
+              true,
+              "context",
+              Map.of("sqlTimeZone", expected.query().zone(), "live", live));
+      VarveClient.Reply reply =
+          client.send("POST", "/v1/sql", Mappers.JSON.writeValueAsString(request));
       assertThat(reply.ok()).as("%s for %s", reply.body(), expected.query()).isTrue();
-      expected.check(reply.partial() ? state + ", and marked partial" : state, decode(reply.json()));
+      expected.check(
+          reply.partial() ? state + ", and marked partial" : state, decode(reply.json()));
     }
   }
 
@@ -97,7 +128,10 @@ class RandomSqlOnClusterTest {
     return result
         .valueStream()
         .skip(2)
-        .map(row -> IntStream.range(0, row.size()).mapToObj(i -> cell(row.get(i), types.get(i).asString())).toList())
+        .map(row ->
+            IntStream.range(0, row.size())
+                .mapToObj(i -> cell(row.get(i), types.get(i).asString()))
+                .toList())
         .toList();
   }
 

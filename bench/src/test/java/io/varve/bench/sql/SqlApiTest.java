@@ -3,8 +3,8 @@ package io.varve.bench.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.base.Mappers;
 import io.varve.base.Interval;
+import io.varve.base.Mappers;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient.Reply;
 import java.time.Duration;
@@ -29,14 +29,18 @@ class SqlApiTest extends OnEventsCluster {
   void servesWhatGrafanasPluginSends() {
     assertThat(client.get("/status").path("version").asString()).matches("[0-9]+\\.[0-9]+.*");
     long from = Events.LANDMARKS.getLast();
-    long inFirstHour = ROWS.stream().filter(row -> (Long) row.getFirst() / Events.HOUR == from / Events.HOUR).count();
+    long inFirstHour =
+        ROWS.stream()
+            .filter(row -> (Long) row.getFirst() / Events.HOUR == from / Events.HOUR)
+            .count();
     JsonNode series =
         grafana(
                 "SELECT TIME_FLOOR(__time, 'PT1H') AS \\\"time\\\", COUNT(*) AS n FROM events WHERE __time >= MILLIS_TO_TIMESTAMP(%d) AND __time < MILLIS_TO_TIMESTAMP(%d) GROUP BY 1 ORDER BY 1"
                     .formatted(from, from + Events.HOUR))
             .orThrow()
             .json();
-    assertThat(series).hasToString("[[\"time\",\"n\"],[\"2027-01-01T00:00:00.000Z\"," + inFirstHour + "]]");
+    assertThat(series)
+        .hasToString("[[\"time\",\"n\"],[\"2027-01-01T00:00:00.000Z\"," + inFirstHour + "]]");
     assertThat(grafana("SELECT s FROM events WHERE FALSE").json()).hasToString("[[\"s\"]]");
   }
 
@@ -44,8 +48,10 @@ class SqlApiTest extends OnEventsCluster {
   @Test
   void errorsHaveDruidsPhrasesOnDruidsPath() {
     assertThat(grafana("SELEC").json().path("error").asString()).isEqualTo("SQL parse failed");
-    assertThat(grafana("SELECT * FROM none").json().path("error").asString()).isEqualTo("Plan validation failed");
-    assertThat(grafana("SELECT NOPE(1)").json().path("error").asString()).isEqualTo("Unsupported operation");
+    assertThat(grafana("SELECT * FROM absent").json().path("error").asString())
+        .isEqualTo("Plan validation failed");
+    assertThat(grafana("SELECT NOPE(1)").json().path("error").asString())
+        .isEqualTo("Unsupported operation");
     Reply own = client.send("POST", "/v1/sql", "{\"query\": \"SELECT NOPE(1)\"}");
     assertThat(own.status()).isEqualTo(400);
     assertThat(own.json().path("error").asString()).isEqualTo("SQL_UNSUPPORTED");
@@ -69,7 +75,8 @@ class SqlApiTest extends OnEventsCluster {
     assertThat(reply.headers().firstValue("X-Druid-SQL-Query-Id")).hasValue("q");
     assertThat(reply.headers().firstValue("X-Druid-SQL-Header-Included")).hasValue("yes");
     assertThat(reply.headers().firstValueAsLong("Content-Length")).hasValue(reply.body().length());
-    assertThat(client.send("POST", "/v1/sql", "text/plain", "SELECT 1 AS a".getBytes(UTF_8)).body()).isEqualTo("[{\"a\":1}]\n");
+    assertThat(client.send("POST", "/v1/sql", "text/plain", "SELECT 1 AS a".getBytes(UTF_8)).body())
+        .isEqualTo("[{\"a\":1}]\n");
     assertThat(client.sql("SELECT 1", Map.of("live", "maybe")).status()).isEqualTo(400);
   }
 
@@ -77,11 +84,17 @@ class SqlApiTest extends OnEventsCluster {
   @Test
   void aWaitingQueryTimesOutOrIsCancelled() {
     client.rows("SELECT MAX(id) FROM events");
-    for (String sql : new String[] {"SELECT MAX(id) FROM events", "SELECT MIN(id) AS uncached FROM events"}) {
-      assertThat(client.sql(sql, Map.of("minCommit", 1L << 60, "timeout", 200)).status()).isEqualTo(504);
+    for (String sql :
+        new String[] {"SELECT MAX(id) FROM events", "SELECT MIN(id) AS uncached FROM events"}) {
+      assertThat(client.sql(sql, Map.of("minCommit", 1L << 60, "timeout", 200)).status())
+          .isEqualTo(504);
       CompletableFuture<Reply> waiting =
-          CompletableFuture.supplyAsync(() -> client.sql(sql, Map.of("minCommit", 1L << 60, "sqlQueryId", "slow")));
-      Processes.await("the query to be cancellable", PATIENCE, () -> client.send("DELETE", "/druid/v2/sql/slow", "").status() == 202);
+          CompletableFuture.supplyAsync(
+              () -> client.sql(sql, Map.of("minCommit", 1L << 60, "sqlQueryId", "slow")));
+      Processes.await(
+          "the query to be cancellable",
+          PATIENCE,
+          () -> client.send("DELETE", "/druid/v2/sql/slow", "").status() == 202);
       assertThat(waiting.join().json().path("error").asString()).isEqualTo("Query cancelled");
       assertThat(client.send("DELETE", "/druid/v2/sql/slow", "").status()).isEqualTo(404);
     }
@@ -93,7 +106,12 @@ class SqlApiTest extends OnEventsCluster {
     long commit = client.append("dense", "{\"ts\": 5, \"k\": 1, \"n\": 2}\n".repeat(5000));
     client.awaitJob(client.compact("dense", new Interval(0, Events.HOUR)), PATIENCE);
     JsonNode plan =
-        Mappers.JSON.readTree(client.rows("EXPLAIN PLAN FOR SELECT SUM(n) FROM dense WHERE k = '1'").get(0).path("PLAN").asString());
+        Mappers.JSON.readTree(
+            client
+                .rows("EXPLAIN PLAN FOR SELECT SUM(n) FROM dense WHERE k = '1'")
+                .get(0)
+                .path("PLAN")
+                .asString());
     assertThat(plan.path("commit").asLong()).isGreaterThan(commit);
     assertThat(plan.path("stages").get(0).asString()).isEqualTo("SELECT SUM(n) WHERE k = 1");
     assertThat(plan.path("nodes").toString()).contains(cluster.nodes("store").getFirst().name());
@@ -102,11 +120,22 @@ class SqlApiTest extends OnEventsCluster {
 
   @Test
   void describesTablesSegmentsAndServers() {
-    assertThat(client.rows("SELECT COUNT(*) > 0 AS exists_ FROM INFORMATION_SCHEMA.TABLES WHERE TABLE_NAME = 'events'"))
+    assertThat(
+            client.rows(
+                "SELECT COUNT(*) > 0 AS exists_ FROM INFORMATION_SCHEMA.TABLES WHERE TABLE_NAME = 'events'"))
         .hasToString("[{\"exists_\":true}]");
-    assertThat(client.rows("SELECT JDBC_TYPE FROM INFORMATION_SCHEMA.COLUMNS WHERE TABLE_NAME = 'events' AND TABLE_SCHEMA = 'druid'").findValues("JDBC_TYPE"))
+    assertThat(
+            client
+                .rows(
+                    "SELECT JDBC_TYPE FROM INFORMATION_SCHEMA.COLUMNS WHERE TABLE_NAME = 'events' AND TABLE_SCHEMA = 'druid'")
+                .findValues("JDBC_TYPE"))
         .hasToString("[93, -5, -5, -5, 8, 12, 12, 16]");
-    assertThat(client.rows("SELECT SUM(num_rows) AS n FROM sys.segments WHERE datasource = 'events'").get(0).path("n").asInt())
+    assertThat(
+            client
+                .rows("SELECT SUM(num_rows) AS n FROM sys.segments WHERE datasource = 'events'")
+                .get(0)
+                .path("n")
+                .asInt())
         .isEqualTo(ROWS.size());
     assertThat(client.rows("SELECT server_type FROM sys.servers").findValuesAsString("server_type"))
         .contains("router", "store", "writer", "worker");
@@ -114,13 +143,16 @@ class SqlApiTest extends OnEventsCluster {
 
   @Test
   void aReplaceIsAJobAndACachedQuerySeesAnAddedColumn() {
-    String table = "{\"time\": {\"field\": \"ts\", \"format\": \"millis\"}, \"columns\": [{\"name\": \"a\", \"type\": \"long\"}%s]}";
+    String table =
+        "{\"time\": {\"field\": \"ts\", \"format\": \"millis\"}, \"columns\": [{\"name\": \"a\", \"type\": \"long\"}%s]}";
     client.putTable("small", table.formatted(""));
     client.append("small", "{\"ts\": 0, \"a\": 2}");
-    assertThat(client.rows("SELECT * FROM small").get(0).propertyNames()).containsExactly("__time", "a");
+    assertThat(client.rows("SELECT * FROM small").get(0).propertyNames())
+        .containsExactly("__time", "a");
     client.putTable("small", table.formatted(", {\"name\": \"b\", \"type\": \"string\"}"));
 
-    String sql = "REPLACE INTO small OVERWRITE ALL SELECT __time, a * 2 AS a, 'new' AS b FROM small";
+    String sql =
+        "REPLACE INTO small OVERWRITE ALL SELECT __time, a * 2 AS a, 'new' AS b FROM small";
     String job = client.replace(sql, "once");
     assertThat(client.replace(sql, "once")).isEqualTo(job);
     JsonNode ended = client.awaitJob(job, PATIENCE);

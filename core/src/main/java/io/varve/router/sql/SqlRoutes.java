@@ -27,6 +27,7 @@ public final class SqlRoutes {
       NodeContext node, QueryRunner runner, TimelineFeed feed, Metadata metadata) {
     Executor pool = pool();
     SqlService service = new SqlService(runner, feed, pool);
+    service.warmUp();
     QueryMetrics metrics = new QueryMetrics(node.metrics(), service);
     QueryEndpoint queries = new QueryEndpoint(service, metrics, pool);
     TaskEndpoint tasks = new TaskEndpoint(metadata, feed, pool);

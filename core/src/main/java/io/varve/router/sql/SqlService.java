@@ -19,9 +19,11 @@ import io.varve.segment.RowBatch;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans and runs queries. One whose plan is cached and has a single stage stays on I/O threads from
@@ -49,10 +51,24 @@ final class SqlService {
     PlannedQuery known =
         serving == null ? null : planner.cached(execution.query, schemasOf(serving));
     (known == null ? planMisses : planHits).increment();
-    if (known != null && known.source() instanceof Source.Table) {
+    if (known != null && known.source() instanceof Source.Table && suffices(serving, options)) {
       return new TableQuery(execution, known).run();
     }
     return snapshot(options).thenComposeAsync(timeline -> planAndRun(execution, timeline), pool);
+  }
+
+  private static boolean suffices(@Nullable Timeline serving, QueryOptions options) {
+    return serving != null && serving.commit() >= options.minCommit();
+  }
+
+  /** Loads Calcite and the binder, which would otherwise hold up a new router's first queries. */
+  void warmUp() {
+    String sql =
+        "SELECT TIME_FLOOR(MILLIS_TO_TIMESTAMP(size), 'P1D'), SUM(num_rows) FROM sys.segments"
+            + " WHERE datasource = '' AND size >= 0 GROUP BY 1 ORDER BY 2 DESC LIMIT 1";
+    Lexed query = Lexed.of(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0));
+    Execution execution = new Execution(query, QueryOptions.within(Duration.ofMinutes(1)));
+    pool.execute(() -> planAndRun(execution, Timeline.EMPTY).join());
   }
 
   /** Plans without running. */
@@ -63,13 +79,18 @@ final class SqlService {
 
   private CompletableFuture<Timeline> snapshot(QueryOptions options) {
     Timeline serving = runner.serving();
-    if (serving != null && serving.commit() >= options.minCommit()) {
+    if (serving != null && suffices(serving, options)) {
       return CompletableFuture.completedFuture(serving);
     }
     CompletableFuture<Timeline> arrival =
         feed.await(options.minCommit(), options.timeout())
             .thenCompose(timeline -> runner.observe(timeline.commit()).thenApply(_ -> timeline));
-    var _ = options.cancellation().thenRun(() -> arrival.completeExceptionally(new VarveException(ErrorCode.CANCELLED, "The query was cancelled")));
+    var _ =
+        options
+            .cancellation()
+            .thenRun(() ->
+                arrival.completeExceptionally(
+                    new VarveException(ErrorCode.CANCELLED, "The query was cancelled")));
     return arrival;
   }
 

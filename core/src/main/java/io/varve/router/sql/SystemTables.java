@@ -13,7 +13,6 @@ import io.varve.timeline.Job;
 import io.varve.timeline.Node;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
-import java.net.URI;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -146,8 +145,7 @@ final class SystemTables {
     return new SystemTable<Node>(SYS, "servers", timeline -> timeline.nodes().stream())
         .text("server", Node::name)
         .text("server_type", Node::role)
-        .text("host", node -> URI.create(node.http()).getHost())
-        .text("url", Node::http)
+        .text("address", Node::http)
         .number("is_draining", Node::draining);
   }
 

@@ -18,87 +18,102 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** What is Druid's own in the dialect, and so can't be compared with DuckDB; and what is refused. */
+/**
+ * What is Druid's own in the dialect, and so can't be compared with DuckDB; and what is refused.
+ */
 class DialectTest {
   @ParameterizedTest
-  @CsvSource(delimiterString = "=>", quoteCharacter = '~', textBlock = """
-      CURRENT_TIMESTAMP - INTERVAL '1' DAY => 2027-01-04T14:30:00Z
-      INTERVAL '1:30' HOUR TO MINUTE + current_date => 2027-01-05T06:30:00Z
-      CURRENT_DATE - 2 * INTERVAL '1-1' YEAR TO MONTH => 2024-11-05T05:00:00Z
-      CURRENT_TIMESTAMP + INTERVAL -'1.5' SECOND => 2027-01-05T14:29:58.500Z
-      CURRENT_TIMESTAMP - INTERVAL 2 WEEK => 2026-12-22T14:30:00Z
-      TIMESTAMP '2026-03-07 12:00:00' + INTERVAL '1' DAY => 2026-03-08T17:00:00Z
-      TIME_SHIFT(TIMESTAMP '2026-03-07 12:00:00', 'P1D', 1) => 2026-03-08T16:00:00Z
-      TIMESTAMPADD(QUARTER, 1, DATE '2026-01-31') => 2026-04-30T04:00:00Z
-      TIMESTAMPDIFF(MONTH, DATE '2026-01-15', DATE '2026-04-14') => 2
-      TIME_PARSE('2026-01-01T00:00:00') => 2026-01-01T05:00:00Z
-      TIME_PARSE('2026-01-01T00:00:00.123456+0530') => 2025-12-31T18:30:00.123Z
-      TIME_PARSE('05/01/27 3 pm', 'dd/MM/yy h a', 'UTC') => 2027-01-05T15:00:00Z
-      TIME_PARSE('2027-01', 'YYYY-MM') => 2027-01-01T05:00:00Z
-      TIME_PARSE('30/02/2027', 'dd/MM/yyyy') => null
-      TIME_PARSE('soon') => null
-      TIME_FORMAT(CURRENT_TIMESTAMP) => 2027-01-05T09:30:00.000-05:00
-      TIME_FORMAT(DATE '2027-01-01', 'xxxx-''W''ww-e YYYY Z') => 2026-W53-5 2027 -0500
-      TIME_FLOOR(CURRENT_TIMESTAMP, 'PT1H', TIMESTAMP '2000-01-01 00:10:00') => 2027-01-05T14:10:00Z
-      TIME_CEIL(CURRENT_TIMESTAMP, 'PT30M') => 2027-01-05T14:30:00Z
-      TIME_CEIL(CURRENT_TIMESTAMP, 'PT1H', TIMESTAMP '2000-01-01 00:10:00') => 2027-01-05T15:10:00Z
-      DATE_TRUNC('decade', CURRENT_TIMESTAMP) => 2020-01-01T05:00:00Z
-      EXTRACT(DOW FROM DATE '2027-01-10') => 7
-      EXTRACT(EPOCH FROM MILLIS_TO_TIMESTAMP(2500)) => 2
-      HOUR(CURRENT_TIMESTAMP) => 9
-      -7 / 2 => -3
-      -9223372036854775808 => -9223372036854775808
-      1e2 + .5 => 100.5
-      '4' + 1 => 5.0
-      ROUND(2.675, 2) => 2.68
-      ROUND(1250, -2) => 1300
-      DIV(7.9, 2) => 3
-      GREATEST(NULL, 2, 2.5) => 2.5
-      PARSE_LONG('0xff', 16) => 255
-      BITWISE_AND(12, 10) => 8
-      CAST('x' AS BIGINT) => null
-      CAST(1 AS BOOLEAN) => true
-      CONCAT('a', NULL) => null
-      'n' || 1 => n1
-      U&'caf\\00e9' => café
-      'it''s -- /* not a comment' => it's -- /* not a comment
-      1 /* 2 */ + 3 -- 4 => 4
-      ICONTAINS_STRING('Varve', 'ARV') => true
-      REGEXP_LIKE('varve', 'r.e$') => true
-      CASE WHEN 0 = 0 THEN 1 ELSE 1 / 0 END => 1
-      NULL = NULL => null
-      """)
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          CURRENT_TIMESTAMP - INTERVAL '1' DAY => 2027-01-04T14:30:00Z
+          INTERVAL '1:30' HOUR TO MINUTE + current_date => 2027-01-05T06:30:00Z
+          CURRENT_DATE - 2 * INTERVAL '1-1' YEAR TO MONTH => 2024-11-05T05:00:00Z
+          CURRENT_TIMESTAMP + INTERVAL -'1.5' SECOND => 2027-01-05T14:29:58.500Z
+          CURRENT_TIMESTAMP - INTERVAL 2 WEEK => 2026-12-22T14:30:00Z
+          TIMESTAMP '2026-03-07 12:00:00' + INTERVAL '1' DAY => 2026-03-08T17:00:00Z
+          TIME_SHIFT(TIMESTAMP '2026-03-07 12:00:00', 'P1D', 1) => 2026-03-08T16:00:00Z
+          TIMESTAMPADD(QUARTER, 1, DATE '2026-01-31') => 2026-04-30T04:00:00Z
+          TIMESTAMPDIFF(MONTH, DATE '2026-01-15', DATE '2026-04-14') => 2
+          TIME_PARSE('2026-01-01T00:00:00') => 2026-01-01T05:00:00Z
+          TIME_PARSE('2026-01-01T00:00:00.123456+0530') => 2025-12-31T18:30:00.123Z
+          TIME_PARSE('05/01/27 3 pm', 'dd/MM/yy h a', 'UTC') => 2027-01-05T15:00:00Z
+          TIME_PARSE('2027-01', 'YYYY-MM') => 2027-01-01T05:00:00Z
+          TIME_PARSE('30/02/2027', 'dd/MM/yyyy') => null
+          TIME_PARSE('soon') => null
+          TIME_FORMAT(CURRENT_TIMESTAMP) => 2027-01-05T09:30:00.000-05:00
+          TIME_FORMAT(DATE '2027-01-01', 'xxxx-''W''ww-e YYYY Z') => 2026-W53-5 2027 -0500
+          TIME_FLOOR(CURRENT_TIMESTAMP, 'PT1H', TIMESTAMP '2000-01-01 00:10:00') => 2027-01-05T14:10:00Z
+          TIME_CEIL(CURRENT_TIMESTAMP, 'PT30M') => 2027-01-05T14:30:00Z
+          TIME_CEIL(CURRENT_TIMESTAMP, 'PT1H', TIMESTAMP '2000-01-01 00:10:00') => 2027-01-05T15:10:00Z
+          DATE_TRUNC('decade', CURRENT_TIMESTAMP) => 2020-01-01T05:00:00Z
+          EXTRACT(DOW FROM DATE '2027-01-10') => 7
+          EXTRACT(EPOCH FROM MILLIS_TO_TIMESTAMP(2500)) => 2
+          HOUR(CURRENT_TIMESTAMP) => 9
+          -7 / 2 => -3
+          -9223372036854775808 => -9223372036854775808
+          1e2 + .5 => 100.5
+          '4' + 1 => 5.0
+          ROUND(2.675, 2) => 2.68
+          ROUND(1250, -2) => 1300
+          DIV(7.9, 2) => 3
+          GREATEST(NULL, 2, 2.5) => 2.5
+          PARSE_LONG('0xff', 16) => 255
+          BITWISE_AND(12, 10) => 8
+          CAST('x' AS BIGINT) => null
+          CAST(1 AS BOOLEAN) => true
+          CONCAT('a', NULL) => null
+          'n' || 1 => n1
+          U&'caf\\00e9' => café
+          'it''s -- /* not a comment' => it's -- /* not a comment
+          1 /* 2 */ + 3 -- 4 => 4
+          ICONTAINS_STRING('Varve', 'ARV') => true
+          REGEXP_LIKE('varve', 'r.e$') => true
+          CASE WHEN 0 = 0 THEN 1 ELSE 1 / 0 END => 1
+          NULL = NULL => null
+          """)
   void evaluatesInNewYork(String expression, String expected) {
-    Lexed query = Lexed.of(new SqlQuery("SELECT " + expression, List.of(), "America/New_York", SampleSql.NOW));
+    Lexed query =
+        Lexed.of(
+            new SqlQuery("SELECT " + expression, List.of(), "America/New_York", SampleSql.NOW));
     PlannedQuery plan = new SqlPlanner().plan(query, SampleSql.SCHEMAS);
     Object value = run(plan).getFirst().getFirst();
     boolean time = value != null && plan.columns().getFirst().type() == ColumnType.TIMESTAMP;
-    assertThat(String.valueOf(time ? Instant.ofEpochMilli((Long) value) : value)).isEqualTo(expected);
+    assertThat(String.valueOf(time ? Instant.ofEpochMilli((Long) value) : value))
+        .isEqualTo(expected);
   }
 
   @ParameterizedTest
-  @CsvSource(delimiterString = "=>", quoteCharacter = '~', textBlock = """
-      SELECT COUNT(*) FROM t WHERE k = '1' AND __time >= '2027-01-05 12:00' => [[2]]
-      SELECT COUNT(*) FROM t WHERE k = 'All' => [[0]]
-      SELECT COUNT(1) FROM "druid"."t" WHERE druid.t.k IN ('0', 2.0); => [[8]]
-      SELECT UPPER(s) AS s, COUNT(*) FROM t GROUP BY s ORDER BY s => [[null, 1], [A, 5], [B, 6]]
-      SELECT k, SUM(x) AS x FROM t GROUP BY k HAVING x > 10 AND SUM(x) < 12 => [[1, 11.0]]
-      SELECT k + 1 AS j FROM t GROUP BY j * 2, j ORDER BY SUM(x) DESC LIMIT 1 => [[3]]
-      SELECT DISTINCT COUNT(*) FROM t GROUP BY k => [[4]]
-      SELECT 7 FROM t GROUP BY () => [[7]]
-      SELECT k FROM t WHERE FALSE GROUP BY k => []
-      SELECT x FROM t ORDER BY __time DESC OFFSET 1 ROWS FETCH FIRST 2 ROWS ONLY => [[5.0], [4.5]]
-      (SELECT x FROM t ORDER BY x LIMIT 2) ORDER BY x DESC => [[0.5], [0.0]]
-      SELECT MAX(y) FROM (SELECT x FROM t ORDER BY x LIMIT 3) AS few (y) => [[1.0]]
-      WITH a (n) AS (SELECT k FROM t), t AS (SELECT n * 2 AS n FROM a) SELECT SUM(n) FROM t => [[24]]
-      """)
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT COUNT(*) FROM t WHERE k = '1' AND __time >= '2027-01-05 12:00' => [[2]]
+          SELECT COUNT(*) FROM t WHERE k = 'All' => [[0]]
+          SELECT COUNT(1) FROM "druid"."t" WHERE druid.t.k IN ('0', 2.0); => [[8]]
+          SELECT UPPER(s) AS s, COUNT(*) FROM t GROUP BY s ORDER BY s => [[null, 1], [A, 5], [B, 6]]
+          SELECT k, SUM(x) AS x FROM t GROUP BY k HAVING x > 10 AND SUM(x) < 12 => [[1, 11.0]]
+          SELECT k + 1 AS j FROM t GROUP BY j * 2, j ORDER BY SUM(x) DESC LIMIT 1 => [[3]]
+          SELECT DISTINCT COUNT(*) FROM t GROUP BY k => [[4]]
+          SELECT 7 FROM t GROUP BY () => [[7]]
+          SELECT k FROM t WHERE FALSE GROUP BY k => []
+          SELECT x FROM t ORDER BY __time DESC OFFSET 1 ROWS FETCH FIRST 2 ROWS ONLY => [[5.0], [4.5]]
+          (SELECT x FROM t ORDER BY x LIMIT 2) ORDER BY x DESC => [[0.5], [0.0]]
+          SELECT MAX(y) FROM (SELECT x FROM t ORDER BY x LIMIT 3) AS few (y) => [[1.0]]
+          WITH a (n) AS (SELECT k FROM t), t AS (SELECT n * 2 AS n FROM a) SELECT SUM(n) FROM t => [[24]]
+          """)
   void answers(String sql, String expected) {
     assertThat(run(sql)).hasToString(expected);
   }
 
   @Test
   void namesOutputsAsDruidDoes() {
-    assertThat(SampleSql.plan(new SqlPlanner(), "SELECT t.k, 1, x AS \"A \"\"b\"\" 7\", t.* FROM t").columns())
+    assertThat(
+            SampleSql.plan(new SqlPlanner(), "SELECT t.k, 1, x AS \"A \"\"b\"\" 7\", t.* FROM t")
+                .columns())
         .extracting(Column::name)
         .containsExactly("k", "EXPR$1", "A \"b\" 7", "__time", "k", "s", "x");
   }
@@ -109,60 +124,69 @@ class DialectTest {
     assertThat(
             run(
                 "SELECT TIME_FLOOR(__time, ?), COUNT(*), '?' FROM t WHERE k = ? AND (? IS NULL) GROUP BY TIME_FLOOR(__time, ?) ORDER BY ?, 1 LIMIT ?",
-                period, Value.ofLong(1), Value.nullOf(ColumnType.LONG), period, Value.ofLong(99), Value.ofLong(1)))
+                period,
+                Value.ofLong(1),
+                Value.nullOf(ColumnType.LONG),
+                period,
+                Value.ofLong(99),
+                Value.ofLong(1)))
         .containsExactly(List.of(SampleSql.START, 2L, "?"));
   }
 
   @ParameterizedTest
-  @CsvSource(delimiterString = "=>", quoteCharacter = '~', textBlock = """
-      SELECT * FROM t JOIN t u ON t.k = u.k => SQL_UNSUPPORTED => JOIN
-      SELECT * FROM t, t u => SQL_UNSUPPORTED => JOIN
-      SELECT k FROM t UNION ALL SELECT k FROM t => SQL_UNSUPPORTED => UNION ALL
-      SELECT SUM(x) OVER (ORDER BY k) FROM t => SQL_UNSUPPORTED => window function
-      SELECT k FROM t GROUP BY ROLLUP (k) => SQL_UNSUPPORTED => ROLLUP
-      SELECT k FROM t GROUP BY GROUPING SETS ((k), ()) => SQL_UNSUPPORTED => GROUPING SETS
-      SELECT k FROM t WHERE k IN (SELECT k FROM t) => SQL_UNSUPPORTED => subquery
-      SELECT (SELECT 1) => SQL_UNSUPPORTED => subquery
-      SELECT * FROM (VALUES (1)) => SQL_UNSUPPORTED => VALUES
-      SELECT JSON_VALUE(s, '$.a') FROM t => SQL_UNSUPPORTED => JSON_VALUE
-      SELECT LATEST(x) FILTER (WHERE k = 1) FROM t => SQL_UNSUPPORTED => LATEST
-      SELECT "$WHOLE"('1') => SQL_UNSUPPORTED => $WHOLE
-      SELECT CAST(k AS TIME) FROM t => SQL_UNSUPPORTED => TIME
-      SELECT INTERVAL '1' DAY => SQL_UNSUPPORTED => INTERVAL
-      WITH RECURSIVE a AS (SELECT 1) SELECT * FROM a => SQL_UNSUPPORTED => RECURSIVE
-      insert into t select * from t => SQL_UNSUPPORTED => INSERT
-      REPLACE INTO t OVERWRITE ALL SELECT * FROM t => SQL_INVALID => /v1/sql/task
-      SELECT * FROM u => SQL_INVALID => Table u not found
-      SELECT K FROM t => SQL_INVALID => did you mean k?
-      SELECT u.k FROM t => SQL_INVALID => Table u is not in the FROM clause
-      SELECT s, SUM(x) FROM t GROUP BY k => SQL_INVALID => Column s must be in GROUP BY
-      SELECT DISTINCT s FROM t ORDER BY k => SQL_INVALID => Column k in ORDER BY
-      SELECT k FROM t WHERE SUM(x) > 1 => SQL_INVALID => cannot stand in WHERE
-      SELECT SUM(MAX(x)) FROM t => SQL_INVALID => another aggregate
-      SELECT SUM(x) FROM t GROUP BY 1 => SQL_INVALID => GROUP BY cannot hold an aggregate
-      SELECT k FROM t ORDER BY 2 => SQL_INVALID => not a position
-      SELECT k FROM t WHERE k => SQL_INVALID => needs a condition
-      SELECT k FROM t WHERE k < '1.5' => SQL_INVALID => without quotes
-      SELECT k FROM t WHERE __time > 'yesterday' => SQL_INVALID => 'yesterday' is not a time
-      SELECT __time + 1 FROM t => SQL_INVALID => INTERVAL
-      SELECT TIME_FLOOR(__time, 'hour') FROM t => SQL_INVALID => 'hour'
-      SELECT TIME_FLOOR(__time, s) FROM t => SQL_INVALID => must be a constant
-      SELECT TIME_EXTRACT(__time, 'DAY', 'Mars/Olympus') FROM t => SQL_INVALID => Mars/Olympus
-      SELECT TIME_FORMAT(__time, 'qq') FROM t WHERE FALSE => SQL_INVALID => unknown letter q
-      SELECT UPPER(s, s) FROM t => SQL_INVALID => takes 1
-      SELECT APPROX_QUANTILE_DS(x, 50) FROM t => SQL_INVALID => from 0 to 1
-      SELECT ? => SQL_INVALID => 1 question marks, but 0 parameters
-      SELECT 'long text', COUNT(*) AS count FROM t => SQL_SYNTAX => write "count"
-      SELECT 123456789, k k k FROM t => SQL_SYNTAX => column 23, near "k FROM t"
-      SELECT COUNT(k -- ) => SQL_SYNTAX => ends too soon
-      SELECT 'a => SQL_SYNTAX => closing '
-      SELECT 1; SELECT 2 => SQL_SYNTAX => column 9
-      SELECT 9223372036854775808 => SQL_SYNTAX => too big
-      ; => SQL_SYNTAX => expected a query
-      SELECT 9223372036854775807 + k FROM t => ARITHMETIC => verflow
-      SELECT REPEAT(s, 1000000000) FROM t => TOO_LARGE => REPEAT
-      SELECT REGEXP_LIKE(REPEAT('a', 60), '(.*a){25}b') => TOO_LARGE => backtracks
-      """)
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT * FROM t JOIN t u ON t.k = u.k => SQL_UNSUPPORTED => JOIN
+          SELECT * FROM t, t u => SQL_UNSUPPORTED => JOIN
+          SELECT k FROM t UNION ALL SELECT k FROM t => SQL_UNSUPPORTED => UNION ALL
+          SELECT SUM(x) OVER (ORDER BY k) FROM t => SQL_UNSUPPORTED => window function
+          SELECT k FROM t GROUP BY ROLLUP (k) => SQL_UNSUPPORTED => ROLLUP
+          SELECT k FROM t GROUP BY GROUPING SETS ((k), ()) => SQL_UNSUPPORTED => GROUPING SETS
+          SELECT k FROM t WHERE k IN (SELECT k FROM t) => SQL_UNSUPPORTED => subquery
+          SELECT (SELECT 1) => SQL_UNSUPPORTED => subquery
+          SELECT * FROM (VALUES (1)) => SQL_UNSUPPORTED => VALUES
+          SELECT JSON_VALUE(s, '$.a') FROM t => SQL_UNSUPPORTED => JSON_VALUE
+          SELECT LATEST(x) FILTER (WHERE k = 1) FROM t => SQL_UNSUPPORTED => LATEST
+          SELECT "$WHOLE"('1') => SQL_UNSUPPORTED => $WHOLE
+          SELECT CAST(k AS TIME) FROM t => SQL_UNSUPPORTED => TIME
+          SELECT INTERVAL '1' DAY => SQL_UNSUPPORTED => INTERVAL
+          WITH RECURSIVE a AS (SELECT 1) SELECT * FROM a => SQL_UNSUPPORTED => RECURSIVE
+          insert into t select * from t => SQL_UNSUPPORTED => INSERT
+          REPLACE INTO t OVERWRITE ALL SELECT * FROM t => SQL_INVALID => /v1/sql/task
+          SELECT * FROM u => SQL_INVALID => Table u not found
+          SELECT K FROM t => SQL_INVALID => did you mean k?
+          SELECT u.k FROM t => SQL_INVALID => Table u is not in the FROM clause
+          SELECT s, SUM(x) FROM t GROUP BY k => SQL_INVALID => Column s must be in GROUP BY
+          SELECT DISTINCT s FROM t ORDER BY k => SQL_INVALID => Column k in ORDER BY
+          SELECT k FROM t WHERE SUM(x) > 1 => SQL_INVALID => cannot stand in WHERE
+          SELECT SUM(MAX(x)) FROM t => SQL_INVALID => another aggregate
+          SELECT SUM(x) FROM t GROUP BY 1 => SQL_INVALID => GROUP BY cannot hold an aggregate
+          SELECT k FROM t ORDER BY 2 => SQL_INVALID => not a position
+          SELECT k FROM t WHERE k => SQL_INVALID => needs a condition
+          SELECT k FROM t WHERE k < '1.5' => SQL_INVALID => without quotes
+          SELECT k FROM t WHERE __time > 'yesterday' => SQL_INVALID => 'yesterday' is not a time
+          SELECT __time + 1 FROM t => SQL_INVALID => INTERVAL
+          SELECT TIME_FLOOR(__time, 'hour') FROM t => SQL_INVALID => 'hour'
+          SELECT TIME_FLOOR(__time, s) FROM t => SQL_INVALID => must be a constant
+          SELECT TIME_EXTRACT(__time, 'DAY', 'Mars/Olympus') FROM t => SQL_INVALID => Mars/Olympus
+          SELECT TIME_FORMAT(__time, 'qq') FROM t WHERE FALSE => SQL_INVALID => unknown letter q
+          SELECT UPPER(s, s) FROM t => SQL_INVALID => takes 1
+          SELECT APPROX_QUANTILE_DS(x, 50) FROM t => SQL_INVALID => from 0 to 1
+          SELECT ? => SQL_INVALID => 1 question marks, but 0 parameters
+          SELECT 'long text', COUNT(*) AS count FROM t => SQL_SYNTAX => write "count"
+          SELECT 123456789, k k k FROM t => SQL_SYNTAX => column 23, near "k FROM t"
+          SELECT COUNT(k -- ) => SQL_SYNTAX => ends too soon
+          SELECT 'a => SQL_SYNTAX => closing '
+          SELECT 1; SELECT 2 => SQL_SYNTAX => column 9
+          SELECT 9223372036854775808 => SQL_SYNTAX => too big
+          ; => SQL_SYNTAX => expected a query
+          SELECT 9223372036854775807 + k FROM t => ARITHMETIC => verflow
+          SELECT REPEAT(s, 1000000000) FROM t => TOO_LARGE => REPEAT
+          SELECT REGEXP_LIKE(REPEAT('a', 60), '(.*a){25}b') => TOO_LARGE => backtracks
+          """)
   void refusesAndNamesTheCause(String sql, ErrorCode code, String cause) {
     assertThatThrownBy(() -> run(sql))
         .hasMessageContaining(cause)
@@ -182,7 +206,11 @@ class DialectTest {
         "SELECT k" + "+k".repeat(100_000) + " FROM t",
         "SELECT k" + "+k".repeat(200) + " FROM t",
         "SELECT " + "NULLIF(".repeat(40) + "k" + ", 1)".repeat(40) + " FROM t",
-        "SELECT " + "CASE ".repeat(30) + "k" + " WHEN 1 THEN 1 WHEN 2 THEN 2 END".repeat(30) + " FROM t",
+        "SELECT "
+            + "CASE ".repeat(30)
+            + "k"
+            + " WHEN 1 THEN 1 WHEN 2 THEN 2 END".repeat(30)
+            + " FROM t",
         "SELECT k" + ",k".repeat(5000) + " FROM t",
         "SELECT * FROM " + "(SELECT * FROM ".repeat(40) + "t" + " LIMIT 5)".repeat(40),
         doubling + "t" + ")".repeat(25));
@@ -193,12 +221,15 @@ class DialectTest {
   void refusesWhatIsPastALimit(String sql) {
     assertThatThrownBy(() -> run(sql))
         .hasMessageContaining("past the limit of")
-        .isInstanceOfSatisfying(VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_LARGE));
+        .isInstanceOfSatisfying(
+            VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_LARGE));
   }
 
   @Test
   void takesLongListsOfChoices() {
-    assertThat(run("SELECT COUNT(*) FROM t WHERE k IN (2" + ",7".repeat(20_000) + ")")).hasToString("[[4]]");
-    assertThat(run("SELECT COUNT(*) FROM t WHERE k = 2" + " OR k = 7".repeat(1000))).hasToString("[[4]]");
+    assertThat(run("SELECT COUNT(*) FROM t WHERE k IN (2" + ",7".repeat(20_000) + ")"))
+        .hasToString("[[4]]");
+    assertThat(run("SELECT COUNT(*) FROM t WHERE k = 2" + " OR k = 7".repeat(1000)))
+        .hasToString("[[4]]");
   }
 }

@@ -32,10 +32,15 @@ class PlanCacheTest {
         "SELECT TIME_FLOOR(__time, 'P1D', NULL, '%s'), SUM(x) FILTER (WHERE s = 'v%d') FROM t"
             + " WHERE k = %d AND __time >= MILLIS_TO_TIMESTAMP(%d) GROUP BY 1 ORDER BY 1 LIMIT 10";
     List<String> zones = List.of("UTC", "Europe/Berlin", "Asia/Kolkata");
-    List<Select> first = zones.stream().map(zone -> plan(planner, form.formatted(zone, 1, 1, 1)).stages().getFirst()).toList();
+    List<Select> first =
+        zones.stream()
+            .map(zone -> plan(planner, form.formatted(zone, 1, 1, 1)).stages().getFirst())
+            .toList();
     assertThat(first).doesNotHaveDuplicates();
     for (int i = 0; i < 30; i++) {
-      PlannedQuery again = planner.cached(Lexed.of(query(form.formatted(zones.get(i % 3), i, i, START + i))), SCHEMAS);
+      PlannedQuery again =
+          planner.cached(
+              Lexed.of(query(form.formatted(zones.get(i % 3), i, i, START + i))), SCHEMAS);
       assertThat(again.stages().getFirst()).isSameAs(first.get(i % 3));
     }
   }
@@ -44,7 +49,8 @@ class PlanCacheTest {
   void aKeyMatchesASelectItemOnlyWhileTheirLiteralsAreEqual() {
     String form = "SELECT k + %d FROM t GROUP BY k + %d ORDER BY 1";
     assertThat(run(plan(planner, form.formatted(1, 1)))).hasToString("[[1], [2], [3]]");
-    assertThat(run(planner.cached(Lexed.of(query(form.formatted(5, 5))), SCHEMAS))).hasToString("[[5], [6], [7]]");
+    assertThat(run(planner.cached(Lexed.of(query(form.formatted(5, 5))), SCHEMAS)))
+        .hasToString("[[5], [6], [7]]");
     assertThatThrownBy(() -> plan(planner, form.formatted(1, 2))).hasMessageContaining("GROUP BY");
   }
 
@@ -75,7 +81,8 @@ class PlanCacheTest {
         "TIME_FLOOR(__time, 'PT1H') BETWEEN '2027-01-05 09:01' AND '2027-01-05 10:01'"
       })
   void anySpellingOfARangeReachesTheEngineAsPlainComparisons(String range) {
-    PlannedQuery plan = plan(planner, "SELECT COUNT(*) FROM (SELECT * FROM t WHERE k = '2') WHERE " + range);
+    PlannedQuery plan =
+        plan(planner, "SELECT COUNT(*) FROM (SELECT * FROM t WHERE k = '2') WHERE " + range);
     assertThat(plan.stages()).hasSize(1);
     Select select = plan.stages().getFirst();
     assertThat(Exprs.conjuncts(select.filter()))

@@ -16,7 +16,8 @@ class ReplacePlanTest {
   /** As a worker gets it: by way of JSON. */
   private static ReplacePlan plan(String sql, Value... parameters) {
     SqlQuery sent = SqlQuery.fromJson(SampleSql.query(sql, parameters).toJson());
-    return SqlPlanner.planReplace(sent, name -> name.equals("t") || name.equals("my select") ? SCHEMA : null);
+    return SqlPlanner.planReplace(
+        sent, name -> name.equals("t") || name.equals("my select") ? SCHEMA : null);
   }
 
   @Test
@@ -34,31 +35,38 @@ class ReplacePlanTest {
     assertThat(plan.interval()).isEqualTo(new Interval(START, START + 7_200_000));
     assertThat(plan.query().columns()).isEqualTo(SCHEMA.columns());
     assertThat(plan.query().stages()).hasSize(1);
-    assertThat(SampleSql.run(plan.query())).containsExactly(Arrays.asList(START + 2_400_000, null, null, 2.0));
+    assertThat(SampleSql.run(plan.query()))
+        .containsExactly(Arrays.asList(START + 2_400_000, null, null, 2.0));
   }
 
   @Test
   void overwritesAllWithAnAggregate() {
     ReplacePlan plan =
-        plan("REPLACE INTO t OVERWRITE ALL (WITH w AS (SELECT * FROM t) SELECT FLOOR(__time TO DAY) AS __time, COUNT(*) AS k FROM w GROUP BY 1) PARTITIONED BY ALL TIME");
+        plan(
+            "REPLACE INTO t OVERWRITE ALL (WITH w AS (SELECT * FROM t) SELECT FLOOR(__time TO DAY) AS __time, COUNT(*) AS k FROM w GROUP BY 1) PARTITIONED BY ALL TIME");
     assertThat(plan.interval()).isEqualTo(Interval.ALL);
-    assertThat(SampleSql.run(plan.query())).containsExactly(Arrays.asList(START - 36_000_000, 12L, null, null));
+    assertThat(SampleSql.run(plan.query()))
+        .containsExactly(Arrays.asList(START - 36_000_000, 12L, null, null));
   }
 
   @ParameterizedTest
-  @CsvSource(delimiterString = "=>", quoteCharacter = '~', textBlock = """
-      SELECT * FROM t => must be a REPLACE
-      REPLACE INTO t SELECT * FROM t => expected REPLACE INTO table OVERWRITE
-      REPLACE INTO u OVERWRITE ALL SELECT * FROM t => Table u not found
-      REPLACE INTO t OVERWRITE ALL SELECT k FROM t => must give the column __time
-      REPLACE INTO t OVERWRITE ALL SELECT __time, k + 1 FROM t => no column EXPR$1
-      REPLACE INTO t OVERWRITE ALL SELECT *, 1 AS k FROM t => column k twice
-      REPLACE INTO t OVERWRITE ALL SELECT __time, k * 1.1 AS k FROM t => add a CAST
-      REPLACE INTO t OVERWRITE WHERE __time >= '2027-01-05' SELECT * FROM t => a start and a later end
-      REPLACE INTO t OVERWRITE WHERE __time BETWEEN '2027-01-05' AND '2027-01-06' SELECT * FROM t => not whole segment buckets
-      REPLACE INTO t OVERWRITE WHERE __time < '2027' OR __time >= '2028' SELECT * FROM t => one range of __time
-      REPLACE INTO t OVERWRITE WHERE k = 1 SELECT * FROM t => Column k not found
-      """)
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT * FROM t => must be a REPLACE
+          REPLACE INTO t SELECT * FROM t => expected REPLACE INTO table OVERWRITE
+          REPLACE INTO u OVERWRITE ALL SELECT * FROM t => Table u not found
+          REPLACE INTO t OVERWRITE ALL SELECT k FROM t => must give the column __time
+          REPLACE INTO t OVERWRITE ALL SELECT __time, k + 1 FROM t => no column EXPR$1
+          REPLACE INTO t OVERWRITE ALL SELECT *, 1 AS k FROM t => column k twice
+          REPLACE INTO t OVERWRITE ALL SELECT __time, k * 1.1 AS k FROM t => add a CAST
+          REPLACE INTO t OVERWRITE WHERE __time >= '2027-01-05' SELECT * FROM t => a start and a later end
+          REPLACE INTO t OVERWRITE WHERE __time BETWEEN '2027-01-05' AND '2027-01-06' SELECT * FROM t => not whole segment buckets
+          REPLACE INTO t OVERWRITE WHERE __time < '2027' OR __time >= '2028' SELECT * FROM t => one range of __time
+          REPLACE INTO t OVERWRITE WHERE k = 1 SELECT * FROM t => Column k not found
+          """)
   void refusesAndNamesTheCause(String sql, String cause) {
     assertThatThrownBy(() -> plan(sql)).hasMessageContaining(cause);
   }

@@ -20,12 +20,17 @@ final class SampleSql {
   static final TableSchema SCHEMA =
       new TableSchema(
           new TimeSpec("ts", TimeSpec.Format.MILLIS),
-          List.of(Column.TIME, new Column("k", ColumnType.LONG), new Column("s", ColumnType.STRING), new Column("x", ColumnType.DOUBLE)),
+          List.of(
+              Column.TIME,
+              new Column("k", ColumnType.LONG),
+              new Column("s", ColumnType.STRING),
+              new Column("x", ColumnType.DOUBLE)),
           Granularity.HOUR,
           List.of("k"),
           List.of(),
           null);
-  static final Schemas SCHEMAS = table -> table.equals(new Source.Table("t")) ? SCHEMA.columns() : null;
+  static final Schemas SCHEMAS =
+      table -> table.equals(new Source.Table("t")) ? SCHEMA.columns() : null;
 
   private static final RowBatch ROWS = rows();
 
@@ -51,7 +56,8 @@ final class SampleSql {
     RowBatch input = plan.source() instanceof Source.Nothing ? RowBatch.of(1, List.of()) : ROWS;
     RowBatch rows = LocalStages.run(plan, 0, input, Limits.NONE);
     return IntStream.range(0, rows.rows())
-        .mapToObj(row -> IntStream.range(0, rows.width()).mapToObj(column -> rows.value(column, row)).toList())
+        .mapToObj(row ->
+            IntStream.range(0, rows.width()).mapToObj(column -> rows.value(column, row)).toList())
         .toList();
   }
 

@@ -11,15 +11,17 @@ import java.util.Random;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.apache.calcite.sql.SqlCharStringLiteral;
+import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.parser.SqlParseException;
 import org.apache.calcite.sql.parser.SqlParser;
 import org.junit.jupiter.api.Test;
 
-/** Mutated SQL, planned through one long-lived cache and afresh. {@code -Dsql.rounds=N} runs more. */
+/**
+ * Mutated SQL, planned through one long-lived cache and afresh. {@code -Dsql.rounds=N} runs more.
+ */
 class SqlFuzzTest {
   private static final int ROUNDS = Integer.getInteger("sql.rounds", 5_000);
   private static final Pattern TOKEN = Pattern.compile("'[^']*'|[0-9.]+|\\w+|[<>|]+=?|\\S");
@@ -43,7 +45,34 @@ class SqlFuzzTest {
           List.of("'DAY'", "'HOUR'"),
           List.of("'2027-01-05'", "'2027-01-05 11:30'"));
   private static final List<String> STRAYS =
-      List.of("'", "\"", "--", "/*", "*/", "?", ";", "(", ")", ".", "*", "-", "NULL", "TRUE", "U&", "é", "\n", "1e", "9223372036854775807", "ROW", "ARRAY", "[", "]", "=>", "DEFAULT", "ALL", "INTERVAL");
+      List.of(
+          "'",
+          "\"",
+          "--",
+          "/*",
+          "*/",
+          "?",
+          ";",
+          "(",
+          ")",
+          ".",
+          "*",
+          "-",
+          "NULL",
+          "TRUE",
+          "U&",
+          "é",
+          "\n",
+          "1e",
+          "9223372036854775807",
+          "ROW",
+          "ARRAY",
+          "[",
+          "]",
+          "=>",
+          "DEFAULT",
+          "ALL",
+          "INTERVAL");
 
   @Test
   void aCachedPlanAnswersAsAFreshOneAndNoInputCrashes() {
@@ -95,17 +124,22 @@ class SqlFuzzTest {
     return new ArrayList<>(TOKEN.matcher(sql).results().map(MatchResult::group).toList());
   }
 
-  /** Calcite, given the text as it was written, is the judge of where each literal starts and ends. */
+  /**
+   * Calcite, given the text as it was written, is the judge of where each literal starts and ends.
+   */
   @Test
   void theLexerFindsTheLiteralsThatCalciteDoes() throws SqlParseException {
     List<String> pieces = List.of("a", "1", "''", "\"", "--", "/*", "*/", "?", " ", "\\", ",", "é");
-    List<String> numbers = List.of("0", "007", "12.", ".5", "1.25e-2", "3E+4", "9223372036854775807");
-    List<String> gaps = List.of("", " ", "\n\t", " /* 1 ' \" */ ", " -- 2 ' \"\n", " AS \"3 ' \"\"--\"", " x4");
+    List<String> numbers =
+        List.of("0", "007", "12.", ".5", "1.25e-2", "3E+4", "9223372036854775807");
+    List<String> gaps =
+        List.of("", " ", "\n\t", " /* 1 ' \" */ ", " -- 2 ' \"\n", " AS \"3 ' \"\"--\"", " x4");
     Random random = new Random(2);
     for (int round = 0; round < ROUNDS / 10; round++) {
       List<String> items = new ArrayList<>();
       for (int i = 0; i < 4; i++) {
-        String text = "'" + pick(random, pieces) + pick(random, pieces) + pick(random, pieces) + "'";
+        String text =
+            "'" + pick(random, pieces) + pick(random, pieces) + pick(random, pieces) + "'";
         items.add((random.nextBoolean() ? text : pick(random, numbers)) + pick(random, gaps));
       }
       String sql = "SELECT " + String.join(",", items);
@@ -114,7 +148,9 @@ class SqlFuzzTest {
         expected.add(valueOf(SqlUtil.stripAs(item)));
       }
       List<Value> slots = Lexed.of(SampleSql.query(sql)).slots;
-      assertThat(slots.subList(0, slots.size() - 1).stream().map(SqlFuzzTest::asDouble)).as(sql).isEqualTo(expected);
+      assertThat(slots.subList(0, slots.size() - 1).stream().map(SqlFuzzTest::asDouble))
+          .as(sql)
+          .isEqualTo(expected);
     }
   }
 

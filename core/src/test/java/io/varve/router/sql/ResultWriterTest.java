@@ -35,7 +35,10 @@ class ResultWriterTest {
     rows.putString(1, "");
     rows.putDouble(2, Double.NaN);
     rows.endRow();
-    return write(rows.build(), new ResultWriter.Layout(ResultFormat.named(format), header, header, header), ZoneOffset.UTC);
+    return write(
+        rows.build(),
+        new ResultWriter.Layout(ResultFormat.named(format), header, header, header),
+        ZoneOffset.UTC);
   }
 
   private static String write(RowBatch rows, ResultWriter.Layout layout, ZoneId zone) {
@@ -47,7 +50,9 @@ class ResultWriterTest {
     String first = "\"1970-01-01T00:00:00.001Z\",\"a,\\\"\\u005c\",1.5";
     assertThat(write("array", false)).isEqualTo("[[" + first + "],[null,\"\",\"NaN\"]]\n");
     assertThat(write("arrayLines", false)).isEqualTo("[" + first + "]\n[null,\"\",\"NaN\"]\n\n");
-    assertThat(write("object", false)).startsWith("[{\"__time\":\"1970").endsWith("1.5},{\"__time\":null,\"s\":\"\",\"x\":\"NaN\"}]\n");
+    assertThat(write("object", false))
+        .startsWith("[{\"__time\":\"1970")
+        .endsWith("1.5},{\"__time\":null,\"s\":\"\",\"x\":\"NaN\"}]\n");
     assertThat(write("objectLines", true))
         .startsWith("{\"__time\":{\"type\":\"LONG\",\"sqlType\":\"TIMESTAMP\"},\"s\":{")
         .endsWith("1.5}\n{\"__time\":null,\"s\":\"\",\"x\":\"NaN\"}\n\n");
@@ -75,7 +80,9 @@ class ResultWriterTest {
     }
     RowBatch rows = builder.build();
     ZoneId zone = ZoneId.of("America/St_Johns");
-    JsonNode json = Mappers.JSON.readTree(write(rows, new ResultWriter.Layout(ResultFormat.ARRAY, false, false, false), zone));
+    JsonNode json =
+        Mappers.JSON.readTree(
+            write(rows, new ResultWriter.Layout(ResultFormat.ARRAY, false, false, false), zone));
     for (int row = 0; row < rows.rows(); row++) {
       assertThat(OffsetDateTime.parse(json.get(row).get(0).asString()))
           .isEqualTo(OffsetDateTime.ofInstant(Instant.ofEpochMilli(rows.get(0, row)), zone));
@@ -92,6 +99,7 @@ class ResultWriterTest {
       rows.endRow();
     }
     ResultWriter.Layout layout = new ResultWriter.Layout(ResultFormat.CSV, false, false, false);
-    assertThatThrownBy(() -> write(rows.build(), layout, ZoneOffset.UTC)).hasMessageContaining("past the limit");
+    assertThatThrownBy(() -> write(rows.build(), layout, ZoneOffset.UTC))
+        .hasMessageContaining("past the limit");
   }
 }

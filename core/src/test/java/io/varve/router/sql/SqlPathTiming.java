@@ -14,6 +14,7 @@ import io.varve.segment.RowBatchBuilder;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -29,18 +30,35 @@ final class SqlPathTiming {
   private SqlPathTiming() {}
 
   static void main() {
-    timePlans("hit, MILLIS_TO_TIMESTAMP", i -> query(i, "MILLIS_TO_TIMESTAMP(" + (START + i) + ")"));
-    timePlans("hit, TIMESTAMP literal", i -> query(i, "TIMESTAMP '" + Instant.ofEpochMilli(START + i) + "'"));
-    timePlans("hit, CURRENT_TIMESTAMP - INTERVAL", i -> query(i, "CURRENT_TIMESTAMP - INTERVAL '1' DAY"));
+    timePlans(
+        "hit, MILLIS_TO_TIMESTAMP", i -> query(i, "MILLIS_TO_TIMESTAMP(" + (START + i) + ")"));
+    timePlans(
+        "hit, TIMESTAMP literal",
+        i -> query(i, "TIMESTAMP '" + Instant.ofEpochMilli(START + i) + "'"));
+    timePlans(
+        "hit, CURRENT_TIMESTAMP - INTERVAL", i -> query(i, "CURRENT_TIMESTAMP - INTERVAL '1' DAY"));
     SqlQuery sample = query(1, "MILLIS_TO_TIMESTAMP(1)");
-    time("miss: parse and bind", _ -> new SqlPlanner().plan(Lexed.of(sample), SCHEMAS).stages().size());
-    byte[] body = ("{\"query\":\"" + sample.sql() + "\",\"context\":{\"timeout\":5000}}").getBytes(UTF_8);
+    SqlPlanner planner = new SqlPlanner();
+    AtomicLong unique = new AtomicLong();
+    time(
+        "new LIMIT: bind", _ -> plan(planner, sample.sql() + " LIMIT " + unique.incrementAndGet()));
+    time(
+        "new shape: parse and bind",
+        _ -> plan(planner, sample.sql().replace("total", "c" + unique.incrementAndGet())));
+    byte[] body =
+        ("{\"query\":\"" + sample.sql() + "\",\"context\":{\"timeout\":5000}}").getBytes(UTF_8);
     time("read the request", _ -> JsonBody.parse(body, SqlRequest.class).toQuery(0).sql().length());
     RowBatch rows = hourOfMinutes();
     ResultWriter.Layout layout = new ResultWriter.Layout(ResultFormat.OBJECT, false, false, false);
     for (ZoneId zone : List.of(ZoneId.of("Z"), ZoneId.of("America/New_York"))) {
-      time("write 60 rows in " + zone, _ -> ResultWriter.write(COLUMNS, rows, layout, zone).readableBytes());
+      time(
+          "write 60 rows in " + zone,
+          _ -> ResultWriter.write(COLUMNS, rows, layout, zone).readableBytes());
     }
+  }
+
+  private static int plan(SqlPlanner planner, String sql) {
+    return planner.plan(Lexed.of(new SqlQuery(sql, List.of(), "UTC", 0)), SCHEMAS).stages().size();
   }
 
   private static SqlQuery query(int key, String from) {
@@ -67,11 +85,11 @@ final class SqlPathTiming {
     time(name, i -> planner.plan(Lexed.of(queries.get(i)), SCHEMAS).params().values().size());
   }
 
-  /** The best of the rounds that fit in three seconds. */
+  /** The best of the rounds that fit in ten seconds. */
   private static void time(String name, IntUnaryOperator step) {
     long best = Long.MAX_VALUE;
     long sum = 0;
-    for (long end = System.nanoTime() + 3_000_000_000L; System.nanoTime() < end; ) {
+    for (long end = System.nanoTime() + 10_000_000_000L; System.nanoTime() < end; ) {
       long start = System.nanoTime();
       sum += IntStream.range(0, VARIANTS).map(step).sum();
       best = Math.min(best, System.nanoTime() - start);
