@@ -2,6 +2,7 @@ package io.varve.router.sql;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.cluster.QueryLimits;
 import io.varve.cluster.TimelineFeed;
 import io.varve.query.exec.Limits;
 import io.varve.query.sql.Lexed;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * start to end; parsing, system tables and later stages go to the pool.
  */
 final class SqlService {
+  private static final long MAX_STAGE_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
   private final SqlPlanner planner = new SqlPlanner();
   private final QueryRunner runner;
   private final TimelineFeed feed;
@@ -122,28 +125,26 @@ final class SqlService {
       this(query, options, System.nanoTime() + options.timeout().toNanos());
     }
 
+    Duration left() {
+      return Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime()));
+    }
+
     /** With a timeout of what is left. */
     Execution afterWaiting() {
-      Duration left = Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime()));
       QueryOptions shorter =
           new QueryOptions(
               options.minCommit(),
               options.live(),
               options.replace(),
-              left,
+              left(),
               options.fastPaths(),
               options.cancellation());
       return new Execution(query, shorter, deadlineNanos);
     }
 
     Limits limits() {
-      return new Limits(
-          deadlineNanos,
-          Limits.DEFAULT_MAX_BYTES,
-          Limits.DEFAULT_MAX_GROUPS,
-          Limits.DEFAULT_MAX_ROWS,
-          options.cancellation()::isDone,
-          options.fastPaths());
+      return QueryLimits.of(
+          left(), MAX_STAGE_BYTES, options.cancellation()::isDone, options.fastPaths());
     }
   }
 

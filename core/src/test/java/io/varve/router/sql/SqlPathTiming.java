@@ -13,6 +13,7 @@ import io.varve.segment.RowBatch;
 import io.varve.segment.RowBatchBuilder;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
@@ -50,7 +51,7 @@ final class SqlPathTiming {
     time("read the request", _ -> JsonBody.parse(body, SqlRequest.class).toQuery(0).sql().length());
     RowBatch rows = hourOfMinutes();
     ResultWriter.Layout layout = new ResultWriter.Layout(ResultFormat.OBJECT, false, false, false);
-    for (ZoneId zone : List.of(ZoneId.of("Z"), ZoneId.of("America/New_York"))) {
+    for (ZoneId zone : List.of(ZoneOffset.UTC, ZoneId.of("America/New_York"))) {
       time(
           "write 60 rows in " + zone,
           _ -> ResultWriter.write(COLUMNS, rows, layout, zone).readableBytes());
@@ -63,9 +64,12 @@ final class SqlPathTiming {
 
   private static SqlQuery query(int key, String from) {
     String sql =
-        "SELECT TIME_FLOOR(__time, 'PT1M') AS t, SUM(n) AS total, COUNT(*) AS events FROM events"
-            + " WHERE k = %d AND __time >= %s AND __time < %s GROUP BY 1 ORDER BY 1";
-    return new SqlQuery(sql.formatted(key, from, from), List.of(), "UTC", START);
+        """
+        SELECT TIME_FLOOR(__time, 'PT1M') AS t, SUM(n) AS total, COUNT(*) AS events FROM events \
+        WHERE k = %d AND __time >= %s AND __time < %s GROUP BY 1 ORDER BY 1\
+        """
+            .formatted(key, from, from);
+    return new SqlQuery(sql, List.of(), "UTC", START);
   }
 
   private static RowBatch hourOfMinutes() {
