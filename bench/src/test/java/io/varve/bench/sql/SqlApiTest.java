@@ -21,8 +21,9 @@ class SqlApiTest extends OnEventsCluster {
     String body =
         """
         {"queryType": "sql", "query": "%s", "resultFormat": "array", "header": true, "context": {}}
-        """;
-    return client.send("POST", "/druid/v2/sql", body.formatted(sql));
+        """
+            .formatted(sql);
+    return client.send("POST", "/druid/v2/sql", body);
   }
 
   @Test
