@@ -29,12 +29,12 @@ import java.util.function.ToLongFunction;
 /**
  * Prints the processor time of each kind of query, from opening its scan to its result.
  *
- * <p>Arguments: a folder for segment files (about 5 GB), a {@link ScanData.Shape}, and optionally
+ * <p>Arguments: a folder for segment files (up to 7 GB), a {@link ScanData.Shape}, and optionally
  * the {@link ScanQuery} kinds to run. Kinds are interleaved, as on a store, so that none has the
  * processor's caches or the compiler's profile to itself.
  */
 public final class ScanBench {
-  private static final int QUERIES_PER_PERCENT = 100;
+  private static final int QUERIES_PER_PERCENT = Integer.getInteger("scale", 100);
   private static final int QUERIES_OUTSIDE_THE_MIX = 10;
   private static final int ROUNDS = Integer.getInteger("rounds", 4);
   private static final boolean PREFETCH = !Boolean.getBoolean("noPrefetch");

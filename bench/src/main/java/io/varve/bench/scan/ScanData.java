@@ -29,7 +29,6 @@ final class ScanData {
 
   private static final int HISTORY_ROWS = 250_000;
   private static final int HOT_SEGMENTS = 10;
-  private static final int HOT_ROWS = 3_000_000;
   private static final int TAIL_BATCHES = 15;
   private static final int TAIL_ROWS = 33_000;
   private static final int TAIL_TAGS = 48;
@@ -38,17 +37,19 @@ final class ScanData {
 
   /** The ways in which tables differ most, for the engine. */
   enum Shape {
-    STANDARD(720, 10_000, ColumnType.LONG, true),
-    NO_PROJECTIONS(168, 10_000, ColumnType.LONG, false),
-    STRING_KEYS(168, 500_000, ColumnType.STRING, true);
+    STANDARD(720, 3_000_000, 10_000, ColumnType.LONG, true),
+    NO_PROJECTIONS(48, 500_000, 10_000, ColumnType.LONG, false),
+    STRING_KEYS(48, 500_000, 500_000, ColumnType.STRING, true);
 
     final int hours;
+    final int hotRows;
     final int keys;
     final ColumnType keyType;
     final boolean projections;
 
-    Shape(int hours, int keys, ColumnType keyType, boolean projections) {
+    Shape(int hours, int hotRows, int keys, ColumnType keyType, boolean projections) {
       this.hours = hours;
+      this.hotRows = hotRows;
       this.keys = keys;
       this.keyType = keyType;
       this.projections = projections;
@@ -138,7 +139,7 @@ final class ScanData {
         RowBatch rows =
             number < 0
                 ? rows(HISTORY_ROWS, hour + number * HOUR, HOUR, 0)
-                : rows(HOT_ROWS, hour + number * share, share, 0);
+                : rows(shape.hotRows, hour + number * share, share, 0);
         Files.write(file, SegmentWriter.write(schema, rows).bytes());
       }
       try (FileChannel channel = FileChannel.open(file)) {

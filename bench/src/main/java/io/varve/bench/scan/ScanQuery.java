@@ -22,7 +22,7 @@ enum ScanQuery {
       10,
       168,
       "country, device, SUM(spend_micros), COUNT(*) $ONE AND campaign_id = $CAMPAIGN GROUP BY 1, 2"),
-  CLEAN_DAY(4, 72, "SUM(spend_micros), COUNT(*) $ONE AND is_fraud = 0 AND __time < $DAY_LATER"),
+  CLEAN_DAY(4, 40, "SUM(spend_micros), COUNT(*) $ONE AND is_fraud = 0 AND __time < $DAY_LATER"),
   TOP_ADVERTISERS(
       4, 1, "advertiser_id, SUM(spend_micros) $ALL GROUP BY 1 ORDER BY 2 DESC LIMIT 20"),
   TOP_PUBLISHERS(
