@@ -30,3 +30,7 @@ it to the span's first time.
 `FastPathsTest` compares 150 random stages a seed with a plain scan that has no projection, pruning
 or shortcut. It passed 30 seeds. The plain scan shares the expression kernels and accumulators, so
 those have direct tests too. `ReadsLittleTest` counts the rows that are read.
+
+We planted three faults. The random test caught an ignored ragged start (9 seeds of 10) and a
+misplaced cut (1 of 10). It missed the removal of the raise described above, which now has a test of
+its own.

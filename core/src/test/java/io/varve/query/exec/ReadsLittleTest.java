@@ -23,6 +23,7 @@ import io.varve.schema.Granularity;
 import io.varve.schema.Projection;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
+import io.varve.segment.RowBatch;
 import io.varve.segment.SampleRows;
 import io.varve.segment.Segment;
 import io.varve.segment.SegmentWriter;
@@ -78,6 +79,20 @@ class ReadsLittleTest {
     assertThat(read(select, Limits.NONE).rawRows()).isBetween(1L, 100L);
     assertThat(read(select, Limits.NONE.withoutFastPaths()))
         .isEqualTo(new ScanStats(HOURS, 0, HOURS * ROWS, List.of()));
+  }
+
+  @Test
+  void aBucketThatStartsBeforeItsRowsStillAnswersForThem() {
+    RowBatch hour = SampleRows.random(new Random(1), ROWS, 0);
+    RowBatch rows =
+        hour.take(IntStream.range(0, ROWS).filter(row -> hour.get(0, row) >= 30_000).toArray());
+    Aggregate late =
+        new Aggregate(Aggregate.Kind.COUNT, null, false, compare(TIME, Op.GE, 20_000), 0);
+    Select select = grouped(null, List.of(new Expr.TimeFloor(TIME, "PT1M", null, "UTC")), late);
+    Scan scan = Plans.compile(select).open(Params.NONE, Limits.NONE);
+    scan.add(SampleRows.open(SegmentWriter.write(SCHEMA, rows)));
+    assertThat(SampleRows.cells(scan.finish())).isEqualTo(Plans.run(select, rows));
+    assertThat(scan.stats().rawRows()).isZero();
   }
 
   @Test
