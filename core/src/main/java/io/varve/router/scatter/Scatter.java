@@ -41,7 +41,6 @@ public final class Scatter implements QueryRunner {
   private record Prepared(TableSchema schema, CompiledSelect compiled, byte[] encoded) {}
 
   private final Loop loop;
-  private final TimelineFeed feed;
   private final Metadata metadata;
   private final Snapshots snapshots;
   private final RunningQuery.Means means;
@@ -59,7 +58,6 @@ public final class Scatter implements QueryRunner {
       RandomGenerator random,
       MeterRegistry metrics) {
     this.loop = loop;
-    this.feed = feed;
     this.metadata = metadata;
     snapshots = new Snapshots(loop, rpc, feed);
     nextId = new AtomicLong(random.nextLong());
@@ -73,10 +71,12 @@ public final class Scatter implements QueryRunner {
     long deadline = loop.nanos() + options.timeout().toNanos();
     Long replace = options.replace();
     if (replace != null) {
+      // The answer names the lock's commit, and no later one from here may name a lower.
+      CompletableFuture<Timeline> locked =
+          snapshots.await(replace, options.timeout()).thenApply(Snapshot::timeline);
       return metadata
           .input(replace)
-          .thenCombineAsync(
-              feed.await(replace, options.timeout()), Scatter::hiddenBy, means.mergers())
+          .thenCombineAsync(locked, Scatter::hiddenBy, means.mergers())
           .thenCompose(
               pinned -> start(options, () -> plan(pinned, false, options, planner, deadline)));
     }
