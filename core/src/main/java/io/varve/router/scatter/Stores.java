@@ -96,9 +96,19 @@ final class Stores {
       if (leg == null) {
         return null;
       }
-      legs.add(leg);
+      legs.add(leg.followed() ? leg : joinUnfollowed(leg, legs));
     }
     return legs;
+  }
+
+  /** Each such leg costs its store an image of its own, and a store builds only a few at once. */
+  private static Leg joinUnfollowed(Leg leg, List<Leg> legs) {
+    for (int i = 0; i < legs.size(); i++) {
+      if (legs.get(i).store() == leg.store() && !legs.get(i).followed()) {
+        return new Leg(leg.store(), leg.slots() | legs.remove(i).slots());
+      }
+    }
+    return leg;
   }
 
   /** Makes sure that silence is looked for, once a call has been made. */
