@@ -1,5 +1,6 @@
 package io.varve.cluster;
 
+import io.varve.base.Clock;
 import io.varve.query.exec.Limits;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -10,14 +11,15 @@ public final class QueryLimits {
   private QueryLimits() {}
 
   public static Limits of(
-      Duration timeout, long maxBytes, BooleanSupplier cancelled, boolean fastPaths) {
-    long deadline = System.nanoTime() + timeout.toNanos();
+      Clock clock, Duration timeout, long maxBytes, BooleanSupplier cancelled, boolean fastPaths) {
+    long deadline = clock.nanos() + timeout.toNanos();
     return new Limits(
         deadline,
         maxBytes,
         Limits.DEFAULT_MAX_GROUPS,
         Limits.DEFAULT_MAX_ROWS,
         cancelled,
-        fastPaths);
+        fastPaths,
+        clock);
   }
 }

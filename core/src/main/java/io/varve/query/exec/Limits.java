@@ -1,5 +1,6 @@
 package io.varve.query.exec;
 
+import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import java.time.Duration;
@@ -8,7 +9,7 @@ import java.util.function.BooleanSupplier;
 /**
  * What one scan may spend. It checks after every few thousand rows, and fails at the first excess.
  *
- * @param deadlineNanos a reading of {@link System#nanoTime}, or {@link #NO_DEADLINE}
+ * @param deadlineNanos a reading of {@code clock}, or {@link #NO_DEADLINE}
  * @param maxBytes the memory for groups, distinct values, sketches and collected rows
  * @param maxRows the most rows in a result that is not streamed
  * @param fastPaths false turns off projections and all pruning, to check that they change no answer
@@ -19,7 +20,8 @@ public record Limits(
     int maxGroups,
     int maxRows,
     BooleanSupplier cancelled,
-    boolean fastPaths) {
+    boolean fastPaths,
+    Clock clock) {
   public static final long NO_DEADLINE = Long.MAX_VALUE;
   public static final long DEFAULT_MAX_BYTES = 256L << 20;
   public static final int DEFAULT_MAX_GROUPS = 2_000_000;
@@ -28,6 +30,11 @@ public record Limits(
   public static final Limits NONE =
       new Limits(
           NO_DEADLINE, Long.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE, () -> false, true);
+
+  /** Limits on the system's clock. */
+  public Limits(long deadlineNanos, long maxBytes, int maxGroups, int maxRows, BooleanSupplier cancelled, boolean fastPaths) {
+    this(deadlineNanos, maxBytes, maxGroups, maxRows, cancelled, fastPaths, Clock.SYSTEM);
+  }
 
   /** The default limits, with a deadline that starts now. */
   public static Limits within(Duration timeout) {
@@ -41,18 +48,18 @@ public record Limits(
   }
 
   public Limits cancelledBy(BooleanSupplier signal) {
-    return new Limits(deadlineNanos, maxBytes, maxGroups, maxRows, signal, fastPaths);
+    return new Limits(deadlineNanos, maxBytes, maxGroups, maxRows, signal, fastPaths, clock);
   }
 
   public Limits withoutFastPaths() {
-    return new Limits(deadlineNanos, maxBytes, maxGroups, maxRows, cancelled, false);
+    return new Limits(deadlineNanos, maxBytes, maxGroups, maxRows, cancelled, false, clock);
   }
 
   void check(long bytes, int groups, long rows) {
     if (cancelled.getAsBoolean()) {
       throw new VarveException(ErrorCode.CANCELLED, "The query was cancelled");
     }
-    if (deadlineNanos != NO_DEADLINE && System.nanoTime() - deadlineNanos > 0) {
+    if (deadlineNanos != NO_DEADLINE && clock.nanos() - deadlineNanos > 0) {
       throw new VarveException(ErrorCode.TIMEOUT, "The query ran past its timeout");
     }
     if (groups > maxGroups) {

@@ -18,7 +18,8 @@ record Plan(
     CompiledSelect select,
     ScanRequest.Query query,
     Interval range,
-    long slots) {
+    long slots,
+    long deadlineNanos) {
 
   long coverage() {
     return snapshot.coverage(table, range);

@@ -126,7 +126,7 @@ public final class Scatter implements QueryRunner {
   private CompletableFuture<Answer> start(QueryOptions options, Supplier<Plan> planner) {
     CompletableFuture<?> cancellation = options.cancellation();
     Limits limits =
-        QueryLimits.of(options.timeout(), MERGE_BYTES, cancellation::isDone, options.fastPaths());
+        QueryLimits.of(loop, options.timeout(), MERGE_BYTES, cancellation::isDone, options.fastPaths());
     return new RunningQuery(means, planner, limits, options.replace() != null).start(cancellation);
   }
 
@@ -171,7 +171,8 @@ public final class Scatter implements QueryRunner {
         query,
         select.compiled.timeRange(scan.params()),
         // When no row can match, any one store gives the empty answer its shape.
-        slots == 0 ? Slots.only(0) : slots);
+        slots == 0 ? Slots.only(0) : slots,
+        deadline);
   }
 
   private Prepared prepare(Select select, TableSchema schema) {

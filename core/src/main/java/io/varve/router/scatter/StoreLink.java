@@ -89,8 +89,8 @@ final class StoreLink {
   }
 
   /** {@code onSilence} runs again and again while this call is waiting on a silent store. */
-  CompletableFuture<ScanReply> scan(ScanRequest request, Consumer<StoreLink> onSilence) {
-    Duration timeout = Duration.ofMillis(request.query().timeoutMillis());
+  CompletableFuture<ScanReply> scan(ScanRequest request, long deadlineNanos, Consumer<StoreLink> onSilence) {
+    Duration timeout = Duration.ofNanos(Math.max(1, deadlineNanos - loop.nanos()));
     outstanding.incrementAndGet();
     CompletableFuture<ScanReply> reply = rpc.call(address, StoreApi.SCAN, request, timeout);
     calls.add(new Call(loop.nanos(), reply, onSilence));
