@@ -44,19 +44,22 @@ public final class LiveApi {
    * @param seq the task's latest chunk, or 0 before its first
    * @param gap whether some chunks after the poll's were freed
    * @param heldFromCommit every origin still pending at this commit or later is held whole
-   * @param caughtUp false while the task reads again what its predecessor may have shown
+   * @param caughtUpAt snapshots from this commit on show all that the task's predecessor may have,
+   *     or {@link #BEHIND} while the task reads that again
    */
   public record LiveReply(
-      long seq, boolean gap, long heldFromCommit, boolean caughtUp, List<LiveChunk> chunks) {
+      long seq, boolean gap, long heldFromCommit, long caughtUpAt, List<LiveChunk> chunks) {
+    public static final long BEHIND = Long.MAX_VALUE;
+
     void write(ByteBuf out) {
-      out.writeLong(seq).writeBoolean(gap).writeLong(heldFromCommit).writeBoolean(caughtUp);
+      out.writeLong(seq).writeBoolean(gap).writeLong(heldFromCommit).writeLong(caughtUpAt);
       Wire.writeVarInt(out, chunks.size());
       chunks.forEach(chunk -> chunk.write(out));
     }
 
     static LiveReply read(ByteBuf in) {
       return new LiveReply(
-          in.readLong(), in.readBoolean(), in.readLong(), in.readBoolean(), readChunks(in));
+          in.readLong(), in.readBoolean(), in.readLong(), in.readLong(), readChunks(in));
     }
 
     private static List<LiveChunk> readChunks(ByteBuf in) {

@@ -24,7 +24,7 @@ final class TaskMirror {
   private @Nullable String address;
   private long seq = LiveApi.FROM_START;
   private long heldFromCommit;
-  private boolean caughtUp;
+  private long caughtUpAt = LiveReply.BEHIND;
   private long heardAtNanos;
   private boolean mayHaveRows;
   private boolean stopped;
@@ -72,7 +72,7 @@ final class TaskMirror {
     if (!heard()) {
       return mayHaveRows ? Long.MIN_VALUE : Long.MAX_VALUE;
     }
-    return caughtUp && covers(commit) ? heardAtNanos + SILENCE.toNanos() : Long.MIN_VALUE;
+    return commit >= caughtUpAt && covers(commit) ? heardAtNanos + SILENCE.toNanos() : Long.MIN_VALUE;
   }
 
   private boolean heard() {
@@ -105,7 +105,7 @@ final class TaskMirror {
     }
     reply.chunks().forEach(chunk -> target.tail.addChunk(task, chunk));
     seq = reply.seq();
-    caughtUp = reply.caughtUp();
+    caughtUpAt = reply.caughtUpAt();
     // A slow answer may have waited in a buffer while this process was paused.
     long now = target.loop.nanos();
     heardAtNanos = now - askedAt < SILENCE.toNanos() ? now : askedAt;

@@ -36,7 +36,7 @@ final class LiveLog {
   private long freedSeq;
   private long heldFromCommit;
   private long committedBytes;
-  private boolean caughtUp;
+  private long caughtUpAt = LiveReply.BEHIND;
   private boolean timerSet;
   private boolean closed;
 
@@ -90,12 +90,13 @@ final class LiveLog {
     return seq;
   }
 
-  void markCaughtUp() {
+  /** {@code commit} is one at which the origins of all chunks so far had been allocated. */
+  void markCaughtUp(long commit) {
     synchronized (this) {
-      if (caughtUp) {
+      if (caughtUpAt != LiveReply.BEHIND) {
         return;
       }
-      caughtUp = true;
+      caughtUpAt = commit;
     }
     wake(_ -> true);
   }
@@ -145,7 +146,7 @@ final class LiveLog {
     LiveReply header;
     synchronized (this) {
       boolean gap = Math.max(poll.afterSeq(), 0) < freedSeq;
-      header = closed ? null : new LiveReply(seq, gap, heldFromCommit, caughtUp, new ArrayList<>());
+      header = closed ? null : new LiveReply(seq, gap, heldFromCommit, caughtUpAt, new ArrayList<>());
       chunks.reversed().stream().takeWhile(each -> each.seq() > poll.afterSeq()).forEach(news::add);
     }
     if (header == null) {

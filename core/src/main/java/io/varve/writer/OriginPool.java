@@ -51,6 +51,7 @@ final class OriginPool {
   private final SortedMap<Long, Lane> lanes = new TreeMap<>();
   private final List<Long> unused = new ArrayList<>();
   private int openCount;
+  private long allocatedThrough;
 
   /** Those of the buckets that need an allocation before they can take rows. */
   List<Long> lacking(long[] buckets) {
@@ -63,6 +64,7 @@ final class OriginPool {
   }
 
   void add(List<Long> buckets, Allocated allocated, long nowNanos) {
+    allocatedThrough = Math.max(allocatedThrough, allocated.commit());
     for (int i = 0; i < buckets.size(); i++) {
       Lane lane = lane(buckets.get(i));
       lane.busyAtNanos = nowNanos;
@@ -92,6 +94,11 @@ final class OriginPool {
       origins[run] = lane.open;
     }
     return origins;
+  }
+
+  /** A commit at which every origin filled so far had been allocated. */
+  long allocatedThrough() {
+    return allocatedThrough;
   }
 
   int openCount() {

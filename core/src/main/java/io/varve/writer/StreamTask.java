@@ -79,7 +79,7 @@ public final class StreamTask {
     meters = new TaskMeters(env.metrics(), table.name(), task);
     live = new LiveLog(loop);
     if (!task.inherits()) {
-      live.markCaughtUp();
+      live.markCaughtUp(0);
     }
     loop.await(channel.ended(), _ -> release(), _ -> release());
   }
@@ -204,7 +204,7 @@ public final class StreamTask {
   private void checkCaughtUp() {
     if (offsets.reachedFirstEnds(reader::canRead)
         || publishedBytes >= TaskLimits.MAX_MEMORY_BYTES) {
-      live.markCaughtUp();
+      live.markCaughtUp(origins.allocatedThrough());
     }
   }
 

@@ -135,10 +135,10 @@ class StreamTaskTest {
     rig.restartWriter();
     rig.loop.run(150);
     assertThat(rig.visible()).hasSizeLessThan(8_000);
-    assertThat(WriterRig.held(rig.task()).caughtUp()).isFalse();
+    assertThat(WriterRig.held(rig.task()).caughtUpAt()).isEqualTo(LiveReply.BEHIND);
     rig.loop.run(200);
     assertThat(rig.visible()).hasSize(8_000);
-    assertThat(WriterRig.held(rig.task()).caughtUp()).isTrue();
+    assertThat(WriterRig.held(rig.task()).caughtUpAt()).isBetween(1L, rig.meta.timeline().commit());
   }
 
   @Test
