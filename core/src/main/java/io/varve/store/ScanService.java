@@ -124,7 +124,8 @@ final class ScanService {
   private Supplier<Scan> opener(ScanRequest request, CompiledSelect select, int keyColumn) {
     ScanRequest.Query query = request.query();
     Limits limits =
-        QueryLimits.of(around.loop(), 
+        QueryLimits.of(
+            around.loop(),
             Duration.ofMillis(query.timeoutMillis()),
             around.bounds().scanBytes(),
             () -> cancelled.asMap().containsKey(query.id()),

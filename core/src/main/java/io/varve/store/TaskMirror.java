@@ -72,7 +72,9 @@ final class TaskMirror {
     if (!heard()) {
       return mayHaveRows ? Long.MIN_VALUE : Long.MAX_VALUE;
     }
-    return commit >= caughtUpAt && covers(commit) ? heardAtNanos + SILENCE.toNanos() : Long.MIN_VALUE;
+    return commit >= caughtUpAt && covers(commit)
+        ? heardAtNanos + SILENCE.toNanos()
+        : Long.MIN_VALUE;
   }
 
   private boolean heard() {

@@ -146,7 +146,8 @@ final class LiveLog {
     LiveReply header;
     synchronized (this) {
       boolean gap = Math.max(poll.afterSeq(), 0) < freedSeq;
-      header = closed ? null : new LiveReply(seq, gap, heldFromCommit, caughtUpAt, new ArrayList<>());
+      header =
+          closed ? null : new LiveReply(seq, gap, heldFromCommit, caughtUpAt, new ArrayList<>());
       chunks.reversed().stream().takeWhile(each -> each.seq() > poll.afterSeq()).forEach(news::add);
     }
     if (header == null) {

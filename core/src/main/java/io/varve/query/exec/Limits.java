@@ -32,7 +32,13 @@ public record Limits(
           NO_DEADLINE, Long.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE, () -> false, true);
 
   /** Limits on the system's clock. */
-  public Limits(long deadlineNanos, long maxBytes, int maxGroups, int maxRows, BooleanSupplier cancelled, boolean fastPaths) {
+  public Limits(
+      long deadlineNanos,
+      long maxBytes,
+      int maxGroups,
+      int maxRows,
+      BooleanSupplier cancelled,
+      boolean fastPaths) {
     this(deadlineNanos, maxBytes, maxGroups, maxRows, cancelled, fastPaths, Clock.SYSTEM);
   }
 

@@ -91,7 +91,10 @@ final class Attempt {
     for (Leg leg : legs) {
       ScanRequest.View view = sendView || !leg.followed() ? plan.view() : null;
       leg.store()
-          .scan(new ScanRequest(plan.query(), leg.slots(), want, cut, view), plan.deadlineNanos(), onSilence)
+          .scan(
+              new ScanRequest(plan.query(), leg.slots(), want, cut, view),
+              plan.deadlineNanos(),
+              onSilence)
           .whenComplete((reply, failure) -> {
             if (failure != null) {
               result.complete(new Failed(leg.store(), VarveException.of(failure)));

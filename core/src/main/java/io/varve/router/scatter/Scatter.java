@@ -126,7 +126,8 @@ public final class Scatter implements QueryRunner {
   private CompletableFuture<Answer> start(QueryOptions options, Supplier<Plan> planner) {
     CompletableFuture<?> cancellation = options.cancellation();
     Limits limits =
-        QueryLimits.of(loop, options.timeout(), MERGE_BYTES, cancellation::isDone, options.fastPaths());
+        QueryLimits.of(
+            loop, options.timeout(), MERGE_BYTES, cancellation::isDone, options.fastPaths());
     return new RunningQuery(means, planner, limits, options.replace() != null).start(cancellation);
   }
 

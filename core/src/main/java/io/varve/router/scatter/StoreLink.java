@@ -89,7 +89,8 @@ final class StoreLink {
   }
 
   /** {@code onSilence} runs again and again while this call is waiting on a silent store. */
-  CompletableFuture<ScanReply> scan(ScanRequest request, long deadlineNanos, Consumer<StoreLink> onSilence) {
+  CompletableFuture<ScanReply> scan(
+      ScanRequest request, long deadlineNanos, Consumer<StoreLink> onSilence) {
     Duration timeout = Duration.ofNanos(Math.max(1, deadlineNanos - loop.nanos()));
     outstanding.incrementAndGet();
     CompletableFuture<ScanReply> reply = rpc.call(address, StoreApi.SCAN, request, timeout);

@@ -1,0 +1,180 @@
+package io.varve.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.varve.base.ErrorCode;
+import io.varve.cluster.WorkerApi;
+import io.varve.input.InputFormat;
+import io.varve.router.scatter.Answer;
+import io.varve.segment.RowBatch;
+import io.varve.timeline.Command;
+import io.varve.timeline.Outcome;
+import io.varve.timeline.Positions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replace from outside: it gets its rows in one of the API's three ways, corrects and loads them.
+ */
+final class Backfill {
+  private static final Duration LEASE = Duration.ofSeconds(4);
+  private static final int RETRY_MILLIS = 100;
+
+  /** Where the rows come from. */
+  enum Input {
+    /** A query with {@code replace} set, under the lock. */
+    PINNED_QUERY,
+    /** The user's own copy of the sources, cut at the lock's positions. */
+    POSITIONS,
+    /** A query with {@code live: false}, before the lock. */
+    EXPORT
+  }
+
+  /** Set by a script that wants to act before the commit, which it then sends by itself. */
+  boolean waitsToCommit;
+
+  private final Cluster cluster;
+  private final World world;
+  private final Correction correction;
+  private final int parts;
+  private long lock;
+  private int staged;
+  private boolean ended;
+
+  Backfill(Cluster cluster, Correction correction, int parts) {
+    this.cluster = cluster;
+    this.correction = correction;
+    this.parts = parts;
+    world = cluster.world;
+  }
+
+  boolean ended() {
+    return ended;
+  }
+
+  boolean staged() {
+    return staged == parts;
+  }
+
+  void start(Input input) {
+    Question question = Question.committedIn(correction.interval());
+    switch (input) {
+      case PINNED_QUERY ->
+          lock(
+              null,
+              () ->
+                  await(
+                      cluster
+                          .any(RouterMember.class)
+                          .ask(question, RouterMember.options(question, 0, lock)),
+                      this::load));
+      case POSITIONS ->
+          lock(null, () -> await(cluster.clientMetadata.positionsAt(lock), this::load));
+      case EXPORT ->
+          await(
+              cluster.any(RouterMember.class).ask(question),
+              export ->
+                  cluster.client.afterMillis(
+                      world.between(0, 600), () -> lock(export.commit(), () -> load(export))));
+    }
+  }
+
+  /** On a failure the user walks away, and leaves any lock to its lease. */
+  private <T> void await(CompletableFuture<T> future, Consumer<T> then) {
+    cluster.client.await(future, then, _ -> ended = true);
+  }
+
+  private void lock(@Nullable Long exportedAt, Runnable then) {
+    long request = cluster.ledger.intend(correction);
+    cluster.clientMetadata.settle(
+        new Command.LockReplace(request, Table.NAME, correction.interval(), exportedAt, LEASE),
+        outcome -> {
+          if (outcome instanceof Outcome.Done granted) {
+            lock = granted.commit();
+            then.run();
+          } else {
+            ended = true;
+          }
+        });
+  }
+
+  private void load(Answer answer) {
+    RowBatch rows = answer.rows();
+    load(
+        IntStream.range(0, rows.rows())
+            .mapToObj(i -> cluster.ledger.rows().get((int) rows.get(0, i)))
+            .toList(),
+        answer.commit());
+  }
+
+  private void load(Positions positions) {
+    load(
+        cluster.ledger.rows().stream()
+            .filter(row ->
+                correction.interval().contains(row.time)
+                    && row.position < nextPosition(positions, row))
+            .toList(),
+        lock);
+  }
+
+  private static long nextPosition(Positions positions, Row row) {
+    return row.pushed()
+        ? positions.producers().getOrDefault(Integer.toString(row.source), 0L)
+        : positions.streams().getOrDefault(Table.STREAM, Map.of()).getOrDefault(row.source, 0L);
+  }
+
+  private void load(List<Row> rows, long readAt) {
+    List<StringBuilder> bodies = Stream.generate(StringBuilder::new).limit(parts).toList();
+    for (Row row : rows) {
+      long old = row.revisionAt(readAt);
+      long revision = old == Row.REMOVED ? old : correction.applyTo(row.id, old);
+      if (revision != Row.REMOVED) {
+        bodies.get(row.id % parts).append(row.json(revision)).append('\n');
+      }
+    }
+    for (int part = 0; part < parts; part++) {
+      send(
+          new WorkerApi.Part(
+              lock, part, InputFormat.NDJSON, bodies.get(part).toString().getBytes(UTF_8)));
+    }
+  }
+
+  private void send(WorkerApi.Part part) {
+    cluster.client.await(
+        cluster.client.call(
+            cluster.any(WorkerMember.class).host.name, WorkerApi.PART, part, Duration.ofSeconds(3)),
+        _ -> {
+          if (++staged == parts && !waitsToCommit) {
+            cluster.client.afterMillis(world.between(0, 1_500), this::commit);
+          }
+        },
+        failure -> {
+          if (failure.code() == ErrorCode.CONFLICT) {
+            ended = true;
+          } else {
+            cluster.client.afterMillis(RETRY_MILLIS, () -> send(part));
+          }
+        });
+  }
+
+  void commit() {
+    cluster.clientMetadata.settle(
+        new Command.CommitReplace(lock, parts),
+        outcome -> {
+          ended = true;
+          if (outcome instanceof Outcome.Done) {
+            world.count("backfills from outside");
+          } else if (outcome instanceof Outcome.Refused refused
+              && refused.reason() != Outcome.Reason.FENCED) {
+            world.broken(
+                Promise.APPENDS_AND_REPLACES_COEXIST, "replace " + lock + " got " + refused);
+          }
+        });
+  }
+}

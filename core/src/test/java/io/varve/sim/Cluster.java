@@ -1,0 +1,131 @@
+package io.varve.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import io.varve.objects.MemoryObjectStore;
+import io.varve.timeline.Command;
+import io.varve.timeline.Node;
+import io.varve.timeline.Outcome;
+import io.varve.timeline.StreamSpec;
+import io.varve.timeline.TableView;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** A running cluster with one table and one stream, for seeded runs and scripts to act on. */
+final class Cluster {
+  static final long NOT_HEALTHY = Long.MAX_VALUE;
+
+  final World world;
+  final Shape shape;
+  final Network network;
+  final Ledger ledger;
+  final LogChecks log;
+  final MemoryObjectStore objects;
+  final MetadataService meta;
+  final Broker broker;
+
+  /** Where users run. It never fails, although its messages may. */
+  final Host client;
+
+  final MetadataLink clientMetadata;
+  final long outputCells;
+
+  /** No fault touches a query that starts after this time. */
+  long healthySince = NOT_HEALTHY;
+
+  /** Whether faults come so singly that no query may fail. */
+  boolean queriesMustSucceed;
+
+  private final Map<String, Member> members = new TreeMap<>();
+
+  /** Returns once every node has its session and the stream is being read. */
+  Cluster(World world, Shape shape) {
+    this.world = world;
+    this.shape = shape;
+    network = new Network(world);
+    ledger = new Ledger(world);
+    log = new LogChecks(world, ledger);
+    client = new Host("client", world, network);
+    objects =
+        new MemoryObjectStore(client) {
+          @Override
+          public void put(String key, byte[] contents) {
+            super.put(key, contents);
+            log.uploaded(key, contents);
+          }
+        };
+    meta =
+        new MetadataService(
+            new Host(MetadataService.NAME, world, network), objects, log, shape.serializes());
+    clientMetadata = new MetadataLink(client, network, meta);
+    broker = new Broker(ledger, network, shape.partitions());
+    network.attach(new Host(Broker.NAME, world, network));
+    outputCells = world.oneOf(List.of(400, 1_600, 24_000_000));
+    apply(new Command.PutTable(world.random.nextLong(), Table.NAME, shape.schema()));
+    startAll(Node.WRITER, shape.writers());
+    startAll(Node.STORE, shape.stores());
+    startAll(Node.WORKER, shape.workers());
+    startAll(Node.ROUTER, Shape.ROUTERS);
+    world.run(20);
+    StreamSpec spec =
+        new StreamSpec(
+            "topic",
+            Map.of("bootstrap.servers", "none:1"),
+            "json",
+            shape.tasks(),
+            StreamSpec.StartAt.EARLIEST);
+    apply(new Command.PutStream(world.random.nextLong(), Table.NAME, Table.STREAM, spec));
+    world.run(80);
+  }
+
+  private void startAll(String role, int count) {
+    IntStream.rangeClosed(1, count).forEach(number -> start(role + "-" + number));
+  }
+
+  /** Starts a node such as "store-2" on an empty disk, after killing any earlier life of it. */
+  Member start(String name) {
+    Member earlier = members.get(name);
+    if (earlier != null) {
+      earlier.host.kill();
+    }
+    Member member =
+        switch (name.substring(0, name.indexOf('-'))) {
+          case Node.WRITER -> new WriterMember(this, name);
+          case Node.STORE -> new StoreMember(this, name);
+          case Node.WORKER -> new WorkerMember(this, name);
+          default -> new RouterMember(this, name);
+        };
+    members.put(name, member);
+    return member;
+  }
+
+  Member member(String name) {
+    return requireNonNull(members.get(name), name);
+  }
+
+  /** The latest life of each node of a role, alive or not. */
+  <M extends Member> List<M> all(Class<M> role) {
+    return members.values().stream().filter(role::isInstance).map(role::cast).toList();
+  }
+
+  <M extends Member> M any(Class<M> role) {
+    return world.oneOf(all(role));
+  }
+
+  /** Applies a command at once, and gives its commit. */
+  long apply(Command command) {
+    return meta.apply(List.of(command)).getFirst().expect(Outcome.Done.class).commit();
+  }
+
+  TableView table() {
+    return meta.timeline().requireTable(Table.NAME);
+  }
+
+  void submitJob(Correction correction) {
+    clientMetadata.settle(
+        new Command.SubmitJob(ledger.intend(correction), correction.job()),
+        outcome -> outcome.expect(Outcome.Done.class));
+  }
+}

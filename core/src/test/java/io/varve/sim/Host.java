@@ -1,0 +1,192 @@
+package io.varve.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.varve.base.Loop;
+import io.varve.rpc.Codec;
+import io.varve.rpc.Method;
+import io.varve.rpc.Rpc;
+import io.varve.rpc.RpcServer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** One life of one process: its loop, other threads, clocks and sockets. */
+final class Host implements Loop, Rpc, RpcServer {
+  private static final long START_MILLIS = 1_800_000_000_000L;
+  private static final long THREAD_JITTER_NANOS = 2 * World.MILLI;
+
+  final String name;
+  final World world;
+
+  /** Calls that were delivered here and are not answered yet, each as the way to break it. */
+  final Set<Runnable> serving = new LinkedHashSet<>();
+
+  /** How far the calendar is off. */
+  long skewMillis;
+
+  /** How much longer than usual a blocking task may take. */
+  long slownessMillis;
+
+  private final Network network;
+  private final long bootNanos;
+  private final Map<String, Function<ByteBuf, CompletableFuture<ByteBuf>>> handlers =
+      new HashMap<>();
+  private final Deque<Runnable> loopBacklog = new ArrayDeque<>();
+  private final List<Runnable> threadBacklog = new ArrayList<>();
+  private boolean alive = true;
+  private boolean paused;
+  private boolean loopPaused;
+  private long pauses;
+
+  Host(String name, World world, Network network) {
+    this.name = name;
+    this.world = world;
+    this.network = network;
+    bootNanos = world.random.nextLong(1L << 50) - (1L << 49);
+    network.attach(this);
+  }
+
+  boolean alive() {
+    return alive;
+  }
+
+  boolean paused() {
+    return loopPaused;
+  }
+
+  /** Changes whenever a pause begins or ends. */
+  long pauses() {
+    return pauses;
+  }
+
+  void kill() {
+    alive = false;
+    serving.forEach(Runnable::run);
+    serving.clear();
+  }
+
+  void pause() {
+    paused = true;
+    loopPaused = true;
+    pauses++;
+  }
+
+  /** Threads wake in any order, so a request may be served before the loop has seen the time. */
+  void resume() {
+    paused = false;
+    pauses++;
+    threadBacklog.forEach(task -> onThread(jitter(), task));
+    threadBacklog.clear();
+    world.after(jitter(), this::resumeLoop);
+  }
+
+  private void resumeLoop() {
+    loopPaused = paused;
+    while (alive && !loopPaused && !loopBacklog.isEmpty()) {
+      loopBacklog.removeFirst().run();
+    }
+  }
+
+  private long jitter() {
+    return world.random.nextLong(THREAD_JITTER_NANOS);
+  }
+
+  /** Runs a task on some thread other than the loop's, in no order with others. */
+  void onThread(long delayNanos, Runnable task) {
+    world.after(
+        delayNanos,
+        () -> {
+          if (alive && paused) {
+            threadBacklog.add(task);
+          } else if (alive) {
+            task.run();
+          }
+        });
+  }
+
+  /** Threads for work that only computes. */
+  Executor quickPool() {
+    return task -> onThread(jitter() / 10, task);
+  }
+
+  /** Threads for work that waits for a disk or for object storage. */
+  Executor blockingPool() {
+    return task ->
+        onThread(
+            world.random.nextLong(2 * THREAD_JITTER_NANOS + slownessMillis * World.MILLI), task);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(Duration.ZERO, task);
+  }
+
+  @Override
+  public void schedule(Duration delay, Runnable task) {
+    world.after(
+        delay.toNanos(),
+        () -> {
+          if (alive && loopPaused) {
+            loopBacklog.add(task);
+          } else if (alive) {
+            task.run();
+          }
+        });
+  }
+
+  void afterMillis(long millis, Runnable task) {
+    schedule(Duration.ofMillis(millis), task);
+  }
+
+  @Override
+  public long nanos() {
+    return bootNanos + world.now();
+  }
+
+  @Override
+  public long wallMillis() {
+    return START_MILLIS + skewMillis + world.now() / World.MILLI;
+  }
+
+  @Override
+  public <Q, R> void serve(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    handlers.put(
+        method.name(),
+        bytes ->
+            handler
+                .apply(method.request().read(bytes))
+                .thenApply(reply -> encode(method.reply(), reply)));
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(
+      String address, Method<Q, R> method, Q request, Duration timeout) {
+    ByteBuf bytes = encode(method.request(), request);
+    return network
+        .call(
+            this,
+            address,
+            method.name(),
+            timeout,
+            callee -> requireNonNull(callee.handlers.get(method.name())).apply(bytes))
+        .thenApply(method.reply()::read);
+  }
+
+  private static <T> ByteBuf encode(Codec<T> codec, T value) {
+    ByteBuf bytes = Unpooled.buffer(64);
+    codec.write(value, bytes);
+    return bytes;
+  }
+}

@@ -1,0 +1,182 @@
+package io.varve.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import io.varve.segment.RowBatch;
+import io.varve.timeline.Command;
+import io.varve.timeline.Outcome;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * What the table should hold at every commit. It is worked out from what users sent and which
+ * commands succeeded, and never looks at an entry, an origin or a file.
+ */
+final class Ledger {
+  private record Replace(Correction correction, long cut) {}
+
+  private final World world;
+  private final List<Row> rows = new ArrayList<>();
+  private final Map<Long, Correction> byRequest = new HashMap<>();
+  private final Map<Long, Correction> byJob = new HashMap<>();
+  private final Map<Long, Replace> byLock = new HashMap<>();
+
+  Ledger(World world) {
+    this.world = world;
+  }
+
+  List<Row> rows() {
+    return rows;
+  }
+
+  /** A row with some key, in one of a few minutes of an hour, so that projections pay. */
+  Row newRow(int source, long position, int hour) {
+    long time = hour * Table.HOUR + world.between(0, 2) * Table.HOUR / 3 + world.between(0, 59_999);
+    Row row =
+        new Row(
+            rows.size(),
+            source,
+            position,
+            time,
+            world.between(Row.NO_KEY, Table.KEYS),
+            world.now());
+    rows.add(row);
+    return row;
+  }
+
+  /** The request number under which to submit a job or take a lock for a correction. */
+  long intend(Correction correction) {
+    long request = world.random.nextLong();
+    byRequest.put(request, correction);
+    return request;
+  }
+
+  /** Takes the command with a commit number. An outcome that names an earlier one is a repeat. */
+  void record(long commit, Command command, Outcome outcome) {
+    if (command instanceof Command.Push push
+        && outcome instanceof Outcome.Each(List<Outcome> each)) {
+      for (int i = 0; i < each.size(); i++) {
+        if (each.get(i) instanceof Outcome.Pushed pushed
+            && pushed.commit() == commit
+            && !pushed.duplicate()) {
+          Command.Batch batch = push.batches().get(i);
+          append(
+              commit,
+              Integer.parseInt(requireNonNull(batch.producer())),
+              batch.seq(),
+              batch.seq() + 1);
+        }
+      }
+    } else if (command instanceof Command.CommitAppend append
+        && outcome instanceof Outcome.Allocated done
+        && done.commit() == commit) {
+      append
+          .advances()
+          .forEach(advance -> append(commit, advance.partition(), advance.from(), advance.to()));
+    } else if (outcome instanceof Outcome.Done done && done.commit() == commit) {
+      recordReplace(commit, command);
+    }
+  }
+
+  private void append(long commit, int source, long from, long to) {
+    for (Row row : rows) {
+      if (row.source == source && row.position >= from && row.position < to) {
+        if (row.committedAt != Row.NEVER) {
+          world.broken(Promise.NO_ROW_COUNTS_TWICE, row + " is committed again at " + commit);
+        }
+        row.committedAt = commit;
+      }
+    }
+  }
+
+  private void recordReplace(long commit, Command command) {
+    switch (command) {
+      case Command.SubmitJob submit ->
+          byJob.put(commit, requireNonNull(byRequest.get(submit.request())));
+      case Command.ClaimJob claim ->
+          byLock.put(commit, new Replace(requireNonNull(byJob.get(claim.job())), commit));
+      case Command.LockReplace lock ->
+          byLock.put(
+              commit,
+              new Replace(
+                  requireNonNull(byRequest.get(lock.request())),
+                  Objects.requireNonNullElse(lock.exportedAt(), commit)));
+      case Command.CommitReplace done ->
+          replace(commit, requireNonNull(byLock.remove(done.lock())));
+      default -> {}
+    }
+  }
+
+  private void replace(long commit, Replace replace) {
+    world.count("replaces");
+    for (Row row : rows) {
+      if (replace.correction.interval().contains(row.time)
+          && row.committedAt <= replace.cut
+          && row.storedAt(commit)) {
+        row.revise(commit, replace.correction.applyTo(row.id, row.revisionAt(commit)));
+      }
+    }
+  }
+
+  /** Starts to compare some rows with those of a commit. */
+  Audit audit(long commit, Supplier<String> subject) {
+    return new Audit(commit, subject);
+  }
+
+  /** Compares the rows that a timeline or an answer holds with what it should. */
+  final class Audit {
+    private final long commit;
+    private final Supplier<String> subject;
+    private final BitSet seen = new BitSet();
+
+    private Audit(long commit, Supplier<String> subject) {
+      this.commit = commit;
+      this.subject = subject;
+    }
+
+    void add(RowBatch batch, int idColumn, int revisionColumn) {
+      for (int i = 0; i < batch.rows(); i++) {
+        add(rows.get((int) batch.get(idColumn, i)), batch.get(revisionColumn, i));
+      }
+    }
+
+    void add(Row row, long revision) {
+      if (seen.get(row.id)) {
+        fail(Promise.NO_ROW_COUNTS_TWICE, "has two of " + row);
+      } else if (revision != row.revisionAt(commit)) {
+        fail(
+            Promise.NO_ANSWER_MIXES_VERSIONS,
+            "has " + row + " at revision " + revision + ", not " + row.revisionAt(commit));
+      }
+      seen.set(row.id);
+    }
+
+    boolean has(Row row) {
+      return seen.get(row.id);
+    }
+
+    /** Requires every wanted row that is committed, and allows only live ones beside them. */
+    void requireCommitted(Predicate<Row> wanted, boolean live) {
+      for (Row row : rows) {
+        boolean due = wanted.test(row) && row.storedAt(commit);
+        if (due && !has(row)) {
+          fail(Promise.ACKNOWLEDGED_ROWS_ARE_KEPT, "lacks " + row);
+        } else if (!due && has(row) && row.pushed()) {
+          fail(Promise.PUSHED_BATCHES_SHOW_WHOLE_ONCE_COMMITTED, "has " + row);
+        } else if (!due && has(row) && !(live && wanted.test(row))) {
+          fail(Promise.ONE_COMMIT_GIVES_ONE_ANSWER, "has " + row);
+        }
+      }
+    }
+
+    void fail(Promise promise, String what) {
+      world.broken(promise, subject.get() + " at commit " + commit + " " + what);
+    }
+  }
+}

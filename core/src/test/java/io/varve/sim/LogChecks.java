@@ -1,0 +1,196 @@
+package io.varve.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import io.varve.base.ErrorCode;
+import io.varve.segment.RowBatch;
+import io.varve.segment.Segment;
+import io.varve.timeline.Bucket;
+import io.varve.timeline.Catalog;
+import io.varve.timeline.Command;
+import io.varve.timeline.Entry;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.Outcome;
+import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import java.lang.foreign.MemorySegment;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Checks the catalog after every log entry, and object storage after every deletion. */
+@SuppressWarnings("ReferenceEquality") // What an entry did not change is the same object.
+final class LogChecks {
+  private static final long GRACE_MILLIS = 60_000;
+
+  private final World world;
+  private final Ledger ledger;
+  private final Map<String, byte[]> uploads = new HashMap<>();
+  private final Map<FileRef, RowBatch> contents = new HashMap<>();
+  private final Map<Long, FileRef> fileOfOrigin = new HashMap<>();
+  private final Map<Long, Set<String>> inputsOfLock = new HashMap<>();
+  private final Map<String, Long> hiddenAtMillis = new HashMap<>();
+  private final NavigableMap<Long, Long> commitAtNanos = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+  private final NavigableMap<Long, Timeline> timelines = new TreeMap<>(Map.of(0L, Timeline.EMPTY));
+  private final Set<Long> originsEver = new HashSet<>();
+  private Set<Long> origins = Set.of();
+  private Set<String> files = Set.of();
+  private long wallMillis;
+
+  /** The calendar's forward steps, summed. */
+  private long elapsedMillis;
+
+  LogChecks(World world, Ledger ledger) {
+    this.world = world;
+    this.ledger = ledger;
+  }
+
+  /** The latest commit at some time. */
+  long commitAt(long nanos) {
+    return requireNonNull(commitAtNanos.floorEntry(nanos)).getValue();
+  }
+
+  Timeline timelineAt(long commit) {
+    return requireNonNull(timelines.floorEntry(commit)).getValue();
+  }
+
+  Timeline latest() {
+    return timelineAt(Long.MAX_VALUE);
+  }
+
+  /** The objects that the latest timeline names. */
+  Set<String> files() {
+    return files;
+  }
+
+  /** Keeps its own copy, so that checks go on while storage fails. */
+  void uploaded(String key, byte[] bytes) {
+    uploads.putIfAbsent(key, bytes);
+  }
+
+  void deleted(String key) {
+    if (uploads.remove(key) == null) {
+      return;
+    }
+    world.count("files deleted");
+    boolean read = inputsOfLock.values().stream().anyMatch(input -> input.contains(key));
+    Long hiddenAt = hiddenAtMillis.get(key);
+    boolean recent = hiddenAt != null && elapsedMillis - hiddenAt < GRACE_MILLIS;
+    if (files.contains(key) || read || recent) {
+      world.broken(
+          Promise.NEEDED_FILES_ARE_KEPT,
+          key
+              + " was deleted while "
+              + (files.contains(key) ? "the timeline" : read ? "a replace" : "a recent snapshot")
+              + " named it");
+    }
+  }
+
+  void applied(List<Command> commands, Catalog.Applied applied, long atMillis) {
+    elapsedMillis += Math.max(0, atMillis - wallMillis);
+    wallMillis = atMillis;
+    Timeline before = latest();
+    Timeline after = applied.timeline();
+    timelines.put(after.commit(), after);
+    commitAtNanos.put(world.now(), after.commit());
+    boolean mayChangeRows = false;
+    for (int i = 0; i < commands.size(); i++) {
+      Command command = commands.get(i);
+      Outcome outcome = applied.outcomes().get(i);
+      long commit = before.commit() + i + 1;
+      world.trace(() -> "commit " + commit + " " + command + " -> " + outcome);
+      ledger.record(commit, command, outcome);
+      checkOutcome(command, outcome);
+      mayChangeRows |= !(command instanceof Command.Tick);
+    }
+    TableView table = after.table(Table.NAME);
+    if (table != null && (mayChangeRows || table != before.table(Table.NAME))) {
+      Set<String> earlierFiles = files;
+      checkTable(table, after.commit());
+      followLocks(after, earlierFiles);
+    }
+  }
+
+  private void checkOutcome(Command command, Outcome outcome) {
+    if (outcome instanceof Outcome.Each(List<Outcome> each)) {
+      each.forEach(one -> checkOutcome(command, one));
+    } else if (outcome instanceof Outcome.Refused refused) {
+      world.count("refusals: " + command.getClass().getSimpleName() + " " + refused.reason());
+      boolean appends =
+          command instanceof Command.Allocate
+              || command instanceof Command.CommitAppend
+              || command instanceof Command.Push;
+      ErrorCode code = refused.toException().code();
+      if (code == ErrorCode.INTERNAL) {
+        world.broken(Promise.NOTHING_BREAKS_DOWN, command + " got " + refused);
+      } else if (appends
+          && refused.reason() != Outcome.Reason.FENCED
+          && code != ErrorCode.UNAVAILABLE) {
+        world.broken(Promise.APPENDS_AND_REPLACES_COEXIST, command + " got " + refused);
+      }
+    } else if (command instanceof Command.Merge) {
+      world.count("merges");
+    }
+  }
+
+  private void checkTable(TableView table, long commit) {
+    Ledger.Audit audit = ledger.audit(commit, () -> "the timeline");
+    Set<Long> nextOrigins = new HashSet<>();
+    Set<String> nextFiles = new HashSet<>();
+    for (Bucket bucket : table.buckets()) {
+      bucket.pending().forEach(entry -> checkOrigin(entry, nextOrigins));
+      for (Entry entry : bucket.committed()) {
+        checkOrigin(entry, nextOrigins);
+        FileRef file = entry.stored().file();
+        nextFiles.add(file.key());
+        byte[] object = uploads.get(file.key());
+        if (object == null) {
+          audit.fail(Promise.NEEDED_FILES_ARE_KEPT, "names the missing " + file.key());
+          return;
+        }
+        audit.add(
+            contents.computeIfAbsent(file, _ -> read(object, file)), Table.ID, Table.REVISION);
+      }
+    }
+    audit.requireCommitted(_ -> true, false);
+    files.stream()
+        .filter(key -> !nextFiles.contains(key))
+        .forEach(key -> hiddenAtMillis.put(key, elapsedMillis));
+    origins = nextOrigins;
+    files = nextFiles;
+  }
+
+  private void checkOrigin(Entry entry, Set<Long> next) {
+    long origin = entry.origin();
+    FileRef file = entry.data() == null ? null : entry.stored().file();
+    FileRef known =
+        file == null ? fileOfOrigin.get(origin) : fileOfOrigin.putIfAbsent(origin, file);
+    boolean returned = !originsEver.add(origin) && !origins.contains(origin);
+    if (!next.add(origin) || returned || (known != null && !known.equals(file))) {
+      world.broken(Promise.ORIGINS_ARE_NEVER_REUSED, "origin " + origin + " names other rows");
+    }
+  }
+
+  /**
+   * A lock was granted somewhere within the entry, so it surely reads what was there throughout.
+   */
+  private void followLocks(Timeline timeline, Set<String> earlierFiles) {
+    inputsOfLock.keySet().removeIf(lock -> timeline.lock(lock) == null);
+    for (ReplaceLock lock : timeline.locks()) {
+      inputsOfLock.computeIfAbsent(
+          lock.id(),
+          _ -> earlierFiles.stream().filter(files::contains).collect(Collectors.toSet()));
+    }
+  }
+
+  private static RowBatch read(byte[] object, FileRef file) {
+    return Segment.open(MemorySegment.ofArray(object).asSlice(file.offset(), file.length()))
+        .toBatch();
+  }
+}

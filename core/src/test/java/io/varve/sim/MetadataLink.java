@@ -1,0 +1,104 @@
+package io.varve.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.cluster.MetaApi;
+import io.varve.cluster.Metadata;
+import io.varve.rpc.Method;
+import io.varve.timeline.CatalogImage;
+import io.varve.timeline.Command;
+import io.varve.timeline.Outcome;
+import io.varve.timeline.Positions;
+import io.varve.timeline.StreamProgress;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** One host's calls to metadata, which are sent again until they are answered or time is up. */
+final class MetadataLink implements Metadata {
+  private static final Duration OVERDUE = Duration.ofSeconds(1);
+  private static final int RETRY_MILLIS = 100;
+
+  private final Host host;
+  private final Network network;
+  private final MetadataService service;
+
+  MetadataLink(Host host, Network network, MetadataService service) {
+    this.host = host;
+    this.network = network;
+    this.service = service;
+  }
+
+  <R> CompletableFuture<R> call(
+      Method<?, ?> method, Function<MetadataService, CompletableFuture<R>> handler) {
+    CompletableFuture<R> result = new CompletableFuture<>();
+    send(method.name(), handler, result, host.nanos() + MetaApi.RETRY_FOR.toNanos());
+    return result;
+  }
+
+  private <R> void send(
+      String method,
+      Function<MetadataService, CompletableFuture<R>> handler,
+      CompletableFuture<R> result,
+      long deadline) {
+    host.await(
+        network.call(host, MetadataService.NAME, method, OVERDUE, _ -> handler.apply(service)),
+        result::complete,
+        failure -> {
+          if (!Set.of(ErrorCode.NO_QUORUM, ErrorCode.UNAVAILABLE, ErrorCode.TIMEOUT)
+              .contains(failure.code())) {
+            result.completeExceptionally(failure);
+          } else if (host.nanos() < deadline) {
+            host.afterMillis(RETRY_MILLIS, () -> send(method, handler, result, deadline));
+          } else {
+            result.completeExceptionally(
+                new VarveException(ErrorCode.NO_QUORUM, failure.getMessage()));
+          }
+        });
+  }
+
+  /** Submits a command until its outcome is known. */
+  void settle(Command command, Consumer<Outcome> then) {
+    host.await(submit(command), then, _ -> settle(command, then));
+  }
+
+  CompletableFuture<Timeline> latest() {
+    return call(MetaApi.LATEST_COMMIT, meta -> meta.read(CatalogImage::timeline));
+  }
+
+  @Override
+  public CompletableFuture<Outcome> submit(Command command) {
+    return call(MetaApi.SUBMIT, meta -> meta.submit(command));
+  }
+
+  @Override
+  public CompletableFuture<Long> latestCommit() {
+    return latest().thenApply(Timeline::commit);
+  }
+
+  @Override
+  public CompletableFuture<Positions> positions(String table) {
+    return call(MetaApi.POSITIONS, meta -> meta.read(image -> image.positions(table)));
+  }
+
+  @Override
+  public CompletableFuture<Positions> positionsAt(long lock) {
+    return call(
+        MetaApi.POSITIONS_AT, meta -> meta.read(image -> requireNonNull(image.positionsAt(lock))));
+  }
+
+  @Override
+  public CompletableFuture<StreamProgress> progress(String table, String stream) {
+    return call(MetaApi.PROGRESS, meta -> meta.read(image -> image.progress(table, stream)));
+  }
+
+  @Override
+  public CompletableFuture<Timeline> input(long lock) {
+    return call(MetaApi.INPUT, meta -> meta.read(image -> image.input(lock)));
+  }
+}

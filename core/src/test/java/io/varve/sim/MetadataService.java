@@ -1,0 +1,271 @@
+package io.varve.sim;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.Mappers;
+import io.varve.base.VarveException;
+import io.varve.cluster.MetaApi;
+import io.varve.objects.MemoryObjectStore;
+import io.varve.timeline.Catalog;
+import io.varve.timeline.CatalogImage;
+import io.varve.timeline.Command;
+import io.varve.timeline.Condemned;
+import io.varve.timeline.Delta;
+import io.varve.timeline.Node;
+import io.varve.timeline.ObjectKeys;
+import io.varve.timeline.Outcome;
+import io.varve.timeline.Timeline;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The real catalog, behind a stand-in for its replicas: one log that batches commands, loses its
+ * quorum, and is reloaded from a snapshot by a new leader. It keeps leases and deletes files too.
+ */
+final class MetadataService {
+  static final String NAME = "meta";
+
+  private static final int TICK_MILLIS = 250;
+  private static final long WRITER_LEASE_NANOS = 2_000 * World.MILLI;
+  private static final long OTHER_LEASE_NANOS = 4_000 * World.MILLI;
+
+  /** A follower that is more entries behind gets a snapshot, which shares nothing with its own. */
+  private static final int MAX_DELTAS = 24;
+
+  /**
+   * A poll's answer: a snapshot, or deltas.
+   *
+   * @param heldNanos how long after the poll's arrival the leader confirmed it, or -1
+   */
+  record Changes(@Nullable Timeline snapshot, List<Delta> deltas, long heldNanos) {}
+
+  private record Proposal(Command command, CompletableFuture<Outcome> outcome) {}
+
+  private record Poll(
+      long after, boolean outline, long arrivedAt, CompletableFuture<Changes> reply) {}
+
+  final Host host;
+
+  /** The share of commands that arrive a second time, up to seconds later. */
+  double duplication;
+
+  /** Added to the calendar at each entry, so that minutes of leases and grace pass in seconds. */
+  long racingMillis;
+
+  private final World world;
+  private final MemoryObjectStore objects;
+  private final LogChecks checks;
+  private final boolean serializes;
+  private final List<Proposal> waiting = new ArrayList<>();
+  private final List<Poll> polls = new ArrayList<>();
+  private final List<Delta> history = new ArrayList<>();
+  private final Map<Long, Long> heardAt = new HashMap<>();
+  private Catalog catalog = new Catalog();
+  private Timeline outline = Timeline.EMPTY;
+  private long outlineChangedAt;
+  private int outages;
+
+  /** With {@code serializes}, commands and deltas pass through their real encoding. */
+  MetadataService(Host host, MemoryObjectStore objects, LogChecks checks, boolean serializes) {
+    this.host = host;
+    this.world = host.world;
+    this.objects = objects;
+    this.checks = checks;
+    this.serializes = serializes;
+    host.afterMillis(TICK_MILLIS, this::tick);
+  }
+
+  Timeline timeline() {
+    return catalog.timeline();
+  }
+
+  private boolean quorum() {
+    return outages == 0;
+  }
+
+  /** Commands in flight fail, yet some of them are in the log and take effect later. */
+  void loseQuorum() {
+    outages++;
+    waiting.forEach(proposal -> proposal.outcome.completeExceptionally(noQuorum()));
+    waiting.removeIf(_ -> world.chance(0.5));
+    List.copyOf(polls).forEach(this::answer);
+  }
+
+  void regainQuorum() {
+    if (--outages == 0) {
+      catalog = new Catalog(reloaded(catalog.image()));
+      heardAt.clear();
+      propose(new Command.RenewLeases());
+      flush();
+    }
+  }
+
+  CompletableFuture<Outcome> submit(Command command) {
+    if (!quorum()) {
+      throw noQuorum();
+    }
+    if (world.chance(duplication)) {
+      host.afterMillis(world.between(0, world.chance(0.5) ? 20 : 4_000), () -> propose(command));
+    }
+    Proposal proposal = new Proposal(recoded(command, Command.class), new CompletableFuture<>());
+    waiting.add(proposal);
+    host.afterMillis(world.between(1, 5), this::flush);
+    return proposal.outcome;
+  }
+
+  private void propose(Command command) {
+    if (quorum()) {
+      var _ = submit(command);
+    }
+  }
+
+  <T> CompletableFuture<T> read(Function<CatalogImage, T> question) {
+    if (!quorum()) {
+      throw noQuorum();
+    }
+    return CompletableFuture.completedFuture(question.apply(catalog.image()));
+  }
+
+  CompletableFuture<Boolean> heartbeat(long session) {
+    heardAt.put(session, world.now());
+    return read(image -> image.timeline().node(session) != null);
+  }
+
+  CompletableFuture<Changes> poll(long after, boolean outlineOnly) {
+    Poll poll = new Poll(after, outlineOnly, world.now(), new CompletableFuture<>());
+    polls.add(poll);
+    if (!quorum() || hasNews(poll)) {
+      answer(poll);
+    } else {
+      host.schedule(MetaApi.POLL_HOLD, () -> answer(poll));
+    }
+    return poll.reply;
+  }
+
+  private boolean hasNews(Poll poll) {
+    return poll.after < (poll.outline ? outlineChangedAt : timeline().commit());
+  }
+
+  private void answer(Poll poll) {
+    if (!polls.remove(poll)) {
+      return;
+    }
+    long held = quorum() ? world.now() - poll.arrivedAt : -1;
+    int first = history.size();
+    while (first > 0 && history.get(first - 1).to() > poll.after) {
+      first--;
+    }
+    if (poll.outline || poll.after < 0) {
+      poll.reply.complete(new Changes(poll.outline ? outline : timeline(), List.of(), held));
+    } else if (history.size() - first > MAX_DELTAS) {
+      poll.reply.complete(new Changes(recoded(timeline(), Timeline.class), List.of(), held));
+    } else {
+      poll.reply.complete(
+          new Changes(null, List.copyOf(history.subList(first, history.size())), held));
+    }
+  }
+
+  private void flush() {
+    if (quorum() && !waiting.isEmpty()) {
+      List<Proposal> batch = List.copyOf(waiting);
+      waiting.clear();
+      List<Outcome> outcomes = apply(batch.stream().map(Proposal::command).toList());
+      for (int i = 0; i < batch.size(); i++) {
+        batch.get(i).outcome.complete(outcomes.get(i));
+      }
+    }
+  }
+
+  /** Appends one entry to the log, at once. */
+  List<Outcome> apply(List<Command> commands) {
+    host.skewMillis += racingMillis;
+    Catalog.Applied applied = catalog.apply(host.wallMillis(), commands);
+    checks.applied(commands, applied, host.wallMillis());
+    history.add(recoded(applied.delta(), Delta.class));
+    Timeline next = applied.timeline().outline();
+    if (!Delta.between(outline, next).changesNothing()) {
+      outlineChangedAt = next.commit();
+    }
+    outline = next;
+    polls.stream().filter(this::hasNews).toList().forEach(this::answer);
+    return applied.outcomes();
+  }
+
+  private void tick() {
+    host.afterMillis(TICK_MILLIS, this::tick);
+    if (quorum()) {
+      propose(new Command.Tick());
+      timeline().nodes().stream()
+          .filter(this::silent)
+          .forEach(node -> propose(new Command.CloseSession(node.session())));
+      deleteCondemned();
+    }
+  }
+
+  private boolean silent(Node node) {
+    long silence = world.now() - heardAt.computeIfAbsent(node.session(), _ -> world.now());
+    return silence > (node.role().equals(Node.WRITER) ? WRITER_LEASE_NANOS : OTHER_LEASE_NANOS);
+  }
+
+  void deleteCondemned() {
+    whileStorageWorks(() -> {
+      List<Condemned> files = catalog.image().condemned(Integer.MAX_VALUE);
+      for (Condemned file : files) {
+        objects.delete(file.key());
+        checks.deleted(file.key());
+      }
+      if (!files.isEmpty()) {
+        propose(new Command.ConfirmDeleted(files.getLast().number()));
+      }
+    });
+  }
+
+  /** Takes every upload that no commit names for an orphan, as a leader with a fast clock would. */
+  void condemnOrphans() {
+    whileStorageWorks(() ->
+        propose(
+            new Command.CondemnOrphans(
+                objects.list(ObjectKeys.PREFIX).stream()
+                    .map(object -> object.key())
+                    .filter(catalog.image()::unaccounted)
+                    .toList())));
+  }
+
+  private static void whileStorageWorks(Runnable chore) {
+    try {
+      chore.run();
+    } catch (VarveException failure) {
+      if (failure.code() != ErrorCode.UNAVAILABLE) {
+        throw failure;
+      }
+    }
+  }
+
+  private <T> T recoded(T value, Class<T> type) {
+    return serializes
+        ? Mappers.BINARY.readValue(Mappers.BINARY.writerFor(type).writeValueAsBytes(value), type)
+        : value;
+  }
+
+  private static CatalogImage reloaded(CatalogImage image) {
+    try {
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      image.writeTo(bytes);
+      return CatalogImage.readFrom(new ByteArrayInputStream(bytes.toByteArray()));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static VarveException noQuorum() {
+    return new VarveException(ErrorCode.NO_QUORUM, "No metadata replica leads");
+  }
+}

@@ -1,0 +1,75 @@
+package io.varve.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.varve.base.ErrorCode;
+import io.varve.cluster.WriterApi;
+import io.varve.input.InputFormat;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+
+/** Pushes numbered batches, one at a time, and sends each again to any writer until it is taken. */
+final class Producer {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private final Cluster cluster;
+  private final World world;
+  private final int source;
+  private long seq;
+  private boolean busy;
+
+  Producer(Cluster cluster, int number) {
+    this.cluster = cluster;
+    world = cluster.world;
+    source = Row.FIRST_PRODUCER + number;
+  }
+
+  boolean busy() {
+    return busy;
+  }
+
+  /** Sends one row for each listed hour, and hands on the commit that acknowledged them. */
+  void push(List<Integer> hours, LongConsumer then) {
+    busy = true;
+    List<Row> rows = hours.stream().map(hour -> cluster.ledger.newRow(source, seq, hour)).toList();
+    byte[] body =
+        rows.stream().map(row -> row.json(0)).collect(Collectors.joining("\n")).getBytes(UTF_8);
+    WriterApi.Append append =
+        new WriterApi.Append(Table.NAME, Integer.toString(source), seq++, InputFormat.NDJSON, body);
+    if (world.chance(cluster.meta.duplication)) {
+      cluster.client.afterMillis(
+          world.between(0, 50),
+          () -> {
+            var _ = call(append);
+          });
+    }
+    send(append, rows, then);
+  }
+
+  private CompletableFuture<WriterApi.Appended> call(WriterApi.Append append) {
+    return cluster.client.call(
+        cluster.any(WriterMember.class).host.name, WriterApi.APPEND, append, TIMEOUT);
+  }
+
+  private void send(WriterApi.Append append, List<Row> rows, LongConsumer then) {
+    cluster.client.await(
+        call(append),
+        ack -> {
+          if (ack.rows() != rows.size() || rows.getFirst().committedAt > ack.commit()) {
+            world.broken(Promise.ACKNOWLEDGED_ROWS_ARE_KEPT, ack + " does not cover " + rows);
+          }
+          world.count(ack.duplicate() ? "batches taken as duplicates" : "batches");
+          busy = false;
+          then.accept(ack.commit());
+        },
+        failure -> {
+          if (failure.code().httpStatus() < ErrorCode.OVERLOADED.httpStatus()) {
+            world.broken(Promise.APPENDS_AND_REPLACES_COEXIST, rows + " got " + failure);
+          }
+          cluster.client.afterMillis(world.between(10, 200), () -> send(append, rows, then));
+        });
+  }
+}

@@ -1,0 +1,40 @@
+package io.varve.sim;
+
+/** What the simulation checks. A violation names one of these. */
+enum Promise {
+  /** A committed row is in the timeline and in every answer, until a replace removes it. */
+  ACKNOWLEDGED_ROWS_ARE_KEPT,
+  NO_ROW_COUNTS_TWICE,
+  /** Every row has the value that the replaces up to the answer's commit gave it. */
+  NO_ANSWER_MIXES_VERSIONS,
+  ACKNOWLEDGED_ROWS_SHOW_WITHIN_FIVE_SECONDS,
+  /** No append is refused and no job fails because of the other. */
+  APPENDS_AND_REPLACES_COEXIST,
+
+  /** Unless marked partial, an answer has a prefix of each partition within each hour. */
+  ANSWERS_ARE_PREFIXES,
+  PUSHED_BATCHES_SHOW_WHOLE_ONCE_COMMITTED,
+  COMMIT_NEVER_GOES_BACKWARDS,
+  MIN_COMMIT_IS_HONOURED,
+  /** With {@code live: false} an answer is a function of its commit. */
+  ONE_COMMIT_GIVES_ONE_ANSWER,
+  /** An answer from a snapshot that was superseded over two seconds ago is marked stale. */
+  OLD_SNAPSHOTS_ARE_MARKED_STALE,
+  /** An answer that lacks a live row which an earlier one showed is marked partial. */
+  MISSING_LIVE_ROWS_ARE_MARKED_PARTIAL,
+  HEALTHY_ANSWERS_ARE_UNMARKED,
+  LIVE_ROWS_SHOW_WITHIN_A_SECOND,
+  ONE_FAULT_FAILS_NO_QUERY,
+  QUERIES_END_BY_THEIR_DEADLINE,
+
+  /** An origin names one set of rows, and never returns once it is hidden. */
+  ORIGINS_ARE_NEVER_REUSED,
+  /** No file is deleted while the timeline, a replace or a recent snapshot names it. */
+  NEEDED_FILES_ARE_KEPT,
+  /** No task throws, and no error is classed as a bug. */
+  NOTHING_BREAKS_DOWN,
+
+  /** Once faults stop, all rows commit, jobs end, and locks and pending segments go. */
+  EVERYTHING_RESUMES,
+  UNNEEDED_FILES_ARE_DELETED
+}

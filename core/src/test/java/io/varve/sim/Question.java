@@ -1,0 +1,73 @@
+package io.varve.sim;
+
+import io.varve.base.Interval;
+import io.varve.query.sql.Lexed;
+import io.varve.query.sql.PlannedQuery;
+import io.varve.query.sql.SqlPlanner;
+import io.varve.query.sql.SqlQuery;
+import io.varve.router.scatter.TableScan;
+import java.util.List;
+
+/**
+ * A query whose right answer the ledger can tell.
+ *
+ * @param key the one key to read, or {@link #ANY_KEY}
+ */
+record Question(Kind kind, Interval range, int key, boolean live) {
+  static final int ANY_KEY = -1;
+  static final int TOP = 3;
+  static final Question EVERYTHING =
+      new Question(Kind.ROWS, Table.hours(0, Table.HOURS), ANY_KEY, true);
+
+  private static final SqlPlanner PLANNER = new SqlPlanner();
+
+  /** The shapes, which between them use raw rows, projections, partial groups and whole ones. */
+  enum Kind {
+    ROWS("SELECT id, rev", ""),
+    TOTALS("SELECT src, TIME_FLOOR(__time, 'PT1H'), COUNT(*), SUM(id), SUM(rev)", " GROUP BY 1, 2"),
+    TOP_KEYS("SELECT k, SUM(id)", " GROUP BY k ORDER BY 2 DESC LIMIT " + TOP);
+
+    private final String head;
+    private final String tail;
+
+    Kind(String head, String tail) {
+      this.head = head;
+      this.tail = tail;
+    }
+  }
+
+  static Question random(World world) {
+    Kind kind =
+        world.oneOf(
+            List.of(Kind.ROWS, Kind.ROWS, Kind.ROWS, Kind.TOTALS, Kind.TOTALS, Kind.TOP_KEYS));
+    long from = world.random.nextLong(2 * Table.HOUR);
+    Interval range =
+        world.chance(0.7)
+            ? EVERYTHING.range
+            : new Interval(from, from + world.random.nextLong(1, 2 * Table.HOUR));
+    int key = kind != Kind.TOP_KEYS && world.chance(0.3) ? world.between(1, Table.KEYS) : ANY_KEY;
+    return new Question(kind, range, key, kind != Kind.TOP_KEYS && world.chance(0.75));
+  }
+
+  static Question committedIn(Interval range) {
+    return new Question(Kind.ROWS, range, ANY_KEY, false);
+  }
+
+  boolean selects(Row row) {
+    return range.contains(row.time) && (key == ANY_KEY || key == row.key);
+  }
+
+  TableScan plan() {
+    String sql =
+        kind.head
+            + " FROM t WHERE "
+            + Table.within(range)
+            + (key == ANY_KEY ? "" : " AND k = " + key)
+            + kind.tail;
+    PlannedQuery planned =
+        PLANNER.plan(
+            Lexed.of(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0)),
+            _ -> Table.SCHEMA.columns());
+    return new TableScan(Table.NAME, planned.stages().getFirst(), planned.params());
+  }
+}

@@ -1,0 +1,119 @@
+package io.varve.sim;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.router.scatter.Answer;
+import io.varve.router.scatter.QueryOptions;
+import io.varve.router.scatter.Scatter;
+import io.varve.router.scatter.TableScan;
+import io.varve.timeline.Node;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A real router, none of whose answers goes unchecked. */
+final class RouterMember extends Member {
+  static final Duration TIMEOUT = Duration.ofSeconds(12);
+
+  /** Waits and retries are timed in steps, so a query may end this long after its deadline. */
+  private static final Duration SLACK = Duration.ofMillis(250);
+
+  final Scatter scatter;
+
+  private final Cluster cluster;
+  private final World world;
+  private long highestCommit;
+
+  RouterMember(Cluster cluster, String name) {
+    super(cluster, name, Node.ROUTER);
+    this.cluster = cluster;
+    world = cluster.world;
+    scatter =
+        new Scatter(host, host, feed, metadata, host.quickPool(), world.random.split(), metrics);
+  }
+
+  static QueryOptions options(Question question, long minCommit, @Nullable Long replace) {
+    return new QueryOptions(
+        minCommit, question.live(), replace, TIMEOUT, true, new CompletableFuture<>());
+  }
+
+  CompletableFuture<Answer> ask(Question question) {
+    return ask(question, options(question, 0, null));
+  }
+
+  /** The future ends by the deadline even if this router dies. */
+  CompletableFuture<Answer> ask(Question question, QueryOptions options) {
+    var asked = new AnswerChecks.Asked(host.name, question, options, world.now(), highestCommit);
+    TableScan scan = question.plan();
+    CompletableFuture<Answer> result = new CompletableFuture<>();
+    host.onThread(
+        0,
+        () -> {
+          var _ =
+              scatter
+                  .run(options, _ -> scan)
+                  .whenComplete((answer, failure) ->
+                      world.after(0, () -> ended(asked, answer, failure, result)));
+        });
+    long pauses = host.pauses();
+    world.after(
+        options.timeout().plus(SLACK).toNanos(),
+        () -> {
+          if (!result.isDone() && host.alive() && !host.paused() && host.pauses() == pauses) {
+            world.broken(Promise.QUERIES_END_BY_THEIR_DEADLINE, asked + " is still running");
+          }
+          result.completeExceptionally(
+              new VarveException(ErrorCode.UNAVAILABLE, host.name + " is down"));
+        });
+    return result;
+  }
+
+  private void ended(
+      AnswerChecks.Asked asked,
+      Answer answer,
+      @Nullable Throwable failure,
+      CompletableFuture<Answer> result) {
+    if (failure == null) {
+      answered(asked, answer);
+      result.complete(answer);
+    } else {
+      failed(asked, VarveException.of(failure));
+      result.completeExceptionally(failure);
+    }
+  }
+
+  private void answered(AnswerChecks.Asked asked, Answer answer) {
+    AnswerChecks checks = new AnswerChecks(world, cluster.ledger, cluster.log, asked, answer);
+    world.trace(() ->
+        checks.describe()
+            + " at commit "
+            + answer.commit()
+            + " has "
+            + answer.rows().rows()
+            + " rows");
+    checks.check(cluster.healthySince <= asked.nanos());
+    highestCommit = Math.max(highestCommit, answer.commit());
+    world.count("answers");
+    if (answer.nodes().size() > 1) {
+      world.count("answers from several stores");
+    }
+    if (answer.partial() || answer.stale()) {
+      world.count(answer.stale() ? "answers marked stale" : "answers marked partial");
+    }
+  }
+
+  private void failed(AnswerChecks.Asked asked, VarveException failure) {
+    world.trace(() -> asked + " failed: " + failure);
+    world.count("failed queries: " + failure.code());
+    // A replace's input may only be read while its lock lasts.
+    boolean lockEnded =
+        asked.options().replace() != null
+            && cluster.meta.timeline().lock(asked.options().replace()) == null;
+    if (failure.code() == ErrorCode.INTERNAL) {
+      world.brokeDown(asked.toString(), failure);
+    } else if (!lockEnded
+        && (cluster.queriesMustSucceed || cluster.healthySince <= asked.nanos())) {
+      world.broken(Promise.ONE_FAULT_FAILS_NO_QUERY, asked + " failed: " + failure.getMessage());
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package io.varve.sim;
+
+import io.varve.base.Pools;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a range of seeds on every core. From the command line: {@code FIRST [COUNT]}. */
+public final class Seeds {
+  private static final int MAX_REPORTED = 8;
+
+  /** What some runs came to, with violations by seed. */
+  record Report(Map<Long, Violation> violations, Map<String, Long> tally) {}
+
+  private Seeds() {}
+
+  /** With no count it replays one seed, and prints all that happens in it. */
+  public static void main(String[] args) {
+    long first = Long.parseLong(args[0]);
+    if (args.length == 1) {
+      World world = new World(first);
+      world.traceTo(System.out::println);
+      new Simulation(world).run();
+      return;
+    }
+    System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
+    Report report = run(first, Long.parseLong(args[1]));
+    report.tally.forEach((what, count) -> System.out.println(count + "\t" + what));
+    report.violations.values().stream()
+        .collect(Collectors.groupingBy(Violation::promise))
+        .forEach((promise, all) -> {
+          System.out.println(all.size() + "\tviolations of " + promise);
+          all.stream()
+              .limit(MAX_REPORTED)
+              .forEach(violation -> System.out.println(violation.getMessage()));
+        });
+    System.exit(report.violations.isEmpty() ? 0 : 1);
+  }
+
+  static Report run(long first, long count) {
+    Report report = new Report(new ConcurrentSkipListMap<>(), new ConcurrentSkipListMap<>());
+    AtomicLong next = new AtomicLong(first);
+    IntStream.range(0, Pools.CORES)
+        .parallel()
+        .forEach(_ -> {
+          for (long seed = next.getAndIncrement();
+              seed < first + count;
+              seed = next.getAndIncrement()) {
+            World world = new World(seed);
+            Violation violation = violationOf(world);
+            if (violation != null) {
+              report.violations.put(seed, violation);
+            }
+            world.count("seeds");
+            world.tally().forEach((what, times) -> report.tally.merge(what, times, Long::sum));
+            report.tally.merge("simulated seconds", world.now() / World.MILLI / 1_000, Long::sum);
+          }
+        });
+    return report;
+  }
+
+  static @Nullable Violation violationOf(World world) {
+    try {
+      new Simulation(world).run();
+      return null;
+    } catch (Violation violation) {
+      return violation;
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.varve.sim;
+
+import io.varve.schema.TableSchema;
+
+/**
+ * How a simulated cluster is built.
+ *
+ * @param cramped whether caches, tails, fetches and writers' memory are so small that they fill
+ * @param serializes whether commands and deltas pass through their encoding, which is slower
+ */
+record Shape(
+    int stores,
+    int writers,
+    int workers,
+    int partitions,
+    int tasks,
+    TableSchema schema,
+    boolean cramped,
+    boolean serializes) {
+  static final int ROUTERS = 2;
+
+  /** For scripts: one partition, read by one of two writers, and no worker until one is started. */
+  static Shape withStores(int stores) {
+    return new Shape(stores, 2, 0, 1, 1, Table.SCHEMA, false, true);
+  }
+
+  static Shape random(World world, boolean mayBeCramped) {
+    int partitions = world.between(1, 3);
+    return new Shape(
+        world.between(1, 5),
+        world.between(1, 3),
+        world.between(1, 2),
+        partitions,
+        world.between(1, partitions),
+        Table.schema(world.oneOf(Table.SORT_ORDERS), world.chance(0.5), false),
+        mayBeCramped && world.chance(0.25),
+        world.chance(0.125));
+  }
+}

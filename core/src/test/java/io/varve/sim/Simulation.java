@@ -1,0 +1,144 @@
+package io.varve.sim;
+
+import io.varve.router.scatter.Answer;
+import io.varve.timeline.Command;
+import io.varve.timeline.Job;
+import io.varve.timeline.ObjectKeys;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/** One seeded run: users under faults, then a cluster that must recover and tidy up by itself. */
+final class Simulation {
+  /** Lost calls time out one after another, and the longest takes 20 s. */
+  private static final int RECOVERY_MILLIS = 60_000;
+
+  private static final int GRACE_TICKS = 31;
+
+  private final World world;
+
+  Simulation(World world) {
+    this.world = world;
+  }
+
+  /** Throws the first {@link Violation}. */
+  void run() {
+    Faults.Weather weather =
+        world.chance(0.75)
+            ? Faults.Weather.STORM
+            : world.chance(0.8) ? Faults.Weather.SINGLE : Faults.Weather.CALM;
+    Shape shape = Shape.random(world, weather == Faults.Weather.STORM);
+    world.trace(() -> weather + " " + shape);
+    Cluster cluster = new Cluster(world, shape);
+    Users users = new Users(cluster);
+    Faults faults = new Faults(cluster, weather);
+    world.run(world.chance(0.9) ? world.between(2_000, 7_000) : world.between(7_000, 25_000));
+    faults.stop();
+    users.stop();
+    world.trace(() -> "FAULTS STOP");
+    // A row that a fault held up must be seen live and then committed, and so must a new one.
+    cluster.broker.produce(0, 1, 1);
+    awaitRecovery(cluster, users);
+    checkJobs(cluster);
+    checkCleanUp(cluster);
+  }
+
+  private void awaitRecovery(Cluster cluster, Users users) {
+    long deadline = world.now() + RECOVERY_MILLIS * World.MILLI;
+    String unfinished = "";
+    while (world.now() < deadline) {
+      var _ = cluster.any(RouterMember.class).ask(Question.random(world));
+      world.run(200);
+      unfinished = unfinishedWork(cluster, users);
+      if (unfinished.isEmpty()) {
+        unfinished = unfinishedAnswers(cluster);
+      }
+      if (unfinished.isEmpty()) {
+        return;
+      }
+    }
+    world.broken(Promise.EVERYTHING_RESUMES, unfinished);
+    world.verify();
+  }
+
+  private static String unfinishedWork(Cluster cluster, Users users) {
+    Timeline timeline = cluster.meta.timeline();
+    if (cluster.ledger.rows().stream().anyMatch(row -> row.committedAt == Row.NEVER)
+        || !users.idle()) {
+      return "some rows are not committed";
+    }
+    if (!timeline.jobs().stream().allMatch(Job::finished) || !timeline.locks().isEmpty()) {
+      return "some replaces have not ended";
+    }
+    TableView table = cluster.table();
+    boolean abandoned =
+        table.buckets().stream()
+            .flatMap(bucket -> bucket.pending().stream())
+            .anyMatch(entry -> table.task(entry.owner()) == null);
+    return abandoned ? "some pending segments have outlived their task" : "";
+  }
+
+  private String unfinishedAnswers(Cluster cluster) {
+    long commit = cluster.meta.timeline().commit();
+    for (RouterMember router : cluster.all(RouterMember.class)) {
+      CompletableFuture<Answer> answer =
+          router.ask(Question.EVERYTHING, RouterMember.options(Question.EVERYTHING, commit, null));
+      if (!world.runUntil(answer::isDone, 1_000) || answer.isCompletedExceptionally()) {
+        return router.host.name + " does not answer";
+      }
+      if (answer.resultNow().partial() || answer.resultNow().stale()) {
+        return router.host.name + " still marks its answers";
+      }
+    }
+    return "";
+  }
+
+  /** A job may run out of attempts, or be told that storage is down, but has no other excuse. */
+  private void checkJobs(Cluster cluster) {
+    for (Job job : cluster.meta.timeline().jobs()) {
+      if (job.state() == Job.State.FAILED && job.attempts() < 10) {
+        world.broken(Promise.APPENDS_AND_REPLACES_COEXIST, "job failed: " + job);
+      }
+      if (job.upgraded() > 0) {
+        world.count("jobs that upgraded pending segments");
+      }
+      if (job.carried() > 0) {
+        world.count("jobs that carried appends");
+      }
+    }
+    world.verify();
+  }
+
+  /** With every node gone and the grace over, exactly the timeline's files must be left. */
+  private void checkCleanUp(Cluster cluster) {
+    MetadataService meta = cluster.meta;
+    cluster.all(Member.class).forEach(member -> member.host.kill());
+    meta.timeline()
+        .nodes()
+        .forEach(node -> cluster.apply(new Command.CloseSession(node.session())));
+    world.run(10);
+    meta.condemnOrphans();
+    world.run(10);
+    meta.racingMillis = 2_000;
+    for (int tick = 0; tick < GRACE_TICKS; tick++) {
+      meta.apply(List.of(new Command.Tick()));
+    }
+    meta.deleteCondemned();
+    Set<String> left = new TreeSet<>();
+    cluster.objects.list(ObjectKeys.PREFIX).forEach(object -> left.add(object.key()));
+    left.removeAll(cluster.log.files());
+    meta.read(image -> image.progress(Table.NAME, Table.STREAM))
+        .resultNow()
+        .rejectedFiles()
+        .forEach(file -> left.remove(file.key()));
+    if (!left.isEmpty() || meta.timeline().pendingSegments() > 0) {
+      world.broken(
+          Promise.UNNEEDED_FILES_ARE_DELETED,
+          left + " and " + meta.timeline().pendingSegments() + " pending segments are left");
+    }
+    world.verify();
+  }
+}

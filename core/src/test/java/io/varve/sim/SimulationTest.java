@@ -1,0 +1,46 @@
+package io.varve.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+final class SimulationTest {
+  private static final long FIRST_SEED = Long.getLong("sim.first", 0);
+  private static final long SEEDS = Long.getLong("sim.seeds", 2_000);
+
+  @Test
+  void everyPromiseHoldsUnderEverySeed() {
+    Seeds.Report report = Seeds.run(FIRST_SEED, SEEDS);
+
+    assertThat(report.violations().values()).map(Violation::getMessage).isEmpty();
+    assertThat(report.tally())
+        .as("what the runs must reach for their passing to mean anything")
+        .containsKeys(
+            "answers from several stores",
+            "answers marked partial",
+            "answers marked stale",
+            "backfills from outside",
+            "batches taken as duplicates",
+            "files deleted",
+            "jobs that carried appends",
+            "jobs that upgraded pending segments",
+            "merges",
+            "refusals: CommitAppend FENCED",
+            "refusals: Merge CONFLICT",
+            "rows seen live",
+            "tasks that inherit live rows");
+  }
+
+  @Test
+  void aSeedReplaysExactly() {
+    for (long seed = 0; seed < 20; seed++) {
+      World first = new World(seed);
+      World second = new World(seed);
+      new Simulation(first).run();
+      new Simulation(second).run();
+
+      assertThat(second.fingerprint()).as("seed %d", seed).isEqualTo(first.fingerprint());
+      assertThat(second.tally()).isEqualTo(first.tally());
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package io.varve.sim;
+
+import io.varve.objects.ObjectStore;
+import io.varve.segment.Segment;
+import io.varve.store.LocalCopies;
+import io.varve.store.Store;
+import io.varve.store.Surroundings;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.Node;
+import java.lang.foreign.MemorySegment;
+
+/** A real store, whose copies of segments lie on the heap. */
+final class StoreMember extends Member {
+  private static final long ROOMY_BYTES = 1 << 30;
+
+  final Store store;
+
+  StoreMember(Cluster cluster, String name) {
+    super(cluster, name, Node.STORE);
+    World world = host.world;
+    Surroundings.Bounds bounds =
+        cluster.shape.cramped()
+            ? new Surroundings.Bounds(
+                world.between(1_000, 20_000), world.between(4_000, 30_000), ROOMY_BYTES)
+            : new Surroundings.Bounds(ROOMY_BYTES, ROOMY_BYTES, ROOMY_BYTES);
+    Surroundings around =
+        new Surroundings(
+            host,
+            host,
+            cluster.objects,
+            new HeapCopies(cluster.objects),
+            host.blockingPool(),
+            host.quickPool(),
+            host.quickPool(),
+            2,
+            bounds);
+    store = new Store(name, around, host);
+    feed.subscribe(store::accept);
+  }
+
+  private record HeapCopies(ObjectStore objects) implements LocalCopies {
+    @Override
+    public Segment open(FileRef file) {
+      return Segment.open(
+          MemorySegment.ofArray(objects.get(file.key(), file.offset(), (int) file.length())));
+    }
+
+    @Override
+    public void remove(FileRef file) {}
+  }
+}

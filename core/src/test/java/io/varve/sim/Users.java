@@ -1,0 +1,116 @@
+package io.varve.sim;
+
+import io.varve.base.Interval;
+import io.varve.schema.TableSchema;
+import io.varve.timeline.Command;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Everything that users do at once: stream, push, query, compact, correct and alter the table. */
+final class Users {
+  private final Cluster cluster;
+  private final World world;
+  private final List<Producer> producers;
+  private final List<Backfill> backfills = new ArrayList<>();
+  private final int burst;
+  private int corrections;
+  private boolean widened;
+  private boolean stopped;
+
+  Users(Cluster cluster) {
+    this.cluster = cluster;
+    world = cluster.world;
+    burst = world.oneOf(List.of(1, 4, 12));
+    producers =
+        IntStream.range(0, world.between(0, 2))
+            .mapToObj(number -> new Producer(cluster, number))
+            .toList();
+    repeat(world.oneOf(List.of(60, 150, 600)), this::stream);
+    producers.forEach(producer -> repeat(700, () -> push(producer)));
+    repeat(120, this::query);
+    repeat(world.oneOf(List.of(700, 2_000)), this::replace);
+    if (world.chance(0.25)) {
+      repeat(2_000, this::alterTable);
+    }
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  boolean idle() {
+    return producers.stream().noneMatch(Producer::busy)
+        && backfills.stream().allMatch(Backfill::ended);
+  }
+
+  private void repeat(int meanMillis, Runnable action) {
+    world.after(
+        world.random.nextLong(2 * meanMillis * World.MILLI),
+        () -> {
+          if (!stopped) {
+            action.run();
+            repeat(meanMillis, action);
+          }
+        });
+  }
+
+  /** Most events fall in one hot hour, and the rest are late or early. */
+  private int hour() {
+    return world.chance(0.7) ? 1 : world.between(0, Table.HOURS - 1);
+  }
+
+  private void stream() {
+    int partition = world.between(0, cluster.broker.partitions() - 1);
+    cluster.broker.produce(partition, hour(), world.between(1, burst));
+    if (world.chance(0.05)) {
+      cluster.broker.leaveGap(partition);
+    } else if (world.chance(0.02)) {
+      cluster.broker.produceBadRecord(partition);
+    }
+  }
+
+  private void push(Producer producer) {
+    if (!producer.busy()) {
+      producer.push(
+          Stream.generate(this::hour).limit(world.between(1, 2 * burst)).toList(), this::query);
+    }
+  }
+
+  private void query() {
+    query(0);
+  }
+
+  private void query(long minCommit) {
+    Question question = Question.random(world);
+    var _ =
+        cluster
+            .any(RouterMember.class)
+            .ask(question, RouterMember.options(question, minCommit, null));
+  }
+
+  private void replace() {
+    int from = world.between(0, 1);
+    Interval interval = Table.hours(from, world.between(from + 1, Table.HOURS));
+    Correction correction =
+        new Correction(
+            interval, 1L << (corrections++ % 40), world.oneOf(List.of(0, 0, 0, 0, 7, 11, 13, 1)));
+    switch (world.between(0, 3)) {
+      case 0 -> cluster.submitJob(Correction.compaction(interval));
+      case 1 -> cluster.submitJob(correction);
+      default -> {
+        backfills.add(new Backfill(cluster, correction, world.between(1, 3)));
+        backfills.getLast().start(world.oneOf(List.of(Backfill.Input.values())));
+      }
+    }
+  }
+
+  private void alterTable() {
+    widened |= world.chance(0.3);
+    TableSchema schema = Table.schema(world.oneOf(Table.SORT_ORDERS), world.chance(0.5), widened);
+    cluster.clientMetadata.settle(
+        new Command.PutTable(world.random.nextLong(), Table.NAME, schema),
+        _ -> world.count("tables altered"));
+  }
+}

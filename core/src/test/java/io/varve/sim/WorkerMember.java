@@ -1,0 +1,56 @@
+package io.varve.sim;
+
+import io.varve.cluster.StoreApi;
+import io.varve.cluster.WorkerApi;
+import io.varve.timeline.Node;
+import io.varve.timeline.Timeline;
+import io.varve.worker.Capacity;
+import io.varve.worker.JobScheduler;
+import io.varve.worker.Lane;
+import io.varve.worker.MergeScheduler;
+import io.varve.worker.PartStager;
+import io.varve.worker.WorkerContext;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+
+/** A worker: the real merges, jobs and parts, with outputs so small that buckets are split. */
+final class WorkerMember extends Member {
+  private static final long ROOMY_BYTES = 1 << 30;
+
+  /** Never used, since all that a task reads fits on the heap. */
+  private static final Path SCRATCH = Path.of("no-scratch");
+
+  WorkerMember(Cluster cluster, String name) {
+    super(cluster, name, Node.WORKER);
+    WorkerContext.Stores stores =
+        (table, segments) ->
+            StoreApi.warm(
+                host, Objects.requireNonNullElse(feed.current(), Timeline.EMPTY), table, segments);
+    WorkerContext context =
+        new WorkerContext(
+            host,
+            host.world.random.split(),
+            metadata,
+            session,
+            cluster.objects,
+            stores,
+            new Lane(host.blockingPool(), 2),
+            new Lane(host.blockingPool(), 2),
+            SCRATCH,
+            new Capacity(cluster.outputCells, 200, ROOMY_BYTES),
+            metrics);
+    PartStager parts = new PartStager(context, ROOMY_BYTES);
+    host.serve(
+        WorkerApi.PART,
+        part ->
+            feed.await(part.lock(), Duration.ofSeconds(5))
+                .thenCompose(timeline -> parts.stage(part, timeline)));
+    MergeScheduler merges = new MergeScheduler(context);
+    JobScheduler jobs = new JobScheduler(context);
+    merges.start();
+    session.subscribe(_ -> jobs.claimWhatIsFree());
+    feed.subscribe(merges::onTimeline);
+    feed.subscribe(jobs::onTimeline);
+  }
+}

@@ -1,0 +1,90 @@
+package io.varve.sim;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.cluster.LiveApi;
+import io.varve.cluster.Session;
+import io.varve.cluster.WriterApi;
+import io.varve.timeline.Node;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Task;
+import io.varve.timeline.Timeline;
+import io.varve.writer.Appender;
+import io.varve.writer.RecordSource;
+import io.varve.writer.StreamTask;
+import io.varve.writer.TaskLimits;
+import io.varve.writer.WriterEnv;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** A writer: the real appender, and a real task for each that the timeline gives its session. */
+final class WriterMember extends Member {
+  private static final long ROOMY_BYTES = 64 << 20;
+
+  private final Cluster cluster;
+  private final WriterEnv env;
+  private final Map<Long, StreamTask> tasks = new TreeMap<>();
+
+  WriterMember(Cluster cluster, String name) {
+    super(cluster, name, Node.WRITER);
+    this.cluster = cluster;
+    env =
+        new WriterEnv(
+            host.blockingPool(), cluster.objects, metadata, session::nextObjectKey, metrics);
+    Appender appender =
+        new Appender(
+            host, env, metadata::latest, host.quickPool(), host.world.random.split(), ROOMY_BYTES);
+    host.serve(WriterApi.APPEND, appender::append);
+    host.serve(LiveApi.POLL, this::poll);
+    session.subscribe(_ -> reconcile());
+    feed.subscribe(_ -> reconcile());
+  }
+
+  private CompletableFuture<LiveApi.LiveReply> poll(LiveApi.LivePoll poll) {
+    StreamTask task = tasks.get(poll.task());
+    return task != null
+        ? task.poll(poll)
+        : CompletableFuture.failedFuture(new VarveException(ErrorCode.NOT_FOUND, "No such task"));
+  }
+
+  private void reconcile() {
+    TableView table = Objects.requireNonNullElse(feed.current(), Timeline.EMPTY).table(Table.NAME);
+    if (table == null) {
+      return;
+    }
+    Set<Long> ours = new HashSet<>();
+    for (Task task : table.tasks()) {
+      if (session.id() != Session.NONE && task.session() == session.id()) {
+        ours.add(task.id());
+        tasks.computeIfAbsent(task.id(), _ -> start(table, task)).update(table);
+      }
+    }
+    tasks.forEach((id, task) -> {
+      if (!ours.contains(id)) {
+        task.stop();
+      }
+    });
+    tasks.keySet().retainAll(ours);
+  }
+
+  private StreamTask start(TableView table, Task task) {
+    World world = host.world;
+    boolean cramped = cluster.shape.cramped();
+    long memory = cramped ? world.between(1_000, 8_000) : ROOMY_BYTES;
+    RecordSource source = cluster.broker.consumer(host, cramped ? world.between(8, 20) : 1_000);
+    StreamTask started =
+        new StreamTask(
+            host, env, new TaskLimits(Duration.ofSeconds(1), () -> memory), source, table, task);
+    host.await(started.ended(), _ -> {}, failure -> world.brokeDown("task " + task.id(), failure));
+    if (task.inherits()) {
+      world.count("tasks that inherit live rows");
+    }
+    started.start();
+    return started;
+  }
+}
