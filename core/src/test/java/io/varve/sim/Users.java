@@ -47,7 +47,7 @@ final class Users {
 
   private void repeat(int meanMillis, Runnable action) {
     world.after(
-        world.random.nextLong(2 * meanMillis * World.MILLI),
+        world.random.nextLong(2L * meanMillis * World.MILLI),
         () -> {
           if (!stopped) {
             action.run();
