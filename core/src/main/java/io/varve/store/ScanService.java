@@ -5,9 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
-import io.varve.base.VarveException;
 import io.varve.cluster.LiveCut;
 import io.varve.cluster.QueryLimits;
 import io.varve.cluster.ScanReply;
@@ -23,7 +21,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /** Answers scan requests from table images. */
@@ -32,6 +29,9 @@ final class ScanService {
 
   /** An ad hoc image may hold a copy of every live row. */
   private static final int MAX_AD_HOC = 16;
+
+  /** They come in bursts, as when this store wakes from a pause or a slot loses its copies. */
+  private static final int MAX_AD_HOC_WAITING = 256;
 
   /** How long a request may wait for the store to catch up with its router. */
   private static final Duration COMMIT_WAIT = Duration.ofMillis(400);
@@ -42,8 +42,8 @@ final class ScanService {
   private final SegmentCache cache;
   private final Images images;
   private final ScanScheduler scheduler;
-  private final AtomicInteger inFlight = new AtomicInteger();
-  private final AtomicInteger adHoc = new AtomicInteger();
+  private final Turnstile inFlight;
+  private final Turnstile adHoc;
   private final Cache<Shape, CompiledSelect> compiled =
       Caffeine.newBuilder().maximumSize(4_096).executor(Runnable::run).build();
   private final Cache<Long, Boolean> cancelled =
@@ -53,11 +53,13 @@ final class ScanService {
     this.around = around;
     this.cache = cache;
     this.images = images;
+    inFlight = new Turnstile(MAX_IN_FLIGHT, 0, around.quickScans());
+    adHoc = new Turnstile(MAX_AD_HOC, MAX_AD_HOC_WAITING, around.quickScans());
     scheduler = new ScanScheduler(around.loop(), around.longScans(), around.lanes());
   }
 
   int inFlight() {
-    return inFlight.get();
+    return inFlight.running();
   }
 
   void cancel(long query) {
@@ -65,15 +67,13 @@ final class ScanService {
   }
 
   CompletableFuture<ScanReply> scan(ScanRequest request) {
-    return bounded(inFlight, MAX_IN_FLIGHT, () -> route(request));
+    return inFlight.pass(() -> route(request));
   }
 
   private CompletableFuture<ScanReply> route(ScanRequest request) {
     ScanRequest.View view = request.view();
     if (view != null) {
-      return bounded(
-          adHoc,
-          MAX_AD_HOC,
+      return adHoc.pass(
           () ->
               AdHocImage.of(around, cache, request, view)
                   .thenCompose(image -> answerSoon(request, image)));
@@ -159,17 +159,5 @@ final class ScanService {
       scan.writePartial(out);
     }
     return ByteBufUtil.getBytes(out);
-  }
-
-  private static CompletableFuture<ScanReply> bounded(
-      AtomicInteger count, int max, Supplier<CompletableFuture<ScanReply>> start) {
-    if (count.incrementAndGet() > max) {
-      count.decrementAndGet();
-      throw new VarveException(
-          ErrorCode.OVERLOADED, "A store is running too many queries. Try again shortly.");
-    }
-    return CompletableFuture.completedFuture(start)
-        .thenCompose(Supplier::get)
-        .whenComplete((_, _) -> count.decrementAndGet());
   }
 }

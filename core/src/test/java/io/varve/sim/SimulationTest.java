@@ -1,8 +1,7 @@
 package io.varve.sim;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
 
 final class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("sim.first", 0);
