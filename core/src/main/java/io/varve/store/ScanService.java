@@ -73,10 +73,9 @@ final class ScanService {
   private CompletableFuture<ScanReply> route(ScanRequest request) {
     ScanRequest.View view = request.view();
     if (view != null) {
-      return adHoc.pass(
-          () ->
-              AdHocImage.of(around, cache, request, view)
-                  .thenCompose(image -> answerSoon(request, image)));
+      return adHoc.pass(() ->
+          AdHocImage.of(around, cache, request, view)
+              .thenCompose(image -> answerSoon(request, image)));
     }
     long commit = request.query().commit();
     return images

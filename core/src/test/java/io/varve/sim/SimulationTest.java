@@ -1,7 +1,8 @@
 package io.varve.sim;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 final class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("sim.first", 0);

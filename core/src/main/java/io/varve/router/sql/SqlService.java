@@ -1,5 +1,6 @@
 package io.varve.router.sql;
 
+import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.QueryLimits;
@@ -144,7 +145,11 @@ final class SqlService {
 
     Limits limits() {
       return QueryLimits.of(
-          left(), MAX_STAGE_BYTES, options.cancellation()::isDone, options.fastPaths());
+          Clock.SYSTEM,
+          left(),
+          MAX_STAGE_BYTES,
+          options.cancellation()::isDone,
+          options.fastPaths());
     }
   }
 
