@@ -6,6 +6,7 @@ import io.varve.schema.TableSchema;
 import io.varve.segment.RowBatch;
 import io.varve.segment.RowBatchBuilder;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -13,20 +14,22 @@ import java.util.stream.Stream;
 /** Fits values to their columns' types. Every format goes through here, so all of them agree. */
 final class RowAssembler {
   private static final int TIME = 0;
-  private static final int ROWS_BETWEEN_GROWTH_REPORTS = 1_024;
+
+  /** Rows are set aside in pieces of this many cells, so that no large array is ever doubled. */
+  private static final int PIECE_CELLS = 1 << 18;
 
   private final List<String> fieldNames;
   private final ColumnType[] types;
   private final EventTimes times;
   private final RowBatchBuilder builder;
   private final LongConsumer onGrowth;
+  private final List<RowBatch> pieces = new ArrayList<>();
 
   /** The last attempt at a row that named each column, which saves clearing flags for each row. */
   private final long[] claimedBy;
 
   private long attempt = 1;
   private boolean hasTime;
-  private long reportedBytes;
 
   RowAssembler(TableSchema schema, TimeWindow window) {
     this(schema, window, _ -> {});
@@ -129,8 +132,8 @@ final class RowAssembler {
     }
     builder.endRow();
     startRow();
-    if (builder.rows() % ROWS_BETWEEN_GROWTH_REPORTS == 0) {
-      reportGrowth();
+    if (builder.rows() * types.length >= PIECE_CELLS) {
+      endPiece();
     }
   }
 
@@ -144,16 +147,17 @@ final class RowAssembler {
     hasTime = false;
   }
 
-  private void reportGrowth() {
-    long bytes = builder.heapBytes();
-    if (bytes > reportedBytes) {
-      onGrowth.accept(bytes - reportedBytes);
-      reportedBytes = bytes;
-    }
+  private void endPiece() {
+    RowBatch piece = builder.build();
+    builder.clear();
+    onGrowth.accept(piece.heapBytes());
+    pieces.add(piece);
   }
 
   RowBatch finish() {
-    reportGrowth();
-    return builder.build();
+    endPiece();
+    RowBatch all = pieces.size() == 1 ? pieces.getFirst() : RowBatch.concat(pieces);
+    pieces.clear();
+    return all;
   }
 }

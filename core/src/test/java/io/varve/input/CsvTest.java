@@ -7,6 +7,8 @@ import static java.util.Arrays.asList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +74,16 @@ class CsvTest {
           """)
   void namesTheCause(String lines, String cause) {
     assertThatThrownBy(() -> csv(lines.replace('/', '\n'))).hasMessageContaining(cause);
+  }
+
+  @Test
+  void aLongFileKeepsEveryRowInOrder() {
+    List<String> names = IntStream.range(0, 120_000).mapToObj(row -> "n" + row / 7).toList();
+    assertThat(
+            csv("ts,name\n1," + String.join("\n1,", names)).stream()
+                .map(row -> row.get(3))
+                .toList())
+        .isEqualTo(names);
   }
 
   @Test

@@ -1,0 +1,28 @@
+# Reading users' files
+
+**Problem.** Spend must be exact, so a value that is misread is worse than a batch that is refused.
+All formats fit values to columns in one class, `RowAssembler`, which accepts a spelling only if it
+has one meaning.
+
+**Check.** A four-row CSV and its NDJSON twin were saved again in 71 and 51 ways (encodings, line
+ends, separators, title rows, number and date styles) and appended to a running cluster. One was
+misread: with a space after each comma, strings kept the space. The header now decides whether
+that space belongs to the separator. 20 were refused with the line and the cause. The rest gave the
+clean file's rows, or the change that was made on purpose. 500,000 damaged inputs gave only rows or
+a 400 (`DecoderFuzzTest`, with `-Dfuzz.cases=500000`).
+
+**Times.** The accepted years, 1900 to 2199, are fixed and don't follow the clock, so a record that
+is read twice is judged the same way. A narrow window round the present was rejected because
+history is loaded through the same paths. Times scattered inside the range are slowed instead: a
+task stops reading at 1,000 buckets until its next commit.
+
+**One parser or many.** A Jackson parser for each record keeps a bad record from touching the next,
+but allocates heavily. Clean records now share a parser whose input ends with each record, and
+anything unusual is read again alone. On 11-field events, in three runs of each on a busy machine:
+
+| | Bytes allocated a row | ns a row |
+| --- | --- | --- |
+| A parser for each record | 1,282 | 760, 1,022, 1,405 |
+| A shared parser | 612 | 669, 674, 1,217 |
+
+The garbage halved. The gain in time is within the noise. CSV of the same rows took 440 to 520 ns.
