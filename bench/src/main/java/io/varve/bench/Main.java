@@ -1,4 +1,6 @@
 package io.varve.bench;
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
 
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -11,10 +13,16 @@ import picocli.CommandLine.Command;
     showDefaultValues = true,
     subcommands = {BenchCommand.class, DemoCommand.class})
 public final class Main {
+  /** Without a goal the collector lets garbage fill a heap that only the final check needs. */
+  private static final long HEAP_GOAL = 4L << 30;
+
   private Main() {}
 
   public static void main(String[] args) {
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "error");
+    // As a flag, this would stop the JVM from starting wherever the heap is smaller.
+    ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+        .setVMOption("SoftMaxHeapSize", "" + Math.min(HEAP_GOAL, Runtime.getRuntime().maxMemory()));
     System.exit(commandLine().execute(args));
   }
 

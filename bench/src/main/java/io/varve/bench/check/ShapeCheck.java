@@ -53,7 +53,7 @@ final class ShapeCheck {
     long[] order = new long[some.size()];
     Arrays.setAll(order, i -> (long) edge.mark(some.get(i)) << 32 | i);
     Arrays.sort(order);
-    Sweep sweep = new Sweep(shard, table, edge, (int) (order[0] >>> 32));
+    Sweep sweep = new Sweep(shard, table, edge);
     List<Breach> breaches = new ArrayList<>();
     for (long next : order) {
       sweep.advanceTo((int) (next >>> 32));

@@ -1,38 +1,33 @@
 package io.varve.bench.check;
 
+import java.util.Arrays;
+
 /**
- * Counts and sums over any range of places in a {@link SeriesTable}, of the events below a mark
- * that only moves forward. Two Fenwick trees make both a step and a range cost a logarithm.
+ * Counts and sums over any range of places in a {@link SeriesTable}, of the events below a mark that
+ * only moves forward. Each level of a wide tree adds up blocks of the level below. There are far
+ * more events than cells, so this suits better than a Fenwick tree: an event touches few nodes.
  */
 final class Sweep {
+  private static final int BLOCK_BITS = 4;
+  private static final int BLOCK_MASK = (1 << BLOCK_BITS) - 1;
+
   private final Shard shard;
   private final int[] places;
   private final long[] zeroings;
-  private final int[] counts;
-  private final long[] sums;
+
+  /** For each level, each node's count followed by its sum. */
+  private final long[][] levels;
+
   private int nextRow;
   private int nextZeroing;
 
-  /** Starts at {@code mark}, in linear time: most rows are history, and lie below any mark. */
-  Sweep(Shard shard, SeriesTable table, Edge edge, int mark) {
+  Sweep(Shard shard, SeriesTable table, Edge edge) {
     this.shard = shard;
     this.places = table.places;
     this.zeroings = shard.zeroings(edge);
-    counts = new int[table.rows() + 1];
-    sums = new long[table.rows() + 1];
-    for (; nextRow < places.length && shard.indexes[nextRow] < mark; nextRow++) {
-      if (places[nextRow] >= 0) {
-        counts[places[nextRow] + 1] = 1;
-        sums[places[nextRow] + 1] = shard.measures[nextRow];
-      }
-    }
-    for (int node = 1; node < counts.length; node++) {
-      int parent = node + Integer.lowestOneBit(node);
-      if (parent < counts.length) {
-        counts[parent] += counts[node];
-        sums[parent] += sums[node];
-      }
-    }
+    int bits = Integer.SIZE - Integer.numberOfLeadingZeros(table.rows());
+    levels = new long[Math.ceilDiv(bits, BLOCK_BITS)][];
+    Arrays.setAll(levels, level -> new long[2 * ((table.rows() >> (level * BLOCK_BITS)) + 1)]);
   }
 
   void advanceTo(int mark) {
@@ -46,37 +41,36 @@ final class Sweep {
   }
 
   long count(int from, int to) {
-    long total = 0;
-    for (int high = to, low = from; high != low; ) {
-      if (high > low) {
-        total += counts[high];
-        high &= high - 1;
-      } else {
-        total -= counts[low];
-        low &= low - 1;
-      }
-    }
-    return total;
+    return total(from, to, 0);
   }
 
   long sum(int from, int to) {
+    return total(from, to, 1);
+  }
+
+  /** Takes the ends that do not fill a block at each level, and leaves the rest to the next. */
+  private long total(int from, int to, int field) {
     long total = 0;
-    for (int high = to, low = from; high != low; ) {
-      if (high > low) {
-        total += sums[high];
-        high &= high - 1;
-      } else {
-        total -= sums[low];
-        low &= low - 1;
+    for (int level = 0; from < to; level++, from >>= BLOCK_BITS, to >>= BLOCK_BITS) {
+      while (from < to && (from & BLOCK_MASK) != 0) {
+        total += levels[level][2 * from++ + field];
+      }
+      while (from < to && (to & BLOCK_MASK) != 0) {
+        total += levels[level][2 * --to + field];
       }
     }
     return total;
   }
 
   private void add(int place, int count, long sum) {
-    for (int node = place + 1; place >= 0 && node < counts.length; node += node & -node) {
-      counts[node] += count;
-      sums[node] += sum;
+    if (place < 0) {
+      return;
+    }
+    int node = place;
+    for (long[] level : levels) {
+      level[2 * node] += count;
+      level[2 * node + 1] += sum;
+      node >>= BLOCK_BITS;
     }
   }
 }
