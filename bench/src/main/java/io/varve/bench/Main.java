@@ -1,7 +1,7 @@
 package io.varve.bench;
+
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
-
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 

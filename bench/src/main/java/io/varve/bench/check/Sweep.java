@@ -3,9 +3,9 @@ package io.varve.bench.check;
 import java.util.Arrays;
 
 /**
- * Counts and sums over any range of places in a {@link SeriesTable}, of the events below a mark that
- * only moves forward. Each level of a wide tree adds up blocks of the level below. There are far
- * more events than cells, so this suits better than a Fenwick tree: an event touches few nodes.
+ * Counts and sums over any range of places in a {@link SeriesTable}, of the events below a mark
+ * that only moves forward. Each level of a wide tree adds up blocks of the level below. There are
+ * far more events than cells, so this suits better than a Fenwick tree: an event touches few nodes.
  */
 final class Sweep {
   private static final int BLOCK_BITS = 4;
