@@ -31,7 +31,6 @@ public final class RouterNode implements RoleNode {
             RandomGenerator.getDefault(),
             node.metrics());
     IngestRoutes.register(node, meta, queries::observe);
-    SqlRoutes.install(node, queries, meta.feed(), meta.metadata());
     ApiRoutes.install(node, meta, queries);
     SqlRoutes.install(node, queries, meta.feed(), meta.metadata());
   }

@@ -147,6 +147,9 @@ record OperatorBinder(ExprBinder exprs) {
 
   private Expr like(SqlCall call) {
     SqlLikeOperator operator = (SqlLikeOperator) call.getOperator();
+    if (!operator.isCaseSensitive()) {
+      throw SqlErrors.unsupported("ILIKE");
+    }
     String escape = call.operandCount() > 2 ? exprs.constantText(call.operand(2), "ESCAPE") : null;
     if (escape != null && escape.length() != 1) {
       throw SqlErrors.invalid("ESCAPE takes one character, not '" + escape + "'");
