@@ -2,6 +2,7 @@ package io.varve.bench;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import io.varve.bench.chaos.ChaosCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -11,7 +12,7 @@ import picocli.CommandLine.Command;
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
     showDefaultValues = true,
-    subcommands = {BenchCommand.class, DemoCommand.class})
+    subcommands = {BenchCommand.class, DemoCommand.class, ChaosCommand.class})
 public final class Main {
   /** Without a goal the collector lets garbage fill a heap that only the final check needs. */
   private static final long HEAP_GOAL = 4L << 30;

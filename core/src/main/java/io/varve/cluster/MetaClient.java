@@ -60,6 +60,9 @@ public final class MetaClient implements Metadata, AutoCloseable {
         .description("Time since the metadata leader last confirmed this node's timeline")
         .baseUnit("seconds")
         .register(node.metrics());
+    Gauge.builder("varve.timeline.commit", client.follower.state()::commit)
+        .description("The latest commit that this node knows, or -1")
+        .register(node.metrics());
     client.feedLoop.execute(client.follower::poll);
     client.timers.execute(client.session::open);
     return client;

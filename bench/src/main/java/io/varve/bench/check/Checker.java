@@ -23,7 +23,7 @@ public final class Checker {
   /** Checks the answer to {@code Sql.totals}, asked once everything was committed. */
   public void checkTotals(Receipt receipt, byte[] body) {
     if (receipt.failed()) {
-      ledger.findings().wrong(receipt, () -> "final totals: " + receipt.error());
+      ledger.findings().wrong(receipt, Flaw.LOST, () -> "final totals: " + receipt.error());
     } else {
       new TotalsCheck(ledger).run(receipt, body);
     }

@@ -111,7 +111,7 @@ public final class Ledger {
     try {
       cells = receipt.failed() ? null : Cells.parse(query, body);
     } catch (WrongAnswer e) {
-      findings.wrong(receipt, () -> describe(e, query.sql(events.workload()), body));
+      findings.wrong(receipt, e.flaw(), () -> describe(e, query.sql(events.workload()), body));
     }
     answers.add(new Answer(query, receipt, cells));
   }
@@ -122,7 +122,7 @@ public final class Ledger {
       probed.add(
           new Probed(key, hours, receipt, receipt.failed() ? List.of() : Fingerprint.parse(body)));
     } catch (WrongAnswer e) {
-      findings.wrong(receipt, () -> describe(e, "probes", body));
+      findings.wrong(receipt, e.flaw(), () -> describe(e, "probes", body));
     }
   }
 

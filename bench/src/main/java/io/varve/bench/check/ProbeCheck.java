@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * wrong version changes.
  */
 final class ProbeCheck {
+  private record Fault(Flaw flaw, String why) {}
+
   private record Place(long hour, int lane) {}
 
   /** The probes of one key, hour and lane in the order of sending, with running sums. */
@@ -106,7 +108,7 @@ final class ProbeCheck {
       Place place = new Place(row.hour(), row.lane());
       boolean expected = strands.containsKey(place) && probed.hours().contains(row.hour());
       if (found.put(place, row) != null || !expected) {
-        report(probed, row, "the group is repeated, or was never sent");
+        report(probed, row, new Fault(Flaw.DOUBLED, "the group is repeated, or was never sent"));
       }
     }
     Receipt receipt = probed.receipt();
@@ -116,7 +118,7 @@ final class ProbeCheck {
       if (probed.hours().contains(place.hour())) {
         Fingerprint row =
             found.getOrDefault(place, new Fingerprint(place.hour(), place.lane(), 0, 0, 0, 0));
-        String why = fault(receipt, strand, row, firm);
+        Fault why = fault(receipt, strand, row, firm);
         if (why != null) {
           report(probed, row, why);
         } else if (row.count() < strand.countBelow(fresh)) {
@@ -126,18 +128,18 @@ final class ProbeCheck {
     });
   }
 
-  private @Nullable String fault(Receipt receipt, Strand strand, Fingerprint row, int firm) {
+  private @Nullable Fault fault(Receipt receipt, Strand strand, Fingerprint row, int firm) {
     if (row.count() > strand.countBelow(receipt.rowsSent())) {
-      return "rows are doubled: only " + strand.countBelow(receipt.rowsSent()) + " were sent";
+      return new Fault(Flaw.DOUBLED, "rows are doubled: only " + strand.countBelow(receipt.rowsSent()) + " were sent");
     } else if (row.count() < strand.countBelow(firm)) {
-      return "rows are lost: " + strand.countBelow(firm) + " were committed";
+      return new Fault(Flaw.MISSING, "rows are lost: " + strand.countBelow(firm) + " were committed");
     }
     int count = (int) row.count();
     if (row.ids() != strand.ids.getLong(count)) {
       // A partial answer need not hold a prefix, so nothing says which rows these are.
       return receipt.partial()
           ? null
-          : "not a prefix of its lane, whose ids add up to " + strand.ids.getLong(count);
+          : new Fault(Flaw.OUT_OF_ORDER, "not a prefix of its lane, whose ids add up to " + strand.ids.getLong(count));
     }
     Version oldest = version(receipt, strand, row, SURELY);
     Version newest = version(receipt, strand, row, PERHAPS);
@@ -146,7 +148,7 @@ final class ProbeCheck {
             && row.measure() <= oldest.measure()
             && oldest.generations() <= row.generations()
             && row.generations() <= newest.generations();
-    return between ? null : "wrong or mixed version: expected " + oldest + " to " + newest;
+    return between ? null : new Fault(Flaw.MIXED, "wrong or mixed version: expected " + oldest + " to " + newest);
   }
 
   private Version version(Receipt receipt, Strand strand, Fingerprint row, Certainty certainty) {
@@ -182,12 +184,12 @@ final class ProbeCheck {
     strand.measures.add(strand.measures.topLong() + events.measure(index));
   }
 
-  private void report(Probed probed, Fingerprint row, String why) {
+  private void report(Probed probed, Fingerprint row, Fault fault) {
     String key = events.workload().key().sqlLiteral(probed.key());
     Instant hour = Instant.ofEpochMilli(row.hour());
     ledger
         .findings()
         .wrong(
-            probed.receipt(), () -> "probe key " + key + " in " + hour + ": " + why + ": " + row);
+            probed.receipt(), fault.flaw(), () -> "probe key " + key + " in " + hour + ": " + fault.why() + ": " + row);
   }
 }

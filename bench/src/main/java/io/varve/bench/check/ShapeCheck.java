@@ -39,12 +39,12 @@ final class ShapeCheck {
   }
 
   void run(Edges edges) {
-    sweep(answers, edges.upper(), this::excess).forEach(this::report);
+    sweep(answers, edges.upper(), this::excess).forEach(it -> report(it, Flaw.DOUBLED));
     List<Answer> behind =
         sweep(answers, edges.fresh(), this::shortfall).stream().map(Breach::answer).toList();
     behind.forEach(answer -> ledger.findings().late(answer.receipt()));
     if (!behind.isEmpty()) {
-      sweep(behind, edges.firm(), this::shortfall).forEach(this::report);
+      sweep(behind, edges.firm(), this::shortfall).forEach(it -> report(it, Flaw.MISSING));
     }
   }
 
@@ -162,12 +162,12 @@ final class ShapeCheck {
         + (shape.counts() ? " in " + cells.count(row) + " rows" : "");
   }
 
-  private void report(Breach breach) {
+  private void report(Breach breach, Flaw flaw) {
     Answer answer = breach.answer();
     ledger
         .findings()
         .wrong(
-            answer.receipt(),
+            answer.receipt(), flaw,
             () -> breach.why() + ": " + answer.query().sql(ledger.events().workload()));
   }
 }

@@ -33,6 +33,13 @@ final class TotalsCheck {
           && between(row.generations(), generations);
     }
 
+    Flaw flawOf(Fingerprint row) {
+      if (row.count() > count) {
+        return Flaw.DOUBLED;
+      }
+      return row.count() == count && row.ids() == ids ? Flaw.MIXED : Flaw.LOST;
+    }
+
     private static boolean between(long value, long[] ends) {
       return Math.min(ends[0], ends[1]) <= value && value <= Math.max(ends[0], ends[1]);
     }
@@ -72,18 +79,18 @@ final class TotalsCheck {
       for (Fingerprint row : Fingerprint.parse(body)) {
         Totals totals = span.contains(row.hour()) ? expected[slot(row.hour())] : new Totals();
         if (!totals.allows(row) || row.count() == 0) {
-          throw new WrongAnswer(
+          throw new WrongAnswer(totals.flawOf(row),
               Instant.ofEpochMilli(row.hour()) + " has " + row + ", not " + totals);
         }
         totals.count = 0;
       }
       for (int slot = 0; slot < expected.length; slot++) {
         if (expected[slot].count > 0) {
-          throw new WrongAnswer(Instant.ofEpochMilli(hour(slot)) + " is missing");
+          throw new WrongAnswer(Flaw.LOST, Instant.ofEpochMilli(hour(slot)) + " is missing");
         }
       }
     } catch (WrongAnswer e) {
-      findings.wrong(receipt, () -> "final totals: " + e.getMessage());
+      findings.wrong(receipt, e.flaw(), () -> "final totals: " + e.getMessage());
     }
   }
 

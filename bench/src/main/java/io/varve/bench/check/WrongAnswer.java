@@ -1,8 +1,19 @@
 package io.varve.bench.check;
 
-/** An answer that is wrong on its face, whatever the data. */
+/** Ends the reading of an answer that is wrong. */
 final class WrongAnswer extends Exception {
+  private final Flaw flaw;
+
   WrongAnswer(String why) {
+    this(Flaw.MALFORMED, why);
+  }
+
+  WrongAnswer(Flaw flaw, String why) {
     super(why);
+    this.flaw = flaw;
+  }
+
+  Flaw flaw() {
+    return flaw;
   }
 }

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import io.varve.bench.check.Flaw;
 import io.varve.bench.check.Ledger;
 import io.varve.bench.check.Receipt;
 import io.varve.bench.workload.Events;
@@ -150,7 +151,7 @@ final class QueryLoop implements ConnectionPool.Owner {
     var receipt =
         new Receipt(call.due, call.sent, done, null, commit, stale, partial, ledger.sent());
     if (router.wentBack(call.seen, commit)) {
-      ledger.findings().wrong(receipt, () -> "the commit went back from " + call.seen.commit());
+      ledger.findings().wrong(receipt, Flaw.OUT_OF_ORDER, () -> "the commit went back from " + call.seen.commit());
     }
     record(call, receipt, body);
   }

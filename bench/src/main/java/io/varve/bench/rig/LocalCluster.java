@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -17,7 +18,7 @@ import tools.jackson.databind.JsonNode;
 public final class LocalCluster implements AutoCloseable {
   private static final Duration COMMAND_LIMIT = Duration.ofMinutes(10);
   private static final Duration EXIT_LIMIT = Duration.ofSeconds(60);
-  private static final int PORTS_PER_NODE = 4;
+  static final int PORTS_PER_NODE = 4;
 
   /** How many nodes of each role. */
   public record Shape(int meta, int writers, int stores, int routers, int workers) {
@@ -35,8 +36,11 @@ public final class LocalCluster implements AutoCloseable {
   private final Path dir;
   private final Set<Long> paused = ConcurrentHashMap.newKeySet();
 
-  private LocalCluster(Path dir) {
+  private final @Nullable Switchboard switchboard;
+
+  private LocalCluster(Path dir, @Nullable Switchboard switchboard) {
     this.dir = dir.toAbsolutePath();
+    this.switchboard = switchboard;
   }
 
   /** Starts a cluster on free ports. */
@@ -46,11 +50,20 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts a cluster whose first router listens on {@code port}. */
   public static LocalCluster up(Path dir, int port, Shape shape) {
-    LocalCluster cluster = new LocalCluster(dir);
+    return up(new LocalCluster(dir, null), port, shape);
+  }
+
+  /** Starts a cluster whose nodes reach each other only through the switchboard. */
+  public static LocalCluster up(Path dir, Switchboard switchboard) {
+    return up(new LocalCluster(dir, switchboard), switchboard.port(), switchboard.shape());
+  }
+
+  private static LocalCluster up(LocalCluster cluster, int port, Shape shape) {
     try {
       cluster.varve(
           "up",
           "--detach",
+          "--host=" + (cluster.switchboard == null ? "127.0.0.1" : Switchboard.HOST),
           "--port=" + port,
           "--meta=" + shape.meta(),
           "--writers=" + shape.writers(),
@@ -66,7 +79,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** A handle on the cluster in {@code dir}, which may or may not be running. */
   public static LocalCluster at(Path dir) {
-    return new LocalCluster(dir);
+    return new LocalCluster(dir, null);
   }
 
   public Path dir() {
@@ -80,7 +93,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** The nodes as they are listed now, with their latest process ids. */
   public List<Node> nodes() {
-    return manifest().path("nodes").valueStream().map(LocalCluster::toNode).toList();
+    return manifest().path("nodes").valueStream().map(this::toNode).toList();
   }
 
   public List<Node> nodes(String role) {
@@ -104,7 +117,7 @@ public final class LocalCluster implements AutoCloseable {
     Node node = node(name);
     ProcessHandle.of(node.pid()).ifPresent(ProcessHandle::destroyForcibly);
     paused.remove(node.pid());
-    Processes.await(name + " to end", EXIT_LIMIT, () -> Processes.isFree(node.http().getPort()));
+    Processes.await(name + " to end", EXIT_LIMIT, () -> Processes.isFree(node.http().getHost(), node.http().getPort()));
   }
 
   /** Freezes a node, leaving its connections open. */
@@ -158,6 +171,9 @@ public final class LocalCluster implements AutoCloseable {
     command.add("--dir=" + dir);
     ProcessBuilder builder = new ProcessBuilder(command);
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    if (switchboard != null) {
+      builder.environment().merge("VARVE_JAVA_OPTS", switchboard.javaOption(), (a, b) -> a + " " + b);
+    }
     Processes.run(builder, dir.resolveSibling(dir.getFileName() + ".log"), COMMAND_LIMIT);
   }
 
@@ -170,12 +186,13 @@ public final class LocalCluster implements AutoCloseable {
     return Mappers.JSON.readTree(dir.resolve("cluster.json"));
   }
 
-  private static Node toNode(JsonNode json) {
+  private Node toNode(JsonNode json) {
+    String name = json.path("name").asString();
     return new Node(
-        json.path("name").asString(),
+        name,
         json.path("role").asString(),
         json.path("pid").asLong(0),
-        URI.create(json.path("http").asString()),
+        switchboard == null ? URI.create(json.path("http").asString()) : switchboard.http(name),
         Path.of(json.path("dataDir").asString()));
   }
 

@@ -97,7 +97,11 @@ public final class Processes {
 
   /** Whether nothing listens on this loopback port. */
   public static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+    return isFree("127.0.0.1", port);
+  }
+
+  static boolean isFree(String host, int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.getByName(host))) {
       return true;
     } catch (IOException e) {
       return false;

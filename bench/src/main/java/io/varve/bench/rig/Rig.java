@@ -77,6 +77,18 @@ public final class Rig implements AutoCloseable {
     return cluster;
   }
 
+  /** Proxies for a cluster of this shape on this rig's ports, which the caller closes. */
+  public Switchboard switchboard(LocalCluster.Shape shape) {
+    int first = port == null ? Processes.freePorts(shape.ports()) : port + CLUSTER_PORT_OFFSET;
+    return new Switchboard(dir.resolve("hosts"), first, shape);
+  }
+
+  public synchronized LocalCluster startCluster(Switchboard switchboard) {
+    cluster = LocalCluster.up(dir.resolve("cluster"), switchboard);
+    out.println("the cluster is at " + cluster.client().base() + ", in " + cluster.dir());
+    return cluster;
+  }
+
   public synchronized Optional<KafkaBroker> kafka() {
     return Optional.ofNullable(kafka);
   }

@@ -1,0 +1,123 @@
+package io.varve.bench.chaos;
+
+import io.varve.bench.chaos.Episode.Action;
+import io.varve.bench.chaos.Episode.Fault;
+import io.varve.bench.load.Crew;
+import io.varve.bench.rig.KafkaBroker;
+import io.varve.bench.rig.LocalCluster;
+import io.varve.bench.rig.Switchboard;
+import io.varve.bench.rig.Switchboard.Cut;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Does faults to real processes, notes each, and undoes them. One thread uses it. */
+final class Saboteur {
+  private final LocalCluster cluster;
+  private final Switchboard links;
+  private final KafkaBroker kafka;
+  private final Disks disks;
+  private final List<Fault> faults = new ArrayList<>();
+  private final Set<String> killed = new LinkedHashSet<>();
+  private final Set<String> paused = new LinkedHashSet<>();
+  private boolean kafkaKilled;
+
+  Saboteur(LocalCluster cluster, Switchboard links, KafkaBroker kafka, Disks disks) {
+    this.cluster = cluster;
+    this.links = links;
+    this.kafka = kafka;
+    this.disks = disks;
+  }
+
+  void kill(String node) {
+    stop(node, Action.KILL);
+  }
+
+  /** Signals all before it waits for any, so that none sees another die. */
+  void killTogether(List<String> nodes) {
+    cluster.nodes().stream()
+        .filter(node -> nodes.contains(node.name()))
+        .flatMap(node -> ProcessHandle.of(node.pid()).stream())
+        .toList()
+        .forEach(ProcessHandle::destroyForcibly);
+    nodes.forEach(this::kill);
+  }
+
+  void pause(String node) {
+    faults.add(new Fault(Action.PAUSE, node));
+    paused.add(node);
+    cluster.pause(node);
+  }
+
+  void wipe(String node) {
+    stop(node, Action.WIPE);
+    disks.wipe(cluster.node(node));
+  }
+
+  boolean hasCopy(String node) {
+    return disks.hasCopy(cluster.node(node));
+  }
+
+  void takeCopy(String node) {
+    disks.takeCopy(cluster.node(node));
+  }
+
+  /** Kills a node, and puts back the last copy of its disk. */
+  void rollBack(String node) {
+    stop(node, Action.ROLLBACK);
+    disks.rollBack(cluster.node(node));
+  }
+
+  void cut(List<String> from, List<String> to, Cut cut) {
+    String arrow =
+        switch (cut) {
+          case BOTH_WAYS -> " | ";
+          case BYTES_ONE_WAY -> " unheard by ";
+          case CALLS_ONE_WAY -> " cannot call ";
+        };
+    faults.add(new Fault(cut == Cut.BOTH_WAYS ? Action.PARTITION : Action.ONE_WAY, from + arrow + to));
+    from.forEach(one -> to.forEach(other -> links.cut(one, other, cut)));
+  }
+
+  void killKafka() {
+    faults.add(new Fault(Action.KAFKA, "Kafka"));
+    kafkaKilled = true;
+    kafka.kill();
+  }
+
+  /** Starts killed nodes side by side, and returns when each answers on its port. */
+  void start(Collection<String> nodes) {
+    try (Crew crew = new Crew()) {
+      nodes.forEach(node -> crew.start("start " + node, () -> cluster.start(node)));
+      crew.finish();
+    }
+    killed.removeAll(List.copyOf(nodes));
+  }
+
+  /** Undoes every fault. {@code deliver} is whether traffic that a partition held still arrives. */
+  void repair(boolean deliver) {
+    links.heal(deliver);
+    paused.forEach(cluster::resume);
+    paused.clear();
+    start(killed);
+    if (kafkaKilled) {
+      kafka.restart();
+      kafkaKilled = false;
+    }
+  }
+
+  /** The faults since this was last called. */
+  List<Fault> takeFaults() {
+    List<Fault> done = List.copyOf(faults);
+    faults.clear();
+    return done;
+  }
+
+  private void stop(String node, Action action) {
+    faults.add(new Fault(action, node));
+    killed.add(node);
+    cluster.kill(node);
+  }
+}

@@ -1,0 +1,196 @@
+package io.varve.bench.chaos;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.varve.bench.chaos.Episode.Kind;
+import io.varve.bench.rig.Switchboard.Cut;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Plays one episode's faults. Every choice comes from the episode's own random numbers, and
+ * replicas are drawn by rank with the leader first, so a seed repeats its schedule whoever leads.
+ */
+final class Script {
+  /** From well under the shortest lease to past the longest. */
+  private static final int MIN_HOLD_MILLIS = 300;
+
+  private static final int MAX_HOLD_MILLIS = 6_000;
+
+  /** Long enough for some commits. */
+  private static final int COMMITS_MILLIS = 1_500;
+
+  private static final List<String> ROLES =
+      List.of("meta", "meta", "writer", "writer", "store", "store", "router", "worker");
+
+  private final Saboteur saboteur;
+  private final Watch watch;
+  private final Outage outage;
+  private final SplittableRandom random;
+  private final List<String> replicas;
+
+  Script(Saboteur saboteur, Watch watch, Outage outage, SplittableRandom random) {
+    this.saboteur = saboteur;
+    this.watch = watch;
+    this.outage = outage;
+    this.random = random;
+    this.replicas = watch.replicasLeaderFirst();
+  }
+
+  /** Returns once every fault has been undone. */
+  void play(Kind kind) {
+    switch (kind) {
+      case KILL, PAUSE, WIPE, ROLLBACK, PARTITION, KAFKA -> {
+        strike(kind, anyNode());
+        hold();
+      }
+      case STORM -> storm();
+      case QUORUM_LOSS -> loseQuorum();
+      case FORGETFUL_MAJORITY -> leaveForgetfulMajority();
+      case BLACKOUT -> saboteur.killTogether(watch.names());
+    }
+    saboteur.repair(random.nextBoolean());
+  }
+
+  private void strike(Kind kind, String node) {
+    switch (kind) {
+      case KILL -> saboteur.kill(node);
+      case PAUSE -> saboteur.pause(node);
+      case WIPE -> saboteur.wipe(node);
+      case ROLLBACK -> rollBack(node);
+      case PARTITION -> partition(node);
+      case KAFKA -> saboteur.killKafka();
+      default -> throw new IllegalArgumentException(kind + " is not a single fault");
+    }
+  }
+
+  /** To a moment ago, or to whenever its disk was last copied. */
+  private void rollBack(String node) {
+    if (random.nextBoolean() || !saboteur.hasCopy(node)) {
+      saboteur.takeCopy(node);
+      sleep(COMMITS_MILLIS);
+    }
+    saboteur.rollBack(node);
+  }
+
+  /** Cuts a node from all others, from one role or from one node, or splits the cluster. */
+  private void partition(String node) {
+    List<String> near = new ArrayList<>(List.of(node));
+    List<String> far = new ArrayList<>(watch.names());
+    switch (random.nextInt(5)) {
+      case 0 -> far = new ArrayList<>(nodes(pick(ROLES)));
+      case 1 -> far = new ArrayList<>(List.of(anyNode()));
+      case 2 -> far.stream().filter(it -> random.nextBoolean() && !it.equals(node)).forEach(near::add);
+      default -> {}
+    }
+    far.removeAll(near);
+    if (far.isEmpty()) {
+      near = List.of(node);
+      far = watch.names().stream().filter(other -> !other.equals(node)).toList();
+    }
+    Cut cut = pick(List.of(Cut.values()));
+    if (random.nextBoolean()) {
+      saboteur.cut(near, far, cut);
+    } else {
+      saboteur.cut(far, near, cut);
+    }
+  }
+
+  /** At most one replica loses its disk, since a commit is on no more than a majority. */
+  private void storm() {
+    List<String> struck = new ArrayList<>();
+    boolean replicaForgot = false;
+    for (int faults = random.nextInt(2, 6); struck.size() < faults; ) {
+      String node = anyNode();
+      Kind kind = pick(List.of(Kind.KILL, Kind.PAUSE, Kind.WIPE, Kind.ROLLBACK, Kind.PARTITION));
+      boolean forgets = replicas.contains(node) && (kind == Kind.WIPE || kind == Kind.ROLLBACK);
+      if (!struck.contains(node) && !(forgets && replicaForgot)) {
+        struck.add(node);
+        replicaForgot |= forgets;
+        strike(kind, node);
+        sleep(random.nextInt(COMMITS_MILLIS));
+      }
+    }
+    hold();
+  }
+
+  private void loseQuorum() {
+    List<String> majority = shuffled(replicas).subList(0, replicas.size() / 2 + 1);
+    String router = pick(nodes("router"));
+    String store = pick(nodes("store"));
+    int way = random.nextInt(4);
+    switch (way) {
+      case 0 -> saboteur.killTogether(majority);
+      case 1 -> saboteur.killTogether(replicas);
+      case 2 -> majority.forEach(saboteur::pause);
+      default -> {
+        for (int i = 1; i < replicas.size(); i++) {
+          saboteur.cut(replicas.subList(i, i + 1), replicas.subList(0, i), Cut.BOTH_WAYS);
+        }
+      }
+    }
+    boolean emptyStore = random.nextBoolean();
+    outage.check(
+        router,
+        () -> {
+          saboteur.kill(router);
+          strike(emptyStore ? Kind.WIPE : Kind.KILL, store);
+          saboteur.start(List.of(router, store));
+        });
+    if (way == 1) {
+      saboteur.start(majority);
+      watch.expectCommits("with only " + majority + " started again");
+    }
+  }
+
+  /** Commits reach two replicas. One of them forgets, and the other stops. */
+  private void leaveForgetfulMajority() {
+    List<String> order = shuffled(replicas);
+    List<String> lagging = order.subList(0, order.size() / 2);
+    String forgetful = order.get(order.size() / 2);
+    saboteur.killTogether(lagging);
+    saboteur.takeCopy(forgetful);
+    watch.expectCommits("without " + lagging);
+    saboteur.killTogether(order.subList(order.size() / 2 + 1, order.size()));
+    if (random.nextBoolean()) {
+      saboteur.rollBack(forgetful);
+    } else {
+      saboteur.wipe(forgetful);
+    }
+    saboteur.start(order.subList(0, order.size() / 2 + 1));
+    sleep(MAX_HOLD_MILLIS);
+  }
+
+  private String anyNode() {
+    String role = pick(ROLES);
+    return role.equals("meta") && random.nextBoolean() ? replicas.getFirst() : pick(nodes(role));
+  }
+
+  private List<String> nodes(String role) {
+    return role.equals("meta") ? replicas : watch.names(role);
+  }
+
+  private <T> T pick(List<T> among) {
+    return among.get(random.nextInt(among.size()));
+  }
+
+  private List<String> shuffled(List<String> nodes) {
+    List<String> copy = new ArrayList<>(nodes);
+    Collections.shuffle(copy, random);
+    return copy;
+  }
+
+  private void hold() {
+    sleep(random.nextInt(MIN_HOLD_MILLIS, MAX_HOLD_MILLIS));
+  }
+
+  private static void sleep(int millis) {
+    long end = System.nanoTime() + MILLISECONDS.toNanos(millis);
+    while (System.nanoTime() < end) {
+      LockSupport.parkNanos(end - System.nanoTime());
+    }
+  }
+}
