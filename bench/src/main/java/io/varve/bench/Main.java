@@ -1,8 +1,8 @@
 package io.varve.bench;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import java.lang.management.ManagementFactory;
 import io.varve.bench.chaos.ChaosCommand;
+import java.lang.management.ManagementFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 

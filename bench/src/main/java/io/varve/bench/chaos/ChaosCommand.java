@@ -90,13 +90,16 @@ public final class ChaosCommand implements Callable<Integer> {
 
   @Option(
       names = "--port",
-      description = "Kafka takes this port, and the cluster those from 10 above. Default: free ones.")
+      description =
+          "Kafka takes this port, and the cluster those from 10 above. Default: free ones.")
   @Nullable Integer port;
 
   @Option(names = "--dir", description = "Where to make the run's folder. Default: under /var/tmp.")
   @Nullable Path dir;
 
-  @Option(names = "--keep", description = "Keep the run's data. Logs stay whenever a promise broke.")
+  @Option(
+      names = "--keep",
+      description = "Keep the run's data. Logs stay whenever a promise broke.")
   boolean keep;
 
   @Override
@@ -104,7 +107,8 @@ public final class ChaosCommand implements Callable<Integer> {
     checkOptions();
     Events streamed = events("streamed", seed);
     Events pushed = events("pushed", seed + 1);
-    var plan = new ChaosRun.Plan(seed, kinds, faults, queryRate, Duration.ofSeconds(replaceSeconds));
+    var plan =
+        new ChaosRun.Plan(seed, kinds, faults, queryRate, Duration.ofSeconds(replaceSeconds));
     PrintWriter out = spec.commandLine().getOut();
     out.println("seed " + seed);
     Rig rig = new Rig(dir, keep, port, out);
@@ -136,7 +140,8 @@ public final class ChaosCommand implements Callable<Integer> {
 
   private Events events(String table, long itsSeed) {
     long hour = Grain.HOUR.floor(Instant.now().toEpochMilli());
-    var layout = new Layout(hour, HISTORY_HOURS, HISTORY_ROWS, 0, eventRate, lanes, PROBES_PER_LANE);
+    var layout =
+        new Layout(hour, HISTORY_HOURS, HISTORY_ROWS, 0, eventRate, lanes, PROBES_PER_LANE);
     return new Events(workload.create().named(table), layout, itsSeed);
   }
 }

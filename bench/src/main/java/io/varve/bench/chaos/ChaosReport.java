@@ -78,7 +78,9 @@ record ChaosReport(List<Episode> episodes, List<Traffic> traffic, Violations vio
         "%s: events %d, %s, replaces %d, upgrades %d, carried %d%n",
         each.table(),
         ledger.sent() - ledger.events().layout().historyRows(),
-        each.streamed() ? "handoffs " + each.handoffs() : "batches " + each.load().pushWaits().size(),
+        each.streamed()
+            ? "handoffs " + each.handoffs()
+            : "batches " + each.load().pushWaits().size(),
         replaces.size(),
         replaces.stream().mapToLong(Rewritten::upgraded).sum(),
         replaces.stream().mapToLong(Rewritten::carried).sum());

@@ -103,7 +103,8 @@ final class ChaosRun implements AutoCloseable {
   }
 
   private void play(Kind kind, SplittableRandom random) {
-    Script script = new Script(saboteur, watch, new Outage(watch, traffic, clock, violations), random);
+    Script script =
+        new Script(saboteur, watch, new Outage(watch, traffic, clock, violations), random);
     long start = clock.now();
     long repaired = start;
     try {
@@ -113,7 +114,8 @@ final class ChaosRun implements AutoCloseable {
         throw new IllegalStateException("the cluster did not recover");
       }
     } finally {
-      episodes.add(new Episode(kind, saboteur.takeFaults(), new Span(start, clock.now()), repaired));
+      episodes.add(
+          new Episode(kind, saboteur.takeFaults(), new Span(start, clock.now()), repaired));
       out.println(episodes.getLast());
       out.flush();
     }
@@ -128,7 +130,8 @@ final class ChaosRun implements AutoCloseable {
     saboteur.repair(true);
     long repaired = clock.now();
     watch.expectHealth(traffic);
-    episodes.add(new Episode(Kind.STORM, saboteur.takeFaults(), new Span(start, clock.now()), repaired));
+    episodes.add(
+        new Episode(Kind.STORM, saboteur.takeFaults(), new Span(start, clock.now()), repaired));
     traffic.forEach(each -> each.load().finish());
     try {
       cluster.varve("verify");

@@ -37,7 +37,8 @@ record Outage(Watch watch, List<Traffic> traffic, RunClock clock, Violations vio
     try (Crew writes = new Crew();
         Crew queries = new Crew()) {
       writes.start("append", () -> expectRefusal("an append", () -> watch.appendCanary(steady)));
-      writes.start("append", () -> expectRefusal("a direct append", () -> watch.appendCanary(writer)));
+      writes.start(
+          "append", () -> expectRefusal("a direct append", () -> watch.appendCanary(writer)));
       writes.start("compact", () -> expectRefusal("a compaction", () -> compact(steady)));
       traffic.forEach(each -> queries.repeat("count", QUERY_GAP, () -> expectAnswer(steady, each)));
       clock.sleep(SETTLE);

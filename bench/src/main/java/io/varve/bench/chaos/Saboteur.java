@@ -77,7 +77,8 @@ final class Saboteur {
           case BYTES_ONE_WAY -> " unheard by ";
           case CALLS_ONE_WAY -> " cannot call ";
         };
-    faults.add(new Fault(cut == Cut.BOTH_WAYS ? Action.PARTITION : Action.ONE_WAY, from + arrow + to));
+    faults.add(
+        new Fault(cut == Cut.BOTH_WAYS ? Action.PARTITION : Action.ONE_WAY, from + arrow + to));
     from.forEach(one -> to.forEach(other -> links.cut(one, other, cut)));
   }
 

@@ -83,7 +83,8 @@ final class Script {
     switch (random.nextInt(5)) {
       case 0 -> far = new ArrayList<>(nodes(pick(ROLES)));
       case 1 -> far = new ArrayList<>(List.of(anyNode()));
-      case 2 -> far.stream().filter(it -> random.nextBoolean() && !it.equals(node)).forEach(near::add);
+      case 2 ->
+          far.stream().filter(it -> random.nextBoolean() && !it.equals(node)).forEach(near::add);
       default -> {}
     }
     far.removeAll(near);

@@ -49,10 +49,9 @@ public final class Findings {
   /** Descriptions of the same. */
   public List<String> examples() {
     return flawed().stream()
-        .map(
-            it ->
-                "at %.3f s, commit %d: %s"
-                    .formatted(it.receipt.sent() / 1e9, it.receipt.commit(), it.why))
+        .map(it ->
+            "at %.3f s, commit %d: %s"
+                .formatted(it.receipt.sent() / 1e9, it.receipt.commit(), it.why))
         .toList();
   }
 }

@@ -130,16 +130,21 @@ final class ProbeCheck {
 
   private @Nullable Fault fault(Receipt receipt, Strand strand, Fingerprint row, int firm) {
     if (row.count() > strand.countBelow(receipt.rowsSent())) {
-      return new Fault(Flaw.DOUBLED, "rows are doubled: only " + strand.countBelow(receipt.rowsSent()) + " were sent");
+      return new Fault(
+          Flaw.DOUBLED,
+          "rows are doubled: only " + strand.countBelow(receipt.rowsSent()) + " were sent");
     } else if (row.count() < strand.countBelow(firm)) {
-      return new Fault(Flaw.MISSING, "rows are lost: " + strand.countBelow(firm) + " were committed");
+      return new Fault(
+          Flaw.MISSING, "rows are lost: " + strand.countBelow(firm) + " were committed");
     }
     int count = (int) row.count();
     if (row.ids() != strand.ids.getLong(count)) {
       // A partial answer need not hold a prefix, so nothing says which rows these are.
       return receipt.partial()
           ? null
-          : new Fault(Flaw.OUT_OF_ORDER, "not a prefix of its lane, whose ids add up to " + strand.ids.getLong(count));
+          : new Fault(
+              Flaw.OUT_OF_ORDER,
+              "not a prefix of its lane, whose ids add up to " + strand.ids.getLong(count));
     }
     Version oldest = version(receipt, strand, row, SURELY);
     Version newest = version(receipt, strand, row, PERHAPS);
@@ -148,7 +153,9 @@ final class ProbeCheck {
             && row.measure() <= oldest.measure()
             && oldest.generations() <= row.generations()
             && row.generations() <= newest.generations();
-    return between ? null : new Fault(Flaw.MIXED, "wrong or mixed version: expected " + oldest + " to " + newest);
+    return between
+        ? null
+        : new Fault(Flaw.MIXED, "wrong or mixed version: expected " + oldest + " to " + newest);
   }
 
   private Version version(Receipt receipt, Strand strand, Fingerprint row, Certainty certainty) {
@@ -190,6 +197,8 @@ final class ProbeCheck {
     ledger
         .findings()
         .wrong(
-            probed.receipt(), fault.flaw(), () -> "probe key " + key + " in " + hour + ": " + fault.why() + ": " + row);
+            probed.receipt(),
+            fault.flaw(),
+            () -> "probe key " + key + " in " + hour + ": " + fault.why() + ": " + row);
   }
 }

@@ -167,7 +167,8 @@ final class ShapeCheck {
     ledger
         .findings()
         .wrong(
-            answer.receipt(), flaw,
+            answer.receipt(),
+            flaw,
             () -> breach.why() + ": " + answer.query().sql(ledger.events().workload()));
   }
 }

@@ -79,7 +79,8 @@ final class TotalsCheck {
       for (Fingerprint row : Fingerprint.parse(body)) {
         Totals totals = span.contains(row.hour()) ? expected[slot(row.hour())] : new Totals();
         if (!totals.allows(row) || row.count() == 0) {
-          throw new WrongAnswer(totals.flawOf(row),
+          throw new WrongAnswer(
+              totals.flawOf(row),
               Instant.ofEpochMilli(row.hour()) + " has " + row + ", not " + totals);
         }
         totals.count = 0;

@@ -151,7 +151,10 @@ final class QueryLoop implements ConnectionPool.Owner {
     var receipt =
         new Receipt(call.due, call.sent, done, null, commit, stale, partial, ledger.sent());
     if (router.wentBack(call.seen, commit)) {
-      ledger.findings().wrong(receipt, Flaw.OUT_OF_ORDER, () -> "the commit went back from " + call.seen.commit());
+      ledger
+          .findings()
+          .wrong(
+              receipt, Flaw.OUT_OF_ORDER, () -> "the commit went back from " + call.seen.commit());
     }
     record(call, receipt, body);
   }

@@ -117,7 +117,10 @@ public final class LocalCluster implements AutoCloseable {
     Node node = node(name);
     ProcessHandle.of(node.pid()).ifPresent(ProcessHandle::destroyForcibly);
     paused.remove(node.pid());
-    Processes.await(name + " to end", EXIT_LIMIT, () -> Processes.isFree(node.http().getHost(), node.http().getPort()));
+    Processes.await(
+        name + " to end",
+        EXIT_LIMIT,
+        () -> Processes.isFree(node.http().getHost(), node.http().getPort()));
   }
 
   /** Freezes a node, leaving its connections open. */
@@ -172,7 +175,9 @@ public final class LocalCluster implements AutoCloseable {
     ProcessBuilder builder = new ProcessBuilder(command);
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     if (switchboard != null) {
-      builder.environment().merge("VARVE_JAVA_OPTS", switchboard.javaOption(), (a, b) -> a + " " + b);
+      builder
+          .environment()
+          .merge("VARVE_JAVA_OPTS", switchboard.javaOption(), (a, b) -> a + " " + b);
     }
     Processes.run(builder, dir.resolveSibling(dir.getFileName() + ".log"), COMMAND_LIMIT);
   }
