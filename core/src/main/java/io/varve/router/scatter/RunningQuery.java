@@ -49,9 +49,13 @@ final class RunningQuery {
   @SuppressWarnings("FutureReturnValueIgnored") // It only passes a signal on.
   CompletableFuture<Answer> start(CompletableFuture<?> cancellation) {
     cancellation.thenRun(
-        () -> fail(new VarveException(ErrorCode.CANCELLED, "The query was cancelled.")));
+        () -> fail(cancelled()));
     attempt();
     return answer;
+  }
+
+  static VarveException cancelled() {
+    return new VarveException(ErrorCode.CANCELLED, "The query was cancelled.");
   }
 
   private synchronized void attempt() {

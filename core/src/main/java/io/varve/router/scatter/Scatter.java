@@ -74,9 +74,10 @@ public final class Scatter implements QueryRunner {
       // The answer names the lock's commit, and no later one from here may name a lower.
       CompletableFuture<Timeline> locked =
           snapshots.await(replace, options.timeout()).thenApply(Snapshot::timeline);
-      return metadata
-          .input(replace)
-          .thenCombineAsync(locked, Scatter::hiddenBy, means.mergers())
+      CompletableFuture<Snapshot> input =
+          metadata.input(replace).thenCombineAsync(locked, Scatter::hiddenBy, means.mergers());
+      loop.schedule(options.timeout(), () -> input.completeExceptionally(timedOut(options)));
+      return unlessCancelled(input, options)
           .thenCompose(
               pinned -> start(options, () -> plan(pinned, false, options, planner, deadline)));
     }
@@ -85,8 +86,7 @@ public final class Scatter implements QueryRunner {
         unstarted && options.timeout().compareTo(FIRST_SNAPSHOT_WAIT) > 0
             ? FIRST_SNAPSHOT_WAIT
             : options.timeout();
-    return snapshots
-        .await(options.minCommit(), wait)
+    return unlessCancelled(snapshots.await(options.minCommit(), wait), options)
         .thenCompose(
             first -> start(options, () -> planOnLatest(first, options, planner, deadline)));
   }
@@ -105,6 +105,18 @@ public final class Scatter implements QueryRunner {
   @Override
   public CompletableFuture<Void> observe(long commit) {
     return snapshots.await(commit, OBSERVE_WAIT).handle((_, _) -> null);
+  }
+
+  private static CompletableFuture<Snapshot> unlessCancelled(CompletableFuture<Snapshot> awaited, QueryOptions options) {
+    if (!awaited.isDone()) {
+      var _ = options.cancellation().thenRun(() -> awaited.completeExceptionally(RunningQuery.cancelled()));
+    }
+    return awaited;
+  }
+
+  private static VarveException timedOut(QueryOptions options) {
+    return new VarveException(
+        ErrorCode.TIMEOUT, "The query ran past its " + options.timeout().toMillis() + " ms.");
   }
 
   /** A replace's input, with its own table cut down to the locked interval. */
@@ -146,8 +158,7 @@ public final class Scatter implements QueryRunner {
       long deadline) {
     long millisLeft = Duration.ofNanos(deadline - loop.nanos()).toMillis() + 1;
     if (millisLeft <= 0) {
-      throw new VarveException(
-          ErrorCode.TIMEOUT, "The query ran past its " + options.timeout().toMillis() + " ms.");
+      throw timedOut(options);
     }
     TableScan scan = planner.apply(snapshot.timeline());
     TableView table = snapshot.timeline().requireTable(scan.table());
