@@ -24,7 +24,12 @@ final class AnswerChecks {
    *
    * @param floor the highest commit that the same router had answered with by then
    */
-  record Asked(String router, Question question, QueryOptions options, long nanos, long floor) {}
+  record Asked(String router, Question question, QueryOptions options, long nanos, long floor) {
+    @Override
+    public String toString() {
+      return "%s, asked of %s at %d ms".formatted(question, router, nanos / World.MILLI);
+    }
+  }
 
   private final World world;
   private final Ledger ledger;
@@ -47,14 +52,7 @@ final class AnswerChecks {
   }
 
   String describe() {
-    return "the answer of %s from %s to %s, asked at %d ms,%s%s"
-        .formatted(
-            asked.router,
-            answer.nodes(),
-            question,
-            asked.nanos / World.MILLI,
-            answer.partial() ? " partial," : "",
-            answer.stale() ? " stale," : "");
+    return "the %s%sanswer from %s to %s,".formatted(answer.partial() ? "partial " : "", answer.stale() ? "stale " : "", answer.nodes(), asked);
   }
 
   /** With {@code healthy}, no fault can have touched this query. */

@@ -1,7 +1,5 @@
 package io.varve.sim;
 
-import static java.util.Objects.requireNonNull;
-
 import io.varve.objects.MemoryObjectStore;
 import io.varve.timeline.Command;
 import io.varve.timeline.Node;
@@ -12,11 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import static java.util.Objects.requireNonNull;
 
 /** A running cluster with one table and one stream, for seeded runs and scripts to act on. */
 final class Cluster {
-  static final long NOT_HEALTHY = Long.MAX_VALUE;
-
   final World world;
   final Shape shape;
   final Network network;
@@ -32,11 +29,8 @@ final class Cluster {
   final MetadataLink clientMetadata;
   final long outputCells;
 
-  /** No fault touches a query that starts after this time. */
-  long healthySince = NOT_HEALTHY;
-
-  /** Whether faults come so singly that no query may fail. */
-  boolean queriesMustSucceed;
+  /** Decides which queries may fail or be marked. A script may do anything. */
+  Weather weather = Weather.STORM;
 
   private final Map<String, Member> members = new TreeMap<>();
 

@@ -10,14 +10,6 @@ import java.util.function.Predicate;
 
 /** Draws faults, each of which is undone after a while, or when all faults stop. */
 final class Faults {
-  /** How rough a run is. */
-  enum Weather {
-    CALM,
-    /** One store, writer, worker or leader at a time, which must fail no query. */
-    SINGLE,
-    STORM
-  }
-
   private static final int MAX_STORES = 5;
 
   private final Cluster cluster;
@@ -28,17 +20,13 @@ final class Faults {
   Faults(Cluster cluster, Weather weather) {
     this.cluster = cluster;
     world = cluster.world;
+    cluster.weather = weather;
     switch (weather) {
-      case CALM -> cluster.healthySince = world.now();
-      case SINGLE -> {
-        cluster.queriesMustSucceed = true;
-        draw(
-            List.of(
-                () -> crash(backEnd()),
-                () -> pause(backEnd()),
-                () -> loseQuorum(world.between(300, 1_500))),
-            400,
-            true);
+      case CALM -> {}
+      case SINGLE -> draw(List.of(() -> crash(backEnd()), () -> pause(backEnd()), () -> loseQuorum(world.between(300, 1_500))), 400, true);
+      case OUTAGE -> {
+        draw(List.of(() -> loseQuorum(world.between(1_000, 20_000))), 1_000, true);
+        draw(List.of(() -> cluster.start(cluster.any(RouterMember.class).host.name)), 3_000, false);
       }
       case STORM -> storm();
     }

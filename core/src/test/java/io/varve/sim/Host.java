@@ -1,7 +1,5 @@
 package io.varve.sim;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.varve.base.Loop;
@@ -21,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import static java.util.Objects.requireNonNull;
 
 /** One life of one process: its loop, other threads, clocks and sockets. */
 final class Host implements Loop, Rpc, RpcServer {
@@ -48,6 +47,7 @@ final class Host implements Loop, Rpc, RpcServer {
   private boolean alive = true;
   private boolean paused;
   private boolean loopPaused;
+  private boolean slow;
   private long pauses;
 
   Host(String name, World world, Network network) {
@@ -121,6 +121,15 @@ final class Host implements Loop, Rpc, RpcServer {
     return task -> onThread(jitter() / 10, task);
   }
 
+  /** Threads on which time passes between readings of the clock, so that scans outlast a slice. */
+  Executor slowPool() {
+    return task -> quickPool().execute(() -> {
+      slow = true;
+      task.run();
+      slow = false;
+    });
+  }
+
   /** Threads for work that waits for a disk or for object storage. */
   Executor blockingPool() {
     return task ->
@@ -152,6 +161,9 @@ final class Host implements Loop, Rpc, RpcServer {
 
   @Override
   public long nanos() {
+    if (slow) {
+      world.spend(World.MILLI / 3);
+    }
     return bootNanos + world.now();
   }
 

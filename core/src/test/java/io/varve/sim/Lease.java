@@ -43,7 +43,7 @@ final class Lease implements Session {
   private void heartbeat() {
     long session = id;
     host.await(
-        link.call(MetaApi.HEARTBEAT, meta -> meta.heartbeat(session)),
+        link.call(MetaApi.HEARTBEAT.name(), meta -> meta.heartbeat(session)),
         stillOpen -> {
           if (stillOpen) {
             host.afterMillis(HEARTBEAT_MILLIS, this::heartbeat);

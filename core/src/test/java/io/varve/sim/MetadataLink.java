@@ -1,12 +1,9 @@
 package io.varve.sim;
 
-import static java.util.Objects.requireNonNull;
-
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.MetaApi;
 import io.varve.cluster.Metadata;
-import io.varve.rpc.Method;
 import io.varve.timeline.CatalogImage;
 import io.varve.timeline.Command;
 import io.varve.timeline.Outcome;
@@ -18,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import static java.util.Objects.requireNonNull;
 
 /** One host's calls to metadata, which are sent again until they are answered or time is up. */
 final class MetadataLink implements Metadata {
@@ -35,9 +33,9 @@ final class MetadataLink implements Metadata {
   }
 
   <R> CompletableFuture<R> call(
-      Method<?, ?> method, Function<MetadataService, CompletableFuture<R>> handler) {
+      String method, Function<MetadataService, CompletableFuture<R>> handler) {
     CompletableFuture<R> result = new CompletableFuture<>();
-    send(method.name(), handler, result, host.nanos() + MetaApi.RETRY_FOR.toNanos());
+    send(method, handler, result, host.nanos() + MetaApi.RETRY_FOR.toNanos());
     return result;
   }
 
@@ -68,12 +66,13 @@ final class MetadataLink implements Metadata {
   }
 
   CompletableFuture<Timeline> latest() {
-    return call(MetaApi.LATEST_COMMIT, meta -> meta.read(CatalogImage::timeline));
+    return call(MetaApi.LATEST_COMMIT.name(), meta -> meta.read(CatalogImage::timeline));
   }
 
+  /** The message is named after the command, so that a script can hold one kind back. */
   @Override
   public CompletableFuture<Outcome> submit(Command command) {
-    return call(MetaApi.SUBMIT, meta -> meta.submit(command));
+    return call(command.getClass().getSimpleName(), meta -> meta.submit(command));
   }
 
   @Override
@@ -83,22 +82,21 @@ final class MetadataLink implements Metadata {
 
   @Override
   public CompletableFuture<Positions> positions(String table) {
-    return call(MetaApi.POSITIONS, meta -> meta.read(image -> image.positions(table)));
+    return call(MetaApi.POSITIONS.name(), meta -> meta.read(image -> image.positions(table)));
   }
 
   @Override
   public CompletableFuture<Positions> positionsAt(long lock) {
-    return call(
-        MetaApi.POSITIONS_AT, meta -> meta.read(image -> requireNonNull(image.positionsAt(lock))));
+    return call(MetaApi.POSITIONS_AT.name(), meta -> meta.read(image -> requireNonNull(image.positionsAt(lock))));
   }
 
   @Override
   public CompletableFuture<StreamProgress> progress(String table, String stream) {
-    return call(MetaApi.PROGRESS, meta -> meta.read(image -> image.progress(table, stream)));
+    return call(MetaApi.PROGRESS.name(), meta -> meta.read(image -> image.progress(table, stream)));
   }
 
   @Override
   public CompletableFuture<Timeline> input(long lock) {
-    return call(MetaApi.INPUT, meta -> meta.read(image -> image.input(lock)));
+    return call(MetaApi.INPUT.name(), meta -> meta.read(image -> image.input(lock)));
   }
 }

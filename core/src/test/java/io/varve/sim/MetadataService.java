@@ -18,6 +18,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -72,6 +73,7 @@ final class MetadataService {
   private Timeline outline = Timeline.EMPTY;
   private long outlineChangedAt;
   private int outages;
+  private long lostAt;
 
   /** With {@code serializes}, commands and deltas pass through their real encoding. */
   MetadataService(Host host, MemoryObjectStore objects, LogChecks checks, boolean serializes) {
@@ -91,9 +93,16 @@ final class MetadataService {
     return outages == 0;
   }
 
+  /** How long there has been no quorum. */
+  Duration outage() {
+    return Duration.ofNanos(quorum() ? 0 : world.now() - lostAt);
+  }
+
   /** Commands in flight fail, yet some of them are in the log and take effect later. */
   void loseQuorum() {
-    outages++;
+    if (outages++ == 0) {
+      lostAt = world.now();
+    }
     waiting.forEach(proposal -> proposal.outcome.completeExceptionally(noQuorum()));
     waiting.removeIf(_ -> world.chance(0.5));
     List.copyOf(polls).forEach(this::answer);

@@ -1,7 +1,5 @@
 package io.varve.sim;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.varve.base.ErrorCode;
 import io.varve.cluster.WriterApi;
 import io.varve.input.InputFormat;
@@ -10,10 +8,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** Pushes numbered batches, one at a time, and sends each again to any writer until it is taken. */
 final class Producer {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration REFUSED_WITHIN = Duration.ofSeconds(10);
 
   private final Cluster cluster;
   private final World world;
@@ -51,7 +51,7 @@ final class Producer {
 
   private CompletableFuture<WriterApi.Appended> call(WriterApi.Append append) {
     return cluster.client.call(
-        cluster.any(WriterMember.class).host.name, WriterApi.APPEND, append, TIMEOUT);
+        cluster.any(WriterMember.class).host.name, WriterApi.APPEND, append, cluster.weather == Weather.OUTAGE ? REFUSED_WITHIN : TIMEOUT);
   }
 
   private void send(WriterApi.Append append, List<Row> rows, LongConsumer then) {
@@ -68,7 +68,11 @@ final class Producer {
         failure -> {
           if (failure.code().httpStatus() < ErrorCode.OVERLOADED.httpStatus()) {
             world.broken(Promise.APPENDS_AND_REPLACES_COEXIST, rows + " got " + failure);
-          }
+          } else if (failure.code() == ErrorCode.NO_QUORUM) {
+  world.count("batches refused without quorum");
+} else if (cluster.weather == Weather.OUTAGE && cluster.meta.outage().compareTo(REFUSED_WITHIN) >= 0) {
+  world.broken(Promise.WITHOUT_QUORUM_WRITES_FAIL_AND_QUERIES_GO_ON, rows + " got " + failure);
+}
           cluster.client.afterMillis(world.between(10, 200), () -> send(append, rows, then));
         });
   }

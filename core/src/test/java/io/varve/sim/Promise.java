@@ -1,5 +1,7 @@
 package io.varve.sim;
 
+
+
 /** What the simulation checks. A violation names one of these. */
 enum Promise {
   /** A committed row is in the timeline and in every answer, until a replace removes it. */
@@ -8,9 +10,11 @@ enum Promise {
   /** Every row has the value that the replaces up to the answer's commit gave it. */
   NO_ANSWER_MIXES_VERSIONS,
   ACKNOWLEDGED_ROWS_SHOW_WITHIN_FIVE_SECONDS,
+  /** Appends are refused within ten seconds, and queries are answered with their live rows. */
+  WITHOUT_QUORUM_WRITES_FAIL_AND_QUERIES_GO_ON,
+
   /** No append is refused and no job fails because of the other. */
   APPENDS_AND_REPLACES_COEXIST,
-
   /** Unless marked partial, an answer has a prefix of each partition within each hour. */
   ANSWERS_ARE_PREFIXES,
   PUSHED_BATCHES_SHOW_WHOLE_ONCE_COMMITTED,

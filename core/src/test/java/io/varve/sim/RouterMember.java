@@ -91,9 +91,15 @@ final class RouterMember extends Member {
             + " has "
             + answer.rows().rows()
             + " rows");
-    checks.check(cluster.healthySince <= asked.nanos());
+    checks.check(cluster.weather == Weather.CALM);
+    if (cluster.weather == Weather.OUTAGE && answer.partial()) {
+      world.broken(Promise.WITHOUT_QUORUM_WRITES_FAIL_AND_QUERIES_GO_ON, checks.describe() + " lacks live rows");
+    }
     highestCommit = Math.max(highestCommit, answer.commit());
     world.count("answers");
+    if (answer.stats().projectionRows() > 0) {
+      world.count("answers from projections");
+    }
     if (answer.nodes().size() > 1) {
       world.count("answers from several stores");
     }
@@ -105,15 +111,13 @@ final class RouterMember extends Member {
   private void failed(AnswerChecks.Asked asked, VarveException failure) {
     world.trace(() -> asked + " failed: " + failure);
     world.count("failed queries: " + failure.code());
-    // A replace's input may only be read while its lock lasts.
-    boolean lockEnded =
-        asked.options().replace() != null
-            && cluster.meta.timeline().lock(asked.options().replace()) == null;
+    Long replace = asked.options().replace();
+    // A replace's input can be read only from a leader, and while the lock lasts.
+    boolean excused = replace != null && (cluster.weather == Weather.OUTAGE || cluster.meta.timeline().lock(replace) == null);
     if (failure.code() == ErrorCode.INTERNAL) {
       world.brokeDown(asked.toString(), failure);
-    } else if (!lockEnded
-        && (cluster.queriesMustSucceed || cluster.healthySince <= asked.nanos())) {
-      world.broken(Promise.ONE_FAULT_FAILS_NO_QUERY, asked + " failed: " + failure.getMessage());
+    } else if (!excused && cluster.weather != Weather.STORM) {
+      world.broken(cluster.weather == Weather.OUTAGE ? Promise.WITHOUT_QUORUM_WRITES_FAIL_AND_QUERIES_GO_ON : Promise.ONE_FAULT_FAILS_NO_QUERY, asked + " failed: " + failure.getMessage());
     }
   }
 }

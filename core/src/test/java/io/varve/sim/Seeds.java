@@ -62,7 +62,18 @@ public final class Seeds {
     return report;
   }
 
-  static @Nullable Violation violationOf(World world) {
+  /** The first seed's violation of one promise, or null. Reached by reflection in a mutant. */
+  public static @Nullable String firstViolationOf(String promise, long seeds) {
+    for (long seed = 0; seed < seeds; seed++) {
+      Violation violation = violationOf(new World(seed));
+      if (violation != null && violation.promise().name().equals(promise)) {
+        return violation.getMessage();
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable Violation violationOf(World world) {
     try {
       new Simulation(world).run();
       return null;

@@ -5,7 +5,7 @@ import io.varve.schema.TableSchema;
 /**
  * How a simulated cluster is built.
  *
- * @param cramped whether caches, tails, fetches and writers' memory are so small that they fill
+ * @param cramped whether caches, tails, fetches and writers' memory are so small that they fill, and scans are slow
  * @param serializes whether commands and deltas pass through their encoding, which is slower
  */
 record Shape(
@@ -19,9 +19,9 @@ record Shape(
     boolean serializes) {
   static final int ROUTERS = 2;
 
-  /** For scripts: one partition, read by one of two writers, and no worker until one is started. */
+  /** For scripts: one partition, read by one of two writers. */
   static Shape withStores(int stores) {
-    return new Shape(stores, 2, 0, 1, 1, Table.SCHEMA, false, true);
+    return new Shape(stores, 2, 1, 1, 1, Table.SCHEMA, false, true);
   }
 
   static Shape random(World world, boolean mayBeCramped) {

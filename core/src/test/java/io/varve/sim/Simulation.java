@@ -26,16 +26,14 @@ final class Simulation {
 
   /** Throws the first {@link Violation}. */
   void run() {
-    Faults.Weather weather =
-        world.chance(0.75)
-            ? Faults.Weather.STORM
-            : world.chance(0.8) ? Faults.Weather.SINGLE : Faults.Weather.CALM;
-    Shape shape = Shape.random(world, weather == Faults.Weather.STORM);
+    Weather weather = Weather.random(world);
+    Shape shape = Shape.random(world, weather == Weather.STORM);
     world.trace(() -> weather + " " + shape);
     Cluster cluster = new Cluster(world, shape);
     Users users = new Users(cluster);
     Faults faults = new Faults(cluster, weather);
-    world.run(world.chance(0.9) ? world.between(2_000, 7_000) : world.between(7_000, 25_000));
+    boolean brief = weather != Weather.OUTAGE && world.chance(0.95);
+    world.run(brief ? world.between(2_000, 7_000) : world.between(7_000, 25_000));
     faults.stop();
     users.stop();
     world.trace(() -> "FAULTS STOP");

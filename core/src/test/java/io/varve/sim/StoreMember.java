@@ -1,13 +1,10 @@
 package io.varve.sim;
 
-import io.varve.objects.ObjectStore;
-import io.varve.segment.Segment;
-import io.varve.store.LocalCopies;
+import io.varve.store.HeapCopies;
 import io.varve.store.Store;
 import io.varve.store.Surroundings;
-import io.varve.timeline.FileRef;
 import io.varve.timeline.Node;
-import java.lang.foreign.MemorySegment;
+import java.util.concurrent.Executor;
 
 /** A real store, whose copies of segments lie on the heap. */
 final class StoreMember extends Member {
@@ -23,6 +20,7 @@ final class StoreMember extends Member {
             ? new Surroundings.Bounds(
                 world.between(1_000, 20_000), world.between(4_000, 30_000), ROOMY_BYTES)
             : new Surroundings.Bounds(ROOMY_BYTES, ROOMY_BYTES, ROOMY_BYTES);
+    Executor scans = cluster.shape.cramped() ? host.slowPool() : host.quickPool();
     Surroundings around =
         new Surroundings(
             host,
@@ -30,22 +28,10 @@ final class StoreMember extends Member {
             cluster.objects,
             new HeapCopies(cluster.objects),
             host.blockingPool(),
-            host.quickPool(),
-            host.quickPool(),
+            scans, scans,
             2,
             bounds);
     store = new Store(name, around, host);
     feed.subscribe(store::accept);
-  }
-
-  private record HeapCopies(ObjectStore objects) implements LocalCopies {
-    @Override
-    public Segment open(FileRef file) {
-      return Segment.open(
-          MemorySegment.ofArray(objects.get(file.key(), file.offset(), (int) file.length())));
-    }
-
-    @Override
-    public void remove(FileRef file) {}
   }
 }

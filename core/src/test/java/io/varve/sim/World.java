@@ -48,6 +48,11 @@ final class World {
     events.add(new Event(now + Math.max(0, nanos), scheduled++, task));
   }
 
+  /** Lets time pass within a step. Tasks that fall due meanwhile run late. */
+  void spend(long nanos) {
+    now += nanos;
+  }
+
   void afterMillis(long millis, Runnable task) {
     after(millis * MILLI, task);
   }
@@ -57,7 +62,7 @@ final class World {
     long end = now + millis * MILLI;
     while (violation == null && !events.isEmpty() && events.element().nanos <= end) {
       Event event = events.remove();
-      now = event.nanos;
+      now = Math.max(now, event.nanos);
       fingerprint = fingerprint * 31 + now;
       try {
         event.task.run();
@@ -66,7 +71,7 @@ final class World {
       }
     }
     verify();
-    now = end;
+    now = Math.max(now, end);
   }
 
   /** Runs until a condition holds, and tells whether it did so in time. */

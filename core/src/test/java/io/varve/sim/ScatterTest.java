@@ -1,0 +1,260 @@
+package io.varve.sim;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.Mappers;
+import io.varve.base.VarveException;
+import io.varve.cluster.ScanReply;
+import io.varve.cluster.ScanRequest;
+import io.varve.cluster.StoreApi;
+import io.varve.query.exec.ScanStats;
+import io.varve.router.scatter.Answer;
+import io.varve.router.scatter.QueryOptions;
+import io.varve.router.scatter.TableScan;
+import io.varve.schema.Slots;
+import io.varve.timeline.Command;
+import io.varve.timeline.FileRef;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** How a router and its stores deal with silence, overload, deadlines and damage. */
+final class ScatterTest {
+  private static final Question ONE_KEY = new Question(Question.Kind.ROWS, Script.THE_HOUR, 3, true);
+  private static final String SCAN = StoreApi.SCAN.name();
+
+  private final Script script = new Script(1, 4);
+  private final Cluster cluster = script.cluster;
+  private final World world = script.world;
+
+  @Test
+  void aQueryOnOneKeySendsOneRequest() {
+    List<Network.Message> requests = record(SCAN);
+
+    script.ask(1, ONE_KEY);
+    world.run(100);
+
+    assertThat(requests).hasSize(1);
+  }
+
+  @Test
+  void aSilentStoreIsHedgedCancelledAndThenAvoided() {
+    String first = script.ask(1, ONE_KEY).nodes().getFirst();
+    script.host(first).pause();
+    List<Network.Message> cancellations = record(StoreApi.CANCEL.name());
+    long asked = world.now();
+
+    Answer answer = script.ask(1, ONE_KEY);
+
+    assertThat(answer.nodes()).hasSize(1).doesNotContain(first);
+    assertThat(millisSince(asked)).isLessThan(100);
+    assertThat(cancellations).map(Network.Message::to).containsExactly(first);
+    List<Network.Message> requests = record(SCAN);
+    script.ask(1, ONE_KEY);
+    assertThat(requests).map(Network.Message::to).isEqualTo(answer.nodes());
+  }
+
+  @Test
+  void losingBothCopiesOfManySlotsFailsNoneOfABurstOfQueries() {
+    List.of("store-1", "store-2", "store-3").forEach(store -> script.host(store).kill());
+
+    burst(100).forEach(answer -> Script.assertWhole(script.await(answer), 110));
+  }
+
+  @Test
+  void pastItsBoundsAStoreRefusesSomeQueriesAndAnswersTheRest() {
+    List.of("store-2", "store-3", "store-4").forEach(store -> script.host(store).kill());
+    script.host("store-1").slownessMillis = 200;
+
+    List<CompletableFuture<Answer>> answers = burst(600);
+    script.until(() -> answers.stream().allMatch(CompletableFuture::isDone));
+
+    assertThat(answers.stream().filter(CompletableFuture::isCompletedExceptionally))
+        .hasSizeBetween(1, 500)
+        .allMatch(answer -> script.failureOf(answer).code().httpStatus() == 429);
+    script.watch(100, 110);
+  }
+
+  @Test
+  void aQueryEndsAtItsDeadlineEvenIfItsCutTookMostOfIt() {
+    Network.Gate cuts = script.hold(SCAN, Network.Message::reply);
+    long asked = world.now();
+    CompletableFuture<Answer> answer = script.router(1).ask(Question.EVERYTHING, within(1_000, 0));
+    world.run(900);
+    cuts.open();
+    script.hold(SCAN, Network.Message::reply);
+
+    assertThat(script.failureOf(answer).code()).isEqualTo(ErrorCode.TIMEOUT);
+    assertThat(millisSince(asked)).isBetween(1_000L, 1_050L);
+  }
+
+  @Test
+  void aQueryOnAReplaceEndsAtItsDeadlineWithoutQuorum() {
+    script.stageBackfill();
+    long lock = cluster.meta.timeline().locks().getFirst().id();
+    world.run(100);
+    cluster.meta.loseQuorum();
+    QueryOptions options = new QueryOptions(0, false, lock, Duration.ofSeconds(1), true, new CompletableFuture<>());
+
+    assertThat(script.failureOf(script.router(1).ask(Script.COMMITTED, options)).code()).isEqualTo(ErrorCode.TIMEOUT);
+  }
+
+  @Test
+  void waitingForACommitThatNeverComesTimesOutAndNamesIt() {
+    VarveException failure = script.failureOf(script.router(1).ask(ONE_KEY, within(500, 999_999)));
+
+    assertThat(failure.code()).isEqualTo(ErrorCode.TIMEOUT);
+    assertThat(failure).hasMessageContaining("999999");
+  }
+
+  @Test
+  void aCancelledQueryEndsAtOnceAndItsStoresAreTold() {
+    script.hold(SCAN, Network.Message::reply);
+    List<Network.Message> requests = record(SCAN);
+    List<Network.Message> cancellations = record(StoreApi.CANCEL.name());
+    QueryOptions options = within(10_000, 0);
+    CompletableFuture<Answer> answer = script.router(1).ask(Question.EVERYTHING, options);
+    world.run(5);
+
+    options.cancellation().complete(null);
+    world.run(1);
+
+    assertThat(answer).isDone();
+    assertThat(script.failureOf(answer).code()).isEqualTo(ErrorCode.CANCELLED);
+    assertThat(cancellations).map(Network.Message::to).isNotEmpty().hasSameElementsAs(requests.stream().map(Network.Message::to).toList());
+  }
+
+  @Test
+  void aQueryCanBeCancelledWhileItWaitsForACommit() {
+    QueryOptions options = within(10_000, 999_999);
+    CompletableFuture<Answer> answer = script.router(1).ask(ONE_KEY, options);
+    world.run(5);
+
+    options.cancellation().complete(null);
+
+    assertThat(script.failureOf(answer).code()).isEqualTo(ErrorCode.CANCELLED);
+  }
+
+  @Test
+  void aStoreStopsAScanThatIsCancelledOrPastItsDeadline() {
+    assertThat(script.await(scanOnColdStore("store-1", 1, 10_000))).isInstanceOf(ScanReply.Scanned.class);
+
+    CompletableFuture<ScanReply> late = scanOnColdStore("store-2", 2, 1);
+    CompletableFuture<ScanReply> cancelled = scanOnColdStore("store-3", 3, 10_000);
+    var _ = cluster.client.call("store-3", StoreApi.CANCEL, 3L, RouterMember.TIMEOUT);
+
+    assertThat(script.failureOf(late).code()).isEqualTo(ErrorCode.TIMEOUT);
+    assertThat(script.failureOf(cancelled).code()).isEqualTo(ErrorCode.CANCELLED);
+  }
+
+  @Test
+  void aDamagedObjectFailsTheQueryAndIsNamed() {
+    FileRef file = script.bucket().committed().getFirst().stored().file();
+    byte[] whole = cluster.objects.get(file.key());
+    byte[] damaged = whole.clone();
+    damaged[(int) (file.offset() + file.length() / 2)] ^= 1;
+    cluster.objects.put(file.key(), damaged);
+    restartStores();
+
+    VarveException failure = script.failureOf(script.router(1).ask(Question.EVERYTHING));
+
+    assertThat(failure.code()).isEqualTo(ErrorCode.DAMAGED);
+    assertThat(failure).hasMessageContaining(file.key());
+    cluster.objects.put(file.key(), whole);
+    script.watch(100, 110);
+  }
+
+  @Test
+  void aMissingObjectFailsTheQueryAndIsNamed() {
+    String key = script.bucket().committed().getFirst().stored().file().key();
+    cluster.objects.delete(key);
+    restartStores();
+
+    VarveException failure = script.failureOf(script.router(1).ask(Question.EVERYTHING));
+
+    assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(failure).hasMessageContaining(key);
+  }
+
+  @Test
+  void aReplyThatCoversOtherOriginsIsNotUsed() {
+    String first = script.ask(1, ONE_KEY).nodes().getFirst();
+    script.host(first).serve(StoreApi.SCAN, _ -> CompletableFuture.completedFuture(new ScanReply.Scanned(1, false, ScanStats.NONE, new byte[0])));
+
+    assertThat(script.ask(1, ONE_KEY).nodes()).doesNotContain(first);
+  }
+
+  @Test
+  void withoutQuorumQueriesGoOnWithTheirLiveRowsAndAreMarkedStale() {
+    cluster.meta.loseQuorum();
+    script.watch(1_000, 110);
+    world.run(10_000);
+    cluster.start("router-2");
+
+    for (int router = 1; router <= Shape.ROUTERS; router++) {
+      Answer answer = script.ask(router, Question.EVERYTHING);
+      assertThat(answer.stale()).isTrue();
+      assertThat(answer.partial()).isFalse();
+      assertThat(answer.rows().rows()).isEqualTo(110);
+    }
+  }
+
+  @Test
+  void aSnapshotFromBeforeASuccessorsAllocationStaysMarkedPartial() {
+    Network.Gate allocations = script.hold(Command.Allocate.class.getSimpleName(), _ -> true);
+    long task = cluster.table().tasks().getFirst().id();
+    script.owner().kill();
+    script.until(() -> cluster.table().task(task) == null);
+    world.run(400);
+    script.holdFeedTo("");
+    allocations.open();
+    world.run(400);
+
+    Answer answer = script.ask(1, Question.EVERYTHING);
+
+    assertThat(answer.rows().rows()).isEqualTo(100);
+    assertThat(answer.partial()).isTrue();
+  }
+
+  /** A scan that must first fetch its files, slowly. */
+  private CompletableFuture<ScanReply> scanOnColdStore(String store, long id, long timeoutMillis) {
+    script.holdFeedTo(store);
+    cluster.start(store).host.slownessMillis = 1_000;
+    TableScan scan = Script.COMMITTED.plan();
+    var query = new ScanRequest.Query(id, cluster.table().id(), cluster.meta.timeline().commit(), Mappers.BINARY.writeValueAsBytes(scan.select()), scan.params(), false, true, timeoutMillis);
+    var view = new ScanRequest.View(cluster.table(), cluster.meta.timeline().nodes());
+    return cluster.client.call(store, StoreApi.SCAN, new ScanRequest(query, Slots.ALL, ScanRequest.Want.ROWS, null, view), RouterMember.TIMEOUT);
+  }
+
+  private List<CompletableFuture<Answer>> burst(int queries) {
+    return Stream.generate(() -> script.router(1).ask(Question.EVERYTHING)).limit(queries).toList();
+  }
+
+  private void restartStores() {
+    cluster.all(StoreMember.class).forEach(store -> cluster.start(store.host.name));
+    world.run(1_000);
+  }
+
+  /** Collects the requests of one method from now on. */
+  private List<Network.Message> record(String method) {
+    List<Network.Message> requests = new ArrayList<>();
+    script.hold(method, message -> {
+      if (!message.reply()) {
+        requests.add(message);
+      }
+      return false;
+    });
+    return requests;
+  }
+
+  private long millisSince(long nanos) {
+    return (world.now() - nanos) / World.MILLI;
+  }
+
+  private static QueryOptions within(long millis, long minCommit) {
+    return new QueryOptions(minCommit, true, null, Duration.ofMillis(millis), true, new CompletableFuture<>());
+  }
+}

@@ -1,0 +1,18 @@
+package io.varve.sim;
+
+
+
+/** How rough a run is. The milder it is, the more is promised. */
+enum Weather {
+  CALM,
+  /** One store, writer, worker or leader fails at a time, which must fail no query. */
+  SINGLE,
+  /** Quorum is lost for longer than every lease, and routers restart meanwhile. */
+  OUTAGE,
+  STORM;
+
+  static Weather random(World world) {
+    int draw = world.between(1, 100);
+    return draw <= 5 ? CALM : draw <= 20 ? SINGLE : draw <= 25 ? OUTAGE : STORM;
+  }
+}
