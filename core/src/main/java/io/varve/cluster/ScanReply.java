@@ -12,8 +12,12 @@ public sealed interface ScanReply {
   /** The store does not hold that commit or those slots, and needs the table's view. */
   record NeedsView() implements ScanReply {}
 
-  /** How far the store has followed each task. */
-  record Cut(LiveCut cut) implements ScanReply {}
+  /**
+   * How far the store has followed each task.
+   *
+   * @param partial whether that may fall short of some live rows
+   */
+  record Cut(LiveCut cut, boolean partial) implements ScanReply {}
 
   /**
    * The scan's outcome.
@@ -48,7 +52,10 @@ public sealed interface ScanReply {
   static void write(ScanReply reply, ByteBuf out) {
     switch (reply) {
       case NeedsView _ -> out.writeByte(0);
-      case Cut(LiveCut cut) -> cut.write(out.writeByte(1));
+      case Cut(LiveCut cut, boolean partial) -> {
+cut.write(out.writeByte(1));
+out.writeBoolean(partial);
+}
       case Scanned(long coverage, boolean partial, ScanStats stats, byte[] result) -> {
         stats.write(out.writeByte(2).writeLong(coverage).writeBoolean(partial));
         Wire.writeBytes(out, result);
@@ -59,7 +66,7 @@ public sealed interface ScanReply {
   static ScanReply read(ByteBuf in) {
     return switch (in.readByte()) {
       case 0 -> new NeedsView();
-      case 1 -> new Cut(LiveCut.read(in));
+      case 1 -> new Cut(LiveCut.read(in), in.readBoolean());
       default ->
           new Scanned(in.readLong(), in.readBoolean(), ScanStats.read(in), Wire.readBytes(in));
     };

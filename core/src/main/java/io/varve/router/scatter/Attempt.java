@@ -41,6 +41,9 @@ final class Attempt {
   private final Consumer<StoreLink> onSilence;
   private final CompletableFuture<Result> result = new CompletableFuture<>();
 
+  /** A store may regain a writer between giving its cut and being read at it. */
+  private volatile boolean cutFallsShort;
+
   Attempt(Plan plan, List<Leg> legs, boolean sendView, Consumer<StoreLink> onSilence) {
     this.plan = plan;
     this.legs = legs;
@@ -61,7 +64,8 @@ final class Attempt {
           cuts -> {
             LiveCut cut =
                 cuts.stream().map(ScanReply.Cut::cut).reduce(LiveCut::earliest).orElseThrow();
-            gather(cut, limits, mergers);
+            cutFallsShort = cuts.stream().anyMatch(ScanReply.Cut::partial);
+gather(cut, limits, mergers);
           });
     } else {
       gather(null, limits, mergers);
@@ -133,7 +137,7 @@ final class Attempt {
   }
 
   private void finish(List<Scanned> replies, RowBatch rows) {
-    boolean partial = replies.stream().anyMatch(Scanned::partial);
+    boolean partial = cutFallsShort || replies.stream().anyMatch(Scanned::partial);
     List<String> nodes = legs.stream().map(leg -> leg.store().name).distinct().toList();
     ScanStats stats = replies.stream().map(Scanned::stats).reduce(ScanStats::plus).orElseThrow();
     result.complete(
