@@ -19,17 +19,21 @@ final class AllRacesTest {
 
   @Test
   void everyRaceHasATestNamedAfterIt() {
-    List<Integer> tested = new ClassFileImporter()
-        .withImportOption(ImportOption.Predefined.ONLY_INCLUDE_TESTS)
-        .importPackages("io.varve").stream()
-        .filter(type -> !type.isAnnotatedWith(Disabled.class))
-        .flatMap(type -> type.getMethods().stream())
-        .filter(method -> method.isMetaAnnotatedWith(Testable.class) && !method.isAnnotatedWith(Disabled.class))
-        .map(JavaMethod::getName)
-        .map(NAMED::matcher)
-        .filter(Matcher::matches)
-        .map(name -> Integer.valueOf(name.group(1)))
-        .toList();
+    List<Integer> tested =
+        new ClassFileImporter()
+                .withImportOption(ImportOption.Predefined.ONLY_INCLUDE_TESTS)
+                .importPackages("io.varve")
+                .stream()
+                .filter(type -> !type.isAnnotatedWith(Disabled.class))
+                .flatMap(type -> type.getMethods().stream())
+                .filter(method ->
+                    method.isMetaAnnotatedWith(Testable.class)
+                        && !method.isAnnotatedWith(Disabled.class))
+                .map(JavaMethod::getName)
+                .map(NAMED::matcher)
+                .filter(Matcher::matches)
+                .map(name -> Integer.valueOf(name.group(1)))
+                .toList();
 
     assertThat(tested).hasSameElementsAs(IntStream.rangeClosed(1, RACES).boxed().toList());
   }

@@ -53,9 +53,9 @@ public sealed interface ScanReply {
     switch (reply) {
       case NeedsView _ -> out.writeByte(0);
       case Cut(LiveCut cut, boolean partial) -> {
-cut.write(out.writeByte(1));
-out.writeBoolean(partial);
-}
+        cut.write(out.writeByte(1));
+        out.writeBoolean(partial);
+      }
       case Scanned(long coverage, boolean partial, ScanStats stats, byte[] result) -> {
         stats.write(out.writeByte(2).writeLong(coverage).writeBoolean(partial));
         Wire.writeBytes(out, result);

@@ -97,7 +97,8 @@ final class ScanService {
 
   private CompletableFuture<ScanReply> answer(ScanRequest request, TableImage image, long askedAt) {
     if (request.want() == ScanRequest.Want.CUT) {
-      return CompletableFuture.completedFuture(new ScanReply.Cut(image.cut(), image.partialAt(askedAt)));
+      return CompletableFuture.completedFuture(
+          new ScanReply.Cut(image.cut(), image.partialAt(askedAt)));
     }
     LiveCut cut = request.cut();
     boolean partial =

@@ -1,5 +1,7 @@
 package io.varve.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.varve.schema.Slots;
 import java.util.Collection;
 import java.util.List;
@@ -8,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 final class PlacementTest {
   @ParameterizedTest
@@ -18,9 +19,12 @@ final class PlacementTest {
     int copies = Math.min(stores, Placement.COPIES);
 
     assertThat(IntStream.range(0, Slots.COUNT))
-        .allMatch(slot -> shares.stream().filter(share -> Slots.contains(share, slot)).count() == copies);
+        .allMatch(
+            slot -> shares.stream().filter(share -> Slots.contains(share, slot)).count() == copies);
     // The last slots may find only one store with room, and need a second.
-    assertThat(shares).allMatch(share -> Long.bitCount(share) <= Math.ceilDiv(Slots.COUNT * copies, stores) * 9 / 8 + 1);
+    assertThat(shares)
+        .allMatch(share ->
+            Long.bitCount(share) <= Math.ceilDiv(Slots.COUNT * copies, stores) * 9 / 8 + 1);
   }
 
   @Test
@@ -32,8 +36,11 @@ final class PlacementTest {
   @ValueSource(ints = {2, 3, 4, 8})
   void aNewStoreLeavesMostCopiesWhereTheyAre(int stores) {
     Map<String, Long> before = Placement.of(names(stores));
-    int moved = Placement.of(names(stores + 1)).entrySet().stream()
-        .mapToInt(store -> Long.bitCount(store.getValue() & ~before.getOrDefault(store.getKey(), 0L))).sum();
+    int moved =
+        Placement.of(names(stores + 1)).entrySet().stream()
+            .mapToInt(
+                store -> Long.bitCount(store.getValue() & ~before.getOrDefault(store.getKey(), 0L)))
+            .sum();
 
     int fairShare = Slots.COUNT * Placement.COPIES / (stores + 1);
     assertThat(moved).isBetween(fairShare / 2, fairShare * 2);

@@ -52,7 +52,12 @@ final class AnswerChecks {
   }
 
   String describe() {
-    return "the %s%sanswer from %s to %s,".formatted(answer.partial() ? "partial " : "", answer.stale() ? "stale " : "", answer.nodes(), asked);
+    return "the %s%sanswer from %s to %s,"
+        .formatted(
+            answer.partial() ? "partial " : "",
+            answer.stale() ? "stale " : "",
+            answer.nodes(),
+            asked);
   }
 
   /** With {@code healthy}, no fault can have touched this query. */

@@ -1,11 +1,12 @@
 package io.varve.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Breaks each of the protocol's ten rules in a copy of the source. The simulation must notice. */
 final class BrokenRulesTest {
@@ -13,30 +14,62 @@ final class BrokenRulesTest {
 
   /** A way to break a rule, and the promise that should fall. */
   enum Break {
-    RULE_1_A_MERGE_REUSES_AN_ORIGIN(Promise.ORIGINS_ARE_NEVER_REUSED, "timeline/MergeRules",
-        "state.nextId++, bucket.version()", "swap.outputs().size() == 1 ? inputs.getFirst().origin() : state.nextId++, bucket.version()"),
-    RULE_2_A_STORE_READS_ITS_OWN_LATEST_SNAPSHOT(Promise.ONE_COMMIT_GIVES_ONE_ANSWER, "store/Images",
-        "byCommit.getOrDefault(commit,", "byCommit.getOrDefault(status.commit(),"),
-    RULE_3_A_STORE_READS_SLOTS_THAT_ANOTHER_WAS_ASKED_FOR(Promise.NO_ROW_COUNTS_TWICE, "store/ScanService",
-        "scan.restrictTo(keyColumn, request.slots());", ""),
-    RULE_3_STORES_ARE_READ_AT_DIFFERENT_CUTS(Promise.ANSWERS_ARE_PREFIXES, "router/scatter/Attempt",
-        "gather(cut,", "gather(null,"),
-    RULE_3_MISSING_LIVE_ROWS_ARE_NOT_MARKED(Promise.MISSING_LIVE_ROWS_ARE_MARKED_PARTIAL, "router/scatter/Attempt",
-        "replies.stream().anyMatch(Scanned::partial)", "false"),
-    RULE_4_A_REPEATED_PART_IS_STAGED_AGAIN(Promise.NO_ROW_COUNTS_TWICE, "timeline/ReplaceRules",
-        "if (first != null)", "if (false)"),
-    RULE_5_A_REPLACE_READS_ROWS_COMMITTED_AFTER_ITS_LOCK(Promise.NO_ROW_COUNTS_TWICE, "timeline/CatalogImage",
-        "pinned.tables().stream().map(table -> committedPart(table, lock)).toList()", "timeline.tables()"),
-    RULE_6_A_REPLACE_CARRIES_NOTHING(Promise.ACKNOWLEDGED_ROWS_ARE_KEPT, "timeline/Bucket",
-        "entries = entries.with(carried);", ""),
-    RULE_7_A_COMMIT_DOES_NOT_COMPARE_POSITIONS(Promise.NO_ROW_COUNTS_TWICE, "timeline/PushRules",
-        "String id = batch.producer();", "String id = null;"),
-    RULE_8_A_HANDOVER_LEAVES_PENDING_ORIGINS(Promise.EVERYTHING_RESUMES, "timeline/TaskRules",
-        "book.allocations().forEach(buckets::dropPending);", ""),
-    RULE_9_A_MERGE_TAKES_A_REPLACES_INPUT(Promise.NO_ROW_COUNTS_TWICE, "timeline/ReplaceLock",
-        "return interval.contains(bucket) && entry.lastCommit() <= cut;", "return false;"),
-    RULE_10_A_PACK_DIES_WITH_ITS_FIRST_SEGMENT(Promise.NEEDED_FILES_ARE_KEPT, "timeline/FileRules",
-        "if (count == 0)", "if (count >= 0)");
+    RULE_1_A_MERGE_REUSES_AN_ORIGIN(
+        Promise.ORIGINS_ARE_NEVER_REUSED,
+        "timeline/MergeRules",
+        "state.nextId++, bucket.version()",
+        "swap.outputs().size() == 1 ? inputs.getFirst().origin() : state.nextId++, bucket.version()"),
+    RULE_2_A_STORE_READS_ITS_OWN_LATEST_SNAPSHOT(
+        Promise.ONE_COMMIT_GIVES_ONE_ANSWER,
+        "store/Images",
+        "byCommit.getOrDefault(commit,",
+        "byCommit.getOrDefault(status.commit(),"),
+    RULE_3_A_STORE_READS_SLOTS_THAT_ANOTHER_WAS_ASKED_FOR(
+        Promise.NO_ROW_COUNTS_TWICE,
+        "store/ScanService",
+        "scan.restrictTo(keyColumn, request.slots());",
+        ""),
+    RULE_3_STORES_ARE_READ_AT_DIFFERENT_CUTS(
+        Promise.ANSWERS_ARE_PREFIXES, "router/scatter/Attempt", "gather(cut,", "gather(null,"),
+    RULE_3_MISSING_LIVE_ROWS_ARE_NOT_MARKED(
+        Promise.MISSING_LIVE_ROWS_ARE_MARKED_PARTIAL,
+        "router/scatter/Attempt",
+        "cutFallsShort || replies.stream().anyMatch(Scanned::partial)",
+        "false"),
+    RULE_4_A_REPEATED_PART_IS_STAGED_AGAIN(
+        Promise.NO_ROW_COUNTS_TWICE, "timeline/ReplaceRules", "if (first != null)", "if (false)"),
+    RULE_5_A_REPLACE_READS_ROWS_COMMITTED_AFTER_ITS_LOCK(
+        Promise.ONE_COMMIT_GIVES_ONE_ANSWER,
+        "timeline/CatalogImage",
+        "pinned.tables().stream().map(table -> committedPart(table, lock)).toList()",
+        "timeline.tables()"),
+    RULE_5_A_LOCK_IGNORES_WHEN_ITS_ROWS_WERE_EXPORTED(
+        Promise.ACKNOWLEDGED_ROWS_ARE_KEPT,
+        "timeline/LockRules",
+        "exportedAt == null ? id : exportedAt",
+        "id"),
+    RULE_6_A_REPLACE_CARRIES_NOTHING(
+        Promise.ACKNOWLEDGED_ROWS_ARE_KEPT,
+        "timeline/Bucket",
+        "entries = entries.with(carried);",
+        ""),
+    RULE_7_A_COMMIT_DOES_NOT_COMPARE_POSITIONS(
+        Promise.NO_ROW_COUNTS_TWICE,
+        "timeline/PushRules",
+        "String id = batch.producer();",
+        "String id = null;"),
+    RULE_8_A_HANDOVER_LEAVES_PENDING_ORIGINS(
+        Promise.NO_ROW_COUNTS_TWICE,
+        "timeline/TaskRules",
+        "book.allocations().forEach(buckets::dropPending);",
+        ""),
+    RULE_9_A_MERGE_TAKES_A_REPLACES_INPUT(
+        Promise.NO_ROW_COUNTS_TWICE,
+        "timeline/ReplaceLock",
+        "return interval.contains(bucket) && entry.lastCommit() <= cut;",
+        "return false;"),
+    RULE_10_A_PACK_DIES_WITH_ITS_FIRST_SEGMENT(
+        Promise.NEEDED_FILES_ARE_KEPT, "timeline/FileRules", "if (count == 0)", "if (count >= 0)");
 
     private final Promise promise;
     private final String type;
@@ -53,11 +86,15 @@ final class BrokenRulesTest {
 
   @ParameterizedTest
   @EnumSource
-  void theSimulationNotices(Break broken, @TempDir Path folder) throws IOException, ReflectiveOperationException {
-    try (Mutant mutant = Mutant.of(new Mutant.Patch(broken.type, broken.original, broken.replacement), folder)) {
+  void theSimulationNotices(Break broken, @TempDir Path folder)
+      throws IOException, ReflectiveOperationException {
+    try (Mutant mutant =
+        Mutant.of(new Mutant.Patch(broken.type, broken.original, broken.replacement), folder)) {
       String violation = mutant.firstViolationOf(broken.promise, SEEDS);
 
-      assertThat(violation).as("a violation of %s within %d seeds", broken.promise, SEEDS).isNotNull();
+      assertThat(violation)
+          .as("a violation of %s within %d seeds", broken.promise, SEEDS)
+          .isNotNull();
       System.out.println(broken + " -> " + violation);
     }
   }

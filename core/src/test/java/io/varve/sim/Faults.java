@@ -23,7 +23,14 @@ final class Faults {
     cluster.weather = weather;
     switch (weather) {
       case CALM -> {}
-      case SINGLE -> draw(List.of(() -> crash(backEnd()), () -> pause(backEnd()), () -> loseQuorum(world.between(300, 1_500))), 400, true);
+      case SINGLE ->
+          draw(
+              List.of(
+                  () -> crash(backEnd()),
+                  () -> pause(backEnd()),
+                  () -> loseQuorum(world.between(300, 1_500))),
+              400,
+              true);
       case OUTAGE -> {
         draw(List.of(() -> loseQuorum(world.between(1_000, 20_000))), 1_000, true);
         draw(List.of(() -> cluster.start(cluster.any(RouterMember.class).host.name)), 3_000, false);

@@ -1,5 +1,7 @@
 package io.varve.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.varve.timeline.Catalog;
 import java.io.IOException;
 import java.net.URL;
@@ -11,9 +13,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.tools.ToolProvider;
 import org.jspecify.annotations.Nullable;
-import static org.assertj.core.api.Assertions.assertThat;
 
-/** The product with a few lines changed, compiled into a folder and loaded apart from the real one. */
+/**
+ * The product with a few lines changed, compiled into a folder and loaded apart from the real one.
+ */
 final class Mutant extends URLClassLoader {
   private static final Path SOURCES = Path.of("src/main/java/io/varve");
 
@@ -30,13 +33,34 @@ final class Mutant extends URLClassLoader {
 
   static Mutant of(Patch patch, Path folder) throws IOException {
     Path source = SOURCES.resolve(patch.type + ".java");
-    String pattern = patch.original.replace(" ", "").chars().mapToObj(c -> Pattern.quote(Character.toString(c))).collect(Collectors.joining("\\s*"));
+    String pattern =
+        patch
+            .original
+            .replace(" ", "")
+            .chars()
+            .mapToObj(c -> Pattern.quote(Character.toString(c)))
+            .collect(Collectors.joining("\\s*"));
     Matcher matcher = Pattern.compile(pattern).matcher(Files.readString(source));
     assertThat(matcher.find()).as("%s has changed, so adapt %s", source, patch).isTrue();
-    Path copy = Files.writeString(folder.resolve(source.getFileName()), matcher.replaceFirst(Matcher.quoteReplacement(patch.replacement)));
-    int status = ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", "-d", folder.toString(), "-cp", System.getProperty("java.class.path"), copy.toString());
+    Path copy =
+        Files.writeString(
+            folder.resolve(source.getFileName()),
+            matcher.replaceFirst(Matcher.quoteReplacement(patch.replacement)));
+    int status =
+        ToolProvider.getSystemJavaCompiler()
+            .run(
+                null,
+                null,
+                null,
+                "-proc:none",
+                "-d",
+                folder.toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                copy.toString());
     assertThat(status).as("compiling %s", patch).isZero();
-    return new Mutant(new URL[] {folder.toUri().toURL(), rootOf(Catalog.class), rootOf(Seeds.class)});
+    return new Mutant(
+        new URL[] {folder.toUri().toURL(), rootOf(Catalog.class), rootOf(Seeds.class)});
   }
 
   private static URL rootOf(Class<?> type) {
@@ -45,7 +69,8 @@ final class Mutant extends URLClassLoader {
 
   /** Libraries are shared, and the project's own classes are loaded afresh. */
   @Override
-  protected synchronized Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+  protected synchronized Class<?> loadClass(String name, boolean resolve)
+      throws ClassNotFoundException {
     if (!name.startsWith("io.varve.")) {
       return super.loadClass(name, resolve);
     }
@@ -53,7 +78,11 @@ final class Mutant extends URLClassLoader {
     return loaded != null ? loaded : findClass(name);
   }
 
-  @Nullable String firstViolationOf(Promise promise, long seeds) throws ReflectiveOperationException {
-    return (String) loadClass(Seeds.class.getName()).getMethod("firstViolationOf", String.class, long.class).invoke(null, promise.name(), seeds);
+  @Nullable String firstViolationOf(Promise promise, long seeds)
+      throws ReflectiveOperationException {
+    return (String)
+        loadClass(Seeds.class.getName())
+            .getMethod("firstViolationOf", String.class, long.class)
+            .invoke(null, promise.name(), seeds);
   }
 }

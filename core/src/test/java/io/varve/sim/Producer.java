@@ -1,5 +1,7 @@
 package io.varve.sim;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.varve.base.ErrorCode;
 import io.varve.cluster.WriterApi;
 import io.varve.input.InputFormat;
@@ -8,7 +10,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** Pushes numbered batches, one at a time, and sends each again to any writer until it is taken. */
 final class Producer {
@@ -51,7 +52,10 @@ final class Producer {
 
   private CompletableFuture<WriterApi.Appended> call(WriterApi.Append append) {
     return cluster.client.call(
-        cluster.any(WriterMember.class).host.name, WriterApi.APPEND, append, cluster.weather == Weather.OUTAGE ? REFUSED_WITHIN : TIMEOUT);
+        cluster.any(WriterMember.class).host.name,
+        WriterApi.APPEND,
+        append,
+        cluster.weather == Weather.OUTAGE ? REFUSED_WITHIN : TIMEOUT);
   }
 
   private void send(WriterApi.Append append, List<Row> rows, LongConsumer then) {
@@ -69,10 +73,12 @@ final class Producer {
           if (failure.code().httpStatus() < ErrorCode.OVERLOADED.httpStatus()) {
             world.broken(Promise.APPENDS_AND_REPLACES_COEXIST, rows + " got " + failure);
           } else if (failure.code() == ErrorCode.NO_QUORUM) {
-  world.count("batches refused without quorum");
-} else if (cluster.weather == Weather.OUTAGE && cluster.meta.outage().compareTo(REFUSED_WITHIN) >= 0) {
-  world.broken(Promise.WITHOUT_QUORUM_WRITES_FAIL_AND_QUERIES_GO_ON, rows + " got " + failure);
-}
+            world.count("batches refused without quorum");
+          } else if (cluster.weather == Weather.OUTAGE
+              && cluster.meta.outage().compareTo(REFUSED_WITHIN) >= 0) {
+            world.broken(
+                Promise.WITHOUT_QUORUM_WRITES_FAIL_AND_QUERIES_GO_ON, rows + " got " + failure);
+          }
           cluster.client.afterMillis(world.between(10, 200), () -> send(append, rows, then));
         });
   }

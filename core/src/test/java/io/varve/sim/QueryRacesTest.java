@@ -1,5 +1,7 @@
 package io.varve.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.varve.base.ErrorCode;
 import io.varve.cluster.LiveApi;
 import io.varve.cluster.StoreApi;
@@ -16,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The races that involve routers and stores, each under several seeds' orders of messages. */
 @ParameterizedClass
@@ -75,7 +76,8 @@ final class QueryRacesTest {
     Set<Long> revisedRows = new TreeSet<>();
     for (int round = 0; round < 50; round++) {
       Answer answer = script.ask(1 + round % 2, Question.EVERYTHING);
-      Script.assertWhole(answer, answer.commit() < cluster.ledger.rows().getLast().committedAt ? 110 : 111);
+      Script.assertWhole(
+          answer, answer.commit() < cluster.ledger.rows().getLast().committedAt ? 110 : 111);
       revisedRows.add(Script.revised(answer));
       world.run(60);
     }
@@ -106,7 +108,8 @@ final class QueryRacesTest {
 
   @Test
   void r21_aRetryDiscardsWhatOtherStoresGaveForTheOldVersion() {
-    Network.Gate replies = script.hold(SCAN, message -> message.reply() && !message.from().equals("store-1"));
+    Network.Gate replies =
+        script.hold(SCAN, message -> message.reply() && !message.from().equals("store-1"));
     CompletableFuture<Answer> answer = script.router(1).ask(Script.COMMITTED);
     long switched = script.backfill();
     world.run(3_000);
@@ -164,13 +167,17 @@ final class QueryRacesTest {
 
   @Test
   void r23_slotsMoveWithNoErrorWhileARouterHearsOfItLate() {
-    Network.Gate news = script.hold(StoreApi.STATUS.name(), message -> message.to().equals("router-1") && message.from().equals("store-1"));
+    Network.Gate news =
+        script.hold(
+            StoreApi.STATUS.name(),
+            message -> message.to().equals("router-1") && message.from().equals("store-1"));
     long before = ((StoreMember) cluster.member("store-1")).store.status().slots();
 
     cluster.start("store-4");
     cluster.start("store-5");
     script.watch(3_000, 110);
-    assertThat(((StoreMember) cluster.member("store-1")).store.status().slots()).isNotEqualTo(before);
+    assertThat(((StoreMember) cluster.member("store-1")).store.status().slots())
+        .isNotEqualTo(before);
     news.open();
     // The slots are assigned back.
     List<Member> leaving = List.of(cluster.member("store-4"), cluster.member("store-5"));
@@ -191,7 +198,8 @@ final class QueryRacesTest {
     script.host("store-2").kill();
 
     cluster.objects.setFailing(true);
-    assertThat(script.failureOf(script.router(1).ask(Question.EVERYTHING)).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(script.failureOf(script.router(1).ask(Question.EVERYTHING)).code())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
     cluster.objects.setFailing(false);
 
     Answer answer = script.ask(1, Question.EVERYTHING);
@@ -204,7 +212,8 @@ final class QueryRacesTest {
     Network.Gate feed = script.holdFeedTo("router-1");
     cluster.start("router-1");
 
-    assertThat(script.failureOf(script.router(1).ask(Question.EVERYTHING)).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(script.failureOf(script.router(1).ask(Question.EVERYTHING)).code())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
 
     CompletableFuture<Answer> waiting = script.router(1).ask(Question.EVERYTHING);
     world.run(500);
@@ -235,12 +244,13 @@ final class QueryRacesTest {
   @Test
   void r26_theSameQueryFollowsItsRowsThroughEveryStage() {
     Question totals = new Question(Question.Kind.TOTALS, Script.THE_HOUR, Question.ANY_KEY, true);
-    List<Runnable> stages = List.of(
-        () -> script.stream(5),
-        script::backfill,
-        script::commitLiveRows,
-        () -> cluster.submitJob(Correction.compaction(Script.THE_HOUR)),
-        script::backfill);
+    List<Runnable> stages =
+        List.of(
+            () -> script.stream(5),
+            script::backfill,
+            script::commitLiveRows,
+            () -> cluster.submitJob(Correction.compaction(Script.THE_HOUR)),
+            script::backfill);
     List<Long> revisions = new ArrayList<>();
 
     for (Runnable stage : stages) {
@@ -258,7 +268,9 @@ final class QueryRacesTest {
   @Test
   void r27_rowsShowAlthoughTheirWriterDiesAtOnceAndStoresAreBusy() {
     script.hold(LiveApi.POLL.name(), _ -> true);
-    cluster.all(StoreMember.class).forEach(store -> cluster.start(store.host.name).host.slownessMillis = 2_000);
+    cluster
+        .all(StoreMember.class)
+        .forEach(store -> cluster.start(store.host.name).host.slownessMillis = 2_000);
     cluster.submitJob(Correction.compaction(Script.THE_HOUR));
 
     script.commitLiveRows();

@@ -93,7 +93,9 @@ final class RouterMember extends Member {
             + " rows");
     checks.check(cluster.weather == Weather.CALM);
     if (cluster.weather == Weather.OUTAGE && answer.partial()) {
-      world.broken(Promise.WITHOUT_QUORUM_WRITES_FAIL_AND_QUERIES_GO_ON, checks.describe() + " lacks live rows");
+      world.broken(
+          Promise.WITHOUT_QUORUM_WRITES_FAIL_AND_QUERIES_GO_ON,
+          checks.describe() + " lacks live rows");
     }
     highestCommit = Math.max(highestCommit, answer.commit());
     world.count("answers");
@@ -113,11 +115,17 @@ final class RouterMember extends Member {
     world.count("failed queries: " + failure.code());
     Long replace = asked.options().replace();
     // A replace's input can be read only from a leader, and while the lock lasts.
-    boolean excused = replace != null && (cluster.weather == Weather.OUTAGE || cluster.meta.timeline().lock(replace) == null);
+    boolean excused =
+        replace != null
+            && (cluster.weather == Weather.OUTAGE || cluster.meta.timeline().lock(replace) == null);
     if (failure.code() == ErrorCode.INTERNAL) {
       world.brokeDown(asked.toString(), failure);
     } else if (!excused && cluster.weather != Weather.STORM) {
-      world.broken(cluster.weather == Weather.OUTAGE ? Promise.WITHOUT_QUORUM_WRITES_FAIL_AND_QUERIES_GO_ON : Promise.ONE_FAULT_FAILS_NO_QUERY, asked + " failed: " + failure.getMessage());
+      world.broken(
+          cluster.weather == Weather.OUTAGE
+              ? Promise.WITHOUT_QUORUM_WRITES_FAIL_AND_QUERIES_GO_ON
+              : Promise.ONE_FAULT_FAILS_NO_QUERY,
+          asked + " failed: " + failure.getMessage());
     }
   }
 }

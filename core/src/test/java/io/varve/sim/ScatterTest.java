@@ -1,5 +1,7 @@
 package io.varve.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
@@ -19,11 +21,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** How a router and its stores deal with silence, overload, deadlines and damage. */
 final class ScatterTest {
-  private static final Question ONE_KEY = new Question(Question.Kind.ROWS, Script.THE_HOUR, 3, true);
+  private static final Question ONE_KEY =
+      new Question(Question.Kind.ROWS, Script.THE_HOUR, 3, true);
   private static final String SCAN = StoreApi.SCAN.name();
 
   private final Script script = new Script(1, 4);
@@ -97,9 +99,11 @@ final class ScatterTest {
     long lock = cluster.meta.timeline().locks().getFirst().id();
     world.run(100);
     cluster.meta.loseQuorum();
-    QueryOptions options = new QueryOptions(0, false, lock, Duration.ofSeconds(1), true, new CompletableFuture<>());
+    QueryOptions options =
+        new QueryOptions(0, false, lock, Duration.ofSeconds(1), true, new CompletableFuture<>());
 
-    assertThat(script.failureOf(script.router(1).ask(Script.COMMITTED, options)).code()).isEqualTo(ErrorCode.TIMEOUT);
+    assertThat(script.failureOf(script.router(1).ask(Script.COMMITTED, options)).code())
+        .isEqualTo(ErrorCode.TIMEOUT);
   }
 
   @Test
@@ -124,7 +128,10 @@ final class ScatterTest {
 
     assertThat(answer).isDone();
     assertThat(script.failureOf(answer).code()).isEqualTo(ErrorCode.CANCELLED);
-    assertThat(cancellations).map(Network.Message::to).isNotEmpty().hasSameElementsAs(requests.stream().map(Network.Message::to).toList());
+    assertThat(cancellations)
+        .map(Network.Message::to)
+        .isNotEmpty()
+        .hasSameElementsAs(requests.stream().map(Network.Message::to).toList());
   }
 
   @Test
@@ -140,7 +147,8 @@ final class ScatterTest {
 
   @Test
   void aStoreStopsAScanThatIsCancelledOrPastItsDeadline() {
-    assertThat(script.await(scanOnColdStore("store-1", 1, 10_000))).isInstanceOf(ScanReply.Scanned.class);
+    assertThat(script.await(scanOnColdStore("store-1", 1, 10_000)))
+        .isInstanceOf(ScanReply.Scanned.class);
 
     CompletableFuture<ScanReply> late = scanOnColdStore("store-2", 2, 1);
     CompletableFuture<ScanReply> cancelled = scanOnColdStore("store-3", 3, 10_000);
@@ -182,7 +190,13 @@ final class ScatterTest {
   @Test
   void aReplyThatCoversOtherOriginsIsNotUsed() {
     String first = script.ask(1, ONE_KEY).nodes().getFirst();
-    script.host(first).serve(StoreApi.SCAN, _ -> CompletableFuture.completedFuture(new ScanReply.Scanned(1, false, ScanStats.NONE, new byte[0])));
+    script
+        .host(first)
+        .serve(
+            StoreApi.SCAN,
+            _ ->
+                CompletableFuture.completedFuture(
+                    new ScanReply.Scanned(1, false, ScanStats.NONE, new byte[0])));
 
     assertThat(script.ask(1, ONE_KEY).nodes()).doesNotContain(first);
   }
@@ -224,9 +238,22 @@ final class ScatterTest {
     script.holdFeedTo(store);
     cluster.start(store).host.slownessMillis = 1_000;
     TableScan scan = Script.COMMITTED.plan();
-    var query = new ScanRequest.Query(id, cluster.table().id(), cluster.meta.timeline().commit(), Mappers.BINARY.writeValueAsBytes(scan.select()), scan.params(), false, true, timeoutMillis);
+    var query =
+        new ScanRequest.Query(
+            id,
+            cluster.table().id(),
+            cluster.meta.timeline().commit(),
+            Mappers.BINARY.writeValueAsBytes(scan.select()),
+            scan.params(),
+            false,
+            true,
+            timeoutMillis);
     var view = new ScanRequest.View(cluster.table(), cluster.meta.timeline().nodes());
-    return cluster.client.call(store, StoreApi.SCAN, new ScanRequest(query, Slots.ALL, ScanRequest.Want.ROWS, null, view), RouterMember.TIMEOUT);
+    return cluster.client.call(
+        store,
+        StoreApi.SCAN,
+        new ScanRequest(query, Slots.ALL, ScanRequest.Want.ROWS, null, view),
+        RouterMember.TIMEOUT);
   }
 
   private List<CompletableFuture<Answer>> burst(int queries) {
@@ -241,12 +268,14 @@ final class ScatterTest {
   /** Collects the requests of one method from now on. */
   private List<Network.Message> record(String method) {
     List<Network.Message> requests = new ArrayList<>();
-    script.hold(method, message -> {
-      if (!message.reply()) {
-        requests.add(message);
-      }
-      return false;
-    });
+    script.hold(
+        method,
+        message -> {
+          if (!message.reply()) {
+            requests.add(message);
+          }
+          return false;
+        });
     return requests;
   }
 
@@ -255,6 +284,7 @@ final class ScatterTest {
   }
 
   private static QueryOptions within(long millis, long minCommit) {
-    return new QueryOptions(minCommit, true, null, Duration.ofMillis(millis), true, new CompletableFuture<>());
+    return new QueryOptions(
+        minCommit, true, null, Duration.ofMillis(millis), true, new CompletableFuture<>());
   }
 }

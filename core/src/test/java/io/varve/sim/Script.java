@@ -1,5 +1,8 @@
 package io.varve.sim;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.cluster.MetaApi;
@@ -10,8 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * The setting of a race: an hour holds 100 committed rows, and a writer has 10 more live, whose
@@ -49,7 +50,8 @@ final class Script {
   }
 
   Network.Gate hold(String method, Predicate<Network.Message> matches) {
-    return cluster.network.hold(message -> message.method().equals(method) && matches.test(message));
+    return cluster.network.hold(
+        message -> message.method().equals(method) && matches.test(message));
   }
 
   /** Holds the timeline back from the nodes whose names start so. */
@@ -140,6 +142,8 @@ final class Script {
 
   /** How many of an answer's rows a backfill has changed. */
   static long revised(Answer answer) {
-    return IntStream.range(0, answer.rows().rows()).filter(row -> answer.rows().get(1, row) > 0).count();
+    return IntStream.range(0, answer.rows().rows())
+        .filter(row -> answer.rows().get(1, row) > 0)
+        .count();
   }
 }

@@ -5,7 +5,8 @@ import io.varve.schema.TableSchema;
 /**
  * How a simulated cluster is built.
  *
- * @param cramped whether caches, tails, fetches and writers' memory are so small that they fill, and scans are slow
+ * @param cramped whether caches, tails, fetches and writers' memory are so small that they fill,
+ *     and scans are slow
  * @param serializes whether commands and deltas pass through their encoding, which is slower
  */
 record Shape(

@@ -1,7 +1,8 @@
 package io.varve.sim;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 final class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("sim.first", 0);
@@ -15,11 +16,13 @@ final class SimulationTest {
     assertThat(report.tally())
         .as("what the runs must reach for their passing to mean anything")
         .containsKeys(
-            "answers from projections", "answers from several stores",
+            "answers from projections",
+            "answers from several stores",
             "answers marked partial",
             "answers marked stale",
             "backfills from outside",
-            "batches refused without quorum", "batches taken as duplicates",
+            "batches refused without quorum",
+            "batches taken as duplicates",
             "files deleted",
             "jobs that carried appends",
             "jobs that upgraded pending segments",

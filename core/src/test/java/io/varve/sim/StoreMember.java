@@ -28,7 +28,8 @@ final class StoreMember extends Member {
             cluster.objects,
             new HeapCopies(cluster.objects),
             host.blockingPool(),
-            scans, scans,
+            scans,
+            scans,
             2,
             bounds);
     store = new Store(name, around, host);

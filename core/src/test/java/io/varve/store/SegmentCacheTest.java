@@ -1,5 +1,8 @@
 package io.varve.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.base.VirtualLoop;
@@ -22,8 +25,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 final class SegmentCacheTest {
   /** Enough for a segment to be kept as a file. */
@@ -33,13 +34,14 @@ final class SegmentCacheTest {
 
   private final VirtualLoop loop = new VirtualLoop();
   private final List<String> downloads = new ArrayList<>();
-  private final MemoryObjectStore objects = new MemoryObjectStore() {
-    @Override
-    public void download(String key, long offset, long length, Path target) {
-      downloads.add(key);
-      super.download(key, offset, length, target);
-    }
-  };
+  private final MemoryObjectStore objects =
+      new MemoryObjectStore() {
+        @Override
+        public void download(String key, long offset, long length, Path target) {
+          downloads.add(key);
+          super.download(key, offset, length, target);
+        }
+      };
   private final Path folder;
 
   SegmentCacheTest(@TempDir Path folder) {
@@ -94,8 +96,11 @@ final class SegmentCacheTest {
     objects.put(file.key(), damaged);
     SegmentCache cache = start(ROOMY);
 
-    assertThatThrownBy(() -> load(cache, cache.hold(file))).cause()
-        .isInstanceOfSatisfying(VarveException.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.DAMAGED))
+    assertThatThrownBy(() -> load(cache, cache.hold(file)))
+        .cause()
+        .isInstanceOfSatisfying(
+            VarveException.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.DAMAGED))
         .hasMessageContaining("data/1-1");
     assertThat(cachedFiles()).isEmpty();
 

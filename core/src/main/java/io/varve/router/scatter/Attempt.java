@@ -65,7 +65,7 @@ final class Attempt {
             LiveCut cut =
                 cuts.stream().map(ScanReply.Cut::cut).reduce(LiveCut::earliest).orElseThrow();
             cutFallsShort = cuts.stream().anyMatch(ScanReply.Cut::partial);
-gather(cut, limits, mergers);
+            gather(cut, limits, mergers);
           });
     } else {
       gather(null, limits, mergers);

@@ -48,8 +48,7 @@ final class RunningQuery {
 
   @SuppressWarnings("FutureReturnValueIgnored") // It only passes a signal on.
   CompletableFuture<Answer> start(CompletableFuture<?> cancellation) {
-    cancellation.thenRun(
-        () -> fail(cancelled()));
+    cancellation.thenRun(() -> fail(cancelled()));
     attempt();
     return answer;
   }

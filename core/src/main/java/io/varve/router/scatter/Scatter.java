@@ -107,9 +107,13 @@ public final class Scatter implements QueryRunner {
     return snapshots.await(commit, OBSERVE_WAIT).handle((_, _) -> null);
   }
 
-  private static CompletableFuture<Snapshot> unlessCancelled(CompletableFuture<Snapshot> awaited, QueryOptions options) {
+  private static CompletableFuture<Snapshot> unlessCancelled(
+      CompletableFuture<Snapshot> awaited, QueryOptions options) {
     if (!awaited.isDone()) {
-      var _ = options.cancellation().thenRun(() -> awaited.completeExceptionally(RunningQuery.cancelled()));
+      var _ =
+          options
+              .cancellation()
+              .thenRun(() -> awaited.completeExceptionally(RunningQuery.cancelled()));
     }
     return awaited;
   }
