@@ -29,7 +29,9 @@ public final class ReportText {
     line("settings: %s", report.settings());
     report.wrongExamples().forEach(example -> line("WRONG %s", example));
     report.errors().forEach((error, count) -> line("error x%d: %s", count, error));
-    report.replaces().forEach(this::replace);
+    for (Report.Replace turn : report.replaces()) {
+      line("at %5.0f s: %s %s: %s", turn.atSeconds(), turn.kind(), turn.hours(), outcome(turn));
+    }
     for (Report.Moment at : report.trend()) {
       line(
           "at %5d s: p99 %.2f ms, cluster memory %d MiB, %d segments, objects %d MiB",
@@ -74,21 +76,17 @@ public final class ReportText {
     line("p99_ms %.3f at %d queries/s", timed.latency().p99(), timed.rate());
   }
 
-  private void replace(Report.Replace turn) {
-    String outcome =
-        turn.skipped()
-            ? "skipped"
-            : turn.error() != null
-                ? "FAILED " + turn.error()
-                : format(
-                    "%.2f s, %d rows, %d rows a CPU second, %d upgraded in %d tasks, %d carried",
-                    turn.seconds(),
-                    turn.rows(),
-                    turn.rowsPerCpuSecond(),
-                    turn.upgraded(),
-                    turn.upgradedTasks(),
-                    turn.carried());
-    line("at %5.0f s: %s %s: %s", turn.atSeconds(), turn.kind(), turn.hours(), outcome);
+  private static String outcome(Report.Replace turn) {
+    if (turn.skipped()) {
+      return "skipped";
+    } else if (turn.error() != null) {
+      return "FAILED " + turn.error();
+    } else if (turn.rows() < 0) {
+      return format("%.2f s", turn.seconds());
+    }
+    return format(
+        "%.2f s, %d rows, %d rows a CPU second, %d upgraded in %d tasks, %d carried",
+        turn.seconds(), turn.rows(), turn.rowsPerCpuSecond(), turn.upgraded(), turn.upgradedTasks(), turn.carried());
   }
 
   private void replaces() {
