@@ -41,13 +41,14 @@ import tools.jackson.databind.JsonNode;
 @SuppressWarnings("NullAway.Init") // picocli sets the spec.
 final class DemoCommand implements Callable<Integer> {
   private static final int PARTITIONS = 4;
-  private static final int QUERIES_PER_SECOND = 20;
+  private static final int QUERIES_PER_SECOND = 10;
+  private static final int MAX_EXTRA_SECONDS = 90;
   private static final Duration REPLACE_EVERY = Duration.ofSeconds(4);
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   @Spec CommandSpec spec;
 
-  @Option(names = "--duration", description = "Seconds to run for.")
+  @Option(names = "--duration", description = "Seconds to run for, or until the first backfill.")
   int seconds = 30;
 
   @Option(names = "--events", description = "Clicks a second.")
@@ -58,6 +59,7 @@ final class DemoCommand implements Callable<Integer> {
 
   private int turnsTold;
   private int differences;
+  private boolean backfillShown;
 
   @Override
   public Integer call() {
@@ -92,8 +94,12 @@ final class DemoCommand implements Callable<Integer> {
         .println(
             "Spend is that of the clicks acknowledged so far; the second sum is the sender's own.\n");
     out().printf("%5s %10s %18s %18s%n", "time", "clicks", "spend in Varve", "spend sent");
+    Ledger ledger = load.ledger();
+    int history = ledger.events().layout().historyRows();
+    Processes.await("the first commit", PATIENCE, () -> ledger.committed().latest() > history);
     load.queries().setRate(QUERIES_PER_SECOND);
-    for (int second = 0; second < seconds; second++) {
+    // A small machine is slow at first, and the backfill is what there is to see.
+    for (int second = 0; second < seconds + (backfillShown ? 0 : MAX_EXTRA_SECONDS); second++) {
       load.runFor(Duration.ofSeconds(1));
       List<Turn> turns = load.turns();
       turns.subList(turnsTold, turns.size()).forEach(this::tell);
@@ -101,7 +107,6 @@ final class DemoCommand implements Callable<Integer> {
       compareSpend(load, router);
     }
     load.finish();
-    Ledger ledger = load.ledger();
     ledger.findings().examples().forEach(example -> out().println("WRONG " + example));
     int wrong = differences + ledger.findings().wrong().size();
     out()
@@ -170,6 +175,7 @@ final class DemoCommand implements Callable<Integer> {
     if (result != null && result.error() != null) {
       out().println("      a replace failed: " + result.error());
     } else if (result != null) {
+      backfillShown |= turn.kind() == Turn.Kind.BACKFILL;
       out()
           .printf(
               "      %s: %d in-flight segments upgraded, %d appends carried%n",

@@ -20,7 +20,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "error");
+    System.setProperty("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
     // As a flag, this would stop the JVM from starting wherever the heap is smaller.
     ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
         .setVMOption("SoftMaxHeapSize", "" + Math.min(HEAP_GOAL, Runtime.getRuntime().maxMemory()));

@@ -21,7 +21,9 @@ class DemoTest {
             .setOut(out)
             .setErr(out)
             .execute("demo", "--duration=10", "--port=" + port);
-    assertThat(text.toString()).contains(" exact\n", "all right").doesNotContain("DIFFERENT");
+    assertThat(text.toString())
+        .contains(" exact\n", "backfilled", "all right")
+        .doesNotContain("DIFFERENT");
     assertThat(exit).isZero();
     assertThat(IntStream.range(port, port + ports)).allMatch(Processes::isFree);
   }

@@ -86,7 +86,12 @@ public final class ReportText {
     }
     return format(
         "%.2f s, %d rows, %d rows a CPU second, %d upgraded in %d tasks, %d carried",
-        turn.seconds(), turn.rows(), turn.rowsPerCpuSecond(), turn.upgraded(), turn.upgradedTasks(), turn.carried());
+        turn.seconds(),
+        turn.rows(),
+        turn.rowsPerCpuSecond(),
+        turn.upgraded(),
+        turn.upgradedTasks(),
+        turn.carried());
   }
 
   private void replaces() {
