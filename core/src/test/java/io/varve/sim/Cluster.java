@@ -1,7 +1,5 @@
 package io.varve.sim;
 
-import static java.util.Objects.requireNonNull;
-
 import io.varve.objects.MemoryObjectStore;
 import io.varve.timeline.Command;
 import io.varve.timeline.Node;
@@ -12,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import static java.util.Objects.requireNonNull;
 
 /** A running cluster with one table and one stream, for seeded runs and scripts to act on. */
 final class Cluster {
@@ -64,15 +63,13 @@ final class Cluster {
     startAll(Node.WORKER, shape.workers());
     startAll(Node.ROUTER, Shape.ROUTERS);
     world.run(20);
-    StreamSpec spec =
-        new StreamSpec(
-            "topic",
-            Map.of("bootstrap.servers", "none:1"),
-            "json",
-            shape.tasks(),
-            StreamSpec.StartAt.EARLIEST);
-    apply(new Command.PutStream(world.random.nextLong(), Table.NAME, Table.STREAM, spec));
+    apply(putStream(shape.tasks()));
     world.run(80);
+  }
+
+  Command putStream(int tasks) {
+    StreamSpec spec = new StreamSpec("topic", Map.of("bootstrap.servers", "none:1"), "json", tasks, StreamSpec.StartAt.EARLIEST);
+    return new Command.PutStream(world.random.nextLong(), Table.NAME, Table.STREAM, spec);
   }
 
   private void startAll(String role, int count) {

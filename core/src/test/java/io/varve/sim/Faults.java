@@ -1,7 +1,9 @@
 package io.varve.sim;
 
 import io.varve.cluster.MetaApi;
+import io.varve.timeline.Command;
 import io.varve.timeline.Node;
+import io.varve.timeline.ReplaceLock;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -73,7 +75,7 @@ final class Faults {
                 this::condemnOrphans,
                 this::addStore,
                 this::drain,
-                this::addPartition));
+                this::addPartition, this::regroupTasks, this::abortReplace, this::restartAll));
     Runnable sure = world.oneOf(kinds);
     kinds.removeIf(_ -> world.chance(0.6));
     kinds.add(sure);
@@ -219,6 +221,27 @@ final class Faults {
     Member member = backEnd();
     var _ = member.session.drain();
     lasts("drain and restart", member.host.name, duration(), () -> cluster.start(member.host.name));
+  }
+
+  private void regroupTasks() {
+    note("new number of tasks", "");
+    var _ = cluster.clientMetadata.submit(cluster.putStream(world.between(1, 3)));
+  }
+
+  /** Takes a lock away from a holder that goes on working. A job is then queued again. */
+  private void abortReplace() {
+    List<ReplaceLock> locks = cluster.meta.timeline().locks();
+    if (!locks.isEmpty()) {
+      note("lost lock", "");
+      var _ = cluster.clientMetadata.submit(new Command.AbortReplace(world.oneOf(locks).id(), "revoked", true));
+    }
+  }
+
+  /** Nodes that start without quorum may find only an old timeline, as from a backup. */
+  private void restartAll() {
+    loseQuorum(duration());
+    cluster.meta.fallback = cluster.log.timelineAt(cluster.log.commitAt(world.random.nextLong(100 * World.MILLI, world.now() + 1)));
+    cluster.all(world.oneOf(List.of(StoreMember.class, RouterMember.class, Member.class))).forEach(this::crash);
   }
 
   private void addPartition() {

@@ -1,7 +1,5 @@
 package io.varve.sim;
 
-import static java.util.Objects.requireNonNull;
-
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.MetaApi;
@@ -13,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 
 /** One host's copy of the timeline, built from the catalog's deltas. */
 final class Follower implements TimelineFeed {

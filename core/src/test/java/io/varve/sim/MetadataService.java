@@ -61,6 +61,9 @@ final class MetadataService {
   /** Added to the calendar at each entry, so that minutes of leases and grace pass in seconds. */
   long racingMillis;
 
+  /** What a new follower gets until quorum returns, or null for the latest timeline. */
+  @Nullable Timeline fallback;
+
   private final World world;
   private final MemoryObjectStore objects;
   private final LogChecks checks;
@@ -112,6 +115,7 @@ final class MetadataService {
     if (--outages == 0) {
       catalog = new Catalog(reloaded(catalog.image()));
       heardAt.clear();
+      fallback = null;
       propose(new Command.RenewLeases());
       flush();
     }
@@ -172,7 +176,9 @@ final class MetadataService {
     while (first > 0 && history.get(first - 1).to() > poll.after) {
       first--;
     }
-    if (poll.outline || poll.after < 0) {
+    if (fallback != null && !poll.outline) {
+      poll.reply.complete(new Changes(fallback, List.of(), held));
+    } else if (poll.outline || poll.after < 0) {
       poll.reply.complete(new Changes(poll.outline ? outline : timeline(), List.of(), held));
     } else if (history.size() - first > MAX_DELTAS) {
       poll.reply.complete(new Changes(recoded(timeline(), Timeline.class), List.of(), held));

@@ -1,10 +1,9 @@
 package io.varve.sim;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
+import io.varve.cluster.LiveApi;
 import io.varve.cluster.ScanReply;
 import io.varve.cluster.ScanRequest;
 import io.varve.cluster.StoreApi;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
 
 /** How a router and its stores deal with silence, overload, deadlines and damage. */
 final class ScatterTest {
@@ -231,6 +231,23 @@ final class ScatterTest {
 
     assertThat(answer.rows().rows()).isEqualTo(100);
     assertThat(answer.partial()).isTrue();
+  }
+
+  @Test
+  void aCutThatFellShortMarksTheAnswerAlthoughItsStoreHasCaughtUpSince() {
+    Network.Gate liveRows = script.hold(LiveApi.POLL.name(), Network.Message::reply);
+    script.holdFeedTo("");
+    script.stream(5);
+    world.run(1_000);
+    Network.Gate cuts = script.hold(SCAN, Network.Message::reply);
+    CompletableFuture<Answer> answer = script.router(1).ask(Question.EVERYTHING);
+    world.run(5);
+    liveRows.open();
+    world.run(400);
+    cuts.open();
+
+    assertThat(script.await(answer).rows().rows()).isEqualTo(110);
+    assertThat(answer.join().partial()).isTrue();
   }
 
   /** A scan that must first fetch its files, slowly. */

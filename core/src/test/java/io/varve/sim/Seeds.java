@@ -8,7 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a range of seeds on every core. From the command line: {@code FIRST [COUNT]}. */
+/** Runs a range of seeds on every core. From the command line: {@code FIRST COUNT}. */
 public final class Seeds {
   private static final int MAX_REPORTED = 8;
 
@@ -17,17 +17,9 @@ public final class Seeds {
 
   private Seeds() {}
 
-  /** With no count it replays one seed, and prints all that happens in it. */
   public static void main(String[] args) {
-    long first = Long.parseLong(args[0]);
-    if (args.length == 1) {
-      World world = new World(first);
-      world.traceTo(System.out::println);
-      new Simulation(world).run();
-      return;
-    }
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
-    Report report = run(first, Long.parseLong(args[1]));
+    Report report = run(Long.parseLong(args[0]), Long.parseLong(args[1]));
     report.tally.forEach((what, count) -> System.out.println(count + "\t" + what));
     report.violations.values().stream()
         .collect(Collectors.groupingBy(Violation::promise))
@@ -40,6 +32,7 @@ public final class Seeds {
     System.exit(report.violations.isEmpty() ? 0 : 1);
   }
 
+  /** A single seed also prints every command, fault and answer. */
   static Report run(long first, long count) {
     Report report = new Report(new ConcurrentSkipListMap<>(), new ConcurrentSkipListMap<>());
     AtomicLong next = new AtomicLong(first);
@@ -50,11 +43,15 @@ public final class Seeds {
               seed < first + count;
               seed = next.getAndIncrement()) {
             World world = new World(seed);
+        if (count == 1) {
+          world.traceTo(System.out::println);
+        }
             Violation violation = violationOf(world);
             if (violation != null) {
               report.violations.put(seed, violation);
             }
             world.count("seeds");
+        report.tally.merge("fingerprint", world.fingerprint(), Long::sum);
             world.tally().forEach((what, times) -> report.tally.merge(what, times, Long::sum));
             report.tally.merge("simulated seconds", world.now() / World.MILLI / 1_000, Long::sum);
           }

@@ -1,18 +1,20 @@
 package io.varve.sim;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 final class SimulationTest {
+  private static final long USUAL_SEEDS = 2_000;
   private static final long FIRST_SEED = Long.getLong("sim.first", 0);
-  private static final long SEEDS = Long.getLong("sim.seeds", 2_000);
+  private static final long SEEDS = Long.getLong("sim.seeds", USUAL_SEEDS);
 
   @Test
   void everyPromiseHoldsUnderEverySeed() {
     Seeds.Report report = Seeds.run(FIRST_SEED, SEEDS);
 
     assertThat(report.violations().values()).map(Violation::getMessage).isEmpty();
+    assumeTrue(SEEDS >= USUAL_SEEDS, "a few seeds need not reach everything");
     assertThat(report.tally())
         .as("what the runs must reach for their passing to mean anything")
         .containsKeys(
