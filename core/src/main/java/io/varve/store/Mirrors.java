@@ -95,6 +95,9 @@ final class Mirrors {
       if (reads(task)) {
         TaskMirror mirror = byTask.get(task.id());
         until = Math.min(until, mirror == null ? Long.MIN_VALUE : mirror.wholeUntilNanos(commit));
+      } else if (task.inherits()) {
+        // A changed stream looks its topic up again, and until then nobody rereads its live rows.
+        return Long.MIN_VALUE;
       }
     }
     return until;
