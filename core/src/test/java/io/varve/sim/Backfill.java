@@ -1,5 +1,7 @@
 package io.varve.sim;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.varve.base.ErrorCode;
 import io.varve.cluster.WorkerApi;
 import io.varve.input.InputFormat;
@@ -16,7 +18,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * A replace from outside: it gets its rows in one of the API's three ways, corrects and loads them.

@@ -1,11 +1,12 @@
 package io.varve.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Breaks each of the protocol's ten rules in a copy of the source. The simulation must notice. */
 final class BrokenRulesTest {

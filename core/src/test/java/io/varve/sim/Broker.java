@@ -1,5 +1,7 @@
 package io.varve.sim;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.varve.timeline.Command;
 import io.varve.writer.RecordSource;
 import java.time.Duration;
@@ -9,7 +11,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** A topic as Kafka keeps one: partitions with gaps and bad records, which only grow. */
 final class Broker {

@@ -1,5 +1,7 @@
 package io.varve.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import io.varve.objects.MemoryObjectStore;
 import io.varve.timeline.Command;
 import io.varve.timeline.Node;
@@ -10,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import static java.util.Objects.requireNonNull;
 
 /** A running cluster with one table and one stream, for seeded runs and scripts to act on. */
 final class Cluster {
@@ -68,7 +69,13 @@ final class Cluster {
   }
 
   Command putStream(int tasks) {
-    StreamSpec spec = new StreamSpec("topic", Map.of("bootstrap.servers", "none:1"), "json", tasks, StreamSpec.StartAt.EARLIEST);
+    StreamSpec spec =
+        new StreamSpec(
+            "topic",
+            Map.of("bootstrap.servers", "none:1"),
+            "json",
+            tasks,
+            StreamSpec.StartAt.EARLIEST);
     return new Command.PutStream(world.random.nextLong(), Table.NAME, Table.STREAM, spec);
   }
 

@@ -75,7 +75,10 @@ final class Faults {
                 this::condemnOrphans,
                 this::addStore,
                 this::drain,
-                this::addPartition, this::regroupTasks, this::abortReplace, this::restartAll));
+                this::addPartition,
+                this::regroupTasks,
+                this::abortReplace,
+                this::restartAll));
     Runnable sure = world.oneOf(kinds);
     kinds.removeIf(_ -> world.chance(0.6));
     kinds.add(sure);
@@ -233,15 +236,21 @@ final class Faults {
     List<ReplaceLock> locks = cluster.meta.timeline().locks();
     if (!locks.isEmpty()) {
       note("lost lock", "");
-      var _ = cluster.clientMetadata.submit(new Command.AbortReplace(world.oneOf(locks).id(), "revoked", true));
+      var _ =
+          cluster.clientMetadata.submit(
+              new Command.AbortReplace(world.oneOf(locks).id(), "revoked", true));
     }
   }
 
   /** Nodes that start without quorum may find only an old timeline, as from a backup. */
   private void restartAll() {
     loseQuorum(duration());
-    cluster.meta.fallback = cluster.log.timelineAt(cluster.log.commitAt(world.random.nextLong(100 * World.MILLI, world.now() + 1)));
-    cluster.all(world.oneOf(List.of(StoreMember.class, RouterMember.class, Member.class))).forEach(this::crash);
+    cluster.meta.fallback =
+        cluster.log.timelineAt(
+            cluster.log.commitAt(world.random.nextLong(100 * World.MILLI, world.now() + 1)));
+    cluster
+        .all(world.oneOf(List.of(StoreMember.class, RouterMember.class, Member.class)))
+        .forEach(this::crash);
   }
 
   private void addPartition() {

@@ -1,5 +1,7 @@
 package io.varve.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.MetaApi;
@@ -11,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /** One host's copy of the timeline, built from the catalog's deltas. */
 final class Follower implements TimelineFeed {

@@ -1,5 +1,7 @@
 package io.varve.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.varve.base.Loop;
@@ -19,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import static java.util.Objects.requireNonNull;
 
 /** One life of one process: its loop, other threads, clocks and sockets. */
 final class Host implements Loop, Rpc, RpcServer {

@@ -1,5 +1,7 @@
 package io.varve.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import io.varve.segment.RowBatch;
 import io.varve.timeline.Command;
 import io.varve.timeline.Outcome;
@@ -11,7 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import static java.util.Objects.requireNonNull;
 
 /**
  * What the table should hold at every commit. It is worked out from what users sent and which

@@ -1,5 +1,7 @@
 package io.varve.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import io.varve.base.ErrorCode;
 import io.varve.segment.RowBatch;
 import io.varve.segment.Segment;
@@ -21,7 +23,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import static java.util.Objects.requireNonNull;
 
 /** Checks the catalog after every log entry, and object storage after every deletion. */
 @SuppressWarnings("ReferenceEquality") // What an entry did not change is the same object.

@@ -1,5 +1,7 @@
 package io.varve.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.MetaApi;
@@ -15,7 +17,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import static java.util.Objects.requireNonNull;
 
 /** One host's calls to metadata, which are sent again until they are answered or time is up. */
 final class MetadataLink implements Metadata {

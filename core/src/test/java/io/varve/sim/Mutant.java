@@ -1,5 +1,7 @@
 package io.varve.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.varve.timeline.Catalog;
 import java.io.IOException;
 import java.net.URL;
@@ -11,7 +13,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.tools.ToolProvider;
 import org.jspecify.annotations.Nullable;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * The product with a few lines changed, compiled into a folder and loaded apart from the real one.

@@ -1,5 +1,7 @@
 package io.varve.sim;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.varve.base.ErrorCode;
 import io.varve.cluster.WriterApi;
 import io.varve.input.InputFormat;
@@ -8,7 +10,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** Pushes numbered batches, one at a time, and sends each again to any writer until it is taken. */
 final class Producer {

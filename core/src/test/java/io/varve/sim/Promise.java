@@ -1,7 +1,5 @@
 package io.varve.sim;
 
-
-
 /** What the simulation checks. A violation names one of these. */
 enum Promise {
   /** A committed row is in the timeline and in every answer, until a replace removes it. */

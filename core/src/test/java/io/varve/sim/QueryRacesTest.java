@@ -1,5 +1,7 @@
 package io.varve.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.varve.base.ErrorCode;
 import io.varve.cluster.LiveApi;
 import io.varve.cluster.StoreApi;
@@ -16,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The races that involve routers and stores, each under several seeds' orders of messages. */
 @ParameterizedClass

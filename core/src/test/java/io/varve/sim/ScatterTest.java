@@ -1,5 +1,7 @@
 package io.varve.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
@@ -20,7 +22,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** How a router and its stores deal with silence, overload, deadlines and damage. */
 final class ScatterTest {

@@ -1,5 +1,8 @@
 package io.varve.sim;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.cluster.MetaApi;
@@ -10,8 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * The setting of a race: an hour holds 100 committed rows, and a writer has 10 more live, whose

@@ -43,15 +43,15 @@ public final class Seeds {
               seed < first + count;
               seed = next.getAndIncrement()) {
             World world = new World(seed);
-        if (count == 1) {
-          world.traceTo(System.out::println);
-        }
+            if (count == 1) {
+              world.traceTo(System.out::println);
+            }
             Violation violation = violationOf(world);
             if (violation != null) {
               report.violations.put(seed, violation);
             }
             world.count("seeds");
-        report.tally.merge("fingerprint", world.fingerprint(), Long::sum);
+            report.tally.merge("fingerprint", world.fingerprint(), Long::sum);
             world.tally().forEach((what, times) -> report.tally.merge(what, times, Long::sum));
             report.tally.merge("simulated seconds", world.now() / World.MILLI / 1_000, Long::sum);
           }

@@ -1,8 +1,9 @@
 package io.varve.sim;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import org.junit.jupiter.api.Test;
 
 final class SimulationTest {
   private static final long USUAL_SEEDS = 2_000;

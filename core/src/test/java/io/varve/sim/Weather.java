@@ -1,7 +1,5 @@
 package io.varve.sim;
 
-
-
 /** How rough a run is. The milder it is, the more is promised. */
 enum Weather {
   CALM,
