@@ -243,8 +243,10 @@ final class ScatterTest {
     Network.Gate cuts = script.hold(SCAN, Network.Message::reply);
     CompletableFuture<Answer> answer = script.router(1).ask(Question.EVERYTHING);
     world.run(5);
+    Network.Gate hedges = script.hold(SCAN, message -> !message.reply());
     liveRows.open();
     world.run(400);
+    hedges.drop();
     cuts.open();
 
     assertThat(script.await(answer).rows().rows()).isEqualTo(110);

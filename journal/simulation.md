@@ -1,0 +1,64 @@
+# A simulation of the real classes
+
+## The problem
+
+The catalog had a model test, and writers and workers had rigs, but stores and routers had no test
+at all, and nothing ran them together under faults. A small benchmark on real processes showed no
+wrong answer. The first 2,000 seeds showed four bugs.
+
+## Choices
+
+These were reasoned, not measured against each other.
+
+- **A ledger, not a second catalog.** The expected rows come from what users sent and which commands
+  succeeded. The ledger knows no entries, origins, merges or upgrades, so it can't share their
+  mistakes. Each backfill adds its own power of two to a revision column, so a row shows which
+  replaces it went through.
+- **A stand-in for Raft.** The Raft library owns threads and clocks. One log that batches, loses
+  quorum with commands in flight, repeats commands seconds later and reloads from a snapshot gives
+  other roles all that they could see of it. The cost: the leader's own classes and the metadata
+  client are tested only by their unit tests and on real processes.
+- **Each storm has only some kinds of fault.** With all kinds in every run, crashes would undo the
+  states that slow faults build up.
+- **Weather.** "No query fails" and "no answer is marked" hold only under few faults, so a quarter of
+  the seeds have few, and promise more.
+- **Broken rules are patches.** Changing commands at the seams would test a broken client, not a
+  broken rule, and switches in the product would ship. A patched copy costs a class loader and its
+  warm-up, about 3 s for each break.
+- **A racing clock** makes a minute of grace pass in a few virtual seconds, so files are deleted while
+  queries and jobs run.
+
+## Bugs found
+
+Seeds are those of the code just before each fix. The simulation changed in between, so they do not
+replay on later code. No seed showed a committed row lost, doubled or of the wrong version.
+
+| seeds | check | cause | fix |
+| --- | --- | --- | --- |
+| 18, 43: 106 of 2,000 | `COMMIT_NEVER_GOES_BACKWARDS` | A query on a replace's input answered with the lock's commit before the router served that commit. | Wait until it does. |
+| 250, 1649 | `ONE_FAULT_FAILS_NO_QUERY` | The router sent one request for each slot that no store followed. One query could pass a store's bound of 16 ad hoc scans, and got 429. | One request for each store. |
+| 1702 | `QUERIES_END_BY_THEIR_DEADLINE` | The scan after the cut got the whole timeout again. | Calls end at the query's deadline. |
+| 614, 809: 11 of 2,000 | `MISSING_LIVE_ROWS_ARE_MARKED_PARTIAL` | "Caught up" was a boolean. It cleared the mark on snapshots older than the successor's allocations, which could not show its rows. | The writer says from which commit it is caught up. |
+| 2078 | `ONE_FAULT_FAILS_NO_QUERY` | A store woke from a pause to a burst of ad hoc scans, and refused the seventeenth. | Up to 256 wait their turn. |
+| 5527, 6212: 10 of 15,000 | `MISSING_LIVE_ROWS_ARE_MARKED_PARTIAL` | A store that had lost a writer gave a short cut, and heard from the writer before the scan. | The cut carries the mark. |
+| 15, 23: 341 of 12,000, once streams changed | `MISSING_LIVE_ROWS_ARE_MARKED_PARTIAL` | Changing a stream retires its live rows. Stores ignored the task without partitions that stands in until the topic is looked up. | That task marks answers if it inherits. |
+| a script | `QUERIES_END_BY_THEIR_DEADLINE` | A query on a replace's input waited 8 s for metadata, whatever its timeout. | It has a timer. |
+| a script | | Cancelling did nothing while a query waited for `minCommit`. | It ends the wait. |
+
+Scans also read the system's clock for their deadline, which could have spoiled a replay. They now
+use their node's.
+
+## Wrong guesses
+
+Three scripts first required an unmarked answer where a mark is right. A scan that comes a second
+after its cut reads an image whose live rows are a second old. So does every scan while both copies
+of a slot are down, because the router then stays a second behind the feed. And a router that was
+cut off from its start says "stale" of its first snapshot. Those scripts now require exact rows
+there, and unmarked answers once the cluster has settled.
+
+## Cost
+
+The aim was 20 ms of CPU for a short seed. The mean over all seeds is 37 ms: 25,000 seeds, of 7.4
+virtual seconds on average, took 936 s of user CPU with warm-up, on a busy 32-core machine. An early
+profile was flat, with no entry of the product above 12%, so longer runs were kept. CI's 2,000 seeds
+took 9 s on that machine, and 76 s on two of its cores, also busy.
