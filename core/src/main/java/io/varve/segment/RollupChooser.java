@@ -26,6 +26,9 @@ final class RollupChooser {
   /** An implicit rollup holds every numeric column four times over, so it must be much shorter. */
   private static final double MAX_IMPLICIT_SHARE = 1.0 / 8;
 
+  /** On the heap it costs no storage, and need only be quicker to read. */
+  private static final double MAX_IMPLICIT_SHARE_ON_HEAP = 1.0 / 3;
+
   private static final int MAX_IMPLICIT_MEASURES = 32;
 
   private record Groups(long grain, List<Integer> groupedBy) {}
@@ -41,10 +44,17 @@ final class RollupChooser {
 
   /** The rollups of a sorted batch, fewest rows first. */
   static List<RollupRows> choose(TableSchema schema, RowBatch batch) {
-    return batch.rows() < MIN_ROWS ? List.of() : new RollupChooser(schema, batch).compute();
+    return batch.rows() < MIN_ROWS
+        ? List.of()
+        : new RollupChooser(schema, batch).compute(MAX_IMPLICIT_SHARE);
   }
 
-  private List<RollupRows> compute() {
+  /** The same, for rollups that are never stored. */
+  static List<RollupRows> chooseForHeap(TableSchema schema, RowBatch batch) {
+    return new RollupChooser(schema, batch).compute(MAX_IMPLICIT_SHARE_ON_HEAP);
+  }
+
+  private List<RollupRows> compute(double maxImplicitShare) {
     Map<Groups, List<String>> declared = new LinkedHashMap<>();
     for (Projection each : schema.projections()) {
       declared
@@ -62,7 +72,7 @@ final class RollupChooser {
     for (Groups groups : implicitGroups()) {
       if (!declared.containsKey(groups)) {
         Grouping grouping = group(groups);
-        if (share(grouping) > MAX_IMPLICIT_SHARE) {
+        if (share(grouping) > maxImplicitShare) {
           break; // The next one is finer still.
         }
         rollups.add(grouping.aggregate(implicitMeasures()));

@@ -45,6 +45,14 @@ public final class RowBatch implements Block {
     return new RowBatch(rows, columns.toArray(Vector[]::new), UNSORTED);
   }
 
+  /** Wraps columns whose rows are in the order of the first {@code keys} of them. */
+  static RowBatch sortedByFirst(int keys, List<Vector> columns) {
+    return new RowBatch(
+        columns.getFirst().values().length,
+        columns.toArray(Vector[]::new),
+        IntStream.range(0, keys).toArray());
+  }
+
   public static RowBatch empty(List<ColumnType> types) {
     return new RowBatchBuilder(types).build();
   }

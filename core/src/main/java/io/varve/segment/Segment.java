@@ -24,7 +24,7 @@ import java.util.zip.CRC32C;
  * bytes before it, the first from the start of the contents and the second from the start of the
  * segment.
  */
-public final class Segment {
+public final class Segment implements RowSet {
   static final int MAGIC = 'V' | 'R' << 8 | 'V' << 16 | 'S' << 24;
   static final int VERSION = 1;
 
@@ -102,11 +102,12 @@ public final class Segment {
     return rows;
   }
 
+  @Override
   public long minTime() {
     return minTime;
   }
 
-  /** Inclusive. */
+  @Override
   public long maxTime() {
     return maxTime;
   }
@@ -115,11 +116,12 @@ public final class Segment {
     return raw.file.byteSize();
   }
 
+  @Override
   public Block raw() {
     return raw;
   }
 
-  /** The rollups, fewest rows first. Any of the table's projections may be missing. */
+  @Override
   public List<Rollup> projections() {
     return projections;
   }

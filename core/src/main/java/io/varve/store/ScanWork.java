@@ -33,7 +33,7 @@ final class ScanWork {
   private record Fresh(TailBlock block, boolean[] visibleTags) implements Piece {
     @Override
     public void addTo(Scan scan) {
-      scan.add(block.rows(), block.tagOfRow(), visibleTags);
+      block.addTo(scan, visibleTags);
     }
   }
 

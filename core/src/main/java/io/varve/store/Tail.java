@@ -9,10 +9,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +30,9 @@ final class Tail {
 
   /** Blocks up to this size all count as alike. */
   private static final int SMALL_ROWS = 2_048;
+
+  /** Blocks that may be merged with each other. */
+  private record Tier(long bucket, int level) {}
 
   private final long maxBytes;
   private final Long2ObjectMap<FreshOrigin> mirrored = new Long2ObjectLinkedOpenHashMap<>();
@@ -74,7 +77,11 @@ final class Tail {
     for (int run = 0; run < chunk.origins().length; run++) {
       FreshOrigin copy = live(chunk.origins()[run], task);
       copy.rows += chunk.totals()[run];
-      tags.add(new TailBlock.Tag(copy, chunk.seq(), chunk.ends()[run] - chunk.start(run)));
+      int start = chunk.start(run);
+      int rows = chunk.ends()[run] - start;
+      if (rows > 0) {
+        tags.add(new TailBlock.Tag(copy, chunk.seq(), rows, chunk.rows().get(0, start)));
+      }
     }
     add(TailBlock.ofRuns(chunk.rows(), tags));
   }
@@ -86,7 +93,8 @@ final class Tail {
       copy.rows = entry.stored().summary().rows();
       copy.committed = entry;
       fetched.put(entry.origin(), copy);
-      add(TailBlock.ofRuns(rows, List.of(new TailBlock.Tag(copy, 0, rows.rows()))));
+      long time = entry.stored().summary().minTime();
+      add(TailBlock.ofRuns(rows, List.of(new TailBlock.Tag(copy, 0, rows.rows(), time))));
     }
   }
 
@@ -107,7 +115,7 @@ final class Tail {
   /** Sorts what has arrived, and freezes what is visible now. */
   List<TailSlice> freeze(TableSchema schema, LongSet tasksWithHoles) {
     if (!arrived.isEmpty()) {
-      blocks.add(TailBlock.merge(arrived, schema));
+      blocks.addAll(TailBlock.merge(arrived, schema));
       arrived.clear();
     }
     tidy(schema);
@@ -130,30 +138,39 @@ final class Tail {
     }
   }
 
-  /** Frees dropped rows once they are most of a block, and merges blocks of like size. */
+  /**
+   * Merges blocks of like size. Dropped rows are freed once they are most of a block, or at once if
+   * they keep its rollups from answering.
+   */
   private void tidy(TableSchema schema) {
     List<TailBlock> tidied = new ArrayList<>();
-    Map<Integer, List<TailBlock>> tiers = new TreeMap<>();
+    Map<Tier, List<TailBlock>> tiers = new LinkedHashMap<>();
     for (TailBlock block : blocks) {
       int kept = block.keptRows();
       if (kept == 0) {
         continue;
       }
-      TailBlock lean = kept * 2 < block.size() ? TailBlock.merge(List.of(block), schema) : block;
-      (kept > MAX_MERGED_ROWS ? tidied : tiers.computeIfAbsent(tier(kept), _ -> new ArrayList<>()))
-          .add(lean);
+      if (kept < block.size() && (block.rolled() != null || kept * 2 < block.size())) {
+        tidied.addAll(TailBlock.merge(List.of(block), schema));
+      } else if (kept > MAX_MERGED_ROWS) {
+        tidied.add(block);
+      } else {
+        tiers
+            .computeIfAbsent(new Tier(block.bucket(), level(kept)), _ -> new ArrayList<>())
+            .add(block);
+      }
     }
     for (List<TailBlock> tier : tiers.values()) {
-      tidied.addAll(tier.size() < FAN_IN ? tier : List.of(TailBlock.merge(tier, schema)));
+      tidied.addAll(tier.size() < FAN_IN ? tier : TailBlock.merge(tier, schema));
     }
     blocks = tidied;
   }
 
-  private static int tier(int rows) {
-    int tier = 0;
+  private static int level(int rows) {
+    int level = 0;
     for (int bound = SMALL_ROWS; rows > bound; bound *= FAN_IN) {
-      tier++;
+      level++;
     }
-    return tier;
+    return level;
   }
 }

@@ -115,7 +115,7 @@ public final class ScanBench {
       scan.prefetchBlocks(data.tail.stream().map(ScanData.Tail::rows).toList());
     }
     for (ScanData.Tail batch : data.tail) {
-      scan.add(batch.rows(), batch.tags(), batch.visible());
+      batch.addTo(scan);
     }
     scan.finish();
     return new Cost(

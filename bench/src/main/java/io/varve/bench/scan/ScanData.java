@@ -1,11 +1,13 @@
 package io.varve.bench.scan;
 
+import io.varve.query.exec.Scan;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
 import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
+import io.varve.segment.RolledBatch;
 import io.varve.segment.RowBatch;
 import io.varve.segment.RowBatchBuilder;
 import io.varve.segment.Segment;
@@ -17,10 +19,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A store's segments and tail: thin history, a current hour of large segments, and fresh rows. */
 final class ScanData {
@@ -29,8 +33,14 @@ final class ScanData {
 
   private static final int HISTORY_ROWS = 250_000;
   private static final int HOT_SEGMENTS = 10;
-  private static final int TAIL_BATCHES = 15;
-  private static final int TAIL_ROWS = 33_000;
+  private static final List<Integer> TAIL_ROWS =
+      List.of(66_000, 66_000, 66_000, 66_000, 66_000, 66_000, 33_000, 22_000, 22_000, 6_000, 6_000);
+  private static final int LATE_ROWS = 10_000;
+
+  /** As in a store, smaller blocks of the tail have no rollups. */
+  private static final int MIN_ROLLED_ROWS = 8_192;
+
+  private static final int MAX_HOURS = Integer.getInteger("hours", Integer.MAX_VALUE);
   private static final int TAIL_TAGS = 48;
   private static final long TAIL_MILLIS = 2000;
   private static final List<String> SPEND = List.of("spend_micros");
@@ -73,7 +83,15 @@ final class ScanData {
     }
   }
 
-  record Tail(RowBatch rows, int[] tags, boolean[] visible) {}
+  record Tail(RowBatch rows, @Nullable RolledBatch rolled, int[] tags, boolean[] visible) {
+    void addTo(Scan scan) {
+      if (rolled == null) {
+        scan.add(rows, tags, visible);
+      } else {
+        scan.add(rolled, tags, visible);
+      }
+    }
+  }
 
   final Shape shape;
   final TableSchema schema;
@@ -82,7 +100,7 @@ final class ScanData {
   final Zipf countries = new Zipf(200, 1.2);
   final Zipf devices = new Zipf(4, 1);
   final List<Segment> segments;
-  final List<Tail> tail;
+  final List<Tail> tail = new ArrayList<>();
 
   private final Zipf publishers = new Zipf(5000, 1);
 
@@ -93,11 +111,16 @@ final class ScanData {
     advertisers = new Zipf(shape.keys, 1);
     Files.createDirectories(dir);
     segments =
-        IntStream.range(-shape.hours, HOT_SEGMENTS)
+        IntStream.range(-Math.min(shape.hours, MAX_HOURS), HOT_SEGMENTS)
             .parallel()
             .mapToObj(number -> segment(number, dir.resolve(shape + "." + number)))
             .toList();
-    tail = IntStream.range(0, TAIL_BATCHES).mapToObj(this::tailBatch).toList();
+    long share = TAIL_MILLIS / TAIL_ROWS.size();
+    for (int rows : TAIL_ROWS) {
+      long start = NOW - TAIL_MILLIS + tail.size() * share;
+      addToTail(rows(rows, start, share), rows >= MIN_ROLLED_ROWS);
+    }
+    addToTail(rows(LATE_ROWS, NOW - 3 * HOUR, 3 * HOUR), false);
   }
 
   private static TableSchema schemaOf(Shape shape) {
@@ -138,8 +161,8 @@ final class ScanData {
       if (!Files.exists(file)) {
         RowBatch rows =
             number < 0
-                ? rows(HISTORY_ROWS, hour + number * HOUR, HOUR, 0)
-                : rows(shape.hotRows, hour + number * share, share, 0);
+                ? rows(HISTORY_ROWS, hour + number * HOUR, HOUR)
+                : rows(shape.hotRows, hour + number * share, share);
         Files.write(file, SegmentWriter.write(schema, rows).bytes());
       }
       try (FileChannel channel = FileChannel.open(file)) {
@@ -151,23 +174,20 @@ final class ScanData {
     }
   }
 
-  private Tail tailBatch(int number) {
-    long share = TAIL_MILLIS / TAIL_BATCHES;
-    RowBatch rows = rows(TAIL_ROWS, NOW - TAIL_MILLIS + number * share, share, 0.02);
+  private void addToTail(RowBatch rows, boolean withRollups) {
+    RowBatch sorted = rows.sorted(schema);
     boolean[] visible = new boolean[TAIL_TAGS];
-    Arrays.fill(visible, 1, TAIL_TAGS, true);
-    int[] tags = new SplittableRandom(number).ints(TAIL_ROWS, 0, TAIL_TAGS).toArray();
-    return new Tail(rows.sorted(schema), tags, visible);
+    Arrays.fill(visible, true);
+    int[] tags = new SplittableRandom(tail.size()).ints(rows.rows(), 0, TAIL_TAGS).toArray();
+    tail.add(new Tail(sorted, withRollups ? new RolledBatch(schema, sorted) : null, tags, visible));
   }
 
-  private RowBatch rows(int count, long start, long length, double lateShare) {
+  private RowBatch rows(int count, long start, long length) {
     SplittableRandom random = new SplittableRandom(start);
     RowBatchBuilder builder = new RowBatchBuilder(schema.types());
     for (int row = 0; row < count; row++) {
-      long lateness =
-          random.nextDouble() < lateShare ? (long) (random.nextExponential() * HOUR) : 0;
       int advertiser = advertisers.draw(random);
-      builder.putLong(0, start + random.nextLong(length) - lateness);
+      builder.putLong(0, start + random.nextLong(length));
       if (shape.keyType == ColumnType.STRING) {
         builder.putString(1, "advertiser-" + advertiser);
       } else {

@@ -11,6 +11,7 @@ import io.varve.query.exec.read.Span;
 import io.varve.query.exec.read.Tags;
 import io.varve.schema.Slots;
 import io.varve.segment.Block;
+import io.varve.segment.RolledBatch;
 import io.varve.segment.RowBatch;
 import io.varve.segment.Segment;
 import java.util.ArrayList;
@@ -99,6 +100,18 @@ public final class Scan {
   /** Adds the rows whose tag is visible. The others raise no error. */
   public void add(Block block, int[] tagOfRow, boolean[] visibleTags) {
     read(block, new Tags(tagOfRow, visibleTags));
+  }
+
+  /** The same, but from the projections if every tag is visible. */
+  public void add(RolledBatch batch, int[] tagOfRow, boolean[] visibleTags) {
+    Tags tags = new Tags(tagOfRow, visibleTags);
+    if (tags.hidesAny()) {
+      read(batch.raw(), tags);
+    } else {
+      blocks++;
+      reader().read(batch, results.usefulTimes(), 0, 1);
+      flushIfRowsCount();
+    }
   }
 
   private void read(Block block, @Nullable Tags tags) {

@@ -12,6 +12,7 @@ import io.varve.schema.Granularity;
 import io.varve.schema.Projection;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
+import io.varve.segment.RolledBatch;
 import io.varve.segment.RowBatch;
 import io.varve.segment.SampleRows;
 import io.varve.segment.Segment;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -47,7 +49,15 @@ class FastPathsTest {
   private final List<Tail> tails = new ArrayList<>();
   private final List<RowBatch> truth = new ArrayList<>();
 
-  private record Tail(RowBatch rows, int[] tags, boolean[] visible) {}
+  private record Tail(RowBatch rows, @Nullable RolledBatch rolled, int[] tags, boolean[] visible) {
+    void addTo(Scan scan) {
+      if (rolled == null) {
+        scan.add(rows, tags, visible);
+      } else {
+        scan.add(rolled, tags, visible);
+      }
+    }
+  }
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("seeds", 10));
@@ -61,8 +71,9 @@ class FastPathsTest {
     for (int i = 0; i < 2 * HOURS; i++) {
       addSegment(random, start + i / 2 * HOUR);
     }
-    addTail(random, start);
-    addTail(random, start);
+    addMixedTail(random, start);
+    addRolledTail(random, start + (HOURS - 1) * HOUR, true);
+    addRolledTail(random, start + random.nextInt(HOURS) * HOUR, random.nextBoolean());
     RowBatch all = RowBatch.concat(truth);
     RandomQueries queries = new RandomQueries(random, start, start + HOURS * HOUR);
     long projectionRows = 0;
@@ -124,16 +135,27 @@ class FastPathsTest {
         new Projection(Granularity.HOUR, List.of("real", "flag"), List.of("amount", "key")));
   }
 
-  private void addTail(Random random, long start) {
+  private void addMixedTail(Random random, long start) {
     RowBatch rows =
         RowBatch.concat(
                 List.of(
                     SampleRows.random(random, 2000, start + (HOURS - 1) * HOUR),
                     SampleRows.random(random, 200, start + HOUR)))
             .sorted(layout(random));
+    addTail(random, rows, null, random.nextBoolean());
+  }
+
+  private void addRolledTail(Random random, long hour, boolean allVisible) {
+    TableSchema schema = layout(random);
+    RowBatch rows = SampleRows.random(random, 4000, hour).sorted(schema);
+    addTail(random, rows, new RolledBatch(schema, rows), allVisible);
+  }
+
+  private void addTail(
+      Random random, RowBatch rows, @Nullable RolledBatch rolled, boolean allVisible) {
     int[] tags = random.ints(rows.rows(), 0, 3).toArray();
-    boolean[] visible = {true, random.nextBoolean(), random.nextBoolean()};
-    tails.add(new Tail(rows, tags, visible));
+    boolean[] visible = {true, allVisible || random.nextBoolean(), allVisible};
+    tails.add(new Tail(rows, rolled, tags, visible));
     truth.add(only(rows, row -> visible[tags[row]]));
   }
 
@@ -183,7 +205,7 @@ class FastPathsTest {
       }
     }
     scan.prefetchBlocks(tails.stream().map(Tail::rows).toList());
-    tails.forEach(tail -> scan.add(tail.rows(), tail.tags(), tail.visible()));
+    tails.forEach(tail -> tail.addTo(scan));
     scan.merge(helper);
     return scan;
   }

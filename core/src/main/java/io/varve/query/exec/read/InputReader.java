@@ -6,6 +6,7 @@ import io.varve.schema.Slots;
 import io.varve.segment.Block;
 import io.varve.segment.Rollup;
 import io.varve.segment.RollupShape;
+import io.varve.segment.RowSet;
 import io.varve.segment.Segment;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,12 +82,12 @@ public final class InputReader {
   }
 
   /** Reads a segment's rows within the {@code useful} times, or one of several parts of them. */
-  public void read(Segment segment, Span useful, int partIndex, int parts) {
+  public void read(RowSet segment, Span useful, int partIndex, int parts) {
     part = parts == 1 ? Part.WHOLE : new Part(partIndex, parts);
     cover(segment, useful, readSpan);
   }
 
-  private void readSpan(Segment segment, @Nullable Rollup rollup, long first, long last) {
+  private void readSpan(RowSet segment, @Nullable Rollup rollup, long first, long last) {
     Gatherer out = sourceOf(rollup).gatherer();
     boolean allAlike = plan.fast() && cuts.after(first) > last;
     out.standIn(rollup != null || allAlike ? first : Long.MIN_VALUE, allAlike);
@@ -109,7 +110,7 @@ public final class InputReader {
     }
     Source source = lastSource(segments.get(segments.size() / 2));
     List<Block> blocks = new ArrayList<>(segments.size());
-    for (Segment segment : segments) {
+    for (RowSet segment : segments) {
       blocks.add(blockOf(segment, source.shape));
     }
     // A projection interleaves the columns that are most read, so one stands for all.
@@ -142,14 +143,14 @@ public final class InputReader {
     }
   }
 
-  private Source lastSource(Segment segment) {
+  private Source lastSource(RowSet segment) {
     Source[] found = {raw};
     cover(segment, Span.ALL, (_, rollup, _, _) -> found[0] = sourceOf(rollup));
     return found[0];
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal shapes are one object.
-  private static Block blockOf(Segment segment, @Nullable RollupShape shape) {
+  private static Block blockOf(RowSet segment, @Nullable RollupShape shape) {
     List<Rollup> rollups = segment.projections();
     for (int i = 0; shape != null && i < rollups.size(); i++) {
       if (rollups.get(i).shape() == shape) {
@@ -160,7 +161,7 @@ public final class InputReader {
   }
 
   /** How many rows reading a segment would look at. */
-  public long cost(Segment segment) {
+  public long cost(RowSet segment) {
     long[] rows = {0};
     cover(
         segment,
@@ -176,7 +177,7 @@ public final class InputReader {
     return reader.cost(block, filtersForWindow());
   }
 
-  private void cover(Segment segment, Span useful, SegmentCover.Spans spans) {
+  private void cover(RowSet segment, Span useful, SegmentCover.Spans spans) {
     long first = Math.max(useful.low(), segment.minTime());
     long last = Math.min(useful.high(), segment.maxTime());
     if (window != null) {
@@ -195,7 +196,7 @@ public final class InputReader {
   }
 
   /** Aims the time filter at a span, and returns the filters that its rows need. */
-  private int filtersFor(Segment segment, @Nullable Rollup rollup, long first, long last) {
+  private int filtersFor(RowSet segment, @Nullable Rollup rollup, long first, long last) {
     if (first == segment.minTime() && last == segment.maxTime()) {
       return filters & ~TIME_FILTER;
     }

@@ -2,7 +2,7 @@ package io.varve.query.exec.read;
 
 import io.varve.segment.Rollup;
 import io.varve.segment.RollupShape;
-import io.varve.segment.Segment;
+import io.varve.segment.RowSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentCover {
   /** Takes the spans in order. Both ends are included; no rollup means raw rows. */
   interface Spans {
-    void accept(Segment segment, @Nullable Rollup rollup, long first, long last);
+    void accept(RowSet segment, @Nullable Rollup rollup, long first, long last);
   }
 
   private final TimeCuts cuts;
@@ -35,14 +35,14 @@ final class SegmentCover {
   }
 
   /** {@code first} and {@code last} lie within the segment's own times. */
-  void cover(Segment segment, long first, long last, Spans spans) {
+  void cover(RowSet segment, long first, long last, Spans spans) {
     holding = false;
     cover(segment, 0, Long.MAX_VALUE, first, last, spans);
     spans.accept(segment, heldRollup, heldFirst, heldLast);
   }
 
   private void cover(
-      Segment segment, int fromIndex, long finerThan, long first, long last, Spans spans) {
+      RowSet segment, int fromIndex, long finerThan, long first, long last, Spans spans) {
     List<Rollup> rollups = segment.projections();
     for (int index = fromIndex; index < rollups.size(); index++) {
       RollupShape shape = rollups.get(index).shape();
@@ -54,7 +54,7 @@ final class SegmentCover {
     emit(segment, null, first, last, spans);
   }
 
-  private void coverWith(Segment segment, int index, long first, long last, Spans spans) {
+  private void coverWith(RowSet segment, int index, long first, long last, Spans spans) {
     Rollup rollup = segment.projections().get(index);
     long grain = rollup.shape().grainMillis();
     long at = first;
@@ -74,7 +74,7 @@ final class SegmentCover {
   }
 
   @SuppressWarnings("ReferenceEquality") // A segment has one object for each projection.
-  private void emit(Segment segment, @Nullable Rollup rollup, long first, long last, Spans spans) {
+  private void emit(RowSet segment, @Nullable Rollup rollup, long first, long last, Spans spans) {
     if (!holding || rollup != heldRollup) {
       if (holding) {
         spans.accept(segment, heldRollup, heldFirst, heldLast);

@@ -2,7 +2,7 @@ package io.varve.query.exec.read;
 
 /** Hides some of a block's rows: a row counts only if its tag is visible. */
 public record Tags(int[] tagOfRow, boolean[] visible) {
-  boolean hidesAny() {
+  public boolean hidesAny() {
     for (boolean shown : visible) {
       if (!shown) {
         return true;

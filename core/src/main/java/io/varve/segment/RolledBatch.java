@@ -1,0 +1,67 @@
+package io.varve.segment;
+
+import io.varve.schema.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A batch with rollups on the heap, for rows that will be gone before encoding them would pay. */
+public final class RolledBatch implements RowSet {
+  private final RowBatch raw;
+  private final List<Rollup> projections;
+  private final long minTime;
+  private final long maxTime;
+  private final long rollupBytes;
+
+  /** Rolls up the result of {@link RowBatch#sorted}, which holds rows of one bucket. */
+  public RolledBatch(TableSchema schema, RowBatch sorted) {
+    raw = sorted;
+    minTime = sorted.min(0);
+    maxTime = sorted.max(0);
+    List<HeapRollup> rollups =
+        RollupChooser.chooseForHeap(schema, withSortedDimensions(schema, sorted)).stream()
+            .map(rollup -> new HeapRollup(rollup, sorted.width()))
+            .toList();
+    projections = List.copyOf(rollups);
+    rollupBytes = rollups.stream().mapToLong(HeapRollup::heapBytes).sum();
+  }
+
+  /** A rollup is sorted by its dimensions, so their codes must ascend with their strings. */
+  private static RowBatch withSortedDimensions(TableSchema schema, RowBatch batch) {
+    List<Vector> columns = new ArrayList<>();
+    for (int column = 0; column < batch.width(); column++) {
+      columns.add(batch.column(column));
+    }
+    schema.projections().stream()
+        .flatMap(projection -> projection.dimensions().stream())
+        .distinct()
+        .filter(name -> !schema.clusterBy().contains(name))
+        .map(schema::indexOf)
+        .forEach(column -> columns.set(column, batch.column(column).withSortedDictionary()));
+    return RowBatch.of(batch.rows(), columns);
+  }
+
+  /** About what the rollups add to the batch's own memory. */
+  public long rollupBytes() {
+    return rollupBytes;
+  }
+
+  @Override
+  public long minTime() {
+    return minTime;
+  }
+
+  @Override
+  public long maxTime() {
+    return maxTime;
+  }
+
+  @Override
+  public Block raw() {
+    return raw;
+  }
+
+  @Override
+  public List<Rollup> projections() {
+    return projections;
+  }
+}
