@@ -17,12 +17,14 @@ record JvmFlags(Role role, long heapMebibytes, int cores) {
   private static final int ALONE_CAP_FACTOR = 4;
   private static final long MIN_DIRECT_MEBIBYTES = 768;
 
+  private static final long MIN_WORKING_MEBIBYTES = 256;
+  private static final int WORKING_FRACTION = 4;
+
   /** One of a crowd. Its heap grows for a large append, and must not stay that size. */
   private static final List<String> SMALL_WRITER =
       List.of(
           "-XX:+UseSerialGC",
           "-Xmn24m",
-          "-Xms64m",
           "-XX:MinHeapFreeRatio=20",
           "-XX:MaxHeapFreeRatio=40",
           "-XX:-ShrinkHeapInSteps");
@@ -69,8 +71,7 @@ record JvmFlags(Role role, long heapMebibytes, int cores) {
             .toList();
     List<String> options = new ArrayList<>();
     if (extra.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
-      options.add("-Xms" + Math.min(heapMebibytes, Math.max(96, heapMebibytes / 8)) + "m");
-      options.add("-Xmx" + heapMebibytes + "m");
+      options.addAll(heap());
     }
     if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.addAll(collector());
@@ -90,20 +91,36 @@ record JvmFlags(Role role, long heapMebibytes, int cores) {
     return options;
   }
 
-  /** Left alone, this collector fills the whole heap. The rest is for large queries and outages. */
-  private String softLimit() {
-    return "-XX:SoftMaxHeapSize=" + Math.min(heapMebibytes, Math.max(384, heapMebibytes / 5)) + "m";
+  /**
+   * Left alone, ZGC fills the whole heap, and a query that is first to touch a page waits for it.
+   * So it gets a working size that is touched at the start. The rest is for big queries and
+   * outages.
+   */
+  private List<String> heap() {
+    String max = "-Xmx" + heapMebibytes + "m";
+    String working = Math.max(MIN_WORKING_MEBIBYTES, heapMebibytes / WORKING_FRACTION) + "m";
+    return switch (role) {
+      case STORE, ROUTER ->
+          List.of(max, "-Xms" + working, "-XX:SoftMaxHeapSize=" + working, "-XX:+AlwaysPreTouch");
+      case META -> List.of(max, "-Xms96m", "-XX:SoftMaxHeapSize=" + working);
+      case WRITER, WORKER -> List.of(max, "-Xms64m");
+    };
   }
 
   private List<String> collector() {
     return switch (role) {
       // Queries and commits wait on these. The regular cycle unmaps files that are no longer used.
-      case STORE, ROUTER -> List.of("-XX:+UseZGC", softLimit(), "-XX:ZCollectionIntervalMajor=30");
-      case META -> List.of("-XX:+UseZGC", softLimit());
+      case STORE, ROUTER -> List.of("-XX:+UseZGC", "-XX:ZCollectionIntervalMajor=30");
+      case META -> List.of("-XX:+UseZGC");
       case WRITER -> cores <= 2 ? SMALL_WRITER : List.of("-XX:+UseG1GC");
       // The parallel collector's full pauses could outlast a worker's lease.
+      // A collection on every core would hold up the queries beside it.
       // Rewrites stream through fresh memory, where small pages cost a third of their time.
-      case WORKER -> List.of("-XX:+UseG1GC", "-XX:+UseTransparentHugePages");
+      case WORKER ->
+          List.of(
+              "-XX:+UseG1GC",
+              "-XX:+UseTransparentHugePages",
+              "-XX:ParallelGCThreads=" + Math.max(2, cores / 4));
     };
   }
 }

@@ -28,9 +28,10 @@ final class NodeProcess {
   static List<String> command(NodeFile node, JvmFlags flags, boolean attached) {
     NodeConfig config = node.toConfig();
     List<String> command = new ArrayList<>();
-    // On a shared machine queries and commits come first, then ingestion, then rewrites.
+    // On a shared machine queries and commits come first. Any lower, and a peak would starve
+    // merges.
     if (config.role() == Role.WRITER || config.role() == Role.WORKER) {
-      command.addAll(List.of("nice", "-n", config.role() == Role.WRITER ? "6" : "10"));
+      command.addAll(List.of("nice", "-n", "5"));
     }
     command.add(jdkTool("java"));
     command.add(marker(config.dataDir().toString()));

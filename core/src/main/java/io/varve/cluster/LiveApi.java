@@ -18,7 +18,7 @@ public final class LiveApi {
 
   /** Fails with {@code NOT_FOUND} for a task that does not run on the node that was asked. */
   public static final Method<LivePoll, LiveReply> POLL =
-      new Method<>(
+      Method.bulk(
           "live.poll",
           Codec.of(LivePoll::write, LivePoll::read),
           Codec.of(LiveReply::write, LiveReply::read));

@@ -20,7 +20,7 @@ import java.util.function.Supplier;
  * slice. Only a few lanes of scans that have run for long go on at once, which bounds their memory.
  */
 final class ScanScheduler {
-  private static final Duration FIRST_SLICE = Duration.ofMillis(1);
+  private static final Duration FIRST_SLICE = Duration.ofNanos(400_000);
   private static final Duration SLICE = Duration.ofMillis(2);
   private static final int SLICES_UNTIL_LONG = 50;
 

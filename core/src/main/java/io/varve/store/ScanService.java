@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers scan requests from table images. */
 final class ScanService {
@@ -77,16 +78,24 @@ final class ScanService {
           AdHocImage.of(around, cache, request, view)
               .thenCompose(image -> answerSoon(request, image)));
     }
-    long commit = request.query().commit();
+    TableImage held = heldFor(request);
+    if (held != null) {
+      // Most scans take less time than waking another thread would.
+      return answer(request, held, around.loop().nanos());
+    }
     return images
-        .await(status -> status.commit() >= commit, COMMIT_WAIT)
+        .await(status -> status.commit() >= request.query().commit(), COMMIT_WAIT)
         .thenCompose(_ -> {
-          // Found before it queues, so that a busy store does not outlive the commit.
-          TableImage image = images.find(commit, request.query().table());
-          return image == null || (request.slots() & ~image.slots()) != 0
+          TableImage image = heldFor(request);
+          return image == null
               ? CompletableFuture.completedFuture(new ScanReply.NeedsView())
               : answerSoon(request, image);
         });
+  }
+
+  private @Nullable TableImage heldFor(ScanRequest request) {
+    TableImage image = images.find(request.query().commit(), request.query().table());
+    return image == null || (request.slots() & ~image.slots()) != 0 ? null : image;
   }
 
   private CompletableFuture<ScanReply> answerSoon(ScanRequest request, TableImage image) {

@@ -20,7 +20,7 @@ public final class StoreNode implements RoleNode {
 
   private final ThreadLoop loop = new ThreadLoop("store");
   private final ExecutorService loaders = Pools.fixed("load", LOADERS);
-  private final ExecutorService quickScans = Pools.fixed("scan", Math.max(2, Pools.CORES / 2));
+  private final ExecutorService quickScans = Pools.fixed("scan", Math.max(2, Pools.CORES / 8));
   private final ExecutorService longScans;
   private final DiskCopies copies;
   private final Store store;

@@ -9,7 +9,7 @@ import java.util.concurrent.Executor;
  * What a store is built on. A process gives it real threads and sockets, and a simulation its own.
  *
  * @param loaders runs what blocks on object storage or the disk
- * @param quickScans runs the start of each scan, which for most is all of it
+ * @param quickScans runs the start of a scan that had to wait
  * @param longScans runs the rest, in slices
  * @param lanes how many threads one scan may use
  */

@@ -13,6 +13,7 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
 import io.varve.writer.RecordSource.Records;
 import io.varve.writer.RecordSource.SourceRecord;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -208,10 +209,15 @@ public final class StreamTask {
     }
   }
 
-  /** All tasks commit at the same moments, so that one merge can sweep up what they wrote. */
+  /**
+   * All tasks commit early in each period, so that one merge can sweep up what they wrote. They are
+   * spread a little, or on a shared machine they would take every core at once.
+   */
   private void scheduleTick() {
     long period = limits.commitPeriod().toMillis();
-    long delay = period - Math.floorMod(loop.wallMillis(), period);
+    long turn =
+        Math.floorMod(HashCommon.murmurHash3(channel.task()), limits.commitSpread().toMillis() + 1);
+    long delay = period - Math.floorMod(loop.wallMillis() - turn, period);
     // A timer that fires a moment early must not tick twice.
     channel.schedule(Duration.ofMillis(delay < period / 10 ? delay + period : delay), this::tick);
   }

@@ -47,7 +47,11 @@ final class TaskRunner implements AutoCloseable {
   TaskRunner(WriterEnv env, Duration chunkPeriod, Duration commitPeriod, long memoryBytes) {
     this.env = env;
     this.chunkPeriod = chunkPeriod;
-    limits = new TaskLimits(commitPeriod, () -> memoryBytes / Math.max(1, running.size()));
+    limits =
+        new TaskLimits(
+            commitPeriod,
+            commitPeriod.dividedBy(8),
+            () -> memoryBytes / Math.max(1, running.size()));
   }
 
   synchronized void onSession(long id) {

@@ -19,7 +19,7 @@ final class JvmFlagsTest {
   @Test
   void manyWritersAreSmallAndQuiet() {
     assertThat(JvmFlags.sharing(Role.WRITER, 240, BIG).options("w", Map.of()))
-        .contains("-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2", "-Xms96m");
+        .contains("-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2", "-Xms64m");
   }
 
   @Test

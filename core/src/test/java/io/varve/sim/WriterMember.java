@@ -79,7 +79,12 @@ final class WriterMember extends Member {
     RecordSource source = cluster.broker.consumer(host, cramped ? world.between(8, 20) : 1_000);
     StreamTask started =
         new StreamTask(
-            host, env, new TaskLimits(Duration.ofSeconds(1), () -> memory), source, table, task);
+            host,
+            env,
+            new TaskLimits(Duration.ofSeconds(1), Duration.ofMillis(125), () -> memory),
+            source,
+            table,
+            task);
     host.await(started.ended(), _ -> {}, failure -> world.brokeDown("task " + task.id(), failure));
     if (task.inherits()) {
       world.count("tasks that inherit live rows");

@@ -117,7 +117,7 @@ final class WriterRig {
   }
 
   private StreamTask start(TableView table, Task task) {
-    TaskLimits limits = new TaskLimits(Duration.ofSeconds(1), () -> memoryBytes);
+    TaskLimits limits = new TaskLimits(Duration.ofSeconds(1), Duration.ZERO, () -> memoryBytes);
     StreamTask started = new StreamTask(loop, env(), limits, topic, table, task);
     started.start();
     return started;

@@ -99,7 +99,7 @@ public final class Scatter implements QueryRunner {
 
   @Override
   public boolean stale() {
-    return snapshots.stale();
+    return snapshots.staleFor(loop.nanos());
   }
 
   @Override
@@ -149,7 +149,8 @@ public final class Scatter implements QueryRunner {
 
   private Plan planOnLatest(
       Snapshot first, QueryOptions options, Function<Timeline, TableScan> planner, long deadline) {
-    boolean stale = snapshots.stale();
+    long askedAt = deadline - options.timeout().toNanos();
+    boolean stale = snapshots.staleFor(askedAt);
     Snapshot latest = snapshots.serving();
     return plan(latest == null ? first : latest, stale, options, planner, deadline);
   }

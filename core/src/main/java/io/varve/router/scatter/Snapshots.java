@@ -17,13 +17,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the snapshot that queries are planned on: the latest that stores have loaded, which is
- * normally a few milliseconds behind the feed and never much more than a second.
+ * normally a few milliseconds behind the feed. It goes on without stores that are stuck, but not
+ * without those that are only slow: asking them for a commit that they lack would slow them
+ * further.
  */
 final class Snapshots {
   /** How long to wait for the second copy of each slot, without which there is no hedging. */
   private static final Duration WAIT_FOR_ALL = Duration.ofMillis(60);
 
   private static final Duration WAIT_FOR_ANY = Duration.ofSeconds(1);
+  private static final Duration WAIT_FOR_SLOW = Duration.ofSeconds(6);
   private static final Duration STALE_AFTER = Duration.ofSeconds(2);
   private static final Duration TICK = Duration.ofMillis(50);
 
@@ -35,7 +38,11 @@ final class Snapshots {
   /** Everything acknowledged before a time is at or below a commit. */
   private record Confirmation(long commit, long atNanos) {}
 
-  private record Waiter(long minCommit, long deadlineNanos, CompletableFuture<Snapshot> snapshot) {}
+  private record Waiter(
+      long minCommit,
+      long askedAtNanos,
+      long deadlineNanos,
+      CompletableFuture<Snapshot> snapshot) {}
 
   private final Loop loop;
   private final TimelineFeed feed;
@@ -72,25 +79,28 @@ final class Snapshots {
     return Duration.ofNanos(loop.nanos() - servingConfirmedAt);
   }
 
-  /** Read this before {@link #serving}, which is then at least as fresh. */
-  boolean stale() {
-    return loop.nanos() - servingConfirmedAt > STALE_AFTER.toNanos();
+  /**
+   * Whether the snapshot being served is too old for a query that was asked at a given time. Read
+   * this before {@link #serving}, which is then at least as fresh.
+   */
+  boolean staleFor(long askedAtNanos) {
+    return askedAtNanos - servingConfirmedAt > STALE_AFTER.toNanos();
   }
 
   /** The snapshot to plan on, as soon as it holds a commit and has had its chance to be fresh. */
   CompletableFuture<Snapshot> await(long minCommit, Duration timeout) {
-    Snapshot usable = usable(minCommit);
+    long now = loop.nanos();
+    Snapshot usable = usable(minCommit, now);
     if (usable != null) {
       return CompletableFuture.completedFuture(usable);
     }
-    Waiter waiter =
-        new Waiter(minCommit, loop.nanos() + timeout.toNanos(), new CompletableFuture<>());
+    Waiter waiter = new Waiter(minCommit, now, now + timeout.toNanos(), new CompletableFuture<>());
     loop.execute(() -> offer(waiter));
     return waiter.snapshot;
   }
 
-  private @Nullable Snapshot usable(long minCommit) {
-    boolean catchingUp = stale() && mayCatchUp();
+  private @Nullable Snapshot usable(long minCommit, long askedAtNanos) {
+    boolean catchingUp = staleFor(askedAtNanos) && mayCatchUp();
     Snapshot snapshot = serving;
     return snapshot == null || snapshot.commit() < minCommit || catchingUp ? null : snapshot;
   }
@@ -152,13 +162,16 @@ final class Snapshots {
   private boolean due(Arrived snapshot) {
     long commit = snapshot.timeline.commit();
     long waited = loop.nanos() - snapshot.atNanos;
-    return waited > WAIT_FOR_ANY.toNanos()
-        || (stores.slotsAt(commit) == Slots.ALL
-            && (waited > WAIT_FOR_ALL.toNanos() || stores.allAt(commit)));
+    long slots = stores.slotsAt(commit);
+    if (slots == Slots.ALL) {
+      return waited > WAIT_FOR_ALL.toNanos() || stores.allAt(commit);
+    }
+    boolean coming = (slots | stores.slotsAdvancing()) == Slots.ALL;
+    return waited > (coming ? WAIT_FOR_SLOW : WAIT_FOR_ANY).toNanos();
   }
 
   private void offer(Waiter waiter) {
-    Snapshot usable = usable(waiter.minCommit);
+    Snapshot usable = usable(waiter.minCommit, waiter.askedAtNanos);
     if (usable != null) {
       waiter.snapshot.complete(usable);
     } else if (loop.nanos() < waiter.deadlineNanos) {

@@ -6,11 +6,13 @@ import io.varve.cluster.ScanRequest;
 import io.varve.cluster.StoreApi;
 import io.varve.cluster.StoreApi.Status;
 import io.varve.rpc.Rpc;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** A router's calls to one store, and what they have shown of it. */
@@ -21,6 +23,8 @@ final class StoreLink {
    */
   private static final Duration SILENCE = Duration.ofMillis(15);
 
+  private static final Duration STUCK = Duration.ofSeconds(1);
+  private static final int MAX_HANDICAP = 3;
   private static final Duration STATUS_TIMEOUT = StoreApi.STATUS_WAIT.multipliedBy(3);
   private static final Duration STATUS_RETRY = Duration.ofMillis(100);
 
@@ -43,6 +47,7 @@ final class StoreLink {
   private volatile Status status = Status.UNKNOWN;
   private volatile Health health = Health.UNREACHABLE;
   private volatile long heardAtNanos;
+  private long advancedAtNanos;
 
   /** Told after each status request, with the least time to wait before the next. */
   interface Watcher {
@@ -72,12 +77,25 @@ final class StoreLink {
     return outstanding.get();
   }
 
+  /** Sends a slot's queries to one of its stores unless that is busier, which suits its caches. */
+  int handicapFor(long slot) {
+    return (int) HashCommon.murmurHash3(slot + name.hashCode()) & MAX_HANDICAP;
+  }
+
+  /** Whether it has published a new commit lately. For the loop only. */
+  boolean advancing() {
+    return health != Health.UNREACHABLE && loop.nanos() - advancedAtNanos < STUCK.toNanos();
+  }
+
   /** Asks once for news, and tells the watcher on the loop. */
   void askStatus(Watcher watcher) {
     long known = health == Health.UNREACHABLE ? Long.MIN_VALUE : status.commit();
     loop.await(
         rpc.call(address, StoreApi.STATUS, known, STATUS_TIMEOUT),
         latest -> {
+          if (latest.commit() != status.commit()) {
+            advancedAtNanos = loop.nanos();
+          }
           status = latest;
           heard();
           watcher.statusEnded(this, Duration.ZERO);
@@ -109,7 +127,7 @@ final class StoreLink {
   }
 
   /** Looks for silence. Tells whether any call is waiting. */
-  boolean watch() {
+  boolean watch(BooleanSupplier hedgeable) {
     calls.removeIf(call -> call.reply.isDone());
     Call oldest = calls.peek();
     if (oldest == null) {
@@ -119,7 +137,9 @@ final class StoreLink {
       if (health == Health.ANSWERING) {
         health = Health.SILENT;
       }
-      calls.forEach(call -> call.onSilence.accept(this));
+      if (hedgeable.getAsBoolean()) {
+        calls.forEach(call -> call.onSilence.accept(this));
+      }
     }
     return true;
   }

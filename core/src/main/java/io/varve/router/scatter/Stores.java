@@ -75,6 +75,15 @@ final class Stores {
     return slots;
   }
 
+  /** The slots of the stores that are moving on to newer commits, however far behind they are. */
+  long slotsAdvancing() {
+    long slots = 0;
+    for (StoreLink link : links) {
+      slots |= link.advancing() ? link.status().slots() : 0;
+    }
+    return slots;
+  }
+
   /** Whether every answering store that takes queries has published a commit. */
   boolean allAt(long commit) {
     for (StoreLink link : links) {
@@ -123,7 +132,8 @@ final class Stores {
     StoreLink best = null;
     long bestRank = Long.MAX_VALUE;
     for (StoreLink link : links) {
-      long rank = ((long) drawbacks(link, slot, commit) << Integer.SIZE) + link.outstanding();
+      int load = link.outstanding() + link.handicapFor(slot);
+      long rank = ((long) drawbacks(link, slot, commit) << Integer.SIZE) + load;
       if (rank < bestRank && !avoided.contains(link)) {
         best = link;
         bestRank = rank;
@@ -164,11 +174,15 @@ final class Stores {
     onStatus.run();
   }
 
+  private boolean anotherAnswers(StoreLink silent) {
+    return links.stream().anyMatch(link -> link != silent && link.health() == Health.ANSWERING);
+  }
+
   private void lookForSilence() {
     watching.set(false);
     boolean waiting = false;
     for (StoreLink link : links) {
-      waiting |= link.watch();
+      waiting |= link.watch(() -> anotherAnswers(link));
     }
     if (waiting) {
       watch();
