@@ -16,6 +16,9 @@ final class KeyRuns {
   /** Shorter runs are found again at each visit, since remembering them would fill the heap. */
   private static final int MIN_MEAN_RUN_ROWS = 16;
 
+  /** So few are remembered however short, or a merge by slot would find them 64 times. */
+  private static final int FEW_RUNS = 16_384;
+
   interface Visitor {
     void visit(int cell, int from, int to);
   }
@@ -34,7 +37,7 @@ final class KeyRuns {
     scan((cell, _, to) -> {
       firstCell = Math.min(firstCell, cell);
       lastCell = Math.max(lastCell, cell);
-      remembered &= cells.size() <= block.rows() / MIN_MEAN_RUN_ROWS;
+      remembered &= cells.size() <= Math.max(FEW_RUNS, block.rows() / MIN_MEAN_RUN_ROWS);
       if (remembered) {
         cells.add((short) cell);
         ends.add(to);

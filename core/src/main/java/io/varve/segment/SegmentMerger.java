@@ -31,18 +31,23 @@ public final class SegmentMerger {
 
   /** Plans a merge. Inputs may have been written under older schemas of the table. */
   public SegmentMerger(TableSchema schema, List<Segment> inputs, int maxRows) {
+    this(schema, inputs, maxRows, Division.WHOLE);
+  }
+
+  /** Plans a merge of some slots, or one that keeps slots apart. */
+  public SegmentMerger(TableSchema schema, List<Segment> inputs, int maxRows, Division division) {
     this.schema = schema;
     this.inputs = inputs.stream().sorted(Comparator.comparingLong(Segment::minTime)).toList();
     this.maxRows = maxRows;
     long rows = inputs.stream().mapToLong(Segment::rows).sum();
-    if (rows > maxRows) {
-      plan();
+    if (rows > maxRows || !division.equals(Division.WHOLE)) {
+      plan(division);
     } else if (rows > 0) {
       cuts.add(new Cut(0, KeyRuns.CELLS, 0, rows));
     }
   }
 
-  private void plan() {
+  private void plan(Division division) {
     long[] before = new long[KeyRuns.CELLS + 1];
     for (Segment input : inputs) {
       KeyRuns found = new KeyRuns(input.raw(), schema.keyColumn());
@@ -52,7 +57,14 @@ public final class SegmentMerger {
     for (int cell = 0; cell < KeyRuns.CELLS; cell++) {
       before[cell + 1] += before[cell];
     }
-    cut(before, 0, KeyRuns.CELLS, KeyRuns.CELLS / Slots.COUNT);
+    int cells = KeyRuns.CELLS / Slots.COUNT;
+    for (int slot = 0, end; slot < Slots.COUNT; slot = end) {
+      end = slot + 1;
+      if (Slots.contains(division.slots(), slot)) {
+        end = division.endOfGroup(slot);
+        cut(before, slot * cells, end * cells, cells);
+      }
+    }
   }
 
   /** Packs neighbouring units of {@code step} cells into outputs, and splits the oversized. */

@@ -2,64 +2,93 @@ package io.varve.worker;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.query.sql.SqlQuery;
+import io.varve.cluster.WorkerApi;
 import io.varve.timeline.Command;
-import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
+import io.varve.timeline.Node;
 import io.varve.timeline.Outcome;
 import io.varve.timeline.StoredSegment;
-import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
+import io.varve.worker.Pieces.Piece;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One attempt at a job, under one lock: read the pinned input in waves of a few buckets, stage each
- * uploaded object as a part, and switch every bucket with one commit.
+ * One attempt at a job, under one lock: cut the pinned input into pieces, share them with the other
+ * workers, stage what is uploaded, and switch every bucket with one commit.
+ *
+ * <p>Only this worker stages, and it stages a helper's piece as one part. So a piece whose helper
+ * fails or falls silent is simply done again, and the first try can never count.
  */
 final class JobAttempt {
   private static final Logger LOG = LoggerFactory.getLogger(JobAttempt.class);
   private static final Duration WARM_WAIT = Duration.ofSeconds(10);
   private static final Duration PROGRESS_GAP = Duration.ofSeconds(1);
 
+  /** A helper downloads one piece while it rewrites another. */
+  private static final int PIECES_PER_HELPER = 2;
+
+  private record Call(Node helper, CompletableFuture<List<StoredSegment>> output) {}
+
   private final WorkerContext context;
+  private final JobScheduler.Peers peers;
   private final Job job;
   private final long lock;
-  private volatile boolean cancelled;
+  private final JobWork work;
+  private final Rewriter.Sink sink;
 
   // Touched on the loop alone.
+  private final Deque<Piece> waiting = new ArrayDeque<>();
+  private final List<Call> calls = new ArrayList<>();
   private final List<CompletableFuture<?>> warming = new ArrayList<>();
-  private int parts;
+  private long nextPart;
+  private int stagedParts;
+  private long inputRows;
   private long stagedRows;
   private long lastReport;
 
-  JobAttempt(WorkerContext context, Job job, long lock) {
+  JobAttempt(WorkerContext context, JobScheduler.Peers peers, Job job, long lock) {
     this.context = context;
+    this.peers = peers;
     this.job = job;
     this.lock = lock;
+    work = new JobWork(context, job.spec(), lock);
+    sink =
+        segments ->
+            CompletableFuture.completedFuture(segments)
+                .thenComposeAsync(this::stage, context.loop());
     lastReport = context.loop().nanos();
   }
 
-  /** Stops the work soon. It is for a lock that has ended, so nothing could be committed anyway. */
-  void cancel() {
-    cancelled = true;
+  /** Stops if the lock has ended, and gives up on helpers that have lost their sessions. */
+  void onTimeline(Timeline timeline) {
+    if (lock <= timeline.commit() && timeline.lock(lock) == null) {
+      work.cancel();
+    }
+    calls.removeIf(call -> call.output().isDone());
+    for (Call call : List.copyOf(calls)) {
+      if (timeline.node(call.helper().session()) == null) {
+        call.output()
+            .completeExceptionally(new VarveException(ErrorCode.UNAVAILABLE, "Its session ended"));
+      }
+    }
   }
 
   /** Ends when the catalog has recorded this attempt's success or failure. */
-  CompletableFuture<Outcome> run() {
-    return context
-        .metadata()
-        .input(lock)
-        .thenComposeAsync(this::rewrite, context.heavy().executor())
+  CompletableFuture<Outcome> run(List<Node> helpers) {
+    return work.source()
+        .thenComposeAsync(source -> rewrite(source, helpers), context.loop())
         .thenComposeAsync(
             _ -> CompletableFuture.allOf(warming.toArray(CompletableFuture<?>[]::new)),
             context.loop())
         .thenCompose(
-            _ -> context.settle(new Command.CommitReplace(lock, parts), Outcome.Done.class))
+            _ -> context.settle(new Command.CommitReplace(lock, stagedParts), Outcome.Done.class))
         .<Outcome>thenApply(done -> {
           LOG.info(
               "Job {} replaced {} of table {} with {} rows",
@@ -82,61 +111,89 @@ final class JobAttempt {
             lock, failure.getMessage(), WorkerContext.isPassing(failure.code())));
   }
 
-  private CompletableFuture<?> rewrite(Timeline pinned) {
-    TableView table = pinned.requireTable(job.spec().table());
-    String sql = job.spec().sql();
-    JobSource source =
-        sql == null
-            ? new JobSource.Compaction(
-                JobSource.committedIn(table, job.spec().interval()),
-                Rewriter.merging(context, context.heavy(), table.schema()))
-            : new SqlSource(context, pinned, job.spec(), SqlQuery.fromJson(sql), () -> cancelled);
-    long inputRows = source.input().stream().mapToLong(Run::rowsOf).sum();
-    Rewriter.Sink sink =
-        segments ->
-            CompletableFuture.completedFuture(segments)
-                .thenComposeAsync(_ -> stage(segments, inputRows), context.loop());
-    List<List<List<Entry>>> waves =
-        Batches.of(source.input(), Run::rowsOf, context.capacity().waveRows());
-    return Lane.inTurn(waves, wave -> process(wave, source, sink))
+  private CompletableFuture<?> rewrite(JobSource source, List<Node> others) {
+    List<Node> helpers = source.divisible() ? others : List.of();
+    Pieces pieces = new Pieces(source);
+    inputRows = pieces.rows();
+    waiting.addAll(
+        pieces.cut(context.capacity().waveRows(), source.divisible() ? helpers.size() + 1 : 0));
+    List<CompletableFuture<?>> strands = new ArrayList<>(List.of(workHere()));
+    for (int round = 0; round < PIECES_PER_HELPER; round++) {
+      helpers.forEach(helper -> strands.add(workAt(helper)));
+    }
+    return CompletableFuture.allOf(strands.toArray(CompletableFuture<?>[]::new))
+        // What helpers gave back after this worker had run out.
+        .thenComposeAsync(_ -> workHere(), context.loop())
         .thenCompose(_ -> source.finish(sink));
   }
 
-  private CompletableFuture<?> process(
-      List<List<Entry>> wave, JobSource source, Rewriter.Sink sink) {
-    checkLock();
-    Workspace workspace = new Workspace(context);
-    return Inputs.fetch(wave.stream().flatMap(List::stream).toList(), workspace, context.heavy())
-        .thenApply(inputs ->
-            wave.stream().map(entries -> entries.stream().map(inputs::get).toList()).toList())
-        .thenCompose(buckets -> source.process(buckets, workspace, sink))
-        .whenComplete((_, _) -> workspace.close());
+  private CompletableFuture<Void> workHere() {
+    Piece piece = waiting.poll();
+    if (piece == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return work.rewrite(piece, sink)
+        .whenCompleteAsync((_, failure) -> stopIfFailed(failure != null), context.loop())
+        .thenCompose(_ -> workHere());
   }
 
-  private CompletableFuture<?> stage(List<StoredSegment> segments, long inputRows) {
-    checkLock();
+  /** A helper that fails is asked no more. If the fault is the job's own, it recurs here. */
+  private CompletableFuture<Void> workAt(Node helper) {
+    Piece piece = waiting.poll();
+    if (piece == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    var request = new WorkerApi.Piece(lock, job.spec(), piece.buckets(), piece.slots());
+    Call call = new Call(helper, peers.rewrite(helper, request).copy());
+    calls.add(call);
+    return call.output()
+        .thenCompose(sink::take)
+        .handleAsync(
+            (_, failure) -> {
+              if (failure == null) {
+                return workAt(helper);
+              }
+              String why = VarveException.of(failure).getMessage();
+              LOG.warn("Job {} takes a piece back from {}: {}", job.id(), helper.name(), why);
+              waiting.add(piece);
+              return CompletableFuture.<Void>completedFuture(null);
+            },
+            context.loop())
+        .thenCompose(rest -> rest);
+  }
+
+  private void stopIfFailed(boolean failed) {
+    if (failed) {
+      work.cancel();
+      waiting.clear();
+    }
+  }
+
+  private CompletableFuture<?> stage(List<StoredSegment> segments) {
+    work.checkLock();
     if (segments.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    stagedRows += segments.stream().mapToLong(segment -> segment.summary().rows()).sum();
-    // Exact for a compaction, and too low for SQL that drops rows.
-    reportProgress(Math.min(1, (double) stagedRows / Math.max(1, inputRows)));
     warming.add(context.warm(job.spec().table(), segments, WARM_WAIT));
-    return context.settle(new Command.StagePart(lock, parts++, segments), Outcome.Staged.class);
+    return context
+        .settle(new Command.StagePart(lock, nextPart++, segments), Outcome.Staged.class)
+        .thenAcceptAsync(
+            staged -> {
+              stagedParts++;
+              stagedRows += staged.rows();
+              reportProgress();
+            },
+            context.loop());
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The next report makes up for a lost one.
-  private void reportProgress(double fraction) {
+  private void reportProgress() {
     long now = context.loop().nanos();
     if (now - lastReport >= PROGRESS_GAP.toNanos()) {
       lastReport = now;
+      // Exact for a compaction, and too low for SQL that drops rows.
+      double fraction = Math.min(1, (double) stagedRows / Math.max(1, inputRows));
       context.metadata().submit(new Command.ReportProgress(lock, fraction));
-    }
-  }
-
-  private void checkLock() {
-    if (cancelled) {
-      throw new VarveException(ErrorCode.CANCELLED, "The job's lock has ended");
     }
   }
 }

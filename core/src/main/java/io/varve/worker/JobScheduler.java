@@ -1,15 +1,20 @@
 package io.varve.worker;
 
+import io.varve.cluster.WorkerApi;
+import io.varve.rpc.Rpc;
 import io.varve.timeline.Command;
 import io.varve.timeline.Job;
 import io.varve.timeline.Node;
 import io.varve.timeline.Outcome;
+import io.varve.timeline.StoredSegment;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Claims queued jobs and runs them. Everything here runs on the loop.
@@ -23,23 +28,57 @@ public final class JobScheduler {
 
   private static final Duration RECLAIM_AFTER = Duration.ofSeconds(1);
 
+  /** Well inside the ten minutes for which an uploaded object can be staged. */
+  private static final Duration PIECE_LIMIT = Duration.ofMinutes(5);
+
+  /** Reaches other workers' {@link #help}. */
+  public interface Peers {
+    CompletableFuture<List<StoredSegment>> rewrite(Node worker, WorkerApi.Piece piece);
+
+    static Peers over(Rpc rpc) {
+      return (worker, piece) ->
+          rpc.call(worker.rpc(), WorkerApi.PIECE, piece, PIECE_LIMIT)
+              .thenApply(WorkerApi.Uploaded::segments);
+    }
+  }
+
   private final WorkerContext context;
+  private final Peers peers;
+  private final Map<Long, JobWork> helpByLock = new TreeMap<>();
   private final Set<Long> takenJobs = new HashSet<>();
   private final Map<Long, JobAttempt> attemptsByLock = new TreeMap<>();
   private Timeline timeline = Timeline.EMPTY;
 
-  public JobScheduler(WorkerContext context) {
+  public JobScheduler(WorkerContext context, Peers peers) {
+    this.peers = peers;
     this.context = context;
   }
 
   public void onTimeline(Timeline next) {
     timeline = next;
-    attemptsByLock.forEach((lock, attempt) -> {
-      if (lock <= next.commit() && next.lock(lock) == null) {
-        attempt.cancel();
-      }
-    });
+    attemptsByLock.values().forEach(attempt -> attempt.onTimeline(next));
+    helpByLock
+        .entrySet()
+        .removeIf(help -> {
+          boolean ended = help.getKey() <= next.commit() && next.lock(help.getKey()) == null;
+          if (ended) {
+            help.getValue().cancel();
+          }
+          return ended;
+        });
     claimWhatIsFree();
+  }
+
+  /** Rewrites a piece of another worker's job. Any thread may call it. */
+  public CompletableFuture<WorkerApi.Uploaded> help(WorkerApi.Piece piece) {
+    return CompletableFuture.completedFuture(piece.lock())
+        .thenComposeAsync(
+            lock ->
+                helpByLock
+                    .computeIfAbsent(lock, _ -> new JobWork(context, piece.job(), lock))
+                    .upload(new Pieces.Piece(piece.buckets(), piece.slots())),
+            context.loop())
+        .thenApply(WorkerApi.Uploaded::new);
   }
 
   /** Also due when the session changes, which the feed may have shown first. */
@@ -65,14 +104,19 @@ public final class JobScheduler {
   }
 
   private void run(Job job, long lock) {
-    JobAttempt attempt = new JobAttempt(context, job, lock);
+    JobAttempt attempt = new JobAttempt(context, peers, job, lock);
     attemptsByLock.put(lock, attempt);
     Runnable ended =
         () -> {
           attemptsByLock.remove(lock);
           letGo(job);
         };
-    context.loop().await(attempt.run(), _ -> ended.run(), _ -> ended.run());
+    context
+        .loop()
+        .await(
+            attempt.run(Team.of(timeline, context.session().id()).others()),
+            _ -> ended.run(),
+            _ -> ended.run());
   }
 
   /** The pause keeps a brief outage from using up all of a job's attempts. */

@@ -1,7 +1,7 @@
 package io.varve.worker;
 
 import io.varve.base.Interval;
-import io.varve.segment.Segment;
+import io.varve.schema.TableSchema;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.TableView;
@@ -10,12 +10,20 @@ import java.util.concurrent.CompletableFuture;
 
 /** What a job makes of its input: the difference between a compaction and a SQL REPLACE. */
 interface JobSource {
+  /** The schema of the table that is read. */
+  TableSchema schema();
+
+  /** Whether parts of the input can be processed apart, so by several workers and slot by slot. */
+  default boolean divisible() {
+    return true;
+  }
+
   /** The committed entries to read, one list for each bucket. */
   List<List<Entry>> input();
 
   /** Takes some buckets of the input, and uploads the rows that come of them. */
   CompletableFuture<?> process(
-      List<List<Segment>> buckets, Workspace workspace, Rewriter.Sink sink);
+      List<Rewriter.Input> buckets, Workspace workspace, Rewriter.Sink sink);
 
   /** Uploads the rows that could only be known once all input was seen. */
   default CompletableFuture<?> finish(Rewriter.Sink sink) {
@@ -31,10 +39,11 @@ interface JobSource {
   }
 
   /** The same rows. */
-  record Compaction(List<List<Entry>> input, Rewriter rewriter) implements JobSource {
+  record Compaction(TableSchema schema, List<List<Entry>> input, Rewriter rewriter)
+      implements JobSource {
     @Override
     public CompletableFuture<?> process(
-        List<List<Segment>> buckets, Workspace workspace, Rewriter.Sink sink) {
+        List<Rewriter.Input> buckets, Workspace workspace, Rewriter.Sink sink) {
       return rewriter.rewrite(buckets, workspace, sink);
     }
   }

@@ -1,12 +1,9 @@
 package io.varve.worker;
 
 import io.varve.base.Loop;
-import io.varve.cluster.Session;
 import io.varve.timeline.Entry;
-import io.varve.timeline.Node;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
@@ -16,12 +13,11 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when this worker merges, and which buckets are its own. Everything runs on the loop.
+ * Decides when this worker merges. Everything runs on the loop.
  *
  * <p>Nothing here is needed for safety. If two workers merge the same segments, or a replace takes
  * them first, the catalog refuses the later commit and only work is lost.
@@ -110,9 +106,7 @@ public final class MergeScheduler {
     lastSweep = loop.nanos();
     prompt.waiting.clear();
     for (TableMerges merges : tables.values()) {
-      merges
-          .prompt(ownership(merges.table()), this::isBusy)
-          .forEach(round -> prompt.add(merges.table(), round));
+      merges.prompt(team(), this::isBusy).forEach(round -> prompt.add(merges.table(), round));
     }
     prompt.pump();
   }
@@ -120,31 +114,13 @@ public final class MergeScheduler {
   private void sweepBackground() {
     background.waiting.clear();
     for (TableMerges merges : tables.values()) {
-      background.add(
-          merges.table(), merges.background(ownership(merges.table()), this::isBusy, loop.nanos()));
+      background.add(merges.table(), merges.background(team(), this::isBusy, loop.nanos()));
     }
     background.pump();
   }
 
-  /** Each bucket goes to the live worker that hashes highest with it. */
-  private LongPredicate ownership(TableView table) {
-    long self = context.session().id();
-    long[] workers =
-        timeline.nodes().stream()
-            .filter(node -> node.role().equals(Node.WORKER) && !node.draining())
-            .mapToLong(Node::session)
-            .toArray();
-    return bucket -> {
-      long salt = HashCommon.murmurHash3(bucket + table.id());
-      long owner = Session.NONE;
-      for (long worker : workers) {
-        if (owner == Session.NONE
-            || HashCommon.murmurHash3(salt + worker) > HashCommon.murmurHash3(salt + owner)) {
-          owner = worker;
-        }
-      }
-      return owner == self && self != Session.NONE;
-    };
+  private Team team() {
+    return Team.of(timeline, context.session().id());
   }
 
   private boolean isBusy(Entry entry) {

@@ -2,7 +2,7 @@ package io.varve.worker;
 
 import io.varve.base.VarveException;
 import io.varve.schema.TableSchema;
-import io.varve.segment.Segment;
+import io.varve.segment.Division;
 import io.varve.timeline.Command;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Outcome;
@@ -10,6 +10,7 @@ import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -24,7 +25,7 @@ final class MergeTask {
   private static final Logger LOG = LoggerFactory.getLogger(MergeTask.class);
 
   /** The entries of one bucket that are to become one run. */
-  record Plan(long bucket, List<Entry> inputs) {
+  record Plan(long bucket, List<Entry> inputs, Division division) {
     long weight(Capacity capacity) {
       return capacity.weight(Run.rowsOf(inputs), inputs.size());
     }
@@ -44,6 +45,7 @@ final class MergeTask {
   private final String table;
   private final TableSchema schema;
   private final SortedMap<Long, List<Entry>> inputs = new TreeMap<>();
+  private final Map<Long, Division> divisions = new HashMap<>();
   private final List<Entry> faulty = new ArrayList<>();
   private final List<StoredSegment> outputs = new ArrayList<>();
 
@@ -56,6 +58,7 @@ final class MergeTask {
     this.table = table.name();
     schema = table.schema();
     plans.forEach(plan -> inputs.put(plan.bucket(), plan.inputs()));
+    plans.forEach(plan -> divisions.put(plan.bucket(), plan.division()));
   }
 
   CompletableFuture<Result> run() {
@@ -69,7 +72,7 @@ final class MergeTask {
   }
 
   /** Drops damaged inputs, so that one bad file does not stop a bucket's merges. */
-  private List<List<Segment>> readable(Inputs fetched) {
+  private List<Rewriter.Input> readable(Inputs fetched) {
     for (Entry entry : inputs.values().stream().flatMap(List::stream).toList()) {
       VarveException damage = fetched.damageOf(entry);
       if (damage != null) {
@@ -80,8 +83,11 @@ final class MergeTask {
     inputs.replaceAll(
         (_, entries) -> entries.stream().filter(entry -> fetched.damageOf(entry) == null).toList());
     inputs.values().removeIf(List::isEmpty);
-    return inputs.values().stream()
-        .map(entries -> entries.stream().map(fetched::get).toList())
+    return inputs.entrySet().stream()
+        .map(bucket ->
+            new Rewriter.Input(
+                bucket.getValue().stream().map(fetched::get).toList(),
+                divisions.getOrDefault(bucket.getKey(), Division.WHOLE)))
         .toList();
   }
 

@@ -1,6 +1,7 @@
 package io.varve.worker;
 
 import io.varve.schema.TableSchema;
+import io.varve.segment.Division;
 import io.varve.segment.Segment;
 import io.varve.segment.SegmentMerger;
 import io.varve.segment.SegmentWriter;
@@ -21,6 +22,9 @@ final class Rewriter {
   interface Sink {
     CompletableFuture<?> take(List<StoredSegment> segments);
   }
+
+  /** One bucket's segments, and what is to be made of them. */
+  record Input(List<Segment> segments, Division division) {}
 
   private record Piece(SegmentMerger merger, int output, long weight) {}
 
@@ -45,10 +49,12 @@ final class Rewriter {
     return new Rewriter(context, lane, schema, context.capacity().outputRows(schema), merge);
   }
 
-  /** Rewrites buckets, each given as its segments. */
-  CompletableFuture<Void> rewrite(List<List<Segment>> buckets, Workspace workspace, Sink sink) {
-    List<List<Segment>> inputs = buckets.stream().<List<Segment>>map(ArrayList::new).toList();
-    return Lane.inTurn(inputs, segments -> resort(segments, workspace))
+  CompletableFuture<Void> rewrite(List<Input> buckets, Workspace workspace, Sink sink) {
+    List<Input> inputs =
+        buckets.stream()
+            .map(each -> new Input(new ArrayList<>(each.segments()), each.division()))
+            .toList();
+    return Lane.inTurn(inputs, bucket -> resort(bucket, workspace))
         .thenCompose(_ -> lane.supply(() -> sharesOf(inputs)))
         .thenCompose(shares ->
             lane.forEachAsync(
@@ -56,9 +62,13 @@ final class Rewriter {
   }
 
   /** Sorts inputs that have another key, or each piece would have to search all their rows. */
-  private CompletableFuture<Void> resort(List<Segment> inputs, Workspace workspace) {
+  private CompletableFuture<Void> resort(Input bucket, Workspace workspace) {
+    List<Segment> inputs = bucket.segments();
     int key = schema.keyColumn();
-    boolean split = key >= 0 && inputs.stream().mapToLong(Segment::rows).sum() > maxRows;
+    boolean split =
+        key >= 0
+            && (!bucket.division().equals(Division.WHOLE)
+                || inputs.stream().mapToLong(Segment::rows).sum() > maxRows);
     List<Integer> unsorted =
         IntStream.range(0, inputs.size())
             .filter(i -> split && inputs.get(i).raw().sortColumn(0) != key)
@@ -74,12 +84,14 @@ final class Rewriter {
   }
 
   /** The pieces, with small ones grouped to share a thread and an object. */
-  private List<List<Piece>> sharesOf(List<List<Segment>> buckets) {
+  private List<List<Piece>> sharesOf(List<Input> buckets) {
     Capacity capacity = context.capacity();
     List<Piece> pieces = new ArrayList<>();
-    for (List<Segment> segments : buckets) {
+    for (Input bucket : buckets) {
+      List<Segment> segments = bucket.segments();
       double bulk = capacity.bulk(schema, segments);
-      SegmentMerger merger = new SegmentMerger(schema, segments, (int) Math.ceil(maxRows / bulk));
+      SegmentMerger merger =
+          new SegmentMerger(schema, segments, (int) Math.ceil(maxRows / bulk), bucket.division());
       for (int output = 0; output < merger.outputs(); output++) {
         pieces.add(
             new Piece(merger, output, capacity.weight((long) (merger.rowsOf(output) * bulk), 1)));

@@ -36,6 +36,11 @@ record Run(List<Entry> entries, long rows) {
     return entries.stream().mapToLong(Run::rowsOf).sum();
   }
 
+  static boolean hasOneSlot(Entry entry) {
+    SegmentSummary summary = entry.stored().summary();
+    return summary.keyColumn() >= 0 && Long.bitCount(summary.slots()) == 1;
+  }
+
   boolean isOutdated(int layout) {
     return entries.stream().anyMatch(entry -> entry.stored().summary().layout() != layout);
   }

@@ -97,16 +97,27 @@ final class SqlSource implements JobSource {
   }
 
   @Override
+  public TableSchema schema() {
+    return source;
+  }
+
+  @Override
+  public boolean divisible() {
+    return gathered == null;
+  }
+
+  @Override
   public List<List<Entry>> input() {
     return input;
   }
 
   @Override
   public CompletableFuture<?> process(
-      List<List<Segment>> buckets, Workspace workspace, Rewriter.Sink sink) {
+      List<Rewriter.Input> buckets, Workspace workspace, Rewriter.Sink sink) {
     Scan scan = gathered;
     if (scan != null) {
-      List<Segment> segments = buckets.stream().flatMap(List::stream).toList();
+      List<Segment> segments =
+          buckets.stream().flatMap(bucket -> bucket.segments().stream()).toList();
       return Lane.inTurn(
           segments,
           segment ->

@@ -1,5 +1,6 @@
 package io.varve.worker;
 
+import io.varve.segment.Division;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.ReplaceLock;
@@ -10,11 +11,16 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /** Follows one table's buckets that may need merging, so that a sweep need not visit the others. */
 final class TableMerges {
+  /** A bucket with this many outputs' worth of rows is too much for one worker, or one store. */
+  private static final int SHARED_FROM_OUTPUTS = 2;
+
+  /** A merge of less than this share of an output would make 64 segments that are too small. */
+  private static final int BY_SLOT_FROM_SHARE = 16;
+
   /** When a bucket last took an append, and that append's commit. */
   private record Appended(long nanos, long commit) {}
 
@@ -54,18 +60,18 @@ final class TableMerges {
   }
 
   /** Merges of new segments, in rounds that each name a bucket once. */
-  List<List<MergeTask.Plan>> prompt(LongPredicate owned, Predicate<Entry> busy) {
+  List<List<MergeTask.Plan>> prompt(Team team, Predicate<Entry> busy) {
     MergePolicy policy = new MergePolicy(table.schema(), capacity);
     List<List<MergeTask.Plan>> rounds = new ArrayList<>();
     for (long start : restless.keySet()) {
       Bucket bucket = table.bucket(start);
-      if (bucket != null && owned.test(start)) {
-        List<List<Entry>> merges = policy.prompt(free(bucket, busy));
+      if (bucket != null) {
+        List<List<Entry>> merges = policy.prompt(free(bucket, team, busy));
         for (int round = 0; round < merges.size(); round++) {
           if (round == rounds.size()) {
             rounds.add(new ArrayList<>());
           }
-          rounds.get(round).add(new MergeTask.Plan(start, merges.get(round)));
+          rounds.get(round).add(plan(bucket, merges.get(round), team));
         }
       }
     }
@@ -74,7 +80,7 @@ final class TableMerges {
   }
 
   /** Merges of older segments, cheapest first. */
-  List<MergeTask.Plan> background(LongPredicate owned, Predicate<Entry> busy, long now) {
+  List<MergeTask.Plan> background(Team team, Predicate<Entry> busy, long now) {
     MergePolicy policy = new MergePolicy(table.schema(), capacity);
     List<MergeTask.Plan> plans = new ArrayList<>();
     restless
@@ -84,12 +90,10 @@ final class TableMerges {
           if (bucket == null || policy.isAtRest(bucket.committed())) {
             return true;
           }
-          if (owned.test(bucket.start())) {
-            Duration sinceAppend = Duration.ofNanos(now - watched.getValue().nanos());
-            List<Entry> inputs = policy.background(free(bucket, busy), sinceAppend);
-            if (!inputs.isEmpty()) {
-              plans.add(new MergeTask.Plan(bucket.start(), inputs));
-            }
+          Duration sinceAppend = Duration.ofNanos(now - watched.getValue().nanos());
+          List<Entry> inputs = policy.background(free(bucket, team, busy), sinceAppend);
+          if (!inputs.isEmpty()) {
+            plans.add(plan(bucket, inputs, team));
           }
           return false;
         });
@@ -97,8 +101,29 @@ final class TableMerges {
     return plans;
   }
 
-  private List<Entry> free(Bucket bucket, Predicate<Entry> busy) {
+  private MergeTask.Plan plan(Bucket bucket, List<Entry> inputs, Team team) {
+    boolean bySlot =
+        isShared(bucket, team)
+            && (Run.rowsOf(inputs) >= capacity.outputRows(table.schema()) / BY_SLOT_FROM_SHARE
+                || inputs.stream().allMatch(Run::hasOneSlot));
+    return new MergeTask.Plan(bucket.start(), inputs, bySlot ? Division.BY_SLOT : Division.WHOLE);
+  }
+
+  /** Whether a bucket is kept slot by slot, and merged by all workers. */
+  private boolean isShared(Bucket bucket, Team team) {
+    return team.gainsFromSlots()
+        && table.schema().keyColumn() >= 0
+        && Run.rowsOf(bucket.committed())
+            >= (long) SHARED_FROM_OUTPUTS * capacity.outputRows(table.schema());
+  }
+
+  /** The entries that are this worker's to merge, and that nothing else is using. */
+  private List<Entry> free(Bucket bucket, Team team, Predicate<Entry> busy) {
+    boolean owner = team.ownsBucket(table.id(), bucket.start());
+    boolean shared = isShared(bucket, team);
+    int outputRows = capacity.outputRows(table.schema());
     return bucket.committed().stream()
+        .filter(entry -> shared ? team.ownsShared(entry, outputRows, owner) : owner)
         .filter(entry ->
             !busy.test(entry)
                 && locks.stream().noneMatch(lock -> lock.freezes(bucket.start(), entry)))

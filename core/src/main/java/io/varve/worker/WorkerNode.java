@@ -78,7 +78,8 @@ public final class WorkerNode implements RoleNode {
                     .await(part.lock(), FEED_WAIT)
                     .thenCompose(timeline -> parts.stage(part, timeline)));
     MergeScheduler merges = new MergeScheduler(context);
-    JobScheduler jobs = new JobScheduler(context);
+    JobScheduler jobs = new JobScheduler(context, JobScheduler.Peers.over(node.rpc()));
+    node.rpcServer().serve(WorkerApi.PIECE, jobs::help);
     merges.start();
     meta.session().subscribe(_ -> loop.execute(jobs::claimWhatIsFree));
     meta.feed()

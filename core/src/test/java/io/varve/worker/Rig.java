@@ -8,6 +8,7 @@ import io.varve.base.VirtualLoop;
 import io.varve.cluster.MemoryMetadata;
 import io.varve.cluster.Metadata;
 import io.varve.cluster.Session;
+import io.varve.cluster.WorkerApi;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.query.sql.SqlQuery;
 import io.varve.schema.TableSchema;
@@ -64,6 +65,11 @@ final class Rig {
   Duration heavyStep = Duration.ofMillis(5);
   boolean storesAnswer = true;
 
+  /** Workers that do the pieces they are given, but whose answers never arrive. */
+  Predicate<Node> mute = _ -> false;
+
+  final List<WorkerApi.Piece> sharedPieces = new ArrayList<>();
+
   private final MemoryMetadata metadata = new MemoryMetadata(loop);
   private final List<Worker> workers = new ArrayList<>();
   private final Path scratch;
@@ -87,6 +93,14 @@ final class Rig {
     worker.merges.start();
     worker.hear(timeline());
     return worker;
+  }
+
+  private CompletableFuture<List<StoredSegment>> askForHelp(Node node, WorkerApi.Piece piece) {
+    sharedPieces.add(piece);
+    Worker helper =
+        workers.stream().filter(each -> each.id == node.session()).findAny().orElseThrow();
+    var output = helper.jobs.help(piece).thenApply(WorkerApi.Uploaded::segments);
+    return mute.test(node) ? new CompletableFuture<>() : output;
   }
 
   Timeline timeline() {
@@ -201,7 +215,7 @@ final class Rig {
               CAPACITY,
               new SimpleMeterRegistry());
       merges = new MergeScheduler(context);
-      jobs = new JobScheduler(context);
+      jobs = new JobScheduler(context, Rig.this::askForHelp);
     }
 
     private void hear(Timeline timeline) {

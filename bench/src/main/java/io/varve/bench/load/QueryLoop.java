@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.varve.bench.check.Flaw;
 import io.varve.bench.check.Ledger;
 import io.varve.bench.check.Receipt;
+import io.varve.bench.rig.VarveClient;
 import io.varve.bench.workload.Events;
 import io.varve.bench.workload.QueryMix;
 import java.util.List;
@@ -129,6 +130,8 @@ final class QueryLoop implements ConnectionPool.Owner {
         .add(HttpHeaderNames.HOST, router.address().getAuthority())
         .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
         .addInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+    VarveClient.AUTHORIZATION.ifPresent(
+        token -> request.headers().add(HttpHeaderNames.AUTHORIZATION, token));
     call.seen = router.seen();
     call.sent = clock.now();
     return request;

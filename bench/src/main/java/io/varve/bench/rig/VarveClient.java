@@ -12,6 +12,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -22,6 +23,10 @@ public final class VarveClient {
   public static final String JSON = "application/json";
   public static final String NDJSON = "application/x-ndjson";
   public static final String CSV = "text/csv";
+
+  /** The header for a cluster with credentials, from {@code VARVE_TOKEN}. */
+  public static final Optional<String> AUTHORIZATION =
+      Optional.ofNullable(System.getenv("VARVE_TOKEN")).map(token -> "Bearer " + token);
 
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(2);
   private static final HttpClient HTTP =
@@ -167,12 +172,13 @@ public final class VarveClient {
   }
 
   public Reply send(String verb, String path, String contentType, byte[] body) {
-    HttpRequest request =
+    HttpRequest.Builder builder =
         HttpRequest.newBuilder(base.resolve(path))
             .timeout(timeout)
             .header("Content-Type", contentType)
-            .method(verb, HttpRequest.BodyPublishers.ofByteArray(body))
-            .build();
+            .method(verb, HttpRequest.BodyPublishers.ofByteArray(body));
+    AUTHORIZATION.ifPresent(token -> builder.header("Authorization", token));
+    HttpRequest request = builder.build();
     try {
       HttpResponse<String> response = HTTP.send(request, HttpResponse.BodyHandlers.ofString());
       return new Reply(response.statusCode(), response.headers(), response.body());
