@@ -150,16 +150,15 @@ final class JobAttempt {
         .thenCompose(sink::take)
         .handleAsync(
             (_, failure) -> {
-              if (failure == null) {
-                return workAt(helper);
+              if (failure != null) {
+                String why = VarveException.of(failure).getMessage();
+                LOG.warn("Job {} takes a piece back from {}: {}", job.id(), helper.name(), why);
+                waiting.add(piece);
               }
-              String why = VarveException.of(failure).getMessage();
-              LOG.warn("Job {} takes a piece back from {}: {}", job.id(), helper.name(), why);
-              waiting.add(piece);
-              return CompletableFuture.<Void>completedFuture(null);
+              return failure == null;
             },
             context.loop())
-        .thenCompose(rest -> rest);
+        .thenCompose(done -> done ? workAt(helper) : CompletableFuture.completedFuture(null));
   }
 
   private void stopIfFailed(boolean failed) {

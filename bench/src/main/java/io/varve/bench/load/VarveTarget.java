@@ -158,7 +158,8 @@ public final class VarveTarget implements Target {
     RowText csv = RowText.csv(events);
     AtomicInteger batches = new AtomicInteger();
     AtomicLong lastCommit = new AtomicLong();
-    int loaders = Math.min(MAX_LOADERS, Runtime.getRuntime().availableProcessors());
+    // A loader mostly waits for its answer.
+    int loaders = Math.min(MAX_LOADERS, 3 * Runtime.getRuntime().availableProcessors());
     try (Crew crew = new Crew()) {
       for (int i = 0; i < Math.min(loaders, 2 * appenders.size() + 2); i++) {
         String path = tablePath + "/append?producer=history-" + i + "&seq=";

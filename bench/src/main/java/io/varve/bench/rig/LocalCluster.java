@@ -123,6 +123,16 @@ public final class LocalCluster implements AutoCloseable {
         () -> Processes.isFree(node.http().getHost(), node.http().getPort()));
   }
 
+  /** Ends a node with SIGTERM, and returns once it has handed over its work and gone. */
+  public void stop(String name) {
+    Node node = node(name);
+    ProcessHandle.of(node.pid()).ifPresent(ProcessHandle::destroy);
+    Processes.await(
+        name + " to drain",
+        EXIT_LIMIT,
+        () -> ProcessHandle.of(node.pid()).filter(this::isOurs).isEmpty());
+  }
+
   /** Freezes a node, leaving its connections open. */
   public void pause(String name) {
     long pid = node(name).pid();
