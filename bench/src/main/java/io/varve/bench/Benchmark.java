@@ -6,6 +6,7 @@ import io.varve.bench.load.Crew;
 import io.varve.bench.load.Load;
 import io.varve.bench.load.Span;
 import io.varve.bench.load.Target;
+import io.varve.bench.report.CacheUse;
 import io.varve.bench.report.Latency;
 import io.varve.bench.report.Observations;
 import io.varve.bench.report.Report;
@@ -17,6 +18,7 @@ import io.varve.bench.report.Verdict;
 import io.varve.bench.rig.Rig;
 import io.varve.bench.workload.Events;
 import java.io.PrintWriter;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,10 +125,14 @@ final class Benchmark {
   }
 
   private Span measure(Load load, int rate, Duration duration) {
+    List<URI> stores = rig.cluster().isPresent() ? rig.addresses("store") : List.of();
+    Map<URI, CacheUse> cachesBefore = CacheUse.sample(stores);
     Map<String, Usage> before = resources.sample();
     Span span = load.runFor(duration);
+    Map<String, Usage> used = Resources.between(before, resources.sample());
     seen.stretches.add(
-        new Observations.Stretch(rate, span, Resources.between(before, resources.sample())));
+        new Observations.Stretch(
+            rate, span, used, CacheUse.between(cachesBefore, CacheUse.sample(stores))));
     return span;
   }
 

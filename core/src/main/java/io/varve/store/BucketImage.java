@@ -7,7 +7,5 @@ import java.util.List;
  * no rows in this store's slots.
  *
  * @param coverage sums all the origins that were accounted for in one of those ways
- * @param fileSlots the slots in which each file has rows
  */
-record BucketImage(
-    long coverage, CachedSegment[] files, long[] fileSlots, List<FreshOrigin> fresh) {}
+record BucketImage(long coverage, List<HeldFile> files, List<FreshOrigin> fresh) {}

@@ -8,6 +8,10 @@ import org.jspecify.annotations.Nullable;
 /** A segment's place in the {@link SegmentCache}, whose lock guards the fields that change. */
 final class CachedSegment {
   final FileRef file;
+
+  /** Names the file in cached results. No other file or set of this store ever has it. */
+  final long id;
+
   int holders;
   long releasedAtNanos;
   @Nullable CompletableFuture<Segment> loading;
@@ -15,7 +19,8 @@ final class CachedSegment {
   /** Set once it is loaded and verified. Scans read it without the lock. */
   volatile @Nullable Segment segment;
 
-  CachedSegment(FileRef file) {
+  CachedSegment(FileRef file, long id) {
+    this.id = id;
     this.file = file;
   }
 }

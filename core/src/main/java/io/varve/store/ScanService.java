@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,13 +40,18 @@ final class ScanService {
 
   private record Shape(ByteBuffer select, List<Column> input) {}
 
+  /** The id stands for the shape in the keys of cached results. */
+  private record Stage(long id, CompiledSelect select) {}
+
   private final Surroundings around;
   private final SegmentCache cache;
   private final Images images;
   private final ScanScheduler scheduler;
+  private final ResultCache results;
+  private final AtomicLong stageIds = new AtomicLong();
   private final Turnstile inFlight;
   private final Turnstile adHoc;
-  private final Cache<Shape, CompiledSelect> compiled =
+  private final Cache<Shape, Stage> compiled =
       Caffeine.newBuilder().maximumSize(4_096).executor(Runnable::run).build();
   private final Cache<Long, Boolean> cancelled =
       Caffeine.newBuilder().maximumSize(MAX_IN_FLIGHT).executor(Runnable::run).build();
@@ -54,6 +60,7 @@ final class ScanService {
     this.around = around;
     this.cache = cache;
     this.images = images;
+    results = new ResultCache(around.bounds().resultBytes());
     inFlight = new Turnstile(MAX_IN_FLIGHT, 0, around.quickScans());
     adHoc = new Turnstile(MAX_AD_HOC, MAX_AD_HOC_WAITING, around.quickScans());
     scheduler = new ScanScheduler(around.loop(), around.longScans(), around.lanes());
@@ -61,6 +68,10 @@ final class ScanService {
 
   int inFlight() {
     return inFlight.running();
+  }
+
+  ResultCache results() {
+    return results;
   }
 
   void cancel(long query) {
@@ -113,14 +124,16 @@ final class ScanService {
     boolean partial =
         request.query().live()
             && (image.partialAt(askedAt) || (cut != null && !image.cut().reaches(cut)));
-    CompiledSelect select = compile(request.query().select(), image.schema());
+    Stage stage = compile(request.query().select(), image.schema());
+    CompiledSelect select = stage.select();
     int key = image.schema().keyColumn();
     Supplier<Scan> scans = opener(request, select, key);
     Scan scan = scans.get();
-    ScanWork work = new ScanWork(image, request, select, scan);
+    var caching = new ScanWork.Caching(results, question(request, stage, key), scans);
+    ScanWork work = new ScanWork(image, request, select, scan, caching);
     CompletableFuture<Scan> scanned =
         work.needsFetch()
-            ? work.fetch(cache, scan)
+            ? work.fetch(cache)
                 .thenComposeAsync(
                     _ -> scheduler.run(work.pieces(), scan, scans), around.quickScans())
             : scheduler.run(work.pieces(), scan, scans);
@@ -128,6 +141,28 @@ final class ScanService {
       byte[] result = encode(done, request.want(), key >= 0 && select.groupsBy(key));
       return new ScanReply.Scanned(work.coverage(), partial, done.stats(), result);
     });
+  }
+
+  /** What decides a request's groups besides its files and window, or null to cache nothing. */
+  private ResultCache.@Nullable Question question(ScanRequest request, Stage stage, int keyColumn) {
+    ScanRequest.Query query = request.query();
+    // An ad hoc image's sets of files are never seen again.
+    if (!results.enabled()
+        || !query.fastPaths()
+        || !stage.select().select().grouped()
+        || request.view() != null) {
+      return null;
+    }
+    ByteBuf out = Unpooled.buffer(64);
+    out.writeLong(stage.id()).writeLong(query.table()).writeLong(request.slots());
+    out.writeInt(restrictedColumn(request, keyColumn));
+    stage.select().paramsBesidesWindow(query.params()).write(out);
+    return new ResultCache.Question(ByteBufUtil.getBytes(out));
+  }
+
+  /** The column by which other stores take their share of the rows, or -1. */
+  private static int restrictedColumn(ScanRequest request, int keyColumn) {
+    return request.want() == ScanRequest.Want.PARTIAL ? keyColumn : -1;
   }
 
   private Supplier<Scan> opener(ScanRequest request, CompiledSelect select, int keyColumn) {
@@ -139,22 +174,23 @@ final class ScanService {
             around.bounds().scanBytes(),
             () -> cancelled.asMap().containsKey(query.id()),
             query.fastPaths());
-    boolean shared = keyColumn >= 0 && request.want() == ScanRequest.Want.PARTIAL;
     return () -> {
       Scan scan = select.open(query.params(), limits);
-      if (shared) {
-        scan.restrictTo(keyColumn, request.slots());
-      }
+      scan.restrictTo(restrictedColumn(request, keyColumn), request.slots());
       return scan;
     };
   }
 
-  private CompiledSelect compile(byte[] select, TableSchema schema) {
+  private Stage compile(byte[] select, TableSchema schema) {
     return compiled.get(
         new Shape(ByteBuffer.wrap(select), schema.columns()),
         _ ->
-            CompiledSelect.compile(
-                Mappers.BINARY.readValue(select, Select.class), schema.types(), Functions.LIBRARY));
+            new Stage(
+                stageIds.incrementAndGet(),
+                CompiledSelect.compile(
+                    Mappers.BINARY.readValue(select, Select.class),
+                    schema.types(),
+                    Functions.LIBRARY)));
   }
 
   private static byte[] encode(Scan scan, ScanRequest.Want want, boolean groupedByKey) {

@@ -45,6 +45,7 @@ final class SegmentCache {
   private final Deque<CachedSegment> toScrub = new ArrayDeque<>();
   private int preloads;
   private long loadedBytes;
+  private long lastId;
 
   SegmentCache(LocalCopies copies, Executor loaders, Clock clock, long capacityBytes) {
     this.copies = copies;
@@ -54,10 +55,15 @@ final class SegmentCache {
   }
 
   synchronized CachedSegment hold(FileRef file) {
-    CachedSegment entry = entries.computeIfAbsent(file, CachedSegment::new);
+    CachedSegment entry = entries.computeIfAbsent(file, _ -> new CachedSegment(file, nextId()));
     entry.holders++;
     released.remove(entry);
     return entry;
+  }
+
+  /** A number for a file or a set of files, which is never given again. */
+  synchronized long nextId() {
+    return ++lastId;
   }
 
   synchronized void release(CachedSegment entry) {

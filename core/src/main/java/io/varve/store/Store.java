@@ -64,6 +64,7 @@ public final class Store {
     gauge(metrics, "varve.store.cached.segments", cache::loadedSegments);
     gauge(metrics, "varve.store.tail.bytes", images::tailBytes);
     gauge(metrics, "varve.store.scans.running", scans::inFlight);
+    scans.results().export(metrics);
   }
 
   private static void gauge(MeterRegistry metrics, String name, Supplier<Number> value) {

@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 /** A store process. */
 public final class StoreNode implements RoleNode {
   private static final int LOADERS = 12;
+  private static final long MAX_DEFAULT_RESULT_BYTES = 256 << 20;
   private static final Duration LEFTOVER_CHECK = Duration.ofSeconds(30);
 
   private final ThreadLoop loop = new ThreadLoop("store");
@@ -35,7 +36,11 @@ public final class StoreNode implements RoleNode {
     long disk = config.dataDir().toFile().getTotalSpace();
     var bounds =
         new Surroundings.Bounds(
-            config.setting("store.cacheBytes", disk / 10 * 8), heap / 8, heap / 2 / (lanes + 1));
+            config.setting("store.cacheBytes", disk / 10 * 8),
+            heap / 8,
+            heap / 2 / (lanes + 1),
+            config.setting(
+                "store.resultCacheBytes", Math.min(MAX_DEFAULT_RESULT_BYTES, heap / 16)));
     var around =
         new Surroundings(
             loop,

@@ -30,6 +30,7 @@ public record Surroundings(
    * @param cacheBytes copies of segments
    * @param tailBytes fresh rows of one table
    * @param scanBytes the working memory of one scan
+   * @param resultBytes cached partial results; 0 for none
    */
-  public record Bounds(long cacheBytes, long tailBytes, long scanBytes) {}
+  public record Bounds(long cacheBytes, long tailBytes, long scanBytes, long resultBytes) {}
 }

@@ -14,7 +14,7 @@ import java.util.List;
 record TableImage(
     TableSchema schema,
     long slots,
-    BucketArray<BucketImage> buckets,
+    BucketArray<Shelf> shelves,
     List<TailSlice> tail,
     LiveCut cut,
     long wholeUntilNanos) {

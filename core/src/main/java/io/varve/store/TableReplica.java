@@ -2,12 +2,12 @@ package io.varve.store;
 
 import io.varve.cluster.BucketArray;
 import io.varve.cluster.ScanReply;
+import io.varve.segment.SegmentSummary;
 import io.varve.store.FreshOrigin.Visibility;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Node;
 import io.varve.timeline.TableView;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +33,7 @@ final class TableReplica {
   private final Tail tail;
   private final Mirrors mirrors;
   private final Arrivals arrivals;
+  private final Shelver shelver;
   private final Runnable onNews;
 
   private @Nullable TableView prepared;
@@ -50,6 +51,7 @@ final class TableReplica {
     mirrors =
         new Mirrors(
             new TaskMirror.Target(around.loop(), around.rpc(), tail, share, this::noteNews));
+    shelver = new Shelver(around.loop(), cache::nextId);
     arrivals = new Arrivals(around, cache, tail, share, this::moved);
   }
 
@@ -129,16 +131,19 @@ final class TableReplica {
         new TableImage(
             table.schema(),
             share.slots(),
-            images,
+            shelver.with(changes, table.schema().segmentGranularity()),
             tail.freeze(table.schema(), mirrors.withHoles(commit)),
             mirrors.cut(),
             mirrors.wholeUntilNanos(table.tasks(), commit));
     return latest;
   }
 
-  /** Moves origins that no merge has taken from the tail to their files. */
+  /** Moves origins that no merge has taken from the tail to their files, and shelves files. */
   void settle() {
     arrivals.settle();
+    if (shelver.promote()) {
+      noteNews();
+    }
   }
 
   void close() {
@@ -162,8 +167,7 @@ final class TableReplica {
 
   private BucketImage resolve(Bucket bucket) {
     long coverage = 0;
-    List<CachedSegment> files = new ArrayList<>();
-    LongArrayList fileSlots = new LongArrayList();
+    List<HeldFile> files = new ArrayList<>();
     List<FreshOrigin> fresh = new ArrayList<>();
     for (Entry entry : bucket.committed()) {
       coverage += ScanReply.coverageOf(entry.origin());
@@ -172,8 +176,7 @@ final class TableReplica {
       }
       FreshOrigin copy = tail.whole(entry);
       if (copy == null || copy.settled) {
-        files.add(cache.hold(entry.stored().file()));
-        fileSlots.add(share.slotsOf(entry));
+        files.add(hold(entry));
       } else {
         copy.visibility = Visibility.COMMITTED;
         copy.committed = entry;
@@ -186,14 +189,21 @@ final class TableReplica {
       copy.visibility = Visibility.LIVE;
       fresh.add(copy);
     }
-    return new BucketImage(
-        coverage, files.toArray(CachedSegment[]::new), fileSlots.toLongArray(), fresh);
+    return new BucketImage(coverage, files, fresh);
+  }
+
+  private HeldFile hold(Entry entry) {
+    SegmentSummary summary = entry.stored().summary();
+    return new HeldFile(
+        cache.hold(entry.stored().file()),
+        share.slotsOf(entry),
+        summary.minTime(),
+        summary.maxTime(),
+        summary.rows());
   }
 
   private void releaseFiles(BucketImage image) {
-    for (CachedSegment file : image.files()) {
-      cache.release(file);
-    }
+    image.files().forEach(file -> cache.release(file.copy()));
   }
 
   private static TableView orEmpty(@Nullable TableView earlier, TableView table) {

@@ -78,14 +78,7 @@ final class Watch {
 
   /** A node's gauge, or -1 if it has none of that name. */
   long gauge(String node, String name) {
-    return client(node)
-        .send("GET", "/metrics", "")
-        .body()
-        .lines()
-        .filter(line -> line.startsWith(name + " ") || line.startsWith(name + "{"))
-        .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
-        .findFirst()
-        .orElse(-1);
+    return client(node).metrics().getOrDefault(name, -1L);
   }
 
   void expectCommits(String when) {

@@ -8,7 +8,7 @@ import java.util.Map;
 /** What a benchmark notes for its report while it runs, beside the ledger. */
 public final class Observations {
   /** A stretch at one query rate, and what the processes used in it. */
-  public record Stretch(int rate, Span span, Map<String, Resources.Usage> usage) {}
+  public record Stretch(int rate, Span span, Map<String, Resources.Usage> usage, CacheUse cache) {}
 
   /** The sizes at one time. */
   public record Sizes(long time, long memoryMiB, Report.Storage storage) {}

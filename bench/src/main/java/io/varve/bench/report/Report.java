@@ -54,7 +54,8 @@ public record Report(
       double visibleP50,
       double visibleP99,
       double visibleMax,
-      Map<String, Resources.Usage> usage) {}
+      Map<String, Resources.Usage> usage,
+      CacheUse cache) {}
 
   /** One turn of the replace schedule, over the whole run. A figure of -1 is unknown. */
   public record Replace(

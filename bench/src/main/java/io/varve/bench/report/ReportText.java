@@ -65,6 +65,7 @@ public final class ReportText {
         "%d rows, %d segments, %.1f bytes a row, objects %d MiB",
         storage.rows(), storage.segments(), storage.bytesPerRow(), storage.objectMiB());
     line("CPU s/MiB: %s", usage(timed));
+    cache(timed.cache());
     if (!report.ladder().isEmpty()) {
       line("ladder q/s=p99: %s", ladder());
     }
@@ -150,6 +151,15 @@ public final class ReportText {
         step.visibleP99(),
         step.eventsPerSecond(),
         usage(step));
+    cache(step.cache());
+  }
+
+  private void cache(CacheUse use) {
+    if (use.hits() + use.misses() > 0) {
+      line(
+          "result cache: %.1f%% of %d lookups hit, sparing %.1f%% of segment reads; %d MiB",
+          use.hitPercent(), use.hits() + use.misses(), use.sparedPercent(), use.mib());
+    }
   }
 
   private String ladder() {

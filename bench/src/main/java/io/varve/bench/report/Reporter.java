@@ -110,7 +110,8 @@ public final class Reporter {
         visibility.percentileMillis(50),
         visibility.percentileMillis(99),
         visibility.maxMillis(),
-        stretch.usage());
+        stretch.usage(),
+        stretch.cache());
   }
 
   private Map<String, Latency> byQuery(Predicate<Answer> wanted) {
@@ -192,7 +193,7 @@ public final class Reporter {
         fault.action(),
         fault.node(),
         at / 1e9,
-        phase(new Stretch(seen.stretches.getFirst().rate(), fault.span(), Map.of())),
+        phase(new Stretch(seen.stretches.getFirst().rate(), fault.span(), Map.of(), CacheUse.NONE)),
         fault.commitGapNanos() / 1_000_000,
         read == Long.MAX_VALUE ? -1 : (read - at) / 1_000_000);
   }

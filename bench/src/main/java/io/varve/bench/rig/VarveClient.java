@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -160,6 +161,19 @@ public final class VarveClient {
 
   public JsonNode status() {
     return get("/v1/status");
+  }
+
+  /** A node's metrics by name, as whole numbers. Of those that differ only in labels, the first. */
+  public Map<String, Long> metrics() {
+    return send("GET", "/metrics", "")
+        .body()
+        .lines()
+        .filter(line -> line.startsWith("varve_"))
+        .collect(
+            Collectors.toMap(
+                line -> line.split("[ {]", 2)[0],
+                line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)),
+                (first, _) -> first));
   }
 
   public JsonNode get(String path) {

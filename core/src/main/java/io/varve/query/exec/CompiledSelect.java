@@ -6,8 +6,10 @@ import io.varve.base.VarveException;
 import io.varve.query.exec.group.Grouper;
 import io.varve.query.exec.kernel.Bindings;
 import io.varve.query.exec.read.Exprs;
+import io.varve.query.exec.read.Pushdown;
 import io.varve.query.exec.read.ReadPlan;
 import io.varve.query.exec.read.Span;
+import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.FunctionLibrary;
 import io.varve.query.plan.Params;
@@ -19,7 +21,9 @@ import io.varve.segment.Block;
 import io.varve.segment.RowBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A stage that is ready to run with any constants. Thread-safe, and worth caching. */
 public final class CompiledSelect {
@@ -28,6 +32,7 @@ public final class CompiledSelect {
   private final ReadPlan fast;
   private final ReadPlan plain;
   private final int[] groupColumns;
+  private final int[] paramsBesidesWindow;
 
   private CompiledSelect(Select select, int width, FunctionLibrary functions) {
     this.select = select;
@@ -40,6 +45,18 @@ public final class CompiledSelect {
       results.add(select.having());
     }
     groupColumns = Exprs.columns(results).keySet().stream().mapToInt(Integer::intValue).toArray();
+    paramsBesidesWindow = paramsBesidesWindow(select);
+  }
+
+  private static int[] paramsBesidesWindow(Select select) {
+    List<Expr> exprs = new ArrayList<>(Pushdown.besidesWindow(select.filter()));
+    exprs.addAll(select.groupBy());
+    for (Aggregate aggregate : select.aggregates()) {
+      Stream.of(aggregate.argument(), aggregate.filter())
+          .filter(Objects::nonNull)
+          .forEach(exprs::add);
+    }
+    return exprs.stream().flatMapToInt(Exprs::params).distinct().toArray();
   }
 
   /** Compiles a stage over rows of the {@code input} types. */
@@ -70,6 +87,18 @@ public final class CompiledSelect {
     }
     long end = window.high() == Long.MAX_VALUE ? Long.MAX_VALUE : window.high() + 1;
     return window.isEmpty() ? new Interval(0, 0) : new Interval(window.low(), end);
+  }
+
+  /**
+   * The constants that, with the {@link #timeRange}, decide what groups some rows give. Two runs of
+   * a grouped stage that agree on these may exchange partial results of times in both ranges.
+   */
+  public Params paramsBesidesWindow(Params params) {
+    List<Value> values = new ArrayList<>(paramsBesidesWindow.length);
+    for (int index : paramsBesidesWindow) {
+      values.add(params.get(index));
+    }
+    return new Params(values);
   }
 
   /** The slots of the rows that the filter can pass. There may be none. */

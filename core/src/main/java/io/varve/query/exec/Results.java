@@ -63,9 +63,11 @@ final class Results implements RowSink {
       drainTo(sink);
     }
     limits.check(
-        rows.bytes() + (groups == null ? 0 : groups.bytes()),
-        groups == null ? 0 : groups.groups(),
-        sink == null ? rows.resultRows() : 0);
+        bytes(), groups == null ? 0 : groups.groups(), sink == null ? rows.resultRows() : 0);
+  }
+
+  long bytes() {
+    return rows.bytes() + (groups == null ? 0 : groups.bytes());
   }
 
   private void drainTo(Consumer<RowBatch> consumer) {

@@ -83,8 +83,13 @@ public final class Scan {
    * Adds one of {@code parts} equal shares of a segment's work. Together they add each row once.
    */
   public void add(Segment segment, int part, int parts) {
+    add(segment, Span.ALL, part, parts);
+  }
+
+  /** The same, for only the rows within some times. */
+  public void add(Segment segment, Span times, int part, int parts) {
     // Every share must divide the same ranges, whatever its own scan has learned to skip.
-    read(segment, parts == 1 ? results.usefulTimes() : Span.ALL, part, parts);
+    read(segment, parts == 1 ? results.usefulTimes().intersect(times) : times, part, parts);
   }
 
   private void read(Segment segment, Span useful, int part, int parts) {
@@ -129,11 +134,20 @@ public final class Scan {
 
   /** How many rows adding a segment would look at. It seeks, but decodes nothing. */
   public long cost(Segment segment) {
-    return reader().cost(segment);
+    return cost(segment, Span.ALL);
+  }
+
+  public long cost(Segment segment, Span times) {
+    return reader().cost(segment, times);
   }
 
   public long cost(Block block) {
     return reader().cost(block);
+  }
+
+  /** About how much memory its groups and rows take. */
+  public long heldBytes() {
+    return results.bytes();
   }
 
   /** Whether a LIMIT is reached, so that more input would change nothing. */

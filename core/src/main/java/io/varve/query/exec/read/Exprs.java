@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Questions about the shape of expressions. */
@@ -33,6 +34,13 @@ public final class Exprs {
     for (Expr child : expr.children()) {
       collect(child, found);
     }
+  }
+
+  /** The indexes of the parameters in an expression, with repeats. */
+  public static IntStream params(Expr expr) {
+    return expr instanceof Expr.Param param
+        ? IntStream.of(param.index())
+        : expr.children().stream().flatMapToInt(Exprs::params);
   }
 
   static boolean isConstant(Expr expr) {

@@ -161,11 +161,11 @@ public final class InputReader {
   }
 
   /** How many rows reading a segment would look at. */
-  public long cost(RowSet segment) {
+  public long cost(RowSet segment, Span times) {
     long[] rows = {0};
     cover(
         segment,
-        Span.ALL,
+        times,
         (_, rollup, first, last) -> {
           int active = filtersFor(segment, rollup, first, last);
           rows[0] += reader.cost(rollup == null ? segment.raw() : rollup, active);

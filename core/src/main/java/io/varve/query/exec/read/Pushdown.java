@@ -44,6 +44,18 @@ public final class Pushdown {
     return new Pushdown(Exprs.conjuncts(filter), false);
   }
 
+  /** The terms of a filter that its {@link #window} does not fully stand for. */
+  public static List<Expr> besidesWindow(@Nullable Expr filter) {
+    return Exprs.conjuncts(filter).stream()
+        .filter(term -> !isEndOfWindow(normalized(term)))
+        .toList();
+  }
+
+  private static boolean isEndOfWindow(Expr term) {
+    Expr.ColumnRef column = testedColumn(term);
+    return column != null && Exprs.isTime(column) && term instanceof Expr.Compare;
+  }
+
   /** Uses a term as far as possible, and returns whether that settles it. */
   private boolean take(Expr conjunct) {
     Expr term = normalized(conjunct);
@@ -52,7 +64,7 @@ public final class Pushdown {
       if (boundsTime(term)) {
         timeTerms.add(term);
       }
-      return column != null && term instanceof Expr.Compare;
+      return isEndOfWindow(term);
     }
     if (termsByColumn.size() == MAX_COLUMNS && !termsByColumn.containsKey(column)) {
       return false;

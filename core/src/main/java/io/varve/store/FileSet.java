@@ -1,0 +1,48 @@
+package io.varve.store;
+
+import java.util.List;
+
+/** Files of neighbouring buckets, in the order of those, under a name that stands for them all. */
+final class FileSet {
+  /** No other set or file of this store ever has it. */
+  final long id;
+
+  private final HeldFile[] files;
+
+  /** Beside the files, so that a query on one key passes over the others' without a load. */
+  private final long[] slots;
+
+  FileSet(long id, List<HeldFile> files) {
+    this.id = id;
+    this.files = files.toArray(HeldFile[]::new);
+    slots = files.stream().mapToLong(HeldFile::slots).toArray();
+  }
+
+  int size() {
+    return files.length;
+  }
+
+  /** How many files lie in the buckets before the one that starts at this time. */
+  int rank(long bucketStart) {
+    int low = 0;
+    int high = files.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (files[middle].minTime() < bucketStart) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Adds to {@code out} the files between two ranks that have rows in the wanted slots. */
+  void collect(int from, int to, long wanted, List<HeldFile> out) {
+    for (int i = from; i < to; i++) {
+      if ((slots[i] & wanted) != 0) {
+        out.add(files[i]);
+      }
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package io.varve.store;
+
+import io.netty.buffer.Unpooled;
+import io.varve.query.exec.Scan;
+import io.varve.query.exec.read.Span;
+import io.varve.segment.Segment;
+import io.varve.store.ScanWork.Piece;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Collects one request's pieces, dividing large segments and waiting for those not loaded. */
+final class Pieces {
+  /** About a third of a millisecond of scanning. */
+  private static final long ROWS_PER_PART = 131_072;
+
+  /** Only of a segment this large is it worth asking how much a scan would read. */
+  private static final int LARGE_ROWS = 400_000;
+
+  /** A result that was found earlier. */
+  record Known(byte[] partial) implements Piece {
+    @Override
+    public void addTo(Scan scan) {
+      scan.mergePartial(Unpooled.wrappedBuffer(partial));
+    }
+  }
+
+  private record Part(Segment segment, Span times, int part, int parts) implements Piece {
+    @Override
+    public void addTo(Scan scan) {
+      scan.add(segment, times, part, parts);
+    }
+  }
+
+  private record Missing(CachedSegment copy, Consumer<Segment> use) {}
+
+  private final Scan estimator;
+  private final List<Piece> list = new ArrayList<>();
+  private final List<Missing> missing = new ArrayList<>();
+  private List<Segment> prefetched = List.of();
+  private int segments;
+
+  Pieces(Scan estimator) {
+    this.estimator = estimator;
+  }
+
+  List<Piece> list() {
+    return list;
+  }
+
+  int segments() {
+    return segments;
+  }
+
+  void add(Piece piece, @Nullable Recording into) {
+    list.add(into == null ? piece : into.include(piece));
+  }
+
+  /** Adds a file's rows within some times. */
+  void read(HeldFile file, Span times, @Nullable Recording into) {
+    open(file, segment -> read(segment, times, cost(segment, times), into));
+  }
+
+  void read(Segment segment, Span times, long cost, @Nullable Recording into) {
+    if (segments++ % Scan.PREFETCH_SEGMENTS == 0) {
+      List<Segment> upcoming = new ArrayList<>(Scan.PREFETCH_SEGMENTS);
+      list.add(scan -> scan.prefetch(upcoming));
+      prefetched = upcoming;
+    }
+    prefetched.add(segment);
+    int parts = 1 + (int) (cost / ROWS_PER_PART);
+    for (int part = 0; part < parts; part++) {
+      add(new Part(segment, times, part, parts), into);
+    }
+  }
+
+  /** How many rows a scan would look at, or 0 in a segment where they cannot be many. */
+  long cost(Segment segment, Span times) {
+    return segment.rows() < LARGE_ROWS ? 0 : estimator.cost(segment, times);
+  }
+
+  /** Hands a file's segment to {@code use} now if it is loaded, and else in {@link #fetch}. */
+  void open(HeldFile file, Consumer<Segment> use) {
+    Segment segment = file.copy().segment;
+    if (segment == null) {
+      missing.add(new Missing(file.copy(), use));
+    } else {
+      use.accept(segment);
+    }
+  }
+
+  boolean needsFetch() {
+    return !missing.isEmpty();
+  }
+
+  CompletableFuture<?> fetch(SegmentCache cache) {
+    List<CompletableFuture<Segment>> loads =
+        missing.stream().map(file -> cache.load(file.copy)).toList();
+    return CompletableFuture.allOf(loads.toArray(CompletableFuture<?>[]::new))
+        .thenRun(() -> {
+          for (int i = 0; i < loads.size(); i++) {
+            missing.get(i).use.accept(loads.get(i).join());
+          }
+          missing.clear();
+        });
+  }
+}

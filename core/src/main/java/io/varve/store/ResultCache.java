@@ -1,0 +1,174 @@
+package io.varve.store;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.varve.query.exec.ScanStats;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Partial results of sets of files. A file never changes and an entry names exactly the files that
+ * it stands for, so nothing is ever invalidated: an entry just stops being asked for.
+ */
+final class ResultCache {
+  /** What the objects around an entry's arrays take. */
+  private static final int ENTRY_BYTES = 192;
+
+  private static final int MIN_ENTRIES = 32;
+  private static final long MAX_RESULT_BYTES = 16 << 20;
+  private static final int SIGHTINGS = 1 << 16;
+
+  /** A result pays for itself if merging it is quicker than reading what it stands for. */
+  private static final int WORTHWHILE_BYTES_PER_ROW = 8;
+
+  private static final int WORTHWHILE_BYTES_PER_SEGMENT = 256;
+
+  /**
+   * Where a result is kept.
+   *
+   * @param question everything but files and times that decides the result
+   * @param source the id of a file or of a set, or {@link #WHOLE_WINDOW}
+   * @param from with {@code to}: times, or for a set, ranks
+   */
+  record Key(Question question, long source, long from, long to) {
+    static final long WHOLE_WINDOW = -1;
+  }
+
+  /** Bytes that compare by content. */
+  static final class Question {
+    private final byte[] bytes;
+    private final int hash;
+
+    Question(byte[] bytes) {
+      this.bytes = bytes;
+      // Neighbouring ids often collide in Arrays.hashCode.
+      CRC32C checksum = new CRC32C();
+      checksum.update(bytes);
+      hash = (int) checksum.getValue();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Question question && Arrays.equals(bytes, question.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+      return hash;
+    }
+  }
+
+  /**
+   * What a scan found.
+   *
+   * @param contents names its files where the key does not. A later set takes the entry's place.
+   * @param partial null if reading the files again is the better way
+   */
+  record Entry(long[] contents, byte @Nullable [] partial, long segments) {}
+
+  private final long capacityBytes;
+  private final Cache<Key, Entry> entries;
+
+  /** Hashes of what was missed lately. A lost or a false one costs a little time, so no lock. */
+  private final int[] sightings = new int[SIGHTINGS];
+
+  private final LongAdder hits = new LongAdder();
+  private final LongAdder misses = new LongAdder();
+  private final LongAdder segmentsSpared = new LongAdder();
+  private final LongAdder segmentsRead = new LongAdder();
+
+  ResultCache(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+    entries =
+        Caffeine.newBuilder()
+            .maximumWeight(capacityBytes)
+            .weigher(ResultCache::weigh)
+            .executor(Runnable::run)
+            .build();
+  }
+
+  private static int weigh(Key key, Entry entry) {
+    return ENTRY_BYTES
+        + key.question.bytes.length
+        + entry.contents.length * Long.BYTES
+        + (entry.partial == null ? 0 : entry.partial.length);
+  }
+
+  boolean enabled() {
+    return capacityBytes > 0;
+  }
+
+  /** The most memory that a result may take, also while it is being made. */
+  long maxResultBytes() {
+    return Math.min(MAX_RESULT_BYTES, capacityBytes / MIN_ENTRIES);
+  }
+
+  @Nullable Entry find(Key key, long[] contents) {
+    Entry entry = entries.getIfPresent(key);
+    if (entry != null && !Arrays.equals(entry.contents, contents)) {
+      entry = null;
+    }
+    if (entry == null || entry.partial == null) {
+      misses.increment();
+    } else {
+      hits.increment();
+      segmentsSpared.add(entry.segments);
+    }
+    return entry;
+  }
+
+  /** Notes a miss, and tells whether the very same was missed a short while ago. */
+  boolean missedBefore(Key key, long[] contents) {
+    int hash = HashCommon.mix(key.hashCode()) + Arrays.hashCode(contents);
+    int at = HashCommon.mix(hash) & (SIGHTINGS - 1);
+    boolean seen = sightings[at] == hash;
+    sightings[at] = hash;
+    return seen;
+  }
+
+  void keep(Key key, long[] contents, byte[] partial, ScanStats read) {
+    long worthwhile =
+        WORTHWHILE_BYTES_PER_ROW * (read.rawRows() + read.projectionRows())
+            + WORTHWHILE_BYTES_PER_SEGMENT * read.segments();
+    if (partial.length > Math.min(worthwhile, maxResultBytes())) {
+      refuse(key, contents);
+    } else {
+      entries.put(key, new Entry(contents, partial, read.segments()));
+    }
+  }
+
+  /** Remembers that a result is not worth making apart from its query. */
+  void refuse(Key key, long[] contents) {
+    entries.put(key, new Entry(contents, null, 0));
+  }
+
+  void countRead(int segments) {
+    segmentsRead.add(segments);
+  }
+
+  long hits() {
+    return hits.sum();
+  }
+
+  long bytes() {
+    return entries.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  }
+
+  void export(MeterRegistry metrics) {
+    count(metrics, "varve.store.results.hits", hits);
+    count(metrics, "varve.store.results.misses", misses);
+    count(metrics, "varve.store.segments.spared", segmentsSpared);
+    count(metrics, "varve.store.segments.read", segmentsRead);
+    Gauge.builder("varve.store.results.bytes", this::bytes).register(metrics);
+  }
+
+  private static void count(MeterRegistry metrics, String name, LongAdder counter) {
+    FunctionCounter.builder(name, counter, LongAdder::sum).register(metrics);
+  }
+}

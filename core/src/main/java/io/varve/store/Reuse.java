@@ -1,0 +1,163 @@
+package io.varve.store;
+
+import io.varve.base.Interval;
+import io.varve.query.exec.Scan;
+import io.varve.query.exec.read.Span;
+import io.varve.schema.Granularity;
+import io.varve.segment.Segment;
+import io.varve.store.ResultCache.Key;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which of one request's files are answered from the {@link ResultCache}, and which results
+ * it adds to that. There are three sizes, each made from the smaller: all the window's files, a run
+ * of a shelf, and one costly file.
+ *
+ * <p>Where an end of the window cuts a file, the file's core stops short of it, at a line of a
+ * coarse grid, and only the fringe is always read. So windows with nearby ends share results.
+ */
+final class Reuse {
+  /** Reading so many rows takes several times as long as caching their result does. */
+  private static final long COSTLY_ROWS = 8_192;
+
+  /** The grid divides a bucket at least this finely, where it can. */
+  private static final int LINES_PER_BUCKET = 24;
+
+  private static final Granularity[] GRIDS = Granularity.values();
+  private static final long[] NAMED_BY_KEY = {};
+
+  private final ResultCache cache;
+  private final ResultCache.Question question;
+  private final Supplier<Scan> scans;
+  private final WindowFiles files;
+  private final Pieces pieces;
+  private final Interval window;
+  private final Interval core;
+
+  Reuse(
+      ResultCache cache,
+      ResultCache.Question question,
+      Supplier<Scan> scans,
+      WindowFiles files,
+      Pieces pieces) {
+    this.cache = cache;
+    this.question = question;
+    this.scans = scans;
+    this.files = files;
+    this.pieces = pieces;
+    window = files.window;
+    core = WindowFiles.inward(window, gridOf(files.bucket));
+  }
+
+  private static Granularity gridOf(Granularity bucket) {
+    int grid = bucket.ordinal();
+    while (grid > 0 && GRIDS[grid].millis() * LINES_PER_BUCKET > bucket.millis()) {
+      grid--;
+    }
+    return GRIDS[grid];
+  }
+
+  /** Adds pieces that count each of the window's rows in files once. */
+  void addAll() {
+    if (files.runs.size() + files.singles.size() < 2) {
+      addCores(null);
+    } else {
+      Key key = new Key(question, Key.WHOLE_WINDOW, core.start(), core.end());
+      addCached(key, contents(), null, this::addCores);
+    }
+    files.singles.forEach(this::addFringes);
+  }
+
+  /** Names the files, and for each single one, the ends that cut it. */
+  private long[] contents() {
+    LongArrayList names = new LongArrayList(1 + 3 * files.runs.size() + files.singles.size());
+    names.add(files.runs.size());
+    for (WindowFiles.Run run : files.runs) {
+      names.add(run.set().id);
+      names.add(run.from());
+      names.add(run.to());
+    }
+    for (HeldFile file : files.singles) {
+      names.add(file.copy().id << 2 | (cutByStart(file) ? 2 : 0) | (cutByEnd(file) ? 1 : 0));
+    }
+    return names.toLongArray();
+  }
+
+  private void addCores(@Nullable Recording into) {
+    for (WindowFiles.Run run : files.runs) {
+      addCached(
+          new Key(question, run.set().id, run.from(), run.to()),
+          NAMED_BY_KEY,
+          into,
+          recording -> files.filesOf(run).forEach(file -> addFile(file, Span.ALL, recording)));
+    }
+    for (HeldFile file : files.singles) {
+      Span times = coreOf(file);
+      if (!times.isEmpty()) {
+        addFile(file, times, into);
+      }
+    }
+  }
+
+  private void addFile(HeldFile file, Span times, @Nullable Recording into) {
+    pieces.open(file, segment -> addSegment(file.copy().id, segment, times, into));
+  }
+
+  private void addSegment(long id, Segment segment, Span times, @Nullable Recording into) {
+    long cost = pieces.cost(segment, times);
+    if (cost < COSTLY_ROWS) {
+      pieces.read(segment, times, cost, into);
+    } else {
+      addCached(
+          new Key(question, id, times.low(), times.high()),
+          NAMED_BY_KEY,
+          into,
+          recording -> pieces.read(segment, times, cost, recording));
+    }
+  }
+
+  /** Adds a cached result, or else lets {@code read} add the pieces that make it. */
+  private void addCached(
+      Key key, long[] contents, @Nullable Recording into, Consumer<@Nullable Recording> read) {
+    ResultCache.Entry entry = cache.find(key, contents);
+    if (entry != null && entry.partial() != null) {
+      pieces.add(new Pieces.Known(entry.partial()), into);
+      return;
+    }
+    // A busy table's window changes every second, which most questions do not come back within.
+    boolean record =
+        entry == null && (key.source() != Key.WHOLE_WINDOW || cache.missedBefore(key, contents));
+    read.accept(record ? new Recording(cache, key, contents, scans, into) : into);
+  }
+
+  private void addFringes(HeldFile file) {
+    Span inner = coreOf(file);
+    if (inner.isEmpty()) {
+      pieces.read(file, Span.ALL, null);
+      return;
+    }
+    if (inner.low() > window.start()) {
+      pieces.read(file, new Span(window.start(), inner.low() - 1), null);
+    }
+    if (inner.high() < window.end() - 1) {
+      pieces.read(file, new Span(inner.high() + 1, window.end() - 1), null);
+    }
+  }
+
+  private Span coreOf(HeldFile file) {
+    return new Span(
+        cutByStart(file) ? core.start() : Long.MIN_VALUE,
+        cutByEnd(file) ? core.end() - 1 : Long.MAX_VALUE);
+  }
+
+  private boolean cutByStart(HeldFile file) {
+    return file.minTime() < window.start();
+  }
+
+  private boolean cutByEnd(HeldFile file) {
+    return file.maxTime() >= window.end();
+  }
+}

@@ -1,0 +1,306 @@
+package io.varve.store;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.Unpooled;
+import io.varve.base.Clock;
+import io.varve.base.ErrorCode;
+import io.varve.base.Interval;
+import io.varve.base.Loop;
+import io.varve.base.Mappers;
+import io.varve.base.VarveException;
+import io.varve.cluster.LiveCut;
+import io.varve.cluster.ScanReply;
+import io.varve.cluster.ScanRequest;
+import io.varve.cluster.StoreApi;
+import io.varve.objects.MemoryObjectStore;
+import io.varve.query.exec.CompiledSelect;
+import io.varve.query.exec.Limits;
+import io.varve.query.exec.Scan;
+import io.varve.query.function.Functions;
+import io.varve.query.plan.Select;
+import io.varve.query.sql.Lexed;
+import io.varve.query.sql.PlannedQuery;
+import io.varve.query.sql.SqlPlanner;
+import io.varve.query.sql.SqlQuery;
+import io.varve.rpc.Method;
+import io.varve.rpc.Rpc;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Granularity;
+import io.varve.schema.Projection;
+import io.varve.schema.Slots;
+import io.varve.schema.TableSchema;
+import io.varve.segment.EncodedSegment;
+import io.varve.segment.RowBatch;
+import io.varve.segment.SampleRows;
+import io.varve.segment.SegmentSummary;
+import io.varve.segment.SegmentWriter;
+import io.varve.timeline.FileRef;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A store's scan service over one table that a test edits. Long scans run on several threads. */
+final class StoreRig {
+  private static final long TABLE = 1;
+  private static final long ROOMY = 1 << 30;
+  private static final int LANES = 3;
+
+  /** The rows, or the error in their place. */
+  record Answer(List<String> rows, @Nullable ErrorCode error, long coverage) {}
+
+  private record Stored(HeldFile file, RowBatch rows) {}
+
+  /**
+   * The time of the test, which passes only when told to, plus real time to end a scan's slices.
+   */
+  private final class SkippingLoop implements Loop {
+    @Override
+    public long nanos() {
+      return Clock.SYSTEM.nanos() + skippedNanos;
+    }
+
+    @Override
+    public long wallMillis() {
+      return 0;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      task.run();
+    }
+
+    @Override
+    public void schedule(Duration delay, Runnable task) {
+      throw new UnsupportedOperationException("No scan here waits for a commit");
+    }
+  }
+
+  private static final class NoRpc implements Rpc {
+    @Override
+    public <Q, R> CompletableFuture<R> call(String to, Method<Q, R> method, Q ask, Duration wait) {
+      throw new UnsupportedOperationException("This store has no peers");
+    }
+  }
+
+  private final Random random;
+  private final MemoryObjectStore objects = new MemoryObjectStore();
+  private final SqlPlanner planner = new SqlPlanner();
+  private final MeterRegistry metrics = new SimpleMeterRegistry();
+  private final SortedMap<Long, List<Stored>> buckets = new TreeMap<>();
+  private final SegmentCache segments;
+  private final Images images;
+  private final Shelver shelver;
+  private final ScanService service;
+  private TableSchema schema =
+      SampleRows.schema(
+          List.of("key"),
+          new Projection(Granularity.MINUTE, List.of("key"), List.of("amount")),
+          new Projection(Granularity.HOUR, List.of("key", "text", "flag"), List.of("amount")));
+  private volatile long skippedNanos;
+  private long commit;
+
+  StoreRig(Random random, long resultBytes) {
+    this.random = random;
+    Loop loop = new SkippingLoop();
+    HeapCopies copies = new HeapCopies(objects);
+    segments = new SegmentCache(copies, Runnable::run, loop, ROOMY);
+    images = new Images(loop);
+    shelver = new Shelver(new TestTime(), segments::nextId);
+    var bounds = new Surroundings.Bounds(ROOMY, ROOMY, ROOMY, resultBytes);
+    var around =
+        new Surroundings(
+            loop,
+            new NoRpc(),
+            objects,
+            copies,
+            Runnable::run,
+            Runnable::run,
+            ForkJoinPool.commonPool(),
+            LANES,
+            bounds);
+    service = new ScanService(around, segments, images);
+    service.results().export(metrics);
+  }
+
+  private final class TestTime implements Clock {
+    @Override
+    public long nanos() {
+      return skippedNanos;
+    }
+
+    @Override
+    public long wallMillis() {
+      return 0;
+    }
+  }
+
+  void append(long hour, int count) {
+    RowBatch rows = SampleRows.random(random, count, hour);
+    EncodedSegment encoded = SegmentWriter.write(schema, rows);
+    FileRef ref = new FileRef("data/1-" + commit, 0, encoded.bytes().length);
+    objects.put(ref.key(), encoded.bytes());
+    SegmentSummary summary = encoded.summary();
+    CachedSegment copy = segments.hold(ref);
+    segments.load(copy).join();
+    var file = new HeldFile(copy, summary.slots(), summary.minTime(), summary.maxTime(), count);
+    buckets.computeIfAbsent(hour, _ -> new ArrayList<>()).add(new Stored(file, rows));
+    publish(hour);
+  }
+
+  void replace(long hour, int count) {
+    buckets.remove(hour);
+    append(hour, count);
+  }
+
+  void drop(long hour) {
+    buckets.remove(hour);
+    publish(hour);
+  }
+
+  void addColumn() {
+    List<Column> columns = new ArrayList<>(schema.columns());
+    columns.add(new Column("added" + commit, ColumnType.LONG));
+    schema =
+        new TableSchema(
+            schema.time(),
+            columns,
+            Granularity.HOUR,
+            schema.clusterBy(),
+            schema.projections(),
+            null);
+    publish(new TreeMap<>());
+  }
+
+  /** Makes some files look as they do when they have made way for others. */
+  void unloadFiles() {
+    for (List<Stored> bucket : buckets.values()) {
+      if (random.nextInt(10) == 0) {
+        bucket.getFirst().file.copy().segment = null;
+      }
+    }
+  }
+
+  void pass(Duration time) {
+    skippedNanos += time.toNanos();
+    shelver.promote();
+    publish(new TreeMap<>());
+  }
+
+  private void publish(long hour) {
+    Optional<BucketImage> image =
+        Optional.ofNullable(buckets.get(hour))
+            .map(held ->
+                new BucketImage(
+                    coverage(held), held.stream().map(Stored::file).toList(), List.of()));
+    publish(new TreeMap<>(Map.of(hour, image)));
+  }
+
+  private void publish(SortedMap<Long, Optional<BucketImage>> changes) {
+    var image =
+        new TableImage(
+            schema,
+            Slots.ALL,
+            shelver.with(changes, Granularity.HOUR),
+            List.of(),
+            new LiveCut(new long[0], new long[0]),
+            Long.MAX_VALUE);
+    var status = new StoreApi.Status(++commit, Slots.ALL, Slots.ALL, false, false);
+    images.publish(status, Map.of(TABLE, image), 0);
+  }
+
+  private static long coverage(List<Stored> bucket) {
+    return bucket.stream().mapToLong(held -> ScanReply.coverageOf(held.file.copy().id)).sum();
+  }
+
+  /** The store's answer for some slots, finished as a router would. */
+  Answer ask(String sql, long slots, boolean fastPaths) {
+    PlannedQuery planned = plan(sql);
+    byte[] select = Mappers.BINARY.writeValueAsBytes(planned.stages().getFirst());
+    var query =
+        new ScanRequest.Query(
+            0, TABLE, commit, select, planned.params(), false, fastPaths, 600_000);
+    boolean alone = slots == Slots.ALL && random.nextBoolean();
+    ScanRequest.Want want = alone ? ScanRequest.Want.ROWS : ScanRequest.Want.PARTIAL;
+    return outcome(() -> {
+      var reply =
+          (ScanReply.Scanned) service.scan(new ScanRequest(query, slots, want, null, null)).join();
+      if (alone) {
+        return answer(RowBatch.read(Unpooled.wrappedBuffer(reply.result())), reply.coverage());
+      }
+      Scan router = compile(planned).open(planned.params(), Limits.NONE);
+      router.mergePartial(Unpooled.wrappedBuffer(reply.result()));
+      return answer(router.finish(), reply.coverage());
+    });
+  }
+
+  /** One plain scan of the rows that were written, which knows nothing of files or shelves. */
+  Answer truth(String sql, long slots) {
+    PlannedQuery planned = plan(sql);
+    CompiledSelect stage = compile(planned);
+    Interval window = stage.timeRange(planned.params());
+    return outcome(() -> {
+      Scan scan = stage.open(planned.params(), Limits.NONE.withoutFastPaths());
+      scan.restrictTo(schema.keyColumn(), slots);
+      long coverage = 0;
+      for (Map.Entry<Long, List<Stored>> bucket : buckets.entrySet()) {
+        bucket.getValue().forEach(held -> scan.add(held.rows));
+        if (window.overlaps(Granularity.HOUR.bucketOf(bucket.getKey()))) {
+          coverage += coverage(bucket.getValue());
+        }
+      }
+      return answer(scan.finish(), coverage);
+    });
+  }
+
+  private static Answer answer(RowBatch rows, long coverage) {
+    return new Answer(SampleRows.bag(rows), null, coverage);
+  }
+
+  private static Answer outcome(Supplier<Answer> run) {
+    try {
+      return run.get();
+    } catch (VarveException | CompletionException failure) {
+      return new Answer(List.of(), VarveException.of(failure).code(), 0);
+    }
+  }
+
+  private PlannedQuery plan(String sql) {
+    SqlQuery query = new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0);
+    return planner.plan(Lexed.of(query), _ -> schema.columns());
+  }
+
+  private CompiledSelect compile(PlannedQuery planned) {
+    Select select = planned.stages().getFirst();
+    return CompiledSelect.compile(select, schema.types(), Functions.LIBRARY);
+  }
+
+  long segmentsReadBy(String sql, boolean fastPaths) {
+    long before = count("varve.store.segments.read");
+    ask(sql, Slots.ALL, fastPaths);
+    return count("varve.store.segments.read") - before;
+  }
+
+  long hits() {
+    return count("varve.store.results.hits");
+  }
+
+  long cachedBytes() {
+    return (long) metrics.get("varve.store.results.bytes").gauge().value();
+  }
+
+  private long count(String name) {
+    return (long) metrics.get(name).functionCounter().count();
+  }
+}
