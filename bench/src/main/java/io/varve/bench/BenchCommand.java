@@ -108,6 +108,9 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--stores", description = "Store processes.")
   int stores = 2;
 
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")
+  Map<String, String> nodeSettings = new LinkedHashMap<>();
+
   @Option(names = "--routers", description = "Router processes. Default: 1; faults 2.")
   @Nullable Integer routers;
 
@@ -193,7 +196,7 @@ final class BenchCommand implements Callable<Integer> {
 
   private LocalCluster.Shape shape() {
     int routerCount = requireNonNullElse(routers, variant == Variant.FAULTS ? 2 : 1);
-    return new LocalCluster.Shape(meta, writers, stores, routerCount, workers);
+    return new LocalCluster.Shape(meta, writers, stores, routerCount, workers, nodeSettings);
   }
 
   private Workload workload() {

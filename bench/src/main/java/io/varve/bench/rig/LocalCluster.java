@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +22,13 @@ public final class LocalCluster implements AutoCloseable {
   static final int PORTS_PER_NODE = 4;
 
   /** How many nodes of each role. */
-  public record Shape(int meta, int writers, int stores, int routers, int workers) {
+  public record Shape(
+      int meta, int writers, int stores, int routers, int workers, Map<String, String> settings) {
     public static final Shape DEFAULT = new Shape(3, 2, 2, 1, 1);
+
+    public Shape(int meta, int writers, int stores, int routers, int workers) {
+      this(meta, writers, stores, routers, workers, Map.of());
+    }
 
     /** How many consecutive ports the cluster may take. */
     public int ports() {
@@ -59,17 +65,21 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private static LocalCluster up(LocalCluster cluster, int port, Shape shape) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "up",
+                "--detach",
+                "--host=" + (cluster.switchboard == null ? "127.0.0.1" : Switchboard.HOST),
+                "--port=" + port,
+                "--meta=" + shape.meta(),
+                "--writers=" + shape.writers(),
+                "--stores=" + shape.stores(),
+                "--routers=" + shape.routers(),
+                "--workers=" + shape.workers()));
+    shape.settings().forEach((key, value) -> command.add("--set=" + key + "=" + value));
     try {
-      cluster.varve(
-          "up",
-          "--detach",
-          "--host=" + (cluster.switchboard == null ? "127.0.0.1" : Switchboard.HOST),
-          "--port=" + port,
-          "--meta=" + shape.meta(),
-          "--writers=" + shape.writers(),
-          "--stores=" + shape.stores(),
-          "--routers=" + shape.routers(),
-          "--workers=" + shape.workers());
+      cluster.varve(command.toArray(String[]::new));
       return cluster;
     } catch (RuntimeException e) {
       cluster.close();
