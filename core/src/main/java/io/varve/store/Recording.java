@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Recording {
   private final ResultCache cache;
-  private final ResultCache.Key key;
+  private final ResultCache.Address address;
   private final long[] contents;
   private final Supplier<Scan> scans;
   private final @Nullable Recording enclosing;
@@ -33,12 +33,12 @@ final class Recording {
 
   Recording(
       ResultCache cache,
-      ResultCache.Key key,
+      ResultCache.Address address,
       long[] contents,
       Supplier<Scan> scans,
       @Nullable Recording enclosing) {
     this.cache = cache;
-    this.key = key;
+    this.address = address;
     this.contents = contents;
     this.scans = scans;
     this.enclosing = enclosing;
@@ -94,7 +94,7 @@ final class Recording {
   }
 
   private Piece giveUp() {
-    cache.refuse(key, contents);
+    cache.refuse(address, contents);
     return scan -> idle.forEach(scan::merge);
   }
 
@@ -106,7 +106,7 @@ final class Recording {
     ByteBuf out = Unpooled.buffer();
     all.writePartial(out);
     byte[] partial = ByteBufUtil.getBytes(out);
-    cache.keep(key, contents, partial, all.stats());
+    cache.keep(address, contents, partial, all.stats());
     return new Pieces.Known(partial);
   }
 }

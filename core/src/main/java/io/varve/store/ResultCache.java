@@ -36,7 +36,7 @@ final class ResultCache {
    * @param source the id of a file or of a set, or {@link #WHOLE_WINDOW}
    * @param from with {@code to}: times, or for a set, ranks
    */
-  record Key(Question question, long source, long from, long to) {
+  record Address(Question question, long source, long from, long to) {
     static final long WHOLE_WINDOW = -1;
   }
 
@@ -67,13 +67,14 @@ final class ResultCache {
   /**
    * What a scan found.
    *
-   * @param contents names its files where the key does not. A later set takes the entry's place.
+   * @param contents names its files where the address does not. A later set takes the entry's
+   *     place.
    * @param partial null if reading the files again is the better way
    */
   record Entry(long[] contents, byte @Nullable [] partial, long segments) {}
 
   private final long capacityBytes;
-  private final Cache<Key, Entry> entries;
+  private final Cache<Address, Entry> entries;
 
   /** Hashes of what was missed lately. A lost or a false one costs a little time, so no lock. */
   private final int[] sightings = new int[SIGHTINGS];
@@ -93,9 +94,9 @@ final class ResultCache {
             .build();
   }
 
-  private static int weigh(Key key, Entry entry) {
+  private static int weigh(Address address, Entry entry) {
     return ENTRY_BYTES
-        + key.question.bytes.length
+        + address.question.bytes.length
         + entry.contents.length * Long.BYTES
         + (entry.partial == null ? 0 : entry.partial.length);
   }
@@ -109,8 +110,8 @@ final class ResultCache {
     return Math.min(MAX_RESULT_BYTES, capacityBytes / MIN_ENTRIES);
   }
 
-  @Nullable Entry find(Key key, long[] contents) {
-    Entry entry = entries.getIfPresent(key);
+  @Nullable Entry find(Address address, long[] contents) {
+    Entry entry = entries.getIfPresent(address);
     if (entry != null && !Arrays.equals(entry.contents, contents)) {
       entry = null;
     }
@@ -124,28 +125,28 @@ final class ResultCache {
   }
 
   /** Notes a miss, and tells whether the very same was missed a short while ago. */
-  boolean missedBefore(Key key, long[] contents) {
-    int hash = HashCommon.mix(key.hashCode()) + Arrays.hashCode(contents);
+  boolean missedBefore(Address address, long[] contents) {
+    int hash = HashCommon.mix(address.hashCode()) + Arrays.hashCode(contents);
     int at = HashCommon.mix(hash) & (SIGHTINGS - 1);
     boolean seen = sightings[at] == hash;
     sightings[at] = hash;
     return seen;
   }
 
-  void keep(Key key, long[] contents, byte[] partial, ScanStats read) {
+  void keep(Address address, long[] contents, byte[] partial, ScanStats read) {
     long worthwhile =
         WORTHWHILE_BYTES_PER_ROW * (read.rawRows() + read.projectionRows())
             + WORTHWHILE_BYTES_PER_SEGMENT * read.segments();
     if (partial.length > Math.min(worthwhile, maxResultBytes())) {
-      refuse(key, contents);
+      refuse(address, contents);
     } else {
-      entries.put(key, new Entry(contents, partial, read.segments()));
+      entries.put(address, new Entry(contents, partial, read.segments()));
     }
   }
 
   /** Remembers that a result is not worth making apart from its query. */
-  void refuse(Key key, long[] contents) {
-    entries.put(key, new Entry(contents, null, 0));
+  void refuse(Address address, long[] contents) {
+    entries.put(address, new Entry(contents, null, 0));
   }
 
   void countRead(int segments) {

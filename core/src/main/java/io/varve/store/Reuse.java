@@ -5,7 +5,7 @@ import io.varve.query.exec.Scan;
 import io.varve.query.exec.read.Span;
 import io.varve.schema.Granularity;
 import io.varve.segment.Segment;
-import io.varve.store.ResultCache.Key;
+import io.varve.store.ResultCache.Address;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -27,7 +27,7 @@ final class Reuse {
   private static final int LINES_PER_BUCKET = 24;
 
   private static final Granularity[] GRIDS = Granularity.values();
-  private static final long[] NAMED_BY_KEY = {};
+  private static final long[] NAMED_BY_ADDRESS = {};
 
   private final ResultCache cache;
   private final ResultCache.Question question;
@@ -65,8 +65,8 @@ final class Reuse {
     if (files.runs.size() + files.singles.size() < 2) {
       addCores(null);
     } else {
-      Key key = new Key(question, Key.WHOLE_WINDOW, core.start(), core.end());
-      addCached(key, contents(), null, this::addCores);
+      Address address = new Address(question, Address.WHOLE_WINDOW, core.start(), core.end());
+      addCached(address, contents(), null, this::addCores);
     }
     files.singles.forEach(this::addFringes);
   }
@@ -89,8 +89,8 @@ final class Reuse {
   private void addCores(@Nullable Recording into) {
     for (WindowFiles.Run run : files.runs) {
       addCached(
-          new Key(question, run.set().id, run.from(), run.to()),
-          NAMED_BY_KEY,
+          new Address(question, run.set().id, run.from(), run.to()),
+          NAMED_BY_ADDRESS,
           into,
           recording -> files.filesOf(run).forEach(file -> addFile(file, Span.ALL, recording)));
     }
@@ -112,8 +112,8 @@ final class Reuse {
       pieces.read(segment, times, cost, into);
     } else {
       addCached(
-          new Key(question, id, times.low(), times.high()),
-          NAMED_BY_KEY,
+          new Address(question, id, times.low(), times.high()),
+          NAMED_BY_ADDRESS,
           into,
           recording -> pieces.read(segment, times, cost, recording));
     }
@@ -121,16 +121,20 @@ final class Reuse {
 
   /** Adds a cached result, or else lets {@code read} add the pieces that make it. */
   private void addCached(
-      Key key, long[] contents, @Nullable Recording into, Consumer<@Nullable Recording> read) {
-    ResultCache.Entry entry = cache.find(key, contents);
+      Address address,
+      long[] contents,
+      @Nullable Recording into,
+      Consumer<@Nullable Recording> read) {
+    ResultCache.Entry entry = cache.find(address, contents);
     if (entry != null && entry.partial() != null) {
       pieces.add(new Pieces.Known(entry.partial()), into);
       return;
     }
     // A busy table's window changes every second, which most questions do not come back within.
     boolean record =
-        entry == null && (key.source() != Key.WHOLE_WINDOW || cache.missedBefore(key, contents));
-    read.accept(record ? new Recording(cache, key, contents, scans, into) : into);
+        entry == null
+            && (address.source() != Address.WHOLE_WINDOW || cache.missedBefore(address, contents));
+    read.accept(record ? new Recording(cache, address, contents, scans, into) : into);
   }
 
   private void addFringes(HeldFile file) {

@@ -62,13 +62,11 @@ final class StoreRig {
 
   private record Stored(HeldFile file, RowBatch rows) {}
 
-  /**
-   * The time of the test, which passes only when told to, plus real time to end a scan's slices.
-   */
-  private final class SkippingLoop implements Loop {
+  /** Real time, so that scans outlast their first slice. */
+  private static final class InlineLoop implements Loop {
     @Override
     public long nanos() {
-      return Clock.SYSTEM.nanos() + skippedNanos;
+      return Clock.SYSTEM.nanos();
     }
 
     @Override
@@ -108,12 +106,12 @@ final class StoreRig {
           List.of("key"),
           new Projection(Granularity.MINUTE, List.of("key"), List.of("amount")),
           new Projection(Granularity.HOUR, List.of("key", "text", "flag"), List.of("amount")));
-  private volatile long skippedNanos;
+  private long passedNanos;
   private long commit;
 
   StoreRig(Random random, long resultBytes) {
     this.random = random;
-    Loop loop = new SkippingLoop();
+    Loop loop = new InlineLoop();
     HeapCopies copies = new HeapCopies(objects);
     segments = new SegmentCache(copies, Runnable::run, loop, ROOMY);
     images = new Images(loop);
@@ -134,10 +132,11 @@ final class StoreRig {
     service.results().export(metrics);
   }
 
+  /** Files age only when the test says so. */
   private final class TestTime implements Clock {
     @Override
     public long nanos() {
-      return skippedNanos;
+      return passedNanos;
     }
 
     @Override
@@ -193,7 +192,7 @@ final class StoreRig {
   }
 
   void pass(Duration time) {
-    skippedNanos += time.toNanos();
+    passedNanos += time.toNanos();
     shelver.promote();
     publish(new TreeMap<>());
   }
