@@ -62,3 +62,9 @@ The aim was 20 ms of CPU for a short seed. The mean over all seeds is 37 ms: 25,
 virtual seconds on average, took 936 s of user CPU with warm-up, on a busy 32-core machine. An early
 profile was flat, with no entry of the product above 12%, so longer runs were kept. CI's 2,000 seeds
 took 9 s on that machine, and 76 s on two of its cores, also busy.
+
+## How many seeds have run
+
+After the last fix above, seeds 0 to 52,999 passed: the first 25,000 at e2b7d8a, and the rest at
+272a393. The run of 1,000,000 has not been made, because no machines could be had for it. At 37 ms
+a seed it needs about 11 core-hours. Two JVMs gave the same fingerprint for 300 seeds.
