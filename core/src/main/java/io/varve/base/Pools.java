@@ -1,16 +1,29 @@
 package io.varve.base;
 
+import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 
 /** Thread pools whose threads have names, and don't keep a process alive. */
 public final class Pools {
   public static final int CORES = Runtime.getRuntime().availableProcessors();
 
+  private static final Duration PROMPT_SLICE = Duration.ofMillis(1);
+
   private Pools() {}
 
   public static ExecutorService fixed(String name, int threads) {
+    return Executors.newFixedThreadPool(Math.max(1, threads), named(name));
+  }
+
+  /** A pool for work that a query is waiting for. See {@link TimeSlices}. */
+  public static ExecutorService prompt(String name, int threads) {
     return Executors.newFixedThreadPool(
-        Math.max(1, threads), Thread.ofPlatform().name(name + "-", 0).daemon().factory());
+        Math.max(1, threads), TimeSlices.of(PROMPT_SLICE, named(name)));
+  }
+
+  private static ThreadFactory named(String name) {
+    return Thread.ofPlatform().name(name + "-", 0).daemon().factory();
   }
 }

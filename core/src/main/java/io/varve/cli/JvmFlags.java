@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** How a node's JVM is sized and tuned. */
-record JvmFlags(Role role, long heapMebibytes, int cores) {
+record JvmFlags(Role role, long heapMebibytes, int cores, boolean crowded) {
   private static final String EXTRA_OPTIONS = "VARVE_JAVA_OPTS";
 
   /** The rest is left to the page cache, from which stores serve. */
@@ -49,7 +49,11 @@ record JvmFlags(Role role, long heapMebibytes, int cores) {
     long heap = machine.mebibytes() * share.percent() / 100 / count;
     // Thread pools follow the cores that a JVM sees, so a crowd of JVMs must each see few.
     int cores = Math.min(machine.cores(), Math.max(2, 2 * machine.cores() / count));
-    return new JvmFlags(role, Math.clamp(heap, share.minMebibytes(), share.maxMebibytes()), cores);
+    return new JvmFlags(
+        role,
+        Math.clamp(heap, share.minMebibytes(), share.maxMebibytes()),
+        cores,
+        count > machine.cores() / 2 + 4);
   }
 
   /** For a node with a machine to itself. */
@@ -57,7 +61,7 @@ record JvmFlags(Role role, long heapMebibytes, int cores) {
     Share share = Share.of(role);
     long heap = machine.mebibytes() * ALONE_PERCENT / 100;
     long cap = share.maxMebibytes() * ALONE_CAP_FACTOR;
-    return new JvmFlags(role, Math.clamp(heap, share.minMebibytes(), cap), machine.cores());
+    return new JvmFlags(role, Math.clamp(heap, share.minMebibytes(), cap), machine.cores(), false);
   }
 
   /** The user's own options come last, so they win. In them, {@code %n} is the node's name. */
@@ -87,6 +91,10 @@ record JvmFlags(Role role, long heapMebibytes, int cores) {
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             "-Dio.netty.leakDetection.level=disabled"));
+    if (role == Role.WRITER && crowded) {
+      // Each has little to do, and dozens of optimizing compilers would take minutes to repay.
+      options.add("-XX:TieredStopAtLevel=1");
+    }
     options.addAll(extra);
     return options;
   }

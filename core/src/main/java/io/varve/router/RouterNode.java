@@ -15,7 +15,7 @@ import java.util.random.RandomGenerator;
 /** A router process. */
 public final class RouterNode implements RoleNode {
   private final ThreadLoop loop = new ThreadLoop("router");
-  private final ExecutorService mergers = Pools.fixed("merge", Pools.CORES / 2);
+  private final ExecutorService mergers = Pools.prompt("merge", Pools.CORES / 2);
   private final MetaClient meta;
   private final Scatter queries;
 

@@ -21,7 +21,7 @@ public final class StoreNode implements RoleNode {
 
   private final ThreadLoop loop = new ThreadLoop("store");
   private final ExecutorService loaders = Pools.fixed("load", LOADERS);
-  private final ExecutorService quickScans = Pools.fixed("scan", Math.max(2, Pools.CORES / 8));
+  private final ExecutorService quickScans = Pools.prompt("scan", Math.max(2, Pools.CORES / 8));
   private final ExecutorService longScans;
   private final DiskCopies copies;
   private final Store store;
@@ -30,7 +30,7 @@ public final class StoreNode implements RoleNode {
   private StoreNode(NodeContext node) {
     NodeConfig config = node.config();
     int lanes = (int) config.setting("store.lanes", Math.max(1, Pools.CORES / 4));
-    longScans = Pools.fixed("long-scan", lanes);
+    longScans = Pools.prompt("long-scan", lanes);
     copies = new DiskCopies(node.objects(), config.dataDir().resolve("segments"));
     long heap = Runtime.getRuntime().maxMemory();
     long disk = config.dataDir().toFile().getTotalSpace();

@@ -19,10 +19,13 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.varve.base.ErrorCode;
+import io.varve.base.TimeSlices;
 import io.varve.base.VarveException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -41,6 +44,9 @@ public final class Transport implements AutoCloseable {
 
   private static final int KEEP_ALIVE_SECONDS = 5;
 
+  /** Enough for most queries, and short enough to go before whatever else is running. */
+  public static final Duration QUICK_SLICE = Duration.ofNanos(500_000);
+
   private final EventLoopGroup quickGroup;
   private final EventLoopGroup bulkGroup;
   private final List<EventLoop> quick;
@@ -48,8 +54,8 @@ public final class Transport implements AutoCloseable {
 
   /** Threads start when they are first needed. */
   public Transport(int threads) {
-    quickGroup = group("io", threads);
-    bulkGroup = group("io-bulk", Math.ceilDiv(threads, 3));
+    quickGroup = group(TimeSlices.of(QUICK_SLICE, new DefaultThreadFactory("io", true)), threads);
+    bulkGroup = group(new DefaultThreadFactory("io-bulk", true), Math.ceilDiv(threads, 3));
     quick = loopsOf(quickGroup);
     bulk = loopsOf(bulkGroup);
   }
@@ -123,11 +129,9 @@ public final class Transport implements AutoCloseable {
     };
   }
 
-  private static EventLoopGroup group(String name, int threads) {
+  private static EventLoopGroup group(ThreadFactory factory, int threads) {
     return new MultiThreadIoEventLoopGroup(
-        threads,
-        new DefaultThreadFactory(name, true),
-        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        threads, factory, EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   private static List<EventLoop> loopsOf(EventLoopGroup group) {

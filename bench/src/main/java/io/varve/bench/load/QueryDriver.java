@@ -7,8 +7,10 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.varve.base.Mappers;
+import io.varve.base.TimeSlices;
 import io.varve.bench.check.Ledger;
 import io.varve.bench.rig.Processes;
+import io.varve.transport.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -38,7 +40,7 @@ public final class QueryDriver implements AutoCloseable {
     group =
         new MultiThreadIoEventLoopGroup(
             threads,
-            new DefaultThreadFactory("queries", true),
+            TimeSlices.of(Transport.QUICK_SLICE, new DefaultThreadFactory("queries", true)),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     recorder = Executors.newFixedThreadPool(threads, new DefaultThreadFactory("answers", true));
     var shared =
