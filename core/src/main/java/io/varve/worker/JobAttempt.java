@@ -8,7 +8,6 @@ import io.varve.timeline.Job;
 import io.varve.timeline.Node;
 import io.varve.timeline.Outcome;
 import io.varve.timeline.StoredSegment;
-import io.varve.timeline.Timeline;
 import io.varve.worker.Pieces.Piece;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -34,7 +33,10 @@ final class JobAttempt {
   /** A helper downloads one piece while it rewrites another. */
   private static final int PIECES_PER_HELPER = 2;
 
-  private record Call(Node helper, CompletableFuture<List<StoredSegment>> output) {}
+  /** Once idle, this worker waits for helpers so many times as long as its own work took. */
+  private static final int PATIENCE = 2;
+
+  private static final Duration LEAST_PATIENCE = Duration.ofSeconds(2);
 
   private final WorkerContext context;
   private final JobScheduler.Peers peers;
@@ -45,8 +47,9 @@ final class JobAttempt {
 
   // Touched on the loop alone.
   private final Deque<Piece> waiting = new ArrayDeque<>();
-  private final List<Call> calls = new ArrayList<>();
+  private final List<CompletableFuture<?>> calls = new ArrayList<>();
   private final List<CompletableFuture<?>> warming = new ArrayList<>();
+  private boolean idle;
   private long nextPart;
   private int stagedParts;
   private long inputRows;
@@ -66,18 +69,8 @@ final class JobAttempt {
     lastReport = context.loop().nanos();
   }
 
-  /** Stops if the lock has ended, and gives up on helpers that have lost their sessions. */
-  void onTimeline(Timeline timeline) {
-    if (lock <= timeline.commit() && timeline.lock(lock) == null) {
-      work.cancel();
-    }
-    calls.removeIf(call -> call.output().isDone());
-    for (Call call : List.copyOf(calls)) {
-      if (timeline.node(call.helper().session()) == null) {
-        call.output()
-            .completeExceptionally(new VarveException(ErrorCode.UNAVAILABLE, "Its session ended"));
-      }
-    }
+  void cancel() {
+    work.cancel();
   }
 
   /** Ends when the catalog has recorded this attempt's success or failure. */
@@ -117,7 +110,10 @@ final class JobAttempt {
     inputRows = pieces.rows();
     waiting.addAll(
         pieces.cut(context.capacity().waveRows(), source.divisible() ? helpers.size() + 1 : 0));
-    List<CompletableFuture<?>> strands = new ArrayList<>(List.of(workHere()));
+    long start = context.loop().nanos();
+    CompletableFuture<?> own =
+        workHere().whenCompleteAsync((_, _) -> limitWait(start), context.loop());
+    List<CompletableFuture<?>> strands = new ArrayList<>(List.of(own));
     for (int round = 0; round < PIECES_PER_HELPER; round++) {
       helpers.forEach(helper -> strands.add(workAt(helper)));
     }
@@ -139,15 +135,14 @@ final class JobAttempt {
 
   /** A helper that fails is asked no more. If the fault is the job's own, it recurs here. */
   private CompletableFuture<Void> workAt(Node helper) {
-    Piece piece = waiting.poll();
+    Piece piece = idle ? null : waiting.poll();
     if (piece == null) {
       return CompletableFuture.completedFuture(null);
     }
     var request = new WorkerApi.Piece(lock, job.spec(), piece.buckets(), piece.slots());
-    Call call = new Call(helper, peers.rewrite(helper, request).copy());
+    CompletableFuture<List<StoredSegment>> call = peers.rewrite(helper, request).copy();
     calls.add(call);
-    return call.output()
-        .thenCompose(sink::take)
+    return call.thenCompose(sink::take)
         .handleAsync(
             (_, failure) -> {
               if (failure != null) {
@@ -159,6 +154,19 @@ final class JobAttempt {
             },
             context.loop())
         .thenCompose(done -> done ? workAt(helper) : CompletableFuture.completedFuture(null));
+  }
+
+  /** This worker took the largest piece, so a helper that needs far longer is stuck or cut off. */
+  private void limitWait(long start) {
+    idle = true;
+    Duration patience = LEAST_PATIENCE.plusNanos(PATIENCE * (context.loop().nanos() - start));
+    var silence =
+        new VarveException(ErrorCode.TIMEOUT, "No answer in " + patience.toSeconds() + " s");
+    context
+        .loop()
+        .schedule(
+            patience,
+            () -> List.copyOf(calls).forEach(call -> call.completeExceptionally(silence)));
   }
 
   private void stopIfFailed(boolean failed) {

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -56,17 +57,21 @@ public final class JobScheduler {
 
   public void onTimeline(Timeline next) {
     timeline = next;
-    attemptsByLock.values().forEach(attempt -> attempt.onTimeline(next));
-    helpByLock
-        .entrySet()
-        .removeIf(help -> {
-          boolean ended = help.getKey() <= next.commit() && next.lock(help.getKey()) == null;
-          if (ended) {
-            help.getValue().cancel();
-          }
-          return ended;
-        });
+    attemptsByLock.forEach((lock, attempt) -> {
+      if (hasEnded(lock)) {
+        attempt.cancel();
+      }
+    });
+    for (long lock : List.copyOf(helpByLock.keySet())) {
+      if (hasEnded(lock)) {
+        Objects.requireNonNull(helpByLock.remove(lock)).cancel();
+      }
+    }
     claimWhatIsFree();
+  }
+
+  private boolean hasEnded(long lock) {
+    return lock <= timeline.commit() && timeline.lock(lock) == null;
   }
 
   /** Rewrites a piece of another worker's job. Any thread may call it. */

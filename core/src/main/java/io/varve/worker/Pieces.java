@@ -7,7 +7,10 @@ import io.varve.segment.SegmentSummary;
 import io.varve.timeline.Entry;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -38,7 +41,10 @@ final class Pieces {
     return input.stream().mapToLong(Run::rowsOf).sum();
   }
 
-  /** Pieces for so many workers, or for one reader that needs whole buckets if there are none. */
+  /**
+   * Pieces for so many workers, the largest first if they are several. With 0, whole buckets for a
+   * reader that can't divide them.
+   */
   List<Piece> cut(long waveRows, int workers) {
     long smallest = Math.ceilDiv(waveRows, SMALLEST_PIECES_PER_WAVE);
     long target =
@@ -52,6 +58,12 @@ final class Pieces {
       for (long slots : divisible ? divide(wave.getFirst(), target) : List.of(Slots.ALL)) {
         pieces.add(new Piece(buckets, slots));
       }
+    }
+    if (workers > 1) {
+      Map<Piece, Long> sizes = new HashMap<>();
+      pieces.forEach(
+          piece -> sizes.put(piece, inputOf(piece).stream().mapToLong(Run::rowsOf).sum()));
+      pieces.sort(Comparator.comparingLong(piece -> -sizes.getOrDefault(piece, 0L)));
     }
     return pieces;
   }
