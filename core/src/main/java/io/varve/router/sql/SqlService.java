@@ -83,12 +83,13 @@ final class SqlService {
 
   private CompletableFuture<Timeline> snapshot(QueryOptions options) {
     Timeline serving = runner.serving();
-    if (serving != null && suffices(serving, options)) {
+    if (serving != null && suffices(serving, options) && !runner.stale()) {
       return CompletableFuture.completedFuture(serving);
     }
     CompletableFuture<Timeline> arrival =
         feed.await(options.minCommit(), options.timeout())
-            .thenCompose(timeline -> runner.observe(timeline.commit()).thenApply(_ -> timeline));
+            .thenCompose(timeline ->
+                runner.observe(options.minCommit()).thenApply(_ -> servedOr(timeline, options)));
     var _ =
         options
             .cancellation()
@@ -96,6 +97,12 @@ final class SqlService {
                 arrival.completeExceptionally(
                     new VarveException(ErrorCode.CANCELLED, "The query was cancelled")));
     return arrival;
+  }
+
+  /** A restarted router's first timeline is the one that it saved, which may lack a table. */
+  private Timeline servedOr(Timeline first, QueryOptions options) {
+    Timeline serving = runner.serving();
+    return serving != null && suffices(serving, options) ? serving : first;
   }
 
   private CompletableFuture<SqlResult> planAndRun(Execution execution, Timeline timeline) {
