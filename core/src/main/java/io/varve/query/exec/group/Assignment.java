@@ -70,8 +70,8 @@ final class Assignment {
     int lookups = expanded ? count : runs;
     int[] out = expanded ? groupOfRow : groupOfRun;
     if (direct != null
-        && lookups >= MIN_DIRECT_LOOKUPS
-        && direct.prepare(words, firstVarying, count)) {
+        && (lookups >= MIN_DIRECT_LOOKUPS || !table.isHashed())
+        && direct.prepare(table, words, firstVarying, count)) {
       direct.number(table, words, looked, lookups, out);
     } else {
       table.number(words, looked, lookups, out);

@@ -4,7 +4,7 @@ import io.varve.query.exec.kernel.Scratch;
 import java.util.Arrays;
 
 /**
- * A shortcut in front of a {@link GroupTable}, for tuples that differ in only a few low bits, as
+ * Stands in for a {@link GroupTable}'s hashing while its tuples differ in only a few low bits, as
  * nearby ids and the ids of strings do. Those bits, joined, index an array of group numbers.
  */
 final class DirectIndex {
@@ -14,94 +14,116 @@ final class DirectIndex {
   private static final int ENTRIES_PER_ROW = 8;
 
   private final long[] indexes;
-  private final int[] missedAt;
-  private final int[] missedRows;
-  private final int[] missedGroups;
 
   /** For each word: its first value, and how many low bits have ever differed from that. */
   private final long[] firsts;
 
   private final int[] widths;
 
-  /** A group's number plus one, or 0 if it has not been looked up. */
+  /** A group's number plus one, or 0 if there is no such group. */
   private int[] groups = {};
 
   private int bits;
-  private boolean stale = true;
   private long rowsSeen;
+
+  // How many of the table's tuples the widths allow for, and how many the array holds.
+  private int measured;
+  private int indexed;
 
   DirectIndex(int words, Scratch scratch) {
     indexes = scratch.cells().values;
-    missedAt = scratch.ints();
-    missedRows = scratch.ints();
-    missedGroups = scratch.ints();
     firsts = new long[words];
     widths = new int[words];
   }
 
-  /** Computes each row's index, unless the tuples differ too much. Returns whether it did. */
-  boolean prepare(long[][] words, int firstVarying, int rows) {
+  /** Gets ready for a batch, unless the tuples differ too much. Returns whether it did. */
+  boolean prepare(GroupTable table, long[][] words, int firstVarying, int rows) {
     if (bits > MAX_BITS) {
       return false;
     }
-    for (int position = firstVarying; position < words.length; position++) {
+    for (int position = 0; position < words.length; position++) {
       if (rowsSeen == 0 && position > 0) {
         firsts[position] = words[position][0];
       }
-      widen(position, words[position], rows);
+      long differing = position < firstVarying ? 0 : differing(position, words[position], rows);
+      for (int tuple = measured; tuple < table.size(); tuple++) {
+        differing |= table.word(tuple, position) ^ firsts[position];
+      }
+      widen(position, Long.SIZE - Long.numberOfLeadingZeros(differing));
     }
+    measured = table.size();
     rowsSeen += rows;
     if (bits > MAX_BITS || 1L << bits > rowsSeen * ENTRIES_PER_ROW) {
       return false;
     }
-    if (stale) {
-      groups = new int[1 << bits];
-      stale = false;
-    }
-    Arrays.fill(indexes, 0, rows, 0);
-    for (int position = firstVarying; position < words.length; position++) {
-      append(words[position], widths[position], rows);
-    }
+    catchUp(table);
     return true;
   }
 
-  private void widen(int position, long[] column, int rows) {
+  private long differing(int position, long[] column, int rows) {
     long first = firsts[position];
     long differing = 0;
     for (int row = 0; row < rows; row++) {
       differing |= column[row] ^ first;
     }
-    int width = Long.SIZE - Long.numberOfLeadingZeros(differing);
+    return differing;
+  }
+
+  private void widen(int position, int width) {
     if (width > widths[position]) {
       bits += width - widths[position];
       widths[position] = width;
-      stale = true;
     }
   }
 
-  private void append(long[] column, int width, int rows) {
-    long mask = (1L << width) - 1;
-    for (int row = 0; row < rows; row++) {
-      indexes[row] = indexes[row] << width | (column[row] & mask);
+  private void catchUp(GroupTable table) {
+    if (groups.length != 1 << bits) {
+      groups = new int[1 << bits];
+      indexed = 0;
+    }
+    for (; indexed < table.size(); indexed++) {
+      long index = 0;
+      for (int position = 0; position < widths.length; position++) {
+        index = index << widths[position] | (table.word(indexed, position) & maskOf(position));
+      }
+      groups[(int) index] = indexed + 1;
     }
   }
 
-  /** As {@link GroupTable#number}, for the rows last prepared. */
+  private long maskOf(int position) {
+    return (1L << widths[position]) - 1;
+  }
+
+  /** As {@link GroupTable#number}, for ascending rows of the batch last prepared. */
   void number(GroupTable table, long[][] words, int[] rows, int count, int[] out) {
-    int missed = 0;
+    int last = words.length - 1;
+    long[] source = widths[last] == bits ? words[last] : joined(words, rows[count - 1] + 1);
+    int[] known = groups;
+    int mask = known.length - 1;
     for (int i = 0; i < count; i++) {
-      int group = groups[(int) indexes[rows[i]]] - 1;
+      int row = rows[i];
+      int index = (int) source[row] & mask;
+      int group = known[index] - 1;
+      if (group < 0) {
+        group = table.append(words, row);
+        known[index] = group + 1;
+      }
       out[i] = group;
-      missedAt[missed] = i;
-      missed += group >>> 31;
     }
-    for (int i = 0; i < missed; i++) {
-      missedRows[i] = rows[missedAt[i]];
+    measured = table.size();
+    indexed = measured;
+  }
+
+  private long[] joined(long[][] words, int rows) {
+    Arrays.fill(indexes, 0, rows, 0);
+    for (int position = 0; position < words.length; position++) {
+      long[] column = words[position];
+      int width = widths[position];
+      long mask = maskOf(position);
+      for (int row = 0; width > 0 && row < rows; row++) {
+        indexes[row] = indexes[row] << width | (column[row] & mask);
+      }
     }
-    table.number(words, missedRows, missed, missedGroups);
-    for (int i = 0; i < missed; i++) {
-      out[missedAt[i]] = missedGroups[i];
-      groups[(int) indexes[missedRows[i]]] = missedGroups[i] + 1;
-    }
+    return indexes;
   }
 }

@@ -109,16 +109,15 @@ final class GroupKeys {
   }
 
   /** Adds the groups that another scan wrote, and returns our number for each. */
-  int[] merge(ByteBuf in, int[] stringIds) {
+  int[] merge(ByteBuf in, int[] stringIds, Assignment assignment) {
     int[] groups = new int[in.readIntLE()];
-    int[] numbers = new int[Math.min(groups.length, Cells.CAPACITY)];
     for (int from = 0; from < groups.length; from += Cells.CAPACITY) {
       int count = Math.min(groups.length - from, Cells.CAPACITY);
       for (int row = 0; row < count; row++) {
         readTuple(in, stringIds, row);
       }
-      table.number(buffers, Assignment.EVERY_ROW, count, numbers);
-      System.arraycopy(numbers, 0, groups, from, count);
+      assignment.assign(table, buffers, 0, count);
+      System.arraycopy(assignment.groupOfRow(), 0, groups, from, count);
     }
     return keys.isEmpty() ? new int[] {0} : groups;
   }

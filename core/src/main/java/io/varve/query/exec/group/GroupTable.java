@@ -2,7 +2,10 @@ package io.varve.query.exec.group;
 
 import java.util.Arrays;
 
-/** Numbers tuples of longs from 0, in order of first sight. Open addressing, at most half full. */
+/**
+ * Numbers tuples of longs from 0, in order of first sight. Its hash table has open addressing, is at
+ * most half full, and is brought up to date only when {@link #number} needs it.
+ */
 final class GroupTable {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
   private static final int FIRST_CAPACITY = 64;
@@ -14,9 +17,11 @@ final class GroupTable {
   private long[] tuples;
 
   /** A tuple's number plus one, or 0 where free. */
-  private int[] slots = new int[2 * FIRST_CAPACITY];
+  private int[] slots = {};
 
-  private int shift = Long.numberOfLeadingZeros(slots.length - 1);
+  private int shift;
+  private int capacity = FIRST_CAPACITY;
+  private int hashed;
   private int size;
 
   GroupTable(int width) {
@@ -29,7 +34,12 @@ final class GroupTable {
   }
 
   int capacity() {
-    return slots.length / 2;
+    return capacity;
+  }
+
+  /** Whether {@link #number} can start without hashing the tuples that were appended. */
+  boolean isHashed() {
+    return hashed == size;
   }
 
   long word(int tuple, int position) {
@@ -42,6 +52,7 @@ final class GroupTable {
 
   /** Finds or adds the tuple at each of {@code rows} in {@code words}, a column for each word. */
   void number(long[][] words, int[] rows, int count, int[] out) {
+    hashAppended();
     if (width == 2) {
       numberPairs(words, rows, count, out);
       return;
@@ -92,30 +103,42 @@ final class GroupTable {
   }
 
   private int add(int slot, long[][] words, int row) {
+    int tuple = append(words, row);
+    slots[slot] = ++hashed;
+    if (slots.length < 2L * capacity) {
+      hashAppended();
+    }
+    return tuple;
+  }
+
+  /** Adds a tuple that the caller knows to be new, without hashing it. */
+  int append(long[][] words, int row) {
     for (int position = 0; position < width; position++) {
       tuples[size * width + position] = words[position][row];
     }
-    slots[slot] = ++size;
-    if (size == capacity()) {
-      grow();
+    if (++size == capacity) {
+      capacity = Math.multiplyExact(capacity, size < FAST_GROWTH_BELOW ? 4 : 2);
+      tuples = Arrays.copyOf(tuples, Math.multiplyExact(width, capacity));
     }
     return size - 1;
   }
 
-  private void grow() {
-    slots = new int[Math.multiplyExact(slots.length, size < FAST_GROWTH_BELOW ? 4 : 2)];
-    shift = Long.numberOfLeadingZeros(slots.length - 1);
-    tuples = Arrays.copyOf(tuples, Math.multiplyExact(width, capacity()));
-    for (int tuple = 0; tuple < size; tuple++) {
+  private void hashAppended() {
+    if (slots.length < 2L * capacity) {
+      slots = new int[Math.multiplyExact(2, capacity)];
+      shift = Long.numberOfLeadingZeros(slots.length - 1);
+      hashed = 0;
+    }
+    for (; hashed < size; hashed++) {
       long hash = 0;
       for (int position = 0; position < width; position++) {
-        hash = mix(hash, word(tuple, position));
+        hash = mix(hash, word(hashed, position));
       }
       int slot = (int) (hash >>> shift);
       while (slots[slot] != 0) {
         slot = (slot + 1) & (slots.length - 1);
       }
-      slots[slot] = tuple + 1;
+      slots[slot] = hashed + 1;
     }
   }
 }

@@ -145,7 +145,7 @@ public final class Grouper {
     for (int i = 0; i < stringIds.length; i++) {
       stringIds[i] = kept.pool().idOf(Wire.readString(in));
     }
-    var renumbering = new Accumulator.Renumbering(keys.merge(in, stringIds), stringIds);
+    var renumbering = new Accumulator.Renumbering(keys.merge(in, stringIds, assignment), stringIds);
     makeRoom();
     for (Accumulator accumulator : accumulators) {
       accumulator.merge(in, renumbering);
