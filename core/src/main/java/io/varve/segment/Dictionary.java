@@ -13,6 +13,9 @@ public interface Dictionary {
 
   String get(int code);
 
+  /** Adds a string to a list, with no object for it. */
+  void copyTo(int code, Utf8List out);
+
   /** The string's code, or -1. */
   int codeOf(String value);
 }

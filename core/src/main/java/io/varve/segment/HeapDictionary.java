@@ -1,11 +1,13 @@
 package io.varve.segment;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A dictionary in an array. Its index is built by the first look-up, since most get none. */
+/** A dictionary in an array. Its index and its bytes are built on first use, since most get none. */
 final class HeapDictionary implements Dictionary {
   private final String[] values;
   private volatile @Nullable DictionaryBuilder index;
+  private volatile @Nullable Utf8List utf8;
 
   HeapDictionary(String[] values) {
     this.values = values;
@@ -19,6 +21,17 @@ final class HeapDictionary implements Dictionary {
   @Override
   public String get(int code) {
     return values[code];
+  }
+
+  @Override
+  public void copyTo(int code, Utf8List out) {
+    Utf8List built = utf8;
+    if (built == null) {
+      built = new Utf8List();
+      Arrays.stream(values).forEach(built::add);
+      utf8 = built;
+    }
+    out.add(built, code);
   }
 
   @Override

@@ -34,6 +34,11 @@ final class SharedDictionary implements Dictionary {
   }
 
   @Override
+  public void copyTo(int code, Utf8List out) {
+    lookup.copyTo(code, out);
+  }
+
+  @Override
   public int codeOf(String value) {
     return lookup.codeOf(value);
   }

@@ -104,6 +104,11 @@ final class StoredDictionary implements Dictionary {
   }
 
   @Override
+  public void copyTo(int code, Utf8List out) {
+    out.add(file, start(code), start(code + 1) - start(code));
+  }
+
+  @Override
   public int codeOf(String value) {
     long index = (offset + (size + 1L) * Integer.BYTES) * Byte.SIZE;
     int width = Bits.needed(size);

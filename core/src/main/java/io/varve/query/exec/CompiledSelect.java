@@ -31,6 +31,7 @@ public final class CompiledSelect {
   private final FunctionLibrary functions;
   private final ReadPlan fast;
   private final ReadPlan plain;
+  private final boolean choosesGroupsByStrings;
   private final int[] groupColumns;
   private final int[] paramsBesidesWindow;
 
@@ -39,6 +40,7 @@ public final class CompiledSelect {
     this.functions = functions;
     fast = new ReadPlan(select, width, true);
     plain = new ReadPlan(select, width, false);
+    choosesGroupsByStrings = choosesByStrings(select);
     List<Expr> results = new ArrayList<>(select.outputs());
     select.order().stream().map(SortKey::expr).forEach(results::add);
     if (select.having() != null) {
@@ -157,6 +159,20 @@ public final class CompiledSelect {
 
   ReadPlan readPlan(boolean fastPaths) {
     return fastPaths ? fast : plain;
+  }
+
+  /** Whether HAVING or the first sort key reads a string, so that every group's are needed. */
+  boolean choosesGroupsByStrings() {
+    return choosesGroupsByStrings;
+  }
+
+  private static boolean choosesByStrings(Select select) {
+    List<Expr> deciding = new ArrayList<>();
+    select.order().stream().limit(1).map(SortKey::expr).forEach(deciding::add);
+    if (select.having() != null) {
+      deciding.add(select.having());
+    }
+    return Exprs.columns(deciding).containsValue(ColumnType.STRING);
   }
 
   /** The keys and aggregates that HAVING, the outputs and ORDER BY read, in ascending order. */

@@ -61,13 +61,18 @@ public record Limits(
     return new Limits(deadlineNanos, maxBytes, maxGroups, maxRows, cancelled, false, clock);
   }
 
-  void check(long bytes, int groups, long rows) {
+  /** Fails if the query is cancelled or out of time. */
+  void checkWanted() {
     if (cancelled.getAsBoolean()) {
       throw new VarveException(ErrorCode.CANCELLED, "The query was cancelled");
     }
     if (deadlineNanos != NO_DEADLINE && clock.nanos() - deadlineNanos > 0) {
       throw new VarveException(ErrorCode.TIMEOUT, "The query ran past its timeout");
     }
+  }
+
+  void check(long bytes, int groups, long rows) {
+    checkWanted();
     if (groups > maxGroups) {
       throw tooLarge(
           "The query has more than " + maxGroups + " groups: narrow its filter, or group by less");

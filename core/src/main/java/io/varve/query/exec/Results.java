@@ -33,7 +33,7 @@ final class Results implements RowSink {
     this.workspace = workspace;
     this.limits = limits;
     this.sink = sink;
-    rows = new RowCollector(stage.select(), workspace, limits.fastPaths());
+    rows = new RowCollector(stage.select(), workspace, limits.fastPaths(), limits::checkWanted);
   }
 
   private Grouper groups() {
@@ -46,7 +46,7 @@ final class Results implements RowSink {
   @Override
   public IntConsumer feed(Reading reading, Batch batch) {
     return stage.select().grouped()
-        ? groups().feed(batch.kernels(), reading.aggregates())
+        ? groups().feed(batch.kernels(), reading.aggregates(), reading.keptKeys())
         : rows.feed(batch);
   }
 
@@ -95,11 +95,21 @@ final class Results implements RowSink {
       return;
     }
     Batch batch = new Batch(workspace, stage.groupColumns(), stage.select().having());
-    IntConsumer collector = rows.feed(batch);
+    IntConsumer decode =
+        count -> {
+          for (int column : stage.groupColumns()) {
+            closing.decode(column, count, batch.column(column));
+          }
+        };
+    boolean late = limits.fastPaths() && !stage.choosesGroupsByStrings();
+    IntConsumer collector = late ? rows.feed(batch, decode) : rows.feed(batch);
     for (int from = 0; from < closing.groups() && !rows.full(); from += Cells.CAPACITY) {
       int count = Math.min(Cells.CAPACITY, closing.groups() - from);
       for (int column : stage.groupColumns()) {
         closing.load(column, from, count, batch.column(column));
+      }
+      if (!late) {
+        decode.accept(count);
       }
       collector.accept(batch.filter(count));
       checkLimits();

@@ -1,5 +1,7 @@
 package io.varve.query.exec;
 
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import static io.varve.query.exec.Plans.KEY;
 import static io.varve.query.exec.Plans.TEXT;
 import static io.varve.query.exec.Plans.compile;
@@ -105,5 +107,20 @@ class RowsAndLimitsTest {
     assertFails(distinct, limits(100_000, 1, 1), ErrorCode.TOO_LARGE, "100000 bytes");
     assertFails(byKey, Limits.within(Duration.ofSeconds(-1)), ErrorCode.TIMEOUT, "timeout");
     assertFails(byKey, Limits.NONE.cancelledBy(() -> true), ErrorCode.CANCELLED, "cancelled");
+  }
+
+  @Test
+  void aCancelledQueryStopsInTheMiddleOfItsSort() {
+    Select sorted = Plans.page(rows(null, Plans.AMOUNT), List.of(SortKey.of(Plans.AMOUNT, false)), 0, Long.MAX_VALUE);
+    AtomicInteger checksLeft = new AtomicInteger(Integer.MAX_VALUE);
+    Limits limits = Limits.NONE.cancelledBy(() -> checksLeft.decrementAndGet() < 0);
+    Scan scan = Plans.compile(sorted).open(Params.NONE, limits);
+    scan.add(SampleRows.random(new Random(1), 50_000, 0));
+
+    checksLeft.set(3);
+
+    assertThatThrownBy(scan::finish)
+        .hasMessageContaining("cancelled")
+        .hasStackTraceContaining("mergeSort");
   }
 }

@@ -1,5 +1,6 @@
 package io.varve.query.exec.group;
 
+import io.varve.query.exec.kernel.KeyStrings;
 import io.netty.buffer.ByteBuf;
 import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.KeptStrings;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** An exact DISTINCT aggregate: it passes on each pair of group and value the first time only. */
 final class Distinct implements Accumulator {
   private final Accumulator inner;
-  private final @Nullable KeptStrings strings;
+  private final @Nullable KeptStrings<KeyStrings> strings;
   private final GroupTable pairs = new GroupTable(2);
   private final long[] pairGroups;
   private final long[] pairValues;
@@ -17,7 +18,7 @@ final class Distinct implements Accumulator {
   private final Assignment fresh;
 
   /** {@code strings} keeps the values if they are strings. */
-  Distinct(Accumulator inner, @Nullable KeptStrings strings, Scratch scratch) {
+  Distinct(Accumulator inner, @Nullable KeptStrings<KeyStrings> strings, Scratch scratch) {
     this.inner = inner;
     this.strings = strings;
     pairGroups = scratch.cells().values;

@@ -1,5 +1,6 @@
 package io.varve.query.exec.group;
 
+import io.varve.query.exec.kernel.KeyStrings;
 import io.netty.buffer.ByteBuf;
 import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.KeptStrings;
@@ -19,12 +20,12 @@ final class GroupKeys {
 
   private final List<Expr> keys;
   private final Workspace workspace;
-  private final KeptStrings kept;
+  private final KeptStrings<KeyStrings> kept;
   private final GroupTable table;
   private final long[][] words;
   private final long[][] buffers;
 
-  GroupKeys(List<Expr> keys, Workspace workspace, KeptStrings kept) {
+  GroupKeys(List<Expr> keys, Workspace workspace, KeptStrings<KeyStrings> kept) {
     this.keys = keys;
     this.workspace = workspace;
     this.kept = kept;
@@ -51,7 +52,7 @@ final class GroupKeys {
     return keys.get(key).type() == ColumnType.STRING;
   }
 
-  void assign(List<Kernel> kernels, int rows, Assignment assignment) {
+  void assign(List<Kernel> kernels, long keptKeys, int rows, Assignment assignment) {
     if (keys.isEmpty()) {
       assignment.assignAll(rows);
       return;
@@ -61,7 +62,7 @@ final class GroupKeys {
     for (int key = 0; key < keys.size(); key++) {
       Cells cells = kernels.get(key).evaluate(rows, null);
       words[key + 1] = cells.values;
-      if (isString(key)) {
+      if (isString(key) && (keptKeys >>> key & 1) == 0) {
         kept.keep(cells.values, cells.nulls, rows, buffers[key + 1], 0);
         words[key + 1] = buffers[key + 1];
       }
@@ -88,14 +89,23 @@ final class GroupKeys {
 
   /** Puts one key of {@code count} groups at the start of {@code out}, whose nulls are unset. */
   void load(int key, int from, int count, Cells out) {
-    boolean text = isString(key);
     for (int i = 0; i < count; i++) {
       boolean missing = isNull(table.word(from + i, 0), key);
       if (missing || out.nulls != null) {
         out.writableNulls(i)[i] = missing;
       }
-      long value = table.word(from + i, key + 1);
-      out.values[i] = text && !missing ? workspace.strings().idOf(kept.pool().text(value)) : value;
+      out.values[i] = table.word(from + i, key + 1);
+    }
+  }
+
+  void decode(int key, int count, Cells cells) {
+    if (!isString(key)) {
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      if (!cells.isNull(i)) {
+        cells.values[i] = workspace.strings().idOf(kept.pool().text(cells.values[i]));
+      }
     }
   }
 

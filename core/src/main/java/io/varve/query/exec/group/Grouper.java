@@ -1,5 +1,6 @@
 package io.varve.query.exec.group;
 
+import io.varve.query.exec.kernel.KeyStrings;
 import io.netty.buffer.ByteBuf;
 import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.KeptStrings;
@@ -24,7 +25,7 @@ public final class Grouper {
 
   private final Select select;
   private final Workspace workspace;
-  private final KeptStrings kept;
+  private final KeptStrings<KeyStrings> kept;
   private final GroupKeys keys;
   private final Assignment assignment;
   private final List<Accumulator> accumulators = new ArrayList<>();
@@ -33,7 +34,7 @@ public final class Grouper {
   public Grouper(Select select, Workspace workspace, boolean shortcuts) {
     this.select = select;
     this.workspace = workspace;
-    kept = new KeptStrings(workspace.strings());
+    kept = new KeptStrings<>(workspace.strings(), workspace.keyStrings());
     keys = new GroupKeys(select.groupBy(), workspace, kept);
     Scratch scratch = workspace.scratch();
     assignment =
@@ -83,8 +84,12 @@ public final class Grouper {
     }
   }
 
-  /** Returns what adds a batch of so many rows, from the inputs that {@code kernels} read. */
-  public IntConsumer feed(Kernels kernels, List<AggregateInput> inputs) {
+  /**
+   * Returns what adds a batch of so many rows, from the inputs that {@code kernels} read.
+   *
+   * @param keptKeys a bit for each key whose strings come as ids of the {@link KeyStrings} already
+   */
+  public IntConsumer feed(Kernels kernels, List<AggregateInput> inputs, long keptKeys) {
     List<Kernel> keyKernels = new ArrayList<>();
     for (Expr key : select.groupBy()) {
       keyKernels.add(kernels.buildCanonical(key));
@@ -96,7 +101,7 @@ public final class Grouper {
               select.aggregates().get(i), inputs.get(i), kernels, workspace.scratch()));
     }
     return rows -> {
-      keys.assign(keyKernels, rows, assignment);
+      keys.assign(keyKernels, keptKeys, rows, assignment);
       makeRoom();
       for (int i = 0; i < operands.size(); i++) {
         accumulators.get(i).add(assignment, operands.get(i).evaluate(rows));
@@ -116,7 +121,10 @@ public final class Grouper {
     return bytes;
   }
 
-  /** Puts a column of {@code count} groups in {@code out}. The keys precede the aggregates. */
+  /**
+   * Puts a column of {@code count} groups in {@code out}. The keys precede the aggregates. No kernel
+   * may read it before {@link #decode}.
+   */
   public void load(int column, int from, int count, Cells out) {
     out.nulls = null;
     int aggregate = column - select.groupBy().size();
@@ -127,12 +135,15 @@ public final class Grouper {
     }
   }
 
-  public void write(ByteBuf out) {
-    StringPool strings = kept.pool();
-    out.writeIntLE(strings.size());
-    for (int id = 0; id < strings.size(); id++) {
-      Wire.writeString(out, strings.text(id));
+  /** Turns the strings of a loaded column into those that kernels read. */
+  public void decode(int column, int count, Cells cells) {
+    if (column < select.groupBy().size()) {
+      keys.decode(column, count, cells);
     }
+  }
+
+  public void write(ByteBuf out) {
+    kept.pool().write(out);
     keys.write(out);
     for (Accumulator accumulator : accumulators) {
       accumulator.write(groups(), out);
@@ -141,10 +152,7 @@ public final class Grouper {
 
   /** Adds the groups that another scan of the same stage wrote. */
   public void merge(ByteBuf in) {
-    int[] stringIds = new int[in.readIntLE()];
-    for (int i = 0; i < stringIds.length; i++) {
-      stringIds[i] = kept.pool().idOf(Wire.readString(in));
-    }
+    int[] stringIds = kept.pool().merge(in);
     var renumbering = new Accumulator.Renumbering(keys.merge(in, stringIds, assignment), stringIds);
     makeRoom();
     for (Accumulator accumulator : accumulators) {

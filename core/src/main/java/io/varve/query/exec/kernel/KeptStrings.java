@@ -7,20 +7,21 @@ import org.jspecify.annotations.Nullable;
  * Strings that outlive their batch, such as group keys. They get ids of their own, so that the
  * scan's pool can forget the many strings that only pass through.
  */
-public final class KeptStrings {
+public final class KeptStrings<P extends StringIds> {
   private final StringPool passing;
-  private final StringPool kept = new StringPool();
+  private final P kept;
 
   /** By passing id: the kept id plus one, or 0. */
   private int[] known = {};
 
   private int epoch;
 
-  public KeptStrings(StringPool passing) {
+  public KeptStrings(StringPool passing, P kept) {
+    this.kept = kept;
     this.passing = passing;
   }
 
-  public StringPool pool() {
+  public P pool() {
     return kept;
   }
 

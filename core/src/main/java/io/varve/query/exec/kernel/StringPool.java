@@ -1,5 +1,6 @@
 package io.varve.query.exec.kernel;
 
+import io.varve.segment.Dictionary;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 
@@ -8,8 +9,9 @@ import java.util.Arrays;
  * each hash beside the id, so neither a collision nor growth reads a string, which is seldom in the
  * processor's cache.
  */
-public final class StringPool {
+public final class StringPool implements StringIds {
   private static final int BYTES_PER_ENTRY = 64;
+  private static final int FETCH_AT_ONCE = 32;
   private static final int FIRST_CAPACITY = 16;
   private static final int FAST_GROWTH_BELOW = 1 << 12;
 
@@ -23,6 +25,10 @@ public final class StringPool {
   private long bytes;
   private int epoch;
 
+  /** Hashes are summed here only so that the compiler keeps the early reads. */
+  long unused;
+
+  @Override
   public int idOf(String text) {
     int hash = HashCommon.mix(text.hashCode());
     int mask = table.length - 1;
@@ -40,6 +46,23 @@ public final class StringPool {
       rebuild(Math.multiplyExact(size, size < FAST_GROWTH_BELOW ? 4 : 2));
     }
     return size - 1;
+  }
+
+  @Override
+  public void replaceCodes(Dictionary dictionary, int[] codes, int count) {
+    String[] fetched = new String[Math.min(count, FETCH_AT_ONCE)];
+    for (int from = 0; from < count; from += FETCH_AT_ONCE) {
+      int length = Math.min(count - from, FETCH_AT_ONCE);
+      for (int i = 0; i < length; i++) {
+        fetched[i] = dictionary.get(codes[from + i]);
+      }
+      for (int i = 0; i < length; i++) {
+        unused += fetched[i].hashCode();
+      }
+      for (int i = 0; i < length; i++) {
+        codes[from + i] = idOf(fetched[i]);
+      }
+    }
   }
 
   /** Moves the strings with ids below {@code size} to new arrays. */
@@ -100,7 +123,7 @@ public final class StringPool {
     epoch++;
   }
 
-  /** Whoever remembers things by id must start afresh when this changes. */
+  @Override
   public int epoch() {
     return epoch;
   }

@@ -1,5 +1,6 @@
 package io.varve.query.exec.read;
 
+import io.varve.query.exec.kernel.StringIds;
 import io.varve.query.exec.kernel.Batch;
 import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.Workspace;
@@ -41,8 +42,9 @@ final class Gatherer {
     for (int i = 0; i < inputs.length; i++) {
       Cells cells = batch.column(reading.indexes()[i]);
       int source = reading.sources()[i];
-      inputs[i] =
-          new Input(source, cells, reading.strings()[i] ? new Recoder(source, workspace) : null);
+      StringIds ids = reading.isKept(i) ? workspace.keyStrings() : workspace.strings();
+      Recoder strings = reading.strings()[i] ? new Recoder(source, ids, workspace.scratch()) : null;
+      inputs[i] = new Input(source, cells, strings);
     }
     work = workspace.scratch().cells().values;
     workNulls = workspace.scratch().mask();

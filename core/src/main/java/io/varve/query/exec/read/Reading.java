@@ -1,5 +1,6 @@
 package io.varve.query.exec.read;
 
+import java.util.ArrayList;
 import io.varve.query.exec.group.AggregateInput;
 import io.varve.query.plan.Expr;
 import io.varve.schema.ColumnType;
@@ -14,16 +15,22 @@ import org.jspecify.annotations.Nullable;
  * @param indexes the columns that the kernels read, ascending
  * @param sources the block's column behind each of them
  * @param strings whether each holds strings
+ * @param keys the group keys that may be kept
+ * @param keptKeys a bit for each key that is a column of strings which nothing else reads. They go
+ *     straight from a dictionary to the groups
  */
 public record Reading(
     int[] indexes,
     int[] sources,
     boolean[] strings,
+    List<Expr> keys,
+    long keptKeys,
     @Nullable Expr residual,
     List<AggregateInput> aggregates) {
 
   static Reading of(
       List<Expr> exprs,
+      List<Expr> keys,
       IntUnaryOperator sourceOf,
       @Nullable Expr residual,
       List<AggregateInput> aggregates) {
@@ -35,6 +42,31 @@ public record Reading(
       sources[i] = sourceOf.applyAsInt(indexes[i]);
       strings[i] = columns.get(indexes[i]) == ColumnType.STRING;
     }
-    return new Reading(indexes, sources, strings, residual, aggregates);
+    // The groups would also keep the strings of rows that the residual turns away.
+    long keptKeys = residual == null ? soleReaders(keys, exprs) : 0;
+    return new Reading(indexes, sources, strings, keys, keptKeys, residual, aggregates);
+  }
+
+  private static long soleReaders(List<Expr> keys, List<Expr> exprs) {
+    long sole = 0;
+    for (int key = 0; key < keys.size(); key++) {
+      if (keys.get(key) instanceof Expr.ColumnRef column && column.type() == ColumnType.STRING) {
+        List<Expr> others = new ArrayList<>(exprs);
+        others.remove(column);
+        sole |= Exprs.columns(others).containsKey(column.index()) ? 0 : 1L << key;
+      }
+    }
+    return sole;
+  }
+
+  /** Whether the column at this place in {@link #indexes} is one of the {@link #keptKeys}. */
+  boolean isKept(int place) {
+    for (long left = keptKeys; left != 0; left &= left - 1) {
+      if (keys.get(Long.numberOfTrailingZeros(left)) instanceof Expr.ColumnRef column
+          && column.index() == indexes[place]) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -1,5 +1,7 @@
 package io.varve.query.exec.read;
 
+import io.varve.query.exec.kernel.Scratch;
+import io.varve.query.exec.kernel.StringIds;
 import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.CodeMemo;
 import io.varve.query.exec.kernel.StringPool;
@@ -12,26 +14,21 @@ final class Recoder {
   /** In the memo: a code that this call has already listed as new. */
   private static final int LISTED = -2;
 
-  /** New strings are fetched this many at a time, so that their cache misses overlap. */
-  private static final int FETCH_AT_ONCE = 32;
-
   private final int column;
-  private final StringPool strings;
+  private final StringIds strings;
   private final CodeMemo memo;
   private final int[] newCodes;
-  private final String[] fetched = new String[FETCH_AT_ONCE];
+  private final int[] newIds;
   private @Nullable Dictionary current;
   private int epoch;
   private long base;
 
-  /** Hashes are summed here only so that the compiler keeps the early reads. */
-  long unused;
-
-  Recoder(int column, Workspace workspace) {
+  Recoder(int column, StringIds strings, Scratch scratch) {
     this.column = column;
-    strings = workspace.strings();
-    memo = workspace.scratch().codeMemo();
-    newCodes = workspace.scratch().ints();
+    this.strings = strings;
+    memo = scratch.codeMemo();
+    newCodes = scratch.ints();
+    newIds = scratch.ints();
   }
 
   /** Recodes the rows from {@code from} up to {@code to} in place. */
@@ -47,8 +44,10 @@ final class Recoder {
       return;
     }
     int count = listNew(cells, firstNew, to);
-    for (int done = 0; done < count; done += FETCH_AT_ONCE) {
-      learn(dictionary, done, Math.min(FETCH_AT_ONCE, count - done));
+    System.arraycopy(newCodes, 0, newIds, 0, count);
+    strings.replaceCodes(dictionary, newIds, count);
+    for (int i = 0; i < count; i++) {
+      memo.put(base + newCodes[i], newIds[i]);
     }
     // In a dictionary larger than the memo, one new code may have evicted another.
     for (int row = recodeKnown(cells, firstNew, to);
@@ -83,17 +82,5 @@ final class Recoder {
       }
     }
     return count;
-  }
-
-  private void learn(Dictionary dictionary, int first, int count) {
-    for (int i = 0; i < count; i++) {
-      fetched[i] = dictionary.get(newCodes[first + i]);
-    }
-    for (int i = 0; i < count; i++) {
-      unused += fetched[i].hashCode();
-    }
-    for (int i = 0; i < count; i++) {
-      memo.put(base + newCodes[first + i], strings.idOf(fetched[i]));
-    }
   }
 }

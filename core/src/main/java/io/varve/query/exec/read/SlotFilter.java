@@ -40,11 +40,20 @@ final class SlotFilter extends ColumnFilter {
     Dictionary texts = block.type(column) == ColumnType.STRING ? block.dictionary(column) : null;
     boolean nullable = block.hasNulls(column);
     int kept = 0;
+    long code = -1;
+    int slotOfCode = 0;
     for (int i = 0; i < count; i++) {
-      int slot =
-          nullable && block.isNull(column, rows[i])
-              ? Slots.OF_NULL
-              : texts == null ? Slots.of(keys[i]) : Slots.of(texts.get((int) keys[i]));
+      int slot;
+      if (nullable && block.isNull(column, rows[i])) {
+        slot = Slots.OF_NULL;
+      } else if (texts == null) {
+        slot = Slots.of(keys[i]);
+      } else {
+        // Rows come in runs of one key, and decoding a string is dear.
+        slotOfCode = keys[i] == code ? slotOfCode : Slots.of(texts.get((int) keys[i]));
+        code = keys[i];
+        slot = slotOfCode;
+      }
       rows[kept] = rows[i];
       kept += (int) (slots >>> slot) & 1;
     }

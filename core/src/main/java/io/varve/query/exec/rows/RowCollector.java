@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * the answer doesn't depend on the order in which they arrived.
  */
 public final class RowCollector {
+  private static final int COMPARISONS_BETWEEN_CHECKS = 1 << 16;
+
   private final Select select;
+  private final Runnable checkpoint;
   private final Workspace workspace;
 
   /** The outputs, then the sort keys that are not among them. */
@@ -35,9 +38,12 @@ public final class RowCollector {
   private long toSkip;
   private long wanted;
   private int size;
+  private int comparisons;
   private boolean sorted = true;
 
-  public RowCollector(Select select, Workspace workspace, boolean cutEarly) {
+  /** A long sort runs {@code checkpoint} now and then, which may stop it by throwing. */
+  public RowCollector(Select select, Workspace workspace, boolean cutEarly, Runnable checkpoint) {
+    this.checkpoint = checkpoint;
     this.select = select;
     this.workspace = workspace;
     exprs = new ArrayList<>(select.outputs());
@@ -67,16 +73,29 @@ public final class RowCollector {
 
   /** Returns what adds so many rows of a batch. */
   public IntConsumer feed(Batch batch) {
+    return feed(batch, _ -> {});
+  }
+
+  /**
+   * The same, for a batch that is ready only for the first sort key. {@code complete} is then told
+   * how many rows are still in the running, which are at the batch's front.
+   */
+  public IntConsumer feed(Batch batch, IntConsumer complete) {
     List<Kernel> kernels = batch.kernels().buildAll(exprs);
     if (cutoff == null) {
-      return rows -> append(kernels, ordered() ? rows : Math.clamp(wanted - size, 0, rows));
+      return rows -> {
+        int count = ordered() ? rows : Math.clamp(wanted - size, 0, rows);
+        complete.accept(count);
+        append(kernels, count);
+      };
     }
     Cutoff cut = cutoff;
     Kernel firstKey = kernels.get(exprs.indexOf(select.order().getFirst().expr()));
     int[] selected = workspace.scratch().ints();
     return rows -> {
       int count = cut.select(firstKey.evaluate(rows, null), rows, selected);
-      append(kernels, batch.retain(selected, count, rows));
+      complete.accept(batch.retain(selected, count, rows));
+      append(kernels, count);
     };
   }
 
@@ -156,6 +175,9 @@ public final class RowCollector {
     }
     IntComparator[] all = terms.toArray(IntComparator[]::new);
     return (a, b) -> {
+      if (++comparisons % COMPARISONS_BETWEEN_CHECKS == 0) {
+        checkpoint.run();
+      }
       int result = 0;
       for (int i = 0; result == 0 && i < all.length; i++) {
         result = all[i].compare(a, b);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class RowColumn {
   private final ColumnType type;
   private final StringPool passing;
-  private @Nullable KeptStrings strings;
+  private @Nullable KeptStrings<StringPool> strings;
   private long[] values = {};
   private boolean[] nulls = {};
   private int size;
@@ -29,7 +29,7 @@ final class RowColumn {
 
   void clear() {
     size = 0;
-    strings = type == ColumnType.STRING ? new KeptStrings(passing) : null;
+    strings = type == ColumnType.STRING ? new KeptStrings<>(passing, new StringPool()) : null;
   }
 
   long bytes() {
