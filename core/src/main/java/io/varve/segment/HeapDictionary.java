@@ -3,7 +3,9 @@ package io.varve.segment;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A dictionary in an array. Its index and its bytes are built on first use, since most get none. */
+/**
+ * A dictionary in an array. Its index and its bytes are built on first use, since most get none.
+ */
 final class HeapDictionary implements Dictionary {
   private final String[] values;
   private volatile @Nullable DictionaryBuilder index;

@@ -26,8 +26,7 @@ class ManyStringKeysTest {
 
   @Test
   void groupsOfSegmentsBatchesAndPartialResultsAddUp() {
-    CompiledSelect stage =
-        Plans.compile(Plans.grouped(null, List.of(TEXT), Aggregate.countRows()));
+    CompiledSelect stage = Plans.compile(Plans.grouped(null, List.of(TEXT), Aggregate.countRows()));
     Scan scan = stage.open(Params.NONE, Limits.NONE);
     Scan other = stage.open(Params.NONE, Limits.NONE);
     for (String key : List.of("text", "key")) {

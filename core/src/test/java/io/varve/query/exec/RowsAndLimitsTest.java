@@ -1,7 +1,5 @@
 package io.varve.query.exec;
 
-import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
 import static io.varve.query.exec.Plans.KEY;
 import static io.varve.query.exec.Plans.TEXT;
 import static io.varve.query.exec.Plans.compile;
@@ -25,6 +23,8 @@ import io.varve.segment.SampleRows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -111,7 +111,9 @@ class RowsAndLimitsTest {
 
   @Test
   void aCancelledQueryStopsInTheMiddleOfItsSort() {
-    Select sorted = Plans.page(rows(null, Plans.AMOUNT), List.of(SortKey.of(Plans.AMOUNT, false)), 0, Long.MAX_VALUE);
+    Select sorted =
+        Plans.page(
+            rows(null, Plans.AMOUNT), List.of(SortKey.of(Plans.AMOUNT, false)), 0, Long.MAX_VALUE);
     AtomicInteger checksLeft = new AtomicInteger(Integer.MAX_VALUE);
     Limits limits = Limits.NONE.cancelledBy(() -> checksLeft.decrementAndGet() < 0);
     Scan scan = Plans.compile(sorted).open(Params.NONE, limits);

@@ -1,9 +1,9 @@
 package io.varve.query.exec.group;
 
-import io.varve.query.exec.kernel.KeyStrings;
 import io.netty.buffer.ByteBuf;
 import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.KeptStrings;
+import io.varve.query.exec.kernel.KeyStrings;
 import io.varve.query.exec.kernel.Scratch;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package io.varve.query.exec.group;
 
-import io.varve.query.exec.kernel.KeyStrings;
 import io.netty.buffer.ByteBuf;
 import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.KeptStrings;
 import io.varve.query.exec.kernel.Kernel;
+import io.varve.query.exec.kernel.KeyStrings;
 import io.varve.query.exec.kernel.Workspace;
 import io.varve.query.plan.Expr;
 import io.varve.schema.ColumnType;

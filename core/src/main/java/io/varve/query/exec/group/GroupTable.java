@@ -3,8 +3,8 @@ package io.varve.query.exec.group;
 import java.util.Arrays;
 
 /**
- * Numbers tuples of longs from 0, in order of first sight. Its hash table has open addressing, is at
- * most half full, and is brought up to date only when {@link #number} needs it.
+ * Numbers tuples of longs from 0, in order of first sight. Its hash table has open addressing, is
+ * at most half full, and is brought up to date only when {@link #number} needs it.
  */
 final class GroupTable {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;

@@ -1,18 +1,16 @@
 package io.varve.query.exec.group;
 
-import io.varve.query.exec.kernel.KeyStrings;
 import io.netty.buffer.ByteBuf;
 import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.KeptStrings;
 import io.varve.query.exec.kernel.Kernel;
 import io.varve.query.exec.kernel.Kernels;
+import io.varve.query.exec.kernel.KeyStrings;
 import io.varve.query.exec.kernel.Scratch;
-import io.varve.query.exec.kernel.StringPool;
 import io.varve.query.exec.kernel.Workspace;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
-import io.varve.rpc.Wire;
 import io.varve.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,8 +120,8 @@ public final class Grouper {
   }
 
   /**
-   * Puts a column of {@code count} groups in {@code out}. The keys precede the aggregates. No kernel
-   * may read it before {@link #decode}.
+   * Puts a column of {@code count} groups in {@code out}. The keys precede the aggregates. No
+   * kernel may read it before {@link #decode}.
    */
   public void load(int column, int from, int count, Cells out) {
     out.nulls = null;

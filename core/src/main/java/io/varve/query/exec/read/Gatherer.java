@@ -1,8 +1,8 @@
 package io.varve.query.exec.read;
 
-import io.varve.query.exec.kernel.StringIds;
 import io.varve.query.exec.kernel.Batch;
 import io.varve.query.exec.kernel.Cells;
+import io.varve.query.exec.kernel.StringIds;
 import io.varve.query.exec.kernel.Workspace;
 import io.varve.segment.Block;
 import java.util.Arrays;

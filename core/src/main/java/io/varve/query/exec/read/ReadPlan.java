@@ -49,7 +49,12 @@ public final class ReadPlan {
   }
 
   private Reading reading(List<AggregateInput> aggregates, IntUnaryOperator sourceOf) {
-    return Reading.of(exprs(aggregates), fast ? select.groupBy() : List.of(), sourceOf, pushdown.residual(), aggregates);
+    return Reading.of(
+        exprs(aggregates),
+        fast ? select.groupBy() : List.of(),
+        sourceOf,
+        pushdown.residual(),
+        aggregates);
   }
 
   public Pushdown pushdown() {

@@ -1,9 +1,9 @@
 package io.varve.query.exec.read;
 
-import java.util.ArrayList;
 import io.varve.query.exec.group.AggregateInput;
 import io.varve.query.plan.Expr;
 import io.varve.schema.ColumnType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.IntUnaryOperator;

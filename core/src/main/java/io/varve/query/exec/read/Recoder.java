@@ -1,11 +1,9 @@
 package io.varve.query.exec.read;
 
-import io.varve.query.exec.kernel.Scratch;
-import io.varve.query.exec.kernel.StringIds;
 import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.CodeMemo;
-import io.varve.query.exec.kernel.StringPool;
-import io.varve.query.exec.kernel.Workspace;
+import io.varve.query.exec.kernel.Scratch;
+import io.varve.query.exec.kernel.StringIds;
 import io.varve.segment.Dictionary;
 import org.jspecify.annotations.Nullable;
 
