@@ -105,7 +105,7 @@ public final class Utf8List {
     for (int at = starts[index], end = starts[index + 1]; at < end; at += Long.BYTES) {
       hash = (Long.rotateLeft(hash * GOLDEN_RATIO, Integer.SIZE) ^ word(at, end)) * GOLDEN_RATIO;
     }
-    return (int) ((hash ^ hash >>> Integer.SIZE) * GOLDEN_RATIO >>> Integer.SIZE);
+    return (int) (((hash ^ (hash >>> Integer.SIZE)) * GOLDEN_RATIO) >>> Integer.SIZE);
   }
 
   public boolean same(int index, Utf8List other, int otherIndex) {
@@ -124,6 +124,6 @@ public final class Utf8List {
   /** The next eight bytes, with zeros from {@code end} on. */
   private long word(int at, int end) {
     long word = (long) Bits.LONGS.get(bytes, at);
-    return word & -1L >>> Byte.SIZE * Math.max(0, Long.BYTES - (end - at));
+    return word & (-1L >>> (Byte.SIZE * Math.max(0, Long.BYTES - (end - at))));
   }
 }
