@@ -32,6 +32,7 @@ public final class NodeMain {
     if (Boolean.getBoolean(ATTACHED)) {
       Thread.ofPlatform().daemon().name("launcher-watch").start(NodeMain::endWithLauncher);
     }
+    LogRotation.startIfAsked();
     try {
       run(Mappers.JSON.readValue(args[0], NodeFile.class));
     } catch (VarveException refusal) {

@@ -52,8 +52,10 @@ final class NodeProcess {
   /** An attached node ends when this process does, however that happens. */
   static ProcessHandle spawn(ClusterFile cluster, Member node, Path log, boolean attached) {
     var flags = JvmFlags.sharing(node.role(), cluster.nodes(node.role()).size(), Machine.current());
+    List<String> command = command(cluster.configOf(node), flags, attached);
+    command.add(command.indexOf("-cp"), "-D" + LogRotation.FILE + "=" + log);
     var builder =
-        new ProcessBuilder(command(cluster.configOf(node), flags, attached))
+        new ProcessBuilder(command)
             .redirectInput(attached ? Redirect.PIPE : Redirect.from(new File("/dev/null")))
             .redirectOutput(Redirect.appendTo(log.toFile()))
             .redirectErrorStream(true);

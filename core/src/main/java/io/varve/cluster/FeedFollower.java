@@ -26,6 +26,7 @@ final class FeedFollower {
   private final Loop loop;
   private final Executor blocking;
   private final FeedState state;
+  private final Outage outage;
   private boolean lookingAround;
 
   /**
@@ -38,6 +39,7 @@ final class FeedFollower {
     this.others = others;
     this.loop = loop;
     this.blocking = blocking;
+    this.outage = new Outage(loop);
     this.state = new FeedState(loop, _ -> hurry());
   }
 
@@ -56,6 +58,8 @@ final class FeedFollower {
                 inBackground(() -> others.fetch(leader, outline)), this::resume, this::retry);
           } else {
             state.apply(answer.reply(), asked);
+            outage.ended(
+                seconds -> LOG.info("Following the metadata leader again, after {} s", seconds));
             poll();
           }
         },
@@ -81,9 +85,12 @@ final class FeedFollower {
   }
 
   private void retry(VarveException failure) {
-    if (failure.code() != ErrorCode.NO_QUORUM) {
-      LOG.warn("Could not follow the timeline, and will try again: {}", failure.getMessage());
-    } else if (!outline && !lookingAround) {
+    outage.failed(seconds ->
+        LOG.warn(
+            "Could not follow the metadata leader for {} s, and will keep trying. Check that most replicas run, and that this node can reach them. {}",
+            seconds,
+            failure.getMessage()));
+    if (failure.code() == ErrorCode.NO_QUORUM && !outline && !lookingAround) {
       lookingAround = true;
       long after = state.commit();
       loop.await(inBackground(() -> lookAround(after)), this::finishLooking, this::failLooking);
@@ -111,7 +118,7 @@ final class FeedFollower {
   }
 
   private void startFrom(Timeline found) {
-    LOG.warn("No metadata quorum: starting from commit {}, the newest to be had", found.commit());
+    LOG.info("Starting from commit {} until a metadata leader answers", found.commit());
     state.offer(found);
   }
 
@@ -122,7 +129,7 @@ final class FeedFollower {
 
   private void failLooking(VarveException failure) {
     lookingAround = false;
-    LOG.warn("No metadata quorum, and no other source of the timeline: {}", failure.getMessage());
+    LOG.debug("Found no other source of the timeline: {}", failure.getMessage());
   }
 
   private <T> CompletableFuture<T> inBackground(Supplier<T> work) {

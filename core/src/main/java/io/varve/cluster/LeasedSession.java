@@ -27,6 +27,7 @@ final class LeasedSession implements Session {
   private final Loop loop;
   private final List<LongConsumer> listeners = new ArrayList<>();
   private final AtomicLong uploads = new AtomicLong();
+  private final Outage outage;
   private volatile long id = NONE;
   private volatile boolean leaving;
 
@@ -35,6 +36,7 @@ final class LeasedSession implements Session {
     this.metadata = metadata;
     this.link = link;
     this.loop = loop;
+    this.outage = new Outage(loop);
   }
 
   void open() {
@@ -54,11 +56,16 @@ final class LeasedSession implements Session {
     loop.await(
         metadata.submit(command, Outcome.Done.class),
         done -> {
+          outage.ended(seconds -> LOG.info("Registered with metadata after {} s", seconds));
           become(done.commit());
           heartbeat();
         },
         failure -> {
-          LOG.warn("Could not register with metadata yet: {}", failure.getMessage());
+          outage.failed(seconds ->
+              LOG.warn(
+                  "Could not register with metadata for {} s, so this node gets no work. {}",
+                  seconds,
+                  failure.getMessage()));
           boolean unknown = failure.code() == ErrorCode.NO_QUORUM;
           loop.schedule(HEARTBEAT_EVERY, unknown ? () -> open(command) : this::open);
         });
@@ -79,7 +86,9 @@ final class LeasedSession implements Session {
 
   private void lose() {
     if (!leaving) {
-      LOG.warn("Session {} has ended: this node was silent too long, or its name is in use", id);
+      LOG.warn(
+          "Session {} has ended, so this node registers again. If that repeats, look for long pauses or a bad network, or for another node with this name.",
+          id);
     }
     become(NONE);
     open();

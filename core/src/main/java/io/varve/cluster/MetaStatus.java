@@ -1,5 +1,6 @@
 package io.varve.cluster;
 
+import io.varve.timeline.Node;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -14,6 +15,7 @@ public record MetaStatus(List<Replica> replicas) {
    * @param term the term in which it leads, or 0
    * @param commit the latest commit that it knows to be acknowledged, or -1
    * @param problem what keeps it from its job, and what to do
+   * @param lost the nodes that it knows to be dead
    */
   public record Replica(
       String name,
@@ -21,12 +23,13 @@ public record MetaStatus(List<Replica> replicas) {
       long incarnation,
       long term,
       long commit,
-      @Nullable String problem) {
+      @Nullable String problem,
+      List<Node> lost) {
     static final Comparator<Replica> BY_REIGN =
         Comparator.comparingLong(Replica::incarnation).thenComparingLong(Replica::term);
 
     static Replica silent(String name) {
-      return new Replica(name, false, 0, 0, -1, null);
+      return new Replica(name, false, 0, 0, -1, null, List.of());
     }
 
     boolean leads() {
@@ -40,6 +43,14 @@ public record MetaStatus(List<Replica> replicas) {
         .max(Replica.BY_REIGN)
         .map(Replica::name)
         .orElse(null);
+  }
+
+  /** The dead nodes, by the account of the replica that knows most. */
+  public List<Node> lost() {
+    return replicas.stream()
+        .max(Comparator.comparingLong(Replica::commit))
+        .map(Replica::lost)
+        .orElse(List.of());
   }
 
   public boolean quorum() {

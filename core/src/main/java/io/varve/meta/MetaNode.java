@@ -71,6 +71,7 @@ public final class MetaNode implements RoleNode {
     new MetaService(node, log, feed, proposer, leases).serve();
     node.rpcServer().serve(MetaApi.BACKUP, _ -> backups.takeNow());
     measure(node.metrics(), feed, backups, reaper);
+    new Vitals(log, feed).export(node.metrics());
     log.start(
         new CatalogMachine(StoredImages.beginnings(node.objects()), feed, proposer),
         node.rpcServer());

@@ -19,6 +19,7 @@ import io.varve.timeline.Outcome;
 import io.varve.timeline.Positions;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -157,7 +158,8 @@ final class MetaService {
         reign == null ? 0 : reign.incarnation(),
         reign == null ? 0 : reign.term(),
         feed.commit(),
-        log.problem());
+        reign == null || log.problem() != null ? log.problem() : feed.image().calendarProblem(),
+        feed.commit() < 0 ? List.of() : feed.image().lost());
   }
 
   private CompletableFuture<Holding> holding() {

@@ -29,6 +29,7 @@ final class Timekeeper {
   private Log.@Nullable Reign checkedIn;
   private Log.@Nullable Reign tickedIn;
   private long tickedNanos;
+  private boolean calendarDoubted;
 
   Timekeeper(Log log, Feed feed, Proposer proposer, Leases leases, Loop loop) {
     this.log = log;
@@ -62,7 +63,11 @@ final class Timekeeper {
   private void close(Node node) {
     loop.await(
         proposer.submit(new Command.CloseSession(node.session())),
-        _ -> LOG.warn("{} has gone silent, so its session {} is over", node.name(), node.session()),
+        _ ->
+            LOG.warn(
+                "{} has gone silent, so its session {} is over and its work goes to other nodes. See its log, and start it again if it has died.",
+                node.name(),
+                node.session()),
         _ -> {});
   }
 
@@ -79,9 +84,20 @@ final class Timekeeper {
         outcome -> {
           tickedIn = reign;
           tickedNanos = now;
+          watchCalendar();
           boolean more = outcome instanceof Outcome.Ticked ticked && ticked.more();
           loop.schedule(more ? OVERDUE_TICK_EVERY : TICK_EVERY, this::tick);
         },
         _ -> loop.schedule(TICK_EVERY, this::tick));
+  }
+
+  private void watchCalendar() {
+    String problem = feed.image().calendarProblem();
+    if (problem != null && !calendarDoubted) {
+      LOG.warn(problem);
+    } else if (problem == null && calendarDoubted) {
+      LOG.info("Retention goes by this replica's clock again");
+    }
+    calendarDoubted = problem != null;
   }
 }

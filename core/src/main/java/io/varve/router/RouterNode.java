@@ -6,9 +6,11 @@ import io.varve.cluster.MetaClient;
 import io.varve.cluster.NodeContext;
 import io.varve.cluster.RoleNode;
 import io.varve.router.api.ApiRoutes;
+import io.varve.router.console.ConsoleRoutes;
 import io.varve.router.ingest.IngestRoutes;
 import io.varve.router.scatter.Scatter;
 import io.varve.router.sql.SqlRoutes;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.random.RandomGenerator;
 
@@ -32,6 +34,7 @@ public final class RouterNode implements RoleNode {
             node.metrics());
     IngestRoutes.register(node, meta, queries::observe);
     ApiRoutes.install(node, meta, queries);
+    ConsoleRoutes.install(node.routes(), meta.feed());
     SqlRoutes.install(node, queries, meta.feed(), meta.metadata());
   }
 
@@ -42,6 +45,12 @@ public final class RouterNode implements RoleNode {
   @Override
   public boolean ready() {
     return queries.serving() != null;
+  }
+
+  /** A router has no work to hand over, but one that says it is leaving is not reported lost. */
+  @Override
+  public CompletableFuture<?> drain() {
+    return meta.session().drain();
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,7 @@ final class Publisher {
   private @Nullable Prepared current;
   private long warmSlots;
   private boolean newsDue;
+  private Consumer<Duration> handoffs = _ -> {};
 
   Publisher(Surroundings around, SegmentCache cache, SlotClaim claim, Images images) {
     this.around = around;
@@ -54,6 +56,11 @@ final class Publisher {
     this.claim = claim;
     this.images = images;
     staged = new StagedFiles(cache);
+  }
+
+  /** Reports how long each snapshot that brings something new takes to load. */
+  void timeHandoffs(Consumer<Duration> listener) {
+    handoffs = listener;
   }
 
   void accept(Timeline timeline) {
@@ -73,6 +80,10 @@ final class Publisher {
     replicas = next;
     CompletableFuture<?> loaded =
         CompletableFuture.allOf(loads.toArray(CompletableFuture<?>[]::new));
+    if (current != null && current.timeline.nextOrigin() != timeline.nextOrigin()) {
+      long heard = loop.nanos();
+      var _ = loaded.thenRun(() -> handoffs.accept(Duration.ofNanos(loop.nanos() - heard)));
+    }
     queue.add(new Prepared(timeline, slots, next, loaded, loop.nanos()));
     advance();
     if (!queue.isEmpty()) {

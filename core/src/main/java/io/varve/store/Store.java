@@ -2,6 +2,7 @@ package io.varve.store;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import io.varve.base.Loop;
 import io.varve.cluster.StoreApi;
 import io.varve.rpc.Empty;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /** A store, apart from its threads and sockets. */
 public final class Store {
@@ -60,6 +62,15 @@ public final class Store {
   }
 
   void export(MeterRegistry metrics) {
+    Timer handoffs =
+        Timer.builder("varve.store.handoff")
+            .description("From hearing of new segments to having loaded them")
+            .serviceLevelObjectives(
+                LongStream.of(1, 10, 30, 100, 300, 1_000, 5_000)
+                    .mapToObj(Duration::ofMillis)
+                    .toArray(Duration[]::new))
+            .register(metrics);
+    publisher.timeHandoffs(handoffs::record);
     gauge(metrics, "varve.store.cached.bytes", cache::loadedBytes);
     gauge(metrics, "varve.store.cached.segments", cache::loadedSegments);
     gauge(metrics, "varve.store.tail.bytes", images::tailBytes);

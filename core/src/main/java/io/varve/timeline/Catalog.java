@@ -33,6 +33,7 @@ public final class Catalog {
   private final JobRules jobs;
   private final SessionRules sessions;
   private final TableRules tables;
+  private final CalendarRules calendar;
   private volatile CatalogImage image;
 
   /** What a batch of commands did: one outcome for each, and one delta for them all. */
@@ -56,6 +57,7 @@ public final class Catalog {
     replaces = new ReplaceRules(state, locks, files);
     jobs = new JobRules(state, locks, flushes);
     sessions = new SessionRules(state, tasks, jobs, files);
+    calendar = new CalendarRules(state);
     tables = new TableRules(state, streams, jobs, files);
   }
 
@@ -85,7 +87,9 @@ public final class Catalog {
   private void advanceClock(long wallMillis) {
     long step = wallMillis - state.wallMillis;
     state.wallMillis = wallMillis;
-    state.now += Math.clamp(step, 0, MAX_CLOCK_STEP_MILLIS);
+    long elapsed = Math.clamp(step, 0, MAX_CLOCK_STEP_MILLIS);
+    state.now += elapsed;
+    calendar.advance(elapsed);
     if (step > MAX_CLOCK_STEP_MILLIS) {
       locks.renewAll();
     }
@@ -116,6 +120,7 @@ public final class Catalog {
       case Command.OpenSession open -> sessions.open(open);
       case Command.DrainSession drain -> sessions.drain(drain.session());
       case Command.CloseSession close -> sessions.close(close.session());
+      case Command.ForgetNode forget -> sessions.forget(forget.name());
       case Command.StartTask start -> streams.startTask(start);
       case Command.ReportTask report -> tasks.report(report.task(), report.error());
       case Command.Allocate allocate -> appends.allocate(allocate);
@@ -135,6 +140,7 @@ public final class Catalog {
       case Command.ReportProgress report -> jobs.progress(report.lock(), report.fraction());
       case Command.CancelJob cancel -> jobs.cancel(cancel.job());
       case Command.Tick _ -> tick();
+      case Command.AcceptCalendar accept -> calendar.accept(accept.witnessMillis());
       case Command.RenewLeases _ -> locks.renewAll();
       case Command.CondemnOrphans orphans -> files.condemnOrphans(orphans.keys());
       case Command.ConfirmDeleted deleted -> files.confirmDeleted(deleted.through());

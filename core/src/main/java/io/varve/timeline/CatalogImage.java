@@ -5,6 +5,7 @@ import io.varve.base.VarveException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,28 @@ public final class CatalogImage {
 
   public Timeline timeline() {
     return timeline;
+  }
+
+  /** The nodes that went without draining and are not back, sorted by name. */
+  public List<Node> lost() {
+    return state.lost;
+  }
+
+  /** How far the leader's calendar is ahead of the time that retention trusts. Normally 0. */
+  public long calendarGapMillis() {
+    return state.wallMillis - state.trustedMillis;
+  }
+
+  /** What an operator must know and do about a gap in the calendar, or null if there is none. */
+  public @Nullable String calendarProblem() {
+    long gap = calendarGapMillis();
+    return gap == 0
+        ? null
+        : ("The metadata leader's clock is %d minutes %s the time that the cluster has counted,"
+                + " after an outage or a change of the clock. Retention goes by the earlier of the"
+                + " two. If that clock is right, POST /v1/clock/accept.")
+            .formatted(
+                Duration.ofMillis(Math.abs(gap)).toMinutes(), gap > 0 ? "ahead of" : "behind");
   }
 
   /** A table's positions now, or {@code NOT_FOUND}. */

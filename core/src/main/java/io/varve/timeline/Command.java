@@ -63,6 +63,9 @@ public sealed interface Command {
   /** Ends a session that expired or left, with its tasks and job attempts. {@link Outcome.Done}. */
   record CloseSession(long session) implements Command {}
 
+  /** Stops reporting a lost node. {@link Outcome.Done}. */
+  record ForgetNode(long request, String name) implements Identified {}
+
   // Appends
 
   /**
@@ -212,6 +215,11 @@ public sealed interface Command {
    * producers and dead files. Due about four times a second. {@link Outcome.Ticked}.
    */
   record Tick() implements Command {}
+
+  /**
+   * Lets retention trust the leader's calendar again, if the sender's agrees. {@link Outcome.Done}.
+   */
+  record AcceptCalendar(long witnessMillis) implements Command {}
 
   /** Gives every replace lock a fresh lease, after an election. {@link Outcome.Done}. */
   record RenewLeases() implements Command {}

@@ -32,7 +32,8 @@ public record ReplaceLock(
     return interval.contains(bucket) && entry.lastCommit() <= cut;
   }
 
-  List<Entry> output(long start) {
+  /** What has been staged for a bucket. */
+  public List<Entry> output(long start) {
     Bucket bucket = stagedIndex().find(start);
     return bucket == null ? List.of() : bucket.committed();
   }

@@ -1,7 +1,12 @@
 package io.varve.timeline;
 
+import java.util.Collections;
+import java.util.Comparator;
+
 /** Sessions. The metadata leader watches heartbeats outside the log, and logs only the endings. */
 final class SessionRules {
+  private static final int MAX_LOST = 1_000;
+
   private final State state;
   private final TaskRules tasks;
   private final JobRules jobs;
@@ -16,6 +21,7 @@ final class SessionRules {
 
   Outcome open(Command.OpenSession command) {
     state.nodes.stream().filter(node -> node.name().equals(command.name())).forEach(this::remove);
+    state.lost = state.lost.without(command.name());
     state.nodes =
         state.nodes.with(
             new Node(
@@ -42,8 +48,28 @@ final class SessionRules {
     Node node = state.nodes.find(session);
     if (node != null) {
       remove(node);
+      if (!node.draining()) {
+        miss(node);
+      }
       tasks.balance();
     }
+    return state.done();
+  }
+
+  private void miss(Node node) {
+    if (state.lost.size() == MAX_LOST) {
+      state.lost =
+          state.lost.without(
+              Collections.min(state.lost, Comparator.comparingLong(Node::session)).name());
+    }
+    state.lost = state.lost.with(node);
+  }
+
+  Outcome forget(String name) {
+    if (!state.lost.has(name)) {
+      throw Refusal.notFound("There is no dead node named " + name);
+    }
+    state.lost = state.lost.without(name);
     return state.done();
   }
 

@@ -42,10 +42,12 @@ final class Snapshots {
     state.nextId = channel.number(state.nextId);
     state.restoredAt = channel.number(state.restoredAt);
     state.wallMillis = channel.number(state.wallMillis);
+    state.trustedMillis = channel.number(state.trustedMillis);
     state.now = channel.number(state.now);
     state.ticks = channel.number(state.ticks);
     state.tables = channel.index(state.tables, TableView.class);
     state.nodes = channel.index(state.nodes, Node.class);
+    state.lost = channel.index(state.lost, Node.class);
     state.jobs = channel.index(state.jobs, Job.class);
     state.locks = channel.index(state.locks, ReplaceLock.class);
     state.tableBooks = channel.index(state.tableBooks, TableBook.class);

@@ -21,8 +21,11 @@ final class State {
   /** The first commit of this incarnation. */
   long restoredAt;
 
-  /** The leader's calendar time. Only retention reads it. */
+  /** The leader's calendar time. */
   long wallMillis;
+
+  /** The calendar without the jumps that nobody has accepted. See {@link CalendarRules}. */
+  long trustedMillis;
 
   /** The lease clock: milliseconds during which the log was being written. */
   long now;
@@ -33,6 +36,9 @@ final class State {
   Index<Long, Node> nodes = Index.empty(Node.ORDER);
   Index<Long, Job> jobs = Index.empty(Job.ORDER);
   Index<Long, ReplaceLock> locks = Index.empty(ReplaceLock.ORDER);
+
+  /** Nodes whose session ended before they had drained, and that have opened none since. */
+  Index<String, Node> lost = Index.empty(Order.by(Node::name));
 
   Index<String, TableBook> tableBooks = Index.empty(TableBook.ORDER);
   Index<Long, TaskBook> taskBooks = Index.empty(TaskBook.ORDER);
@@ -59,10 +65,12 @@ final class State {
     nextId = other.nextId;
     restoredAt = other.restoredAt;
     wallMillis = other.wallMillis;
+    trustedMillis = other.trustedMillis;
     now = other.now;
     ticks = other.ticks;
     tables = other.tables;
     nodes = other.nodes;
+    lost = other.lost;
     jobs = other.jobs;
     locks = other.locks;
     tableBooks = other.tableBooks;

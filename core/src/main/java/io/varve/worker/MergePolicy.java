@@ -29,7 +29,7 @@ final class MergePolicy {
   /** Just under three, so that three runs of about one size qualify. */
   private static final double USUAL_GROWTH = 2.75;
 
-  /** A merge must upload and commit within the ten minutes for which an object's name is good. */
+  /** A merge should commit within the ten minutes for which an object's name is good. */
   private static final long MAX_TIER_ROWS = 256_000_000;
 
   private static final Duration ACTIVE = Duration.ofSeconds(3);

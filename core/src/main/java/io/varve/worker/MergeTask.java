@@ -1,10 +1,12 @@
 package io.varve.worker;
 
+import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.schema.TableSchema;
 import io.varve.segment.Division;
 import io.varve.timeline.Command;
 import io.varve.timeline.Entry;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.Outcome;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
@@ -23,6 +25,9 @@ import org.slf4j.LoggerFactory;
 /** Carries out one merge in each of some buckets, and commits them all with one command. */
 final class MergeTask {
   private static final Logger LOG = LoggerFactory.getLogger(MergeTask.class);
+
+  /** Half the time for which an upload may wait. A quicker merge expires only with its session. */
+  private static final Duration SLOW = Duration.ofMinutes(5);
 
   /** The entries of one bucket that are to become one run. */
   record Plan(long bucket, List<Entry> inputs, Division division) {
@@ -44,6 +49,7 @@ final class MergeTask {
   private final Duration warmWait;
   private final String table;
   private final TableSchema schema;
+  private final long startNanos;
   private final SortedMap<Long, List<Entry>> inputs = new TreeMap<>();
   private final Map<Long, Division> divisions = new HashMap<>();
   private final List<Entry> faulty = new ArrayList<>();
@@ -57,6 +63,7 @@ final class MergeTask {
     this.warmWait = warmWait;
     this.table = table.name();
     schema = table.schema();
+    startNanos = context.loop().nanos();
     plans.forEach(plan -> inputs.put(plan.bucket(), plan.inputs()));
     plans.forEach(plan -> divisions.put(plan.bucket(), plan.division()));
   }
@@ -127,10 +134,31 @@ final class MergeTask {
           && refused.reason() == Outcome.Reason.MISMATCH) {
         LOG.error("A merge of table {} was refused, which is a bug: {}", table, refused.message());
         faulty.addAll(swapped.get(i));
+      } else if (tookTooLong(outcome)) {
+        compactInstead(swapped.get(i));
+        faulty.addAll(swapped.get(i));
       }
       String result = outcome instanceof Outcome.Done ? "committed" : "refused";
       context.metrics().counter("varve.worker.merges", "result", result).increment();
     }
     return new Result(commit, faulty);
+  }
+
+  private boolean tookTooLong(Outcome outcome) {
+    return outcome instanceof Outcome.Refused refused
+        && refused.reason() == Outcome.Reason.EXPIRED
+        && context.loop().nanos() - startNanos >= SLOW.toNanos();
+  }
+
+  /** Another merge would be as slow. A job stages each output at once, so it has no time limit. */
+  private void compactInstead(List<Entry> entries) {
+    Interval bucket =
+        schema.segmentGranularity().bucketOf(entries.getFirst().stored().summary().minTime());
+    LOG.warn(
+        "A merge of table {} in {} outlasted its uploads, so a compaction job takes over. If that is common, give the workers more cores.",
+        table,
+        bucket);
+    long request = context.random().nextLong();
+    var _ = context.settle(new Command.SubmitJob(request, new JobSpec(table, bucket, null, null)));
   }
 }

@@ -90,11 +90,11 @@ final class CatalogTest extends RaceSetting {
     long lock = world.lock(World.hours(-2, -1));
     world.done(put(World.schema(Duration.ofHours(2), ID)));
     world.wall = H + 2 * HOUR + 1;
+    world.done(new Command.AcceptCalendar(world.wall));
     world.submit(new Tick());
     assertThat(world.table().buckets()).extracting(Bucket::start).containsExactly(H - 2 * HOUR, H);
     world.done(new AbortReplace(lock, "given up", false));
-    world.wall += HOUR;
-    world.submit(new Tick());
+    world.pass(Duration.ofHours(1));
     shows(100, 110);
   }
 

@@ -2,15 +2,20 @@ package io.varve.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.objects.ObjectStore.ObjectInfo;
 import io.varve.segment.RowBatchBuilder;
 import io.varve.segment.SampleRows;
+import io.varve.segment.SegmentSummary;
 import io.varve.timeline.Command;
 import io.varve.timeline.Entry;
+import io.varve.timeline.Job;
+import io.varve.timeline.ObjectKeys;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -184,6 +189,31 @@ class MergesTest {
     rig.define(SampleRows.schema(List.of("text")));
     rig.loop.run(5000);
     assertThat(rig.entries()).allMatch(entry -> rig.open(entry).raw().sortColumn(0) == 2);
+    assertThat(rig.holdsExactlyWhatWasAppended()).isTrue();
+  }
+
+  @Test
+  void aMergeThatOutlastsItsUploadsIsFinishedByAJob() {
+    rig.startWorker();
+    rig.append(20_000, 0);
+    rig.loop.run(60_000);
+    rig.heavyStep = Duration.ofMinutes(11);
+    var schema = SampleRows.schema(List.of());
+    rig.define(schema);
+    Set<String> old = Set.of();
+    for (int round = 0; round < 60; round++) {
+      rig.loop.run(Duration.ofMinutes(10).toMillis());
+      rig.done(new Command.CondemnOrphans(List.copyOf(old)));
+      old =
+          rig.objects.list(ObjectKeys.PREFIX).stream()
+              .map(ObjectInfo::key)
+              .collect(Collectors.toSet());
+    }
+    assertThat(rig.timeline().jobs())
+        .singleElement()
+        .matches(job -> job.state() == Job.State.SUCCEEDED);
+    assertThat(Run.of(rig.entries()))
+        .noneMatch(run -> run.isOutdated(SegmentSummary.layoutOf(schema)));
     assertThat(rig.holdsExactlyWhatWasAppended()).isTrue();
   }
 }

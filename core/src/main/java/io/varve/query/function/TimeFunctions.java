@@ -38,8 +38,9 @@ final class TimeFunctions {
             LONG,
             List.of(TIMESTAMP, TIMESTAMP, STRING),
             () -> zoned(TimeFunctions::monthsBetween)),
-        Overload.stateful(
-            "$NEXT_PERIOD", TIMESTAMP, List.of(TIMESTAMP, STRING, STRING), NextPeriod::new),
+        boundary("$TIME_CEIL", true, false),
+        boundary("$BOUND_FROM", true, true),
+        boundary("$BOUND_AFTER", false, true),
         Overload.stateful(
             "TIME_PARSE", TIMESTAMP, List.of(STRING, STRING, STRING), TimeFunctions::parse),
         Overload.stateful(
@@ -138,9 +139,28 @@ final class TimeFunctions {
     };
   }
 
-  /** The start of the next period. Only the time varies; a fourth argument is the origin. */
-  private static final class NextPeriod implements ScalarFunction {
+  /** Takes a time, a period, a zone and perhaps an origin. */
+  private static Overload boundary(String name, boolean inclusive, boolean saturates) {
+    return Overload.stateful(
+        name,
+        TIMESTAMP,
+        List.of(TIMESTAMP, STRING, STRING),
+        () -> new Boundary(inclusive, saturates));
+  }
+
+  /**
+   * The first start of a period after a time, or at it if {@code inclusive}. One that {@code
+   * saturates} only bounds a comparison, for which the end of the range is as good as beyond it.
+   */
+  private static final class Boundary implements ScalarFunction {
+    private final boolean inclusive;
+    private final boolean saturates;
     private @Nullable TimeBuckets buckets;
+
+    Boundary(boolean inclusive, boolean saturates) {
+      this.inclusive = inclusive;
+      this.saturates = saturates;
+    }
 
     @Override
     public void apply(Arguments in, Result out) {
@@ -148,10 +168,14 @@ final class TimeFunctions {
         Long origin = in.count() > 3 ? in.getLong(3) : null;
         buckets = TimeBuckets.of(in.getString(1), origin, in.getString(2));
       }
+      long time = in.getLong(0);
       try {
-        out.setLong(buckets.next(in.getLong(0)));
+        out.setLong(buckets.next(inclusive ? Math.decrementExact(time) : time));
       } catch (ArithmeticException e) {
-        throw Functions.overflow("TIME_CEIL");
+        if (!saturates) {
+          throw Functions.overflow("TIME_CEIL");
+        }
+        out.setLong(time > 0 ? Long.MAX_VALUE : Long.MIN_VALUE);
       }
     }
   }

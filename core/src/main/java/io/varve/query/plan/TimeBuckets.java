@@ -248,7 +248,9 @@ public abstract sealed class TimeBuckets {
     }
 
     private long start(long n) {
-      return instant(origin.plusMonths(n * months).plus(Duration.ofMillis(n * millis)), zone);
+      return instant(
+          origin.plusMonths(n * months).plus(Duration.ofMillis(Math.multiplyExact(n, millis))),
+          zone);
     }
   }
 }

@@ -107,22 +107,25 @@ record TimeBinder(ExprBinder exprs) {
   }
 
   private static Expr ceil(Expr.TimeFloor floor) {
-    return firstBoundaryFrom(floor.time(), floor);
+    return boundary("$TIME_CEIL", floor.time(), floor);
   }
 
   /** The earliest start of one of a floor's periods that is not before a time. */
   static Expr firstBoundaryFrom(Expr time, Expr.TimeFloor periods) {
-    return firstBoundaryAfter(
-        new Expr.Arithmetic(Expr.Arithmetic.Op.SUBTRACT, time, Exprs.of(1), TIMESTAMP), periods);
+    return boundary("$BOUND_FROM", time, periods);
   }
 
   static Expr firstBoundaryAfter(Expr time, Expr.TimeFloor periods) {
+    return boundary("$BOUND_AFTER", time, periods);
+  }
+
+  private static Expr boundary(String function, Expr time, Expr.TimeFloor periods) {
     List<Expr> arguments =
         new ArrayList<>(List.of(time, Exprs.of(periods.period()), Exprs.of(periods.zone())));
     if (periods.origin() != null) {
       arguments.add(Exprs.of(periods.origin()));
     }
-    return new Expr.Call("$NEXT_PERIOD", List.copyOf(arguments), TIMESTAMP);
+    return new Expr.Call(function, List.copyOf(arguments), TIMESTAMP);
   }
 
   private static Expr extract(Expr time, String unit, String zone) {

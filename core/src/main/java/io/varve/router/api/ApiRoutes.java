@@ -16,6 +16,7 @@ public final class ApiRoutes {
     new ReplaceRoutes(catalog).addTo(node.routes());
     new PartRoutes(catalog, meta.session(), WorkerPool.following(meta.feed(), node.rpc()))
         .addTo(node.routes());
-    new StatusRoutes(meta::status, meta.feed(), Roster.following(meta.feed())).addTo(node.routes());
+    new StatusRoutes(meta::status, meta.feed()).addTo(node.routes());
+    new AdminRoutes(catalog).addTo(node.routes());
   }
 }

@@ -15,6 +15,7 @@ import io.varve.timeline.JobSpec;
 import io.varve.timeline.Positions;
 import io.varve.timeline.Timeline;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -81,14 +82,15 @@ record JobRoutes(CatalogLink catalog) {
 
   private CompletableFuture<HttpResponse> list(HttpRequest request) {
     String table = request.query("table");
+    long limit = Objects.requireNonNullElse(request.queryNumber("limit"), Long.MAX_VALUE);
     return catalog.show(timeline ->
         Map.of(
             "jobs",
-            timeline.jobs().stream()
+            timeline.jobs().reversed().stream()
                 .filter(job -> table == null || job.spec().table().equals(table))
+                .limit(limit)
                 .map(job -> JobView.of(job, null))
-                .toList()
-                .reversed()));
+                .toList()));
   }
 
   /** A client that has seen a job succeed must see its rows too. */

@@ -21,8 +21,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Tells how the cluster is, with or without quorum. */
-record StatusRoutes(
-    Supplier<CompletableFuture<MetaStatus>> replicas, TimelineFeed feed, Roster roster) {
+record StatusRoutes(Supplier<CompletableFuture<MetaStatus>> replicas, TimelineFeed feed) {
   /** Druid's clients choose their SQL by its version, so they get the one that ours follows. */
   private static final String DRUID_DIALECT = "33.0.0";
 
@@ -73,7 +72,7 @@ record StatusRoutes(
   private HttpResponse status(MetaStatus meta) {
     Timeline timeline = Objects.requireNonNullElse(feed.current(), Timeline.EMPTY);
     Map<String, NodeView> nodes = new TreeMap<>();
-    roster.dead().forEach(node -> nodes.put(node.name(), NodeView.of(node, false)));
+    meta.lost().forEach(node -> nodes.put(node.name(), NodeView.of(node, false)));
     timeline.nodes().forEach(node -> nodes.put(node.name(), NodeView.of(node, true)));
     meta.replicas().forEach(replica -> nodes.put(replica.name(), NodeView.of(replica)));
     return HttpResponse.json(

@@ -118,8 +118,7 @@ final class ResultWriter {
 
   private void cell(Vector vector, ColumnType type, int row) {
     if (vector.isNull(row)) {
-      // A lone empty cell would be the blank line that ends a CSV result.
-      out.put(json ? "null" : columns.size() == 1 ? "\"\"" : "");
+      out.put(json ? "null" : "");
       return;
     }
     long value = vector.values()[row];

@@ -110,6 +110,24 @@ class DialectTest {
     assertThat(run(sql)).hasToString(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"<, 12, 0", "<=, 12, 0", "=, 0, 0", "<>, 12, 12", ">=, 0, 12", ">, 0, 12"})
+  void comparesAFlooredTimeWithTheEndsOfTheRange(String operator, long highest, long lowest) {
+    for (String floor :
+        List.of(
+            "'PT1H'", "'P1M'", "'P1D', NULL, 'America/New_York'", "'PT5M', NULL, 'Europe/Oslo'")) {
+      for (String sql :
+          List.of(
+              "SELECT COUNT(*) FROM t WHERE TIME_FLOOR(__time, %s) %s MILLIS_TO_TIMESTAMP(%d)",
+              "SELECT COUNT(*) FROM t WHERE TIMESTAMP_TO_MILLIS(TIME_FLOOR(__time, %s)) %s %d")) {
+        assertThat(run(sql.formatted(floor, operator, Long.MAX_VALUE)))
+            .containsExactly(List.of(highest));
+        assertThat(run(sql.formatted(floor, operator, Long.MIN_VALUE)))
+            .containsExactly(List.of(lowest));
+      }
+    }
+  }
+
   @Test
   void namesOutputsAsDruidDoes() {
     assertThat(

@@ -102,4 +102,17 @@ class ResultWriterTest {
     assertThatThrownBy(() -> write(rows.build(), layout, ZoneOffset.UTC))
         .hasMessageContaining("past the limit");
   }
+
+  @Test
+  void aLoneCsvCellTellsNullFromTheEmptyString() {
+    RowBatchBuilder rows = new RowBatchBuilder(List.of(ColumnType.STRING));
+    rows.putString(0, "");
+    rows.endRow();
+    rows.endRow();
+    var layout = new ResultWriter.Layout(ResultFormat.CSV, false, false, false);
+    assertThat(
+            ResultWriter.write(List.of(COLUMNS.get(1)), rows.build(), layout, ZoneOffset.UTC)
+                .toString(UTF_8))
+        .isEqualTo("\"\"\n\n\n");
+  }
 }

@@ -1,0 +1,49 @@
+// Requests to the router that served this page.
+
+const TOKEN = "varve-token";
+const POLL_TIMEOUT_MILLIS = 15_000;
+
+export class ApiError extends Error {
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
+export const setToken = (token) => sessionStorage.setItem(TOKEN, token);
+
+/** Keeps a long's digits, which a JavaScript number would round. */
+function exactLongs(_key, value, context) {
+  const rounded = typeof value === "number" && !Number.isSafeInteger(value) && /^-?\d+$/.test(context?.source);
+  return rounded ? BigInt(context.source) : value;
+}
+
+async function send(path, options) {
+  const headers = { "Content-Type": "application/json" };
+  if (hasToken()) headers.Authorization = `Bearer ${sessionStorage.getItem(TOKEN)}`;
+  // Without "omit", a 401 would open the browser's own password prompt.
+  const response = await fetch(path, { ...options, headers, credentials: "omit", cache: "no-store" });
+  if (response.ok) return response;
+  const failure = await response.json().catch(() => ({}));
+  throw new ApiError(response.status, failure.errorMessage ?? `HTTP ${response.status}`);
+}
+
+export async function get(path) {
+  const response = await send(path, { signal: AbortSignal.timeout(POLL_TIMEOUT_MILLIS) });
+  return response.json();
+}
+
+/** Aborting the signal closes the connection, which cancels the query. */
+export async function query(text, context, signal) {
+  const request = { query: text, context, resultFormat: "array", header: true, sqlTypesHeader: true };
+  const response = await send("/v1/sql", { method: "POST", body: JSON.stringify(request), signal });
+  const [names, types, ...rows] = JSON.parse(await response.text(), exactLongs);
+  return {
+    columns: names.map((name, index) => ({ name, index, type: types[index] })),
+    rows,
+    commit: response.headers.get("X-Varve-Commit"),
+    stale: response.headers.has("X-Varve-Stale"),
+    partial: response.headers.has("X-Varve-Live"),
+  };
+}

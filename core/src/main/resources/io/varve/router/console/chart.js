@@ -1,0 +1,113 @@
+// Charts a result: lines over its time column, or else bars for its rows.
+
+import { html, label, svg } from "./dom.js";
+import { iso, PALETTE, short } from "./format.js";
+import { timeAxis } from "./overview.js";
+
+const [LEFT, TOP, BASE] = [56, 12, 230];
+const MAX_POINTS = 20_000;
+const MAX_DOTS = 600;
+const MAX_BARS = 40;
+const NUMERIC = ["BIGINT", "DOUBLE"];
+
+export const isNumeric = (column) => NUMERIC.includes(column.type);
+
+const isPlottable = (value) => value !== null && Number.isFinite(Number(value));
+
+function valueAxis(values, width) {
+  const low = values.reduce((a, b) => Math.min(a, b), 0);
+  const high = values.reduce((a, b) => Math.max(a, b), 0);
+  const range = high - low || 1;
+  const y = (value) => BASE - ((value - low) / range) * (BASE - TOP);
+  const unit = 10 ** Math.floor(Math.log10(range / 5));
+  const gap = unit * [1, 2, 5, 10].find((factor) => range / (unit * factor) <= 6);
+  const ticks = Array.from({ length: 7 }, (_, n) => (Math.ceil(low / gap) + n) * gap).filter((tick) => tick <= high);
+  const marks = ticks.map((tick) => [
+    svg("line", { x1: LEFT, x2: width, y1: y(tick), y2: y(tick), class: "rule" }),
+    label(LEFT - 8, y(tick) + 4, short(tick), "end"),
+  ]);
+  return { y, marks };
+}
+
+function lines(rows, time, names, measure, width) {
+  const points = rows
+    .map((row) => ({ at: Date.parse(row[time.index]), name: names(row), value: row[measure.index] }))
+    .filter(({ at }) => !Number.isNaN(at))
+    .sort((a, b) => a.at - b.at);
+  if (points.length === 0) return {};
+  const [start, end] = [points[0].at, points.at(-1).at];
+  const x = (at) => LEFT + 6 + ((at - start) / (end - start || 1)) * (width - LEFT - 14);
+  const { y, marks } = valueAxis(
+    points.map(({ value }) => Number(value)),
+    width,
+  );
+  const series = [...Map.groupBy(points, ({ name }) => name)];
+  const shown = series.slice(0, PALETTE.length);
+  const drawn = shown.map(([name, own], index) => {
+    const path = own.map(({ at, value }) => `${x(at)},${y(Number(value))}`).join(" ");
+    const dot = ({ at, value }) =>
+      svg("circle", { cx: x(at), cy: y(Number(value)), r: 3, "data-tip": `${iso(at)}\n${name}: ${value}` });
+    return svg(
+      "g",
+      { fill: PALETTE[index] },
+      svg("polyline", { points: path, stroke: PALETTE[index], class: "line" }),
+      points.length <= MAX_DOTS && own.map(dot),
+    );
+  });
+  return {
+    shapes: [marks, end > start && timeAxis(start, end, x, BASE + 2), drawn],
+    keys: shown.map(([name]) => name),
+    omitted: series.length > shown.length && `${shown.length} of ${series.length} series`,
+  };
+}
+
+function bars(rows, names, measure, width) {
+  const shown = rows.slice(0, MAX_BARS);
+  const { y, marks } = valueAxis(
+    shown.map((row) => Number(row[measure.index])),
+    width,
+  );
+  const slot = Math.min(120, (width - LEFT) / shown.length);
+  const drawn = shown.map((row, index) => {
+    const top = y(Number(row[measure.index]));
+    const box = {
+      x: LEFT + (index + 0.12) * slot,
+      y: Math.min(top, y(0)),
+      width: slot * 0.76,
+      height: Math.abs(top - y(0)),
+    };
+    return svg(
+      "g",
+      { class: "bar", "data-tip": `${names(row)}\n${measure.name}: ${row[measure.index]}` },
+      svg("rect", { ...box, rx: 2, fill: PALETTE[0] }),
+      label(LEFT + (index + 0.5) * slot, BASE + 16, names(row).slice(0, Math.floor(slot / 7.5)), "middle"),
+    );
+  });
+  return { shapes: [marks, drawn], omitted: rows.length > shown.length && `the first ${MAX_BARS} rows` };
+}
+
+function key(name, index) {
+  const swatch = html("i");
+  swatch.style.background = PALETTE[index];
+  return html("span", {}, swatch, name);
+}
+
+/** Null if the result has nothing to plot. Columns that are not numbers name the series or bars. */
+export function drawChart({ columns, rows: all }, measure, width) {
+  const rows = measure ? all.filter((row) => isPlottable(row[measure.index])) : [];
+  if (rows.length < 2 || rows.length > MAX_POINTS) return null;
+  const time = columns.find((column) => column.type === "TIMESTAMP");
+  const others = columns.filter((column) => column !== time && column !== measure);
+  const texts = others.filter((column) => !isNumeric(column));
+  const naming = time || texts.length > 0 ? texts : others.slice(0, 1);
+  const names = (row) => naming.map((column) => String(row[column.index])).join(", ") || (time ? measure.name : "");
+  const {
+    shapes,
+    keys = [],
+    omitted,
+  } = time ? lines(rows, time, names, measure, width) : bars(rows, names, measure, width);
+  return [
+    svg("svg", { width, height: BASE + 22, role: "img", "aria-label": `A chart of ${measure.name}` }, shapes),
+    html("div", { class: "legend" }, keys.map(key), omitted && `Only ${omitted} are drawn.`),
+  ];
+}

@@ -1,0 +1,100 @@
+// The SQL editor, and its result as a chart and a table.
+
+import { query } from "./api.js";
+import { drawChart, isNumeric } from "./chart.js";
+import { card, fill, grid, html, note, pill } from "./dom.js";
+import { count, exact } from "./format.js";
+
+const MAX_SHOWN_ROWS = 1000;
+const DRAFT = "varve-sql";
+
+const example = (table) => `SELECT TIME_FLOOR(__time, 'PT1H') AS "hour", COUNT(*) AS "rows"
+FROM "${table}"
+GROUP BY 1
+ORDER BY 1 DESC
+LIMIT 168`;
+
+function marks(result, millis) {
+  return [
+    result.stale && pill("stale: the router could not confirm that this commit is the latest", "bad"),
+    result.partial && pill("partial: some unacknowledged rows may be missing", "warn"),
+    html("span", { class: "dim" }, `${count(result.rows.length, "row")} · ${millis} ms · commit ${result.commit}`),
+  ];
+}
+
+function resultGrid({ columns, rows }) {
+  const cell = (value) => (value === null ? html("em", { class: "dim" }, "null") : String(value));
+  const described = columns.map((column) => [
+    column.name,
+    (row) => cell(row[column.index]),
+    isNumeric(column) && "number",
+  ]);
+  return [
+    grid(described, rows.slice(0, MAX_SHOWN_ROWS)),
+    rows.length > MAX_SHOWN_ROWS && note(`The first ${exact(MAX_SHOWN_ROWS)} of ${exact(rows.length)} rows.`),
+  ];
+}
+
+function showResult(output, result, millis) {
+  const measures = result.columns.filter(isNumeric);
+  const chart = html("div", { id: "chart" });
+  const plot = () => fill(chart, drawChart(result, measures[picker.selectedIndex], chart.clientWidth));
+  const options = measures.map((column) => html("option", {}, column.name));
+  const picker = html(
+    "select",
+    { "aria-label": "Column to chart", change: plot, hidden: measures.length < 2 },
+    options,
+  );
+  picker.selectedIndex = measures.length - 1;
+  const aside = html("div", { class: "controls" }, marks(result, millis), picker);
+  fill(output, card("Result", aside, chart, resultGrid(result)));
+  plot();
+}
+
+export function sqlPage() {
+  const editor = html("textarea", { rows: 7, spellcheck: "false", "aria-label": "SQL", keydown, input: keepDraft });
+  const live = html("input", { type: "checkbox", checked: true });
+  const button = html("button", { type: "button", id: "run", class: "primary", click: runOrCancel }, "Run");
+  const output = html("div", { id: "result" });
+  const hint = html("span", { class: "dim" }, "Ctrl+Enter");
+  const controls = html(
+    "div",
+    { class: "controls" },
+    html("label", {}, live, "Count unacknowledged rows"),
+    hint,
+    button,
+  );
+  let running = null;
+
+  function keepDraft() {
+    sessionStorage.setItem(DRAFT, editor.value);
+  }
+
+  function keydown(event) {
+    if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !running) runOrCancel();
+  }
+
+  async function runOrCancel() {
+    if (running) return running.abort();
+    running = new AbortController();
+    fill(button, "Cancel");
+    fill(output);
+    const began = performance.now();
+    try {
+      const result = await query(editor.value, { live: live.checked }, running.signal);
+      showResult(output, result, Math.round(performance.now() - began));
+    } catch (error) {
+      fill(output, running.signal.aborted ? note("Cancelled.") : html("pre", { class: "card error" }, error.message));
+    } finally {
+      running = null;
+      fill(button, "Run");
+    }
+  }
+
+  function refresh({ table }) {
+    const text = sessionStorage.getItem(DRAFT) ?? (table ? example(table) : "SELECT * FROM sys.servers");
+    if (editor.value !== text) editor.value = text;
+  }
+
+  return { element: html("div", {}, card("SQL", controls, editor), output), refresh };
+}
