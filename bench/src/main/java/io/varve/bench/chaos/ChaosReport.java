@@ -23,7 +23,8 @@ import java.util.TreeMap;
 record ChaosReport(List<Episode> episodes, List<Traffic> traffic, Violations violations) {
   private static final int EXAMPLES = 8;
 
-  void print(PrintWriter out) {
+  /** If the run did not reach its final checks, no promise is said to have held. */
+  void print(PrintWriter out, boolean checked) {
     List<Fault> faults = episodes.stream().flatMap(it -> it.faults().stream()).toList();
     String kinds =
         faults.stream()
@@ -37,7 +38,7 @@ record ChaosReport(List<Episode> episodes, List<Traffic> traffic, Violations vio
     out.println();
     for (Promise promise : Promise.values()) {
       List<Violation> broken = violations.of(promise);
-      out.printf("%-6s %s%n", broken.isEmpty() ? "held" : "BROKEN", promise.text());
+      out.printf("%-6s %s%n", !broken.isEmpty() ? "BROKEN" : checked ? "held" : "?", promise.text());
       broken.stream()
           .limit(EXAMPLES)
           .forEach(it -> out.printf("       at %.1f s: %s%n", it.time() / 1e9, it.what()));

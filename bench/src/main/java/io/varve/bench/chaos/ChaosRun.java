@@ -69,10 +69,12 @@ final class ChaosRun implements AutoCloseable {
   boolean run() {
     watch.createCanary();
     traffic.forEach(each -> each.load().queries().setRate(plan.queryRate()));
+    boolean checked = false;
     try {
       runLoad(LEAD_IN);
       playEpisodes();
       finish();
+      checked = true;
     } catch (IllegalStateException e) {
       violations.add(Promise.RESUMES, clock.now(), "the run broke off, unchecked: " + e);
     }
@@ -80,7 +82,7 @@ final class ChaosRun implements AutoCloseable {
     traffic.forEach(audit::check);
     ChaosReport report = new ChaosReport(episodes, traffic, violations);
     report.writeRecord(rig.dir().resolve("record.log"));
-    report.print(out);
+    report.print(out, checked);
     return violations.isEmpty();
   }
 

@@ -45,6 +45,14 @@ final class Saboteur {
     nodes.forEach(this::kill);
   }
 
+  /** This counts as one fault. */
+  void killAll() {
+    int before = faults.size();
+    killTogether(cluster.nodes().stream().map(LocalCluster.Node::name).toList());
+    faults.subList(before, faults.size()).clear();
+    faults.add(new Fault(Action.KILL, "every node"));
+  }
+
   void pause(String node) {
     faults.add(new Fault(Action.PAUSE, node));
     paused.add(node);

@@ -50,7 +50,7 @@ final class Script {
       case STORM -> storm();
       case QUORUM_LOSS -> loseQuorum();
       case FORGETFUL_MAJORITY -> leaveForgetfulMajority();
-      case BLACKOUT -> saboteur.killTogether(watch.names());
+      case BLACKOUT -> saboteur.killAll();
     }
     saboteur.repair(random.nextBoolean());
   }
