@@ -27,11 +27,14 @@ final class ScanScheduler {
   private final Clock clock;
   private final Executor threads;
   private final int maxLanes;
+  private final Duration stint;
   private final AtomicInteger runningLanes = new AtomicInteger();
   private final Deque<Runnable> waitingLong = new ArrayDeque<>();
   private int runningLong;
 
-  ScanScheduler(Clock clock, Executor threads, int maxLanes) {
+  /** A slice that takes longer than {@code stint} fails its scan with {@link Stint.Overrun}. */
+  ScanScheduler(Clock clock, Executor threads, int maxLanes, Duration stint) {
+    this.stint = stint;
     this.clock = clock;
     this.threads = threads;
     this.maxLanes = maxLanes;
@@ -109,7 +112,7 @@ final class ScanScheduler {
     @Override
     public void run() {
       try {
-        if (slice(pieces, next, scan, SLICE)) {
+        if (Stint.run(clock, stint, () -> slice(pieces, next, scan, SLICE))) {
           leave();
           result.complete(scan);
         } else if (++slices == SLICES_UNTIL_LONG) {

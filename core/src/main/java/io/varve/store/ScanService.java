@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class ScanService {
   private static final int MAX_IN_FLIGHT = 4_096;
 
+  private static final int MAX_SLOW_SELECTS = 64;
+
   /** An ad hoc image may hold a copy of every live row. */
   private static final int MAX_AD_HOC = 16;
 
@@ -49,10 +51,14 @@ final class ScanService {
   private final ScanScheduler scheduler;
   private final ResultCache results;
   private final AtomicLong stageIds = new AtomicLong();
+  private final ScanScheduler slowScheduler;
+  private final Turnstile slow;
   private final Turnstile inFlight;
   private final Turnstile adHoc;
   private final Cache<Shape, Stage> compiled =
       Caffeine.newBuilder().maximumSize(4_096).executor(Runnable::run).build();
+  private final Cache<ByteBuffer, Boolean> slowSelects =
+      Caffeine.newBuilder().maximumSize(MAX_SLOW_SELECTS).executor(Runnable::run).build();
   private final Cache<Long, Boolean> cancelled =
       Caffeine.newBuilder().maximumSize(MAX_IN_FLIGHT).executor(Runnable::run).build();
 
@@ -63,7 +69,10 @@ final class ScanService {
     results = new ResultCache(around.bounds().resultBytes());
     inFlight = new Turnstile(MAX_IN_FLIGHT, 0, around.quickScans());
     adHoc = new Turnstile(MAX_AD_HOC, MAX_AD_HOC_WAITING, around.quickScans());
-    scheduler = new ScanScheduler(around.loop(), around.longScans(), around.lanes());
+    scheduler = new ScanScheduler(around.loop(), around.longScans(), around.lanes(), Stint.LATER);
+    int slowLanes = Surroundings.slowLanes(around.lanes());
+    slowScheduler = new ScanScheduler(around.loop(), around.slowScans(), slowLanes, Stint.ENDLESS);
+    slow = new Turnstile(slowLanes, MAX_IN_FLIGHT, around.slowScans());
   }
 
   int inFlight() {
@@ -120,6 +129,48 @@ final class ScanService {
       return CompletableFuture.completedFuture(
           new ScanReply.Cut(image.cut(), image.partialAt(askedAt)));
     }
+    return answer(request, image, askedAt, Stint.FIRST);
+  }
+
+  private CompletableFuture<ScanReply> answer(
+      ScanRequest request, TableImage image, long askedAt, Duration stint) {
+    // In a flood of slow queries, even a first stint for each would take the thread from others.
+    return slow.hasQueue()
+            && slowSelects.asMap().containsKey(ByteBuffer.wrap(request.query().select()))
+        ? attemptSlowly(request, image, askedAt)
+        : attempt(request, image, askedAt, stint);
+  }
+
+  private CompletableFuture<ScanReply> attemptSlowly(
+      ScanRequest request, TableImage image, long askedAt) {
+    slowSelects.put(ByteBuffer.wrap(request.query().select()), true);
+    return slow.pass(() ->
+        CompletableFuture.completedFuture(image)
+            .thenComposeAsync(
+                _ -> attempt(request, image, askedAt, Stint.ENDLESS), around.slowScans()));
+  }
+
+  /** Scans on this thread for one stint, and starts again further away after each overrun. */
+  private CompletableFuture<ScanReply> attempt(
+      ScanRequest request, TableImage image, long askedAt, Duration stint) {
+    ScanScheduler lanes = stint.equals(Stint.ENDLESS) ? slowScheduler : scheduler;
+    return CompletableFuture.completedFuture(image)
+        .thenCompose(
+            _ -> Stint.run(around.loop(), stint, () -> scan(request, image, askedAt, lanes)))
+        .exceptionallyCompose(failure -> {
+          if (!(failure.getCause() instanceof Stint.Overrun overrun)) {
+            return CompletableFuture.failedFuture(failure);
+          }
+          return overrun.length.equals(Stint.FIRST)
+              ? CompletableFuture.completedFuture(image)
+                  .thenComposeAsync(
+                      _ -> answer(request, image, askedAt, Stint.LATER), around.longScans())
+              : attemptSlowly(request, image, askedAt);
+        });
+  }
+
+  private CompletableFuture<ScanReply> scan(
+      ScanRequest request, TableImage image, long askedAt, ScanScheduler lanes) {
     LiveCut cut = request.cut();
     boolean partial =
         request.query().live()
@@ -127,16 +178,15 @@ final class ScanService {
     Stage stage = compile(request.query().select(), image.schema());
     CompiledSelect select = stage.select();
     int key = image.schema().keyColumn();
-    Supplier<Scan> scans = opener(request, select, key);
+    Supplier<Scan> scans = opener(request, askedAt, select, key);
     Scan scan = scans.get();
     var caching = new ScanWork.Caching(results, question(request, stage, key), scans);
     ScanWork work = new ScanWork(image, request, select, scan, caching);
     CompletableFuture<Scan> scanned =
         work.needsFetch()
             ? work.fetch(cache)
-                .thenComposeAsync(
-                    _ -> scheduler.run(work.pieces(), scan, scans), around.quickScans())
-            : scheduler.run(work.pieces(), scan, scans);
+                .thenComposeAsync(_ -> lanes.run(work.pieces(), scan, scans), around.quickScans())
+            : lanes.run(work.pieces(), scan, scans);
     return scanned.thenApply(done -> {
       byte[] result = encode(done, request.want(), key >= 0 && select.groupsBy(key));
       return new ScanReply.Scanned(work.coverage(), partial, done.stats(), result);
@@ -165,15 +215,20 @@ final class ScanService {
     return request.want() == ScanRequest.Want.PARTIAL ? keyColumn : -1;
   }
 
-  private Supplier<Scan> opener(ScanRequest request, CompiledSelect select, int keyColumn) {
+  private Supplier<Scan> opener(
+      ScanRequest request, long askedAt, CompiledSelect select, int keyColumn) {
     ScanRequest.Query query = request.query();
     Limits limits =
         QueryLimits.of(
             around.loop(),
-            Duration.ofMillis(query.timeoutMillis()),
+            Duration.ofMillis(query.timeoutMillis()).minusNanos(around.loop().nanos() - askedAt),
             around.bounds().scanBytes(),
-            () -> cancelled.asMap().containsKey(query.id()),
+            () -> {
+              Stint.check();
+              return cancelled.asMap().containsKey(query.id());
+            },
             query.fastPaths());
+    limits.checkWanted();
     return () -> {
       Scan scan = select.open(query.params(), limits);
       scan.restrictTo(restrictedColumn(request, keyColumn), request.slots());

@@ -23,6 +23,7 @@ public final class StoreNode implements RoleNode {
   private final ExecutorService loaders = Pools.fixed("load", LOADERS);
   private final ExecutorService quickScans = Pools.prompt("scan", Math.max(2, Pools.CORES / 8));
   private final ExecutorService longScans;
+  private final ExecutorService slowScans;
   private final DiskCopies copies;
   private final Store store;
   private final MetaClient meta;
@@ -31,6 +32,7 @@ public final class StoreNode implements RoleNode {
     NodeConfig config = node.config();
     int lanes = (int) config.setting("store.lanes", Math.max(1, Pools.CORES / 4));
     longScans = Pools.prompt("long-scan", lanes);
+    slowScans = Pools.fixed("slow-scan", Surroundings.slowLanes(lanes));
     copies = new DiskCopies(node.objects(), config.dataDir().resolve("segments"));
     long heap = Runtime.getRuntime().maxMemory();
     long disk = config.dataDir().toFile().getTotalSpace();
@@ -50,6 +52,7 @@ public final class StoreNode implements RoleNode {
             loaders,
             quickScans,
             longScans,
+            slowScans,
             lanes,
             bounds);
     store = new Store(config.name(), around, node.rpcServer());
@@ -81,7 +84,7 @@ public final class StoreNode implements RoleNode {
   public void close() {
     meta.close();
     loop.close();
-    List.of(loaders, quickScans, longScans).forEach(ExecutorService::shutdown);
+    List.of(loaders, quickScans, longScans, slowScans).forEach(ExecutorService::shutdown);
   }
 
   private void removeLeftoversOnceWarm() {

@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
  * @param loaders runs what blocks on object storage or the disk
  * @param quickScans runs the start of a scan that had to wait
  * @param longScans runs the rest, in slices
+ * @param slowScans runs scans whose rows cost too much to slice, on {@link #slowLanes} threads
  * @param lanes how many threads one scan may use
  */
 public record Surroundings(
@@ -21,8 +22,13 @@ public record Surroundings(
     Executor loaders,
     Executor quickScans,
     Executor longScans,
+    Executor slowScans,
     int lanes,
     Bounds bounds) {
+
+  static int slowLanes(int lanes) {
+    return Math.ceilDiv(lanes, 2);
+  }
 
   /**
    * How much a store may hold.

@@ -27,6 +27,10 @@ final class Turnstile {
     return running;
   }
 
+  synchronized boolean hasQueue() {
+    return !waiting.isEmpty();
+  }
+
   /** Throws {@code OVERLOADED} if the request can neither run nor wait. */
   <T> CompletableFuture<T> pass(Supplier<CompletableFuture<T>> request) {
     return enter().thenCompose(_ -> request.get()).whenComplete((_, _) -> leave());

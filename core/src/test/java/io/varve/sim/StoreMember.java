@@ -33,6 +33,7 @@ final class StoreMember extends Member {
             host.blockingPool(),
             scans,
             scans,
+            scans,
             2,
             bounds);
     store = new Store(name, around, host);

@@ -126,6 +126,7 @@ final class StoreRig {
             Runnable::run,
             Runnable::run,
             ForkJoinPool.commonPool(),
+            ForkJoinPool.commonPool(),
             LANES,
             bounds);
     service = new ScanService(around, segments, images);

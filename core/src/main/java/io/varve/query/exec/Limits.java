@@ -62,7 +62,7 @@ public record Limits(
   }
 
   /** Fails if the query is cancelled or out of time. */
-  void checkWanted() {
+  public void checkWanted() {
     if (cancelled.getAsBoolean()) {
       throw new VarveException(ErrorCode.CANCELLED, "The query was cancelled");
     }

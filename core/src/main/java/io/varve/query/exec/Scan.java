@@ -45,7 +45,7 @@ public final class Scan {
   Scan(CompiledSelect stage, Bindings bindings, Limits limits, @Nullable Consumer<RowBatch> sink) {
     this.stage = stage;
     this.limits = limits;
-    workspace = new Workspace(bindings, new StringPool(), Scratch.borrow());
+    workspace = new Workspace(bindings, new StringPool(), Scratch.borrow(), limits::checkWanted);
     results = new Results(stage, workspace, limits, sink);
   }
 

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * each distinct string instead.
  */
 final class CallKernel implements Kernel, ScalarFunction.Arguments, ScalarFunction.Result {
+  /** One call may take milliseconds, so a batch of them is too long to go unchecked. */
+  private static final int CALLS_BETWEEN_CHECKS = 32;
+
   private static final int NO_ARGUMENT = -1;
   private static final byte UNKNOWN = 0;
   private static final byte KNOWN = 1;
@@ -21,6 +24,7 @@ final class CallKernel implements Kernel, ScalarFunction.Arguments, ScalarFuncti
   private final List<ColumnType> types;
   private final StringPool strings;
   private final Cells out;
+  private final Runnable checkIn;
   private final Cells[] inputs;
   private final int memoArgument;
 
@@ -29,6 +33,7 @@ final class CallKernel implements Kernel, ScalarFunction.Arguments, ScalarFuncti
   private int memoEpoch;
 
   private int currentRow;
+  private int calls;
   private boolean resultMissing;
   private long result;
 
@@ -37,7 +42,9 @@ final class CallKernel implements Kernel, ScalarFunction.Arguments, ScalarFuncti
       List<Kernel> arguments,
       List<ColumnType> types,
       StringPool strings,
-      Cells out) {
+      Cells out,
+      Runnable checkIn) {
+    this.checkIn = checkIn;
     this.function = function;
     this.arguments = arguments;
     this.types = types;
@@ -110,6 +117,9 @@ final class CallKernel implements Kernel, ScalarFunction.Arguments, ScalarFuncti
   }
 
   private void compute(int row) {
+    if (++calls % CALLS_BETWEEN_CHECKS == 0) {
+      checkIn.run();
+    }
     currentRow = row;
     resultMissing = true;
     if (function.acceptsNulls() || !anyArgumentIsNull()) {

@@ -16,6 +16,7 @@ public final class Kernels {
   private final Bindings bindings;
   private final StringPool strings;
   private final Scratch scratch;
+  private final Runnable checkIn;
   private final Cells[] inputs;
 
   /** {@code inputs} holds a vector at the index of each column that the expressions read. */
@@ -23,6 +24,7 @@ public final class Kernels {
     this.bindings = workspace.bindings();
     this.strings = workspace.strings();
     this.scratch = workspace.scratch();
+    this.checkIn = workspace.checkIn();
     this.inputs = inputs;
   }
 
@@ -117,7 +119,7 @@ public final class Kernels {
           (texts, result) -> result.setLong(texts.getString(0).compareTo(texts.getString(1)));
       Kernel sign =
           new CallKernel(
-              order, List.of(left, right), List.of(type, type), strings, scratch.cells());
+              order, List.of(left, right), List.of(type, type), strings, scratch.cells(), checkIn);
       return compare(op, ColumnType.LONG, sign, constant(Value.ofLong(0)));
     }
     return new CompareKernel(op, ordered(left, type), ordered(right, type), scratch.cells());
@@ -187,7 +189,7 @@ public final class Kernels {
 
   private Kernel call(ScalarFunction function, Expr expr, List<Kernel> operands) {
     List<ColumnType> types = expr.children().stream().map(Expr::type).toList();
-    return new CallKernel(function, operands, types, strings, scratch.cells());
+    return new CallKernel(function, operands, types, strings, scratch.cells(), checkIn);
   }
 
   private Kernel map(Kernel operand, LongUnaryOperator function) {
