@@ -38,7 +38,8 @@ record ChaosReport(List<Episode> episodes, List<Traffic> traffic, Violations vio
     out.println();
     for (Promise promise : Promise.values()) {
       List<Violation> broken = violations.of(promise);
-      out.printf("%-6s %s%n", !broken.isEmpty() ? "BROKEN" : checked ? "held" : "?", promise.text());
+      out.printf(
+          "%-6s %s%n", !broken.isEmpty() ? "BROKEN" : checked ? "held" : "?", promise.text());
       broken.stream()
           .limit(EXAMPLES)
           .forEach(it -> out.printf("       at %.1f s: %s%n", it.time() / 1e9, it.what()));

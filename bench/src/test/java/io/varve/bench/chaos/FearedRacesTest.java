@@ -34,7 +34,8 @@ import tools.jackson.databind.JsonNode;
 @SuppressWarnings("NullAway.Init") // JUnit sets the folders.
 class FearedRacesTest {
   /** Streams then commit only when a replace asks them to, so a test decides when. */
-  private static final Map<String, String> HOLD_ROWS = Map.of("writer.commitMillis", "1000000000000");
+  private static final Map<String, String> HOLD_ROWS =
+      Map.of("writer.commitMillis", "1000000000000");
 
   @TempDir static Path brokerDir;
   private static KafkaBroker kafka;
@@ -54,7 +55,8 @@ class FearedRacesTest {
 
   @Test
   void r1_anUpgradedSegmentCountsOnceWhileItIsBothLiveAndStored() {
-    try (LocalCluster cluster = LocalCluster.up(dir.resolve("c"), new Shape(1, 1, 2, 1, 1, HOLD_ROWS));
+    try (LocalCluster cluster =
+            LocalCluster.up(dir.resolve("c"), new Shape(1, 1, 2, 1, 1, HOLD_ROWS));
         Crew crew = new Crew()) {
       Table table = new Table(cluster.client(), "r1");
       table.push(0, 0, 100);
@@ -88,7 +90,8 @@ class FearedRacesTest {
       cluster.kill("store-1");
       cluster.start("store-1");
       int before = answers.get();
-      Processes.await("more answers", PATIENCE, () -> checked(crew) && answers.get() > before + 300);
+      Processes.await(
+          "more answers", PATIENCE, () -> checked(crew) && answers.get() > before + 300);
       crew.finish();
     }
   }
@@ -98,7 +101,8 @@ class FearedRacesTest {
     int tasks = 56;
     int hours = 900;
     int rows = 100 + tasks * hours;
-    try (LocalCluster cluster = LocalCluster.up(dir.resolve("c"), new Shape(1, 2, 1, 1, 1, HOLD_ROWS))) {
+    try (LocalCluster cluster =
+        LocalCluster.up(dir.resolve("c"), new Shape(1, 2, 1, 1, 1, HOLD_ROWS))) {
       Table table = new Table(cluster.client(), "r36");
       table.push(0, 0, 100);
       String replace = table.stage(FIRST_HOUR, Table.rows(0, 100, _ -> 0));
@@ -110,7 +114,8 @@ class FearedRacesTest {
       cluster.kill("writer-1");
       long version = table.commit(replace);
       table.awaitIds(rows, true);
-      Processes.await("allocations", PATIENCE, () -> pending(cluster) >= 50_000 && !alive(cluster, "writer-1"));
+      Processes.await(
+          "allocations", PATIENCE, () -> pending(cluster) >= 50_000 && !alive(cluster, "writer-1"));
       assertThat(table.segments(FIRST_HOUR, "pending")).anyMatch(p -> !p.path("parent").isNull());
 
       cluster.pause("writer-2");
@@ -121,8 +126,14 @@ class FearedRacesTest {
       cluster.resume("writer-2");
       table.awaitIds(rows, true);
       table.compact(FIRST_HOUR);
-      String sql = "SELECT COUNT(*) AS n, COUNT(DISTINCT id) AS ids FROM r36 WHERE __time < MILLIS_TO_TIMESTAMP(" + HOUR + ")";
-      Processes.await("the first hour's commits", PATIENCE, () -> {
+      String sql =
+          "SELECT COUNT(*) AS n, COUNT(DISTINCT id) AS ids FROM r36 WHERE __time < MILLIS_TO_TIMESTAMP("
+              + HOUR
+              + ")";
+      Processes.await(
+          "the first hour's commits",
+          PATIENCE,
+          () -> {
             JsonNode row = table.varve().sql(sql, Map.of("live", false)).orThrow().json().path(0);
             return row.path("n").asLong() == 100 + tasks && row.path("ids").asLong() == 100 + tasks;
           });
@@ -155,19 +166,36 @@ class FearedRacesTest {
       // From here on writer-2's commits arrive, but it never hears so.
       VarveClient stuck = new VarveClient(cluster.node("writer-2").http());
       byte[] stuckRow = Table.rows(streamed, streamed + 1, _ -> 1);
-      cluster.nodes("meta").forEach(m -> links.cut(m.name(), "writer-2", Switchboard.Cut.BYTES_ONE_WAY));
-      crew.start("stuck", () -> Processes.await("the stuck batch", PATIENCE, () -> stuck.append("r39", "stuck", 0, VarveClient.NDJSON, stuckRow).ok()));
+      cluster
+          .nodes("meta")
+          .forEach(m -> links.cut(m.name(), "writer-2", Switchboard.Cut.BYTES_ONE_WAY));
+      crew.start(
+          "stuck",
+          () ->
+              Processes.await(
+                  "the stuck batch",
+                  PATIENCE,
+                  () -> stuck.append("r39", "stuck", 0, VarveClient.NDJSON, stuckRow).ok()));
 
       VarveClient writer = new VarveClient(cluster.node("writer-1").http());
       AtomicInteger nextId = new AtomicInteger(streamed + 1);
       AtomicIntegerArray batches = new AtomicIntegerArray(producers);
       for (int i = 0; i < producers; i++) {
         int producer = i;
-        crew.repeat("producer", Duration.ofMillis(200), () -> {
+        crew.repeat(
+            "producer",
+            Duration.ofMillis(200),
+            () -> {
               long id = nextId.getAndIncrement();
               byte[] row = Table.rows(id, id + 1, _ -> id % hours);
               int seq = batches.getAndIncrement(producer);
-              long commit = writer.append("r39", "p" + producer, seq, VarveClient.NDJSON, row).orThrow().json().path("commit").asLong();
+              long commit =
+                  writer
+                      .append("r39", "p" + producer, seq, VarveClient.NDJSON, row)
+                      .orThrow()
+                      .json()
+                      .path("commit")
+                      .asLong();
               Map<String, ?> context = Map.of("minCommit", commit, "timeout", 5_000);
               String sql = "SELECT id FROM r39 WHERE id = " + id;
               assertThat(Table.idsIn(table.varve().sql(sql, context))).containsExactly(id);
@@ -194,7 +222,9 @@ class FearedRacesTest {
     Processes.await(
         "every producer",
         PATIENCE,
-        () -> checked(crew) && IntStream.range(0, before.length).allMatch(i -> batches.get(i) > before[i] + 2));
+        () ->
+            checked(crew)
+                && IntStream.range(0, before.length).allMatch(i -> batches.get(i) > before[i] + 2));
   }
 
   private static boolean checked(Crew crew) {
@@ -207,7 +237,12 @@ class FearedRacesTest {
   }
 
   private static boolean alive(LocalCluster cluster, String name) {
-    return cluster.client().status().path("nodes").valueStream()
-        .anyMatch(node -> node.path("name").asString().equals(name) && node.path("alive").asBoolean());
+    return cluster
+        .client()
+        .status()
+        .path("nodes")
+        .valueStream()
+        .anyMatch(
+            node -> node.path("name").asString().equals(name) && node.path("alive").asBoolean());
   }
 }

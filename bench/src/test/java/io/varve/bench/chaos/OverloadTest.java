@@ -62,7 +62,9 @@ class OverloadTest {
   @AfterEach
   void nothingIsLeftRunning() {
     Processes.await(
-        "the scans to end", Duration.ofSeconds(30), () -> watch.gauge("store-1", "varve_store_scans_running") == 0);
+        "the scans to end",
+        Duration.ofSeconds(30),
+        () -> watch.gauge("store-1", "varve_store_scans_running") == 0);
     expectLightQueryAnswered();
   }
 
@@ -75,7 +77,8 @@ class OverloadTest {
 
   @Test
   void aRunawayQueryIsStoppedAtItsMemoryLimit() {
-    String sql = "SELECT REPEAT(text, 4000) AS wide, COUNT(*) FROM big GROUP BY 1 ORDER BY 2 LIMIT 1";
+    String sql =
+        "SELECT REPEAT(text, 4000) AS wide, COUNT(*) FROM big GROUP BY 1 ORDER BY 2 LIMIT 1";
 
     Reply reply = besideLightQueries(sql, Map.of());
 
@@ -114,7 +117,8 @@ class OverloadTest {
     assertThat(replies)
         .filteredOn(reply -> !reply.ok())
         .allMatch(reply -> reply.headers().firstValue("Retry-After").isPresent());
-    IntStream.range(0, producers).forEach(i -> Processes.await("a batch", PATIENCE, () -> send.apply(i).ok()));
+    IntStream.range(0, producers)
+        .forEach(i -> Processes.await("a batch", PATIENCE, () -> send.apply(i).ok()));
     String sql = "SELECT COUNT(*) AS n, COUNT(DISTINCT id) AS ids FROM flood";
     assertThat(table.varve().rows(sql).toString()).isEqualTo("[{\"n\":720000,\"ids\":720000}]");
   }

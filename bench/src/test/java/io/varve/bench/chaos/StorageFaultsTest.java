@@ -165,12 +165,21 @@ class StorageFaultsTest {
   private Path awaitCachedFile(String store) {
     Path folder = cluster.node(store).dataDir().resolve("segments");
     List<Long> sizes =
-        table.segments(FIRST_HOUR, "committed").stream().map(s -> s.path("bytes").asLong()).toList();
+        table.segments(FIRST_HOUR, "committed").stream()
+            .map(s -> s.path("bytes").asLong())
+            .toList();
     Processes.await(
         "only the visible files",
         PATIENCE,
-        () -> filesIn(folder).stream().map(file -> file.toFile().length()).sorted().toList().equals(sizes.stream().sorted().toList()));
-    return filesIn(folder).stream().max(Comparator.comparing(f -> f.toFile().length())).orElseThrow();
+        () ->
+            filesIn(folder).stream()
+                .map(file -> file.toFile().length())
+                .sorted()
+                .toList()
+                .equals(sizes.stream().sorted().toList()));
+    return filesIn(folder).stream()
+        .max(Comparator.comparing(f -> f.toFile().length()))
+        .orElseThrow();
   }
 
   private Path objectOf(Path cached) {

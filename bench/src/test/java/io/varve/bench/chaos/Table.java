@@ -40,7 +40,10 @@ record Table(VarveClient varve, String name) {
 
   /** Rows with these ids, each in the hour that the function gives. */
   static byte[] rows(long from, long to, LongUnaryOperator hour) {
-    return LongStream.range(from, to).mapToObj(id -> row(id, hour)).collect(joining()).getBytes(UTF_8);
+    return LongStream.range(from, to)
+        .mapToObj(id -> row(id, hour))
+        .collect(joining())
+        .getBytes(UTF_8);
   }
 
   private static String row(long id, LongUnaryOperator hour) {
@@ -69,7 +72,8 @@ record Table(VarveClient varve, String name) {
   void produce(KafkaBroker kafka, int partitions, long from, long to, LongUnaryOperator hour) {
     Map<String, Object> config =
         Map.of("bootstrap.servers", kafka.address(), "max.in.flight.requests.per.connection", 1);
-    try (var producer = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+    try (var producer =
+        new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
       for (long id = from; id < to; id++) {
         producer.send(new ProducerRecord<>(name, (int) (id % partitions), "", row(id, hour)));
       }
