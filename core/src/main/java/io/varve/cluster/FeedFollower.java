@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,9 @@ final class FeedFollower {
   private final FeedState state;
   private final Outage outage;
   private boolean lookingAround;
+
+  /** The highest commit among peers at the last look. */
+  private volatile long peersCommit = -1;
 
   /**
    * @param outline whether to follow only {@link Timeline#outline}
@@ -92,21 +96,22 @@ final class FeedFollower {
             failure.getMessage()));
     if (failure.code() == ErrorCode.NO_QUORUM && !outline && !lookingAround) {
       lookingAround = true;
-      long after = state.commit();
-      loop.await(inBackground(() -> lookAround(after)), this::finishLooking, this::failLooking);
+      Timeline known = state.current();
+      loop.await(inBackground(() -> lookAround(known)), this::finishLooking, this::failLooking);
     }
     loop.schedule(RETRY, this::poll);
   }
 
   /** Returns what to do, on the loop, with whatever newer it found. */
-  private Runnable lookAround(long after) {
-    if (after < 0) {
+  private Runnable lookAround(@Nullable Timeline known) {
+    if (known == null) {
       Timeline found = others.find();
       return found == null ? () -> {} : () -> startFrom(found);
     }
     LastKnownTimeline.Holder best = others.bestReplica();
+    long after = known.commit();
     if (best == null || best.commit() <= after) {
-      return () -> {};
+      return lookAtPeers(known);
     }
     Poll poll = new Poll(after, false, PollMode.UNCONFIRMED);
     Changes changes = others.rpc().call(best.address(), MetaApi.POLL, poll, WAIT_FOR_LEADER).join();
@@ -114,6 +119,22 @@ final class FeedFollower {
       return () -> state.apply(changes, 0);
     }
     Timeline snapshot = others.fetch(best.address(), false);
+    return () -> state.offer(snapshot);
+  }
+
+  /**
+   * A leader's last commit may have reached only some nodes, and a store serves a router quickly
+   * only at the same commit. A peer gives its whole timeline, so one that is still moving on, as
+   * when only this node is cut off, is not followed.
+   */
+  private Runnable lookAtPeers(Timeline known) {
+    LastKnownTimeline.Holder peer = others.bestPeer(known);
+    boolean stopped = peer.commit() == peersCommit;
+    peersCommit = peer.commit();
+    if (!stopped || peer.commit() <= known.commit()) {
+      return () -> {};
+    }
+    Timeline snapshot = others.fetch(peer.address(), false);
     return () -> state.offer(snapshot);
   }
 

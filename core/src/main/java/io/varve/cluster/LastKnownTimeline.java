@@ -65,9 +65,14 @@ record LastKnownTimeline(ReplicaAddresses replicas, Rpc rpc, StoredImages backup
   }
 
   private Timeline orNewerPeer(Timeline found) {
-    Stream<Node> peers = found.nodes().stream().filter(node -> !node.role().equals(Node.WRITER));
-    Holder peer = best(ask(peers.map(Node::rpc)));
+    Holder peer = bestPeer(found);
     return peer.commit() > found.commit() ? fetch(peer.address(), false) : found;
+  }
+
+  /** The one that holds the most among the routers, stores and workers that a timeline names. */
+  Holder bestPeer(Timeline known) {
+    Stream<Node> peers = known.nodes().stream().filter(node -> !node.role().equals(Node.WRITER));
+    return best(ask(peers.map(Node::rpc)));
   }
 
   Timeline fetch(String address, boolean outline) {
