@@ -123,6 +123,11 @@ final class Script {
     String router = pick(nodes("router"));
     String store = pick(nodes("store"));
     int way = random.nextInt(4);
+    if (random.nextBoolean()) {
+      // It misses the last commits, and must get them from other nodes.
+      saboteur.cut(List.of(pick(nodes(pick(List.of("router", "store"))))), replicas, Cut.BOTH_WAYS);
+      sleep(COMMITS_MILLIS / 2);
+    }
     switch (way) {
       case 0 -> saboteur.killTogether(majority);
       case 1 -> saboteur.killTogether(replicas);

@@ -178,7 +178,7 @@ class StorageFaultsTest {
                 .toList()
                 .equals(sizes.stream().sorted().toList()));
     return filesIn(folder).stream()
-        .max(Comparator.comparing(f -> f.toFile().length()))
+        .max(Comparator.comparingLong(f -> f.toFile().length()))
         .orElseThrow();
   }
 

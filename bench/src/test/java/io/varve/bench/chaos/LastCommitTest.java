@@ -1,0 +1,45 @@
+package io.varve.bench.chaos;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.bench.load.RunClock;
+import io.varve.bench.rig.LocalCluster;
+import io.varve.bench.rig.Processes;
+import io.varve.bench.rig.Rig;
+import io.varve.bench.rig.Switchboard;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A store answers from what it holds only if its router is at the same commit. */
+class LastCommitTest {
+  private static final String COMMIT = "varve_timeline_commit";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"router-1", "store-1"})
+  void aNodeThatMissedTheLastCommitGetsItFromItsPeers(String behind, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
+    Rig rig = new Rig(dir, true, null, new PrintWriter(Writer.nullWriter()));
+    try (Switchboard links = rig.switchboard(new LocalCluster.Shape(1, 1, 1, 1, 0));
+        rig) {
+      LocalCluster cluster = rig.startCluster(links);
+      Watch watch = new Watch(cluster, new RunClock(), new Violations());
+      Table table = new Table(cluster.client(), "t");
+      links.cut("meta-1", behind, Switchboard.Cut.BYTES_ONE_WAY);
+      byte[] rows = Table.rows(0, 10, _ -> 0);
+      long commit = watch.client("writer-1").append("t", "p", 0, "application/x-ndjson", rows).orThrow().json().path("commit").asLong();
+      String ahead = behind.equals("store-1") ? "router-1" : "store-1";
+      Processes.await("the commit", Table.PATIENCE, () -> watch.gauge(ahead, COMMIT) >= commit);
+      assertThat(watch.gauge(behind, COMMIT)).isLessThan(commit);
+
+      cluster.kill("meta-1");
+
+      Processes.await("one commit", Duration.ofSeconds(30), () -> watch.gauge(behind, COMMIT) == watch.gauge(ahead, COMMIT));
+      table.awaitIds(10, true);
+    }
+  }
+}
