@@ -10,7 +10,11 @@ import java.util.function.Predicate;
 /** Holds the record of a finished load against the faults that were in force at each time. */
 record Audit(List<Episode> episodes, Violations violations) {
   void check(Traffic traffic) {
-    checkAnswers(traffic.table(), traffic.runTime(0), traffic.load().ledger().findings(), traffic.receipts());
+    checkAnswers(
+        traffic.table(),
+        traffic.runTime(0),
+        traffic.load().ledger().findings(),
+        traffic.receipts());
     for (Turn turn : traffic.load().turns()) {
       Rewritten result = turn.result();
       if (result != null && result.error() != null) {

@@ -26,7 +26,8 @@ class AuditTest {
 
   @Test
   void aFailedQueryIsExcusedByARouterButNotByAStoreOrByNothing() {
-    audit.checkAnswers("t", 0, findings, List.of(failed(10), failed(110), failed(210), failed(260)));
+    audit.checkAnswers(
+        "t", 0, findings, List.of(failed(10), failed(110), failed(210), failed(260)));
 
     assertThat(violations.of(Promise.QUERIES_SPARED))
         .extracting(Violations.Violation::time)

@@ -22,7 +22,8 @@ class LastCommitTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"router-1", "store-1"})
-  void aNodeThatMissedTheLastCommitGetsItFromItsPeers(String behind, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
+  void aNodeThatMissedTheLastCommitGetsItFromItsPeers(
+      String behind, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
     Rig rig = new Rig(dir, true, null, new PrintWriter(Writer.nullWriter()));
     try (Switchboard links = rig.switchboard(new LocalCluster.Shape(1, 1, 1, 1, 0));
         rig) {
@@ -31,14 +32,24 @@ class LastCommitTest {
       Table table = new Table(cluster.client(), "t");
       links.cut("meta-1", behind, Switchboard.Cut.BYTES_ONE_WAY);
       byte[] rows = Table.rows(0, 10, _ -> 0);
-      long commit = watch.client("writer-1").append("t", "p", 0, "application/x-ndjson", rows).orThrow().json().path("commit").asLong();
+      long commit =
+          watch
+              .client("writer-1")
+              .append("t", "p", 0, "application/x-ndjson", rows)
+              .orThrow()
+              .json()
+              .path("commit")
+              .asLong();
       String ahead = behind.equals("store-1") ? "router-1" : "store-1";
       Processes.await("the commit", Table.PATIENCE, () -> watch.gauge(ahead, COMMIT) >= commit);
       assertThat(watch.gauge(behind, COMMIT)).isLessThan(commit);
 
       cluster.kill("meta-1");
 
-      Processes.await("one commit", Duration.ofSeconds(30), () -> watch.gauge(behind, COMMIT) == watch.gauge(ahead, COMMIT));
+      Processes.await(
+          "one commit",
+          Duration.ofSeconds(30),
+          () -> watch.gauge(behind, COMMIT) == watch.gauge(ahead, COMMIT));
       table.awaitIds(10, true);
     }
   }

@@ -59,7 +59,8 @@ class PowerLossTest {
 
   @Test
   void noAcknowledgedAppendIsLost() throws IOException {
-    try (LocalCluster cluster = LocalCluster.up(dir.resolve("c"), new LocalCluster.Shape(3, 1, 1, 1, 1));
+    try (LocalCluster cluster =
+            LocalCluster.up(dir.resolve("c"), new LocalCluster.Shape(3, 1, 1, 1, 1));
         Crew crew = new Crew()) {
       Table table = new Table(cluster.client(), "t");
       for (int i = 0; i < PRODUCERS; i++) {
@@ -112,7 +113,8 @@ class PowerLossTest {
         });
   }
 
-  private void cut(LocalCluster cluster, List<String> nodes, boolean withObjects) throws IOException {
+  private void cut(LocalCluster cluster, List<String> nodes, boolean withObjects)
+      throws IOException {
     nodes.stream()
         .flatMap(node -> ProcessHandle.of(cluster.node(node).pid()).stream())
         .toList()
