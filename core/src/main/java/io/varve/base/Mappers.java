@@ -1,5 +1,7 @@
 package io.varve.base;
 
+import tools.jackson.dataformat.smile.SmileWriteFeature;
+
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectMapper;
@@ -14,7 +16,7 @@ public final class Mappers {
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
           .build();
 
-  public static final ObjectMapper BINARY = SmileMapper.builder().build();
+  public static final ObjectMapper BINARY = SmileMapper.builder().disable(SmileWriteFeature.ENCODE_BINARY_AS_7BIT).build();
 
   private Mappers() {}
 }

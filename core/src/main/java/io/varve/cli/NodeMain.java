@@ -44,7 +44,8 @@ public final class NodeMain {
   /** Runs the node until the process ends. */
   static void run(NodeFile file) throws InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler(NodeMain::die);
-    NodeConfig config = file.toConfig();
+    Thread.startVirtualThread(SoftHeapLimit::followLiveData);
+NodeConfig config = file.toConfig();
     NodeServer node = NodeServer.start(config, file.loadSecrets(), NodeMain::startRole);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
     LOG.info("{} is listening on {}", config.name(), config.httpAddress());

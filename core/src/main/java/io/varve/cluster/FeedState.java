@@ -111,7 +111,7 @@ final class FeedState implements TimelineFeed {
       return;
     }
     for (byte[] encoded : changes.deltas()) {
-      Delta delta = Mappers.BINARY.readValue(encoded, Delta.class);
+      Delta delta = Delta.decode(encoded);
       if (delta.to() > timeline.commit()) {
         timeline = at(timeline, delta.from(), timeline.nextOrigin()).apply(delta);
         offer(timeline);

@@ -124,7 +124,7 @@ public final class MetaApi {
    * @param gap whether they are no longer held, so that the asker needs a snapshot
    * @param confirmedNanos when these were last known to be all, counted from the poll's arrival; or
    *     {@link #UNCONFIRMED}
-   * @param deltas each in {@code Mappers.BINARY}
+   * @param deltas each from {@code Delta.encode}
    */
   public record Changes(
       boolean gap, long commit, long nextOrigin, long confirmedNanos, List<byte[]> deltas) {

@@ -29,7 +29,7 @@ final class DeltaHistory {
 
     synchronized byte[] encoded() {
       if (content instanceof Delta delta) {
-        content = Mappers.BINARY.writeValueAsBytes(delta);
+        content = delta.encode();
       }
       return (byte[]) content;
     }

@@ -42,6 +42,9 @@ public final class DirectoryObjectStore implements ObjectStore {
   /** The JDK moves heap bytes through a native buffer of the same size, which the thread keeps. */
   private static final int MAX_IO_BYTES = 256 * 1024;
 
+  /** One sync of a whole large file would hold up every commit that syncs on the same disk. */
+  private static final long MAX_UNSYNCED_BYTES = 4 << 20;
+
   private final Path root;
   private final Set<Path> syncedFolders = ConcurrentHashMap.newKeySet();
 
@@ -74,7 +77,11 @@ public final class DirectoryObjectStore implements ObjectStore {
         key,
         file -> {
           try (FileChannel from = FileChannel.open(source)) {
-            copy(from, 0, from.size(), file);
+            long size = from.size();
+for (long done = 0; done < size; done += MAX_UNSYNCED_BYTES) {
+  if (done > 0) { file.force(false); }
+  copy(from, done, Math.min(MAX_UNSYNCED_BYTES, size - done), file);
+}
           }
         },
         true);

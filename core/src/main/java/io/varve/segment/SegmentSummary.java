@@ -15,8 +15,7 @@ import java.util.Objects;
  * @param maxTime the latest row's time, inclusive
  * @param keyColumn the column that {@code slots} refers to, or -1 with every slot set
  * @param layout the {@link #layoutOf} the schema that it was written under
- * @param nonNulls each column's count of values
- * @param sums each long or timestamp column's sum modulo 2^64, and 0 for the others
+ * @param packedTotals see {@link #totals}. Only the catalog needs them, so the feed leaves them out.
  */
 @SuppressWarnings(
     "ArrayRecordComponent") // Metadata holds millions of these; equals compares contents.
@@ -27,8 +26,21 @@ public record SegmentSummary(
     int keyColumn,
     long slots,
     int layout,
-    long[] nonNulls,
-    long[] sums) {
+    byte[] packedTotals) {
+  private static final byte[] NO_TOTALS = {};
+
+  public SegmentSummary {
+    packedTotals = packedTotals.length == 0 ? NO_TOTALS : packedTotals;
+  }
+
+  /**
+   * @param nonNulls each column's count of values
+   * @param sums each long or timestamp column's sum modulo 2^64, and 0 for the others
+   */
+  public SegmentSummary(long rows, long minTime, long maxTime, int keyColumn, long slots, int layout, long[] nonNulls, long[] sums) {
+    this(rows, minTime, maxTime, keyColumn, slots, layout, ColumnTotals.pack(rows, nonNulls, sums));
+  }
+
 
   public static SegmentSummary of(RowBatch batch, TableSchema schema) {
     long[] nonNulls = new long[batch.width()];
@@ -67,12 +79,9 @@ public record SegmentSummary(
     return layout;
   }
 
-  public long nonNulls(int column) {
-    return column < nonNulls.length ? nonNulls[column] : 0;
-  }
-
-  public long sum(int column) {
-    return column < sums.length ? sums[column] : 0;
+  /** Two figures for each column in turn: its count of values, and its sum. */
+  public long[] totals() {
+    return ColumnTotals.unpack(rows, packedTotals);
   }
 
   @Override
@@ -84,25 +93,23 @@ public record SegmentSummary(
         && keyColumn == that.keyColumn
         && slots == that.slots
         && layout == that.layout
-        && Arrays.equals(nonNulls, that.nonNulls)
-        && Arrays.equals(sums, that.sums);
+        && Arrays.equals(packedTotals, that.packedTotals);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(rows, minTime, maxTime, slots, Arrays.hashCode(sums));
+    return Objects.hash(rows, minTime, maxTime, slots, Arrays.hashCode(packedTotals));
   }
 
   @Override
   public String toString() {
-    return "%d rows in [%d, %d], slots %x of column %d, counts %s, sums %s"
+    return "%d rows in [%d, %d], slots %x of column %d, counts and sums %s"
         .formatted(
             rows,
             minTime,
             maxTime,
             slots,
             keyColumn,
-            Arrays.toString(nonNulls),
-            Arrays.toString(sums));
+            Arrays.toString(totals()));
   }
 }

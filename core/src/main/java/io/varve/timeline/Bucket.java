@@ -1,5 +1,8 @@
 package io.varve.timeline;
 
+import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongSet;
+
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +92,21 @@ public record Bucket(
     return entry.data() == null
         ? withEntries(committed, pendingIndex().with(entry))
         : withEntries(committedIndex().with(entry), pending);
+  }
+
+  /** This very bucket, if none of those tasks has an entry pending in it. */
+  Bucket withoutPendingOf(LongSet tasks) {
+    List<Entry> kept = new ArrayList<>();
+    for (Entry entry : pending) {
+      if (!tasks.contains(entry.owner())) {
+        kept.add(entry);
+      }
+    }
+    return kept.size() == pending.size() ? this : withEntries(committed, kept);
+  }
+
+  boolean isEmpty() {
+    return committed.isEmpty() && pending.isEmpty();
   }
 
   Bucket without(Entry.Key key) {

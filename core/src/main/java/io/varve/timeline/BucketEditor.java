@@ -1,5 +1,9 @@
 package io.varve.timeline;
 
+import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.segment.SegmentSummary;
@@ -65,12 +69,29 @@ final class BucketEditor {
   }
 
   void put(Bucket bucket) {
-    boolean empty = bucket.committed().isEmpty() && bucket.pending().isEmpty();
-    buckets = empty ? buckets.without(bucket.start()) : buckets.with(bucket);
+    buckets = bucket.isEmpty() ? buckets.without(bucket.start()) : buckets.with(bucket);
   }
 
   void dropPending(TaskBook.Allocation allocation) {
     put(open(allocation.bucket()).without(new Entry.Key(0, allocation.origin())));
+  }
+
+  /** Drops all that some tasks have allocated: one by one, or if that is more work, in one pass. */
+  void dropAllPending(List<TaskBook> owners) {
+    long allocations = owners.stream().mapToLong(owner -> owner.allocations().size()).sum();
+    if (allocations <= buckets.size()) {
+      owners.forEach(owner -> owner.allocations().forEach(this::dropPending));
+      return;
+    }
+    LongSet ids = LongOpenHashSet.toSet(owners.stream().mapToLong(TaskBook::id));
+    List<Bucket> kept = new ArrayList<>(buckets.size());
+    for (Bucket bucket : buckets) {
+      Bucket rest = bucket.withoutPendingOf(ids);
+      if (!rest.isEmpty()) {
+        kept.add(rest);
+      }
+    }
+    buckets = Index.of(Bucket.ORDER, kept);
   }
 
   /** Makes a new version of a bucket, and gives the entries that it hides. */

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a bucket differs from its earlier self. If a replace committed in between, both ends first
  * work out that switch from the lock, so no output or carried entry is sent again.
+ *
+ * @param pendingAnew whether {@code pending} starts from nothing, which is shorter once most of the
+ *     pending entries have gone
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 record BucketPatch(
@@ -13,7 +16,9 @@ record BucketPatch(
     long version,
     long parentVersion,
     Patch<Entry.Key, Entry> committed,
-    Patch<Entry.Key, Entry> pending) {
+    boolean pendingAnew, Patch<Entry.Key, Entry> pending) {
+ private static final Index<Entry.Key, Entry> NO_ENTRIES = Index.empty(Entry.ORDER);
+
 
   static Patch<Long, BucketPatch> between(
       Index<Long, Bucket> before, Index<Long, Bucket> after, Timeline base) {
@@ -22,12 +27,13 @@ record BucketPatch(
         after,
         (older, newer) -> {
           Bucket from = startingPoint(older, newer.start(), newer.version(), base);
-          return new BucketPatch(
+          boolean anew = 2 * newer.pending().size() < from.pending().size();
+return new BucketPatch(
               newer.start(),
               newer.version(),
               newer.parentVersion(),
               Patch.between(from.committedIndex(), newer.committedIndex()),
-              Patch.between(from.pendingIndex(), newer.pendingIndex()));
+              anew, Patch.between(anew ? NO_ENTRIES : from.pendingIndex(), newer.pendingIndex()));
         });
   }
 
@@ -43,7 +49,7 @@ record BucketPatch(
         version,
         parentVersion,
         committed.applyTo(from.committedIndex()),
-        pending.applyTo(from.pendingIndex()));
+        pending.applyTo(pendingAnew ? NO_ENTRIES : from.pendingIndex()));
   }
 
   private static Bucket startingPoint(

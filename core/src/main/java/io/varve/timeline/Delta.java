@@ -1,5 +1,7 @@
 package io.varve.timeline;
 
+import io.varve.base.Mappers;
+
 import io.varve.schema.TableSchema;
 import java.util.List;
 import java.util.Objects;
@@ -37,6 +39,15 @@ public record Delta(
             before.lockIndex(),
             after.lockIndex(),
             (older, newer) -> LockPatch.between(older, newer, before)));
+  }
+
+  /** This delta as the feed sends it, without segments' column totals. */
+  public byte[] encode() {
+    return Packing.FOR_READERS.writeValueAsBytes(this);
+  }
+
+  public static Delta decode(byte[] encoded) {
+    return Mappers.BINARY.readValue(encoded, Delta.class);
   }
 
   /** Whether only the counters moved. */

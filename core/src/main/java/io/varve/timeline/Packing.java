@@ -1,5 +1,8 @@
 package io.varve.timeline;
 
+import io.varve.base.Mappers;
+import tools.jackson.databind.ObjectWriter;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.varve.rpc.Wire;
@@ -21,6 +24,12 @@ final class Packing {
   private static final int TYPICAL_SEGMENT_BYTES = 192;
   private static final List<Entry.Source> SOURCES = List.of(Entry.Source.values());
 
+  private static final String WITHOUT_TOTALS = "withoutTotals";
+  private static final byte[] NO_BYTES = {};
+
+  /** Leaves out segments' column totals, which only the catalog reads. */
+  static final ObjectWriter FOR_READERS = Mappers.BINARY.writer().withAttribute(WITHOUT_TOTALS, true);
+
   private Packing() {}
 
   /** One binary value, of varints in the order of the records' components. */
@@ -37,8 +46,8 @@ final class Packing {
       Wire.writeSignedVarLong(out, summary.maxTime());
       Wire.writeSignedVarLong(out, summary.keyColumn());
       out.writeLong(summary.slots()).writeInt(summary.layout());
-      Wire.writeLongs(out, summary.nonNulls());
-      Wire.writeLongs(out, summary.sums());
+      boolean forReaders = context.getAttribute(WITHOUT_TOTALS) != null;
+Wire.writeBytes(out, forReaders ? NO_BYTES : summary.packedTotals());
       to.writeBinary(out.array(), out.arrayOffset(), out.writerIndex());
     }
   }
@@ -61,8 +70,7 @@ final class Packing {
             (int) Wire.readSignedVarLong(in),
             in.readLong(),
             in.readInt(),
-            Wire.readLongs(in),
-            Wire.readLongs(in)));
+            Wire.readBytes(in)));
   }
 
   /** Reads the array that Jackson writes. */

@@ -76,17 +76,27 @@ final class TaskRules {
     state.put(table.withTasks(table.taskIndex().with(task)));
   }
 
+  /** Drops the pending entries of tasks that are about to {@link #end}, all together. */
+  private void dropPending(List<Placed> ending) {
+    Map<String, List<TaskBook>> byTable = new TreeMap<>();
+    for (Placed placed : ending) {
+      byTable.computeIfAbsent(placed.table(), _ -> new ArrayList<>()).add(book(placed.task().id()));
+    }
+    byTable.forEach((table, books) -> {
+      BucketEditor buckets = new BucketEditor(state, table);
+      buckets.dropAllPending(books);
+      buckets.save();
+    });
+  }
+
   /**
-   * Ends a task with all its pending origins. Only the answer to its last commit outlives it.
+   * Ends a task whose pending entries are dropped. Only the answer to its last commit outlives it.
    *
    * @return whether its successor {@link Task#inherits}
    */
-  boolean retire(long task) {
+  private boolean end(long task) {
     TaskBook book = book(task);
     boolean bequeaths = task(book).inherits() || !book.allocations().isEmpty();
-    BucketEditor buckets = new BucketEditor(state, book.table());
-    book.allocations().forEach(buckets::dropPending);
-    buckets.save();
     TableView table = state.table(book.table());
     state.put(table.withTasks(table.taskIndex().without(task)));
     state.taskBooks = state.taskBooks.without(task);
@@ -98,10 +108,10 @@ final class TaskRules {
 
   /** Retires some tasks, and says whether any successor inherits. */
   boolean retireIf(String table, Predicate<Task> condition) {
-    boolean bequeaths = false;
-    for (Task task : state.table(table).tasks()) {
-      bequeaths |= condition.test(task) && retire(task.id());
-    }
+    List<Placed> ending = state.table(table).tasks().stream().filter(condition).map(task -> new Placed(table, task)).toList();
+dropPending(ending);
+boolean bequeaths = false;
+for (Placed placed : ending) { bequeaths |= end(placed.task().id()); }
     return bequeaths;
   }
 
@@ -124,10 +134,11 @@ final class TaskRules {
       }
     }
     if (writers.isEmpty()) {
-      homeless.stream()
-          .filter(
+      List<Placed> orphans = homeless.stream().filter(
               placed -> placed.task().session() != 0 && !state.nodes.has(placed.task().session()))
-          .forEach(placed -> move(placed, 0));
+          .toList();
+dropPending(orphans);
+orphans.forEach(placed -> move(placed, 0));
     } else {
       spread(writers.values(), homeless);
     }
@@ -139,10 +150,13 @@ final class TaskRules {
             Comparator.<Load>comparingInt(load -> load.tasks().size())
                 .thenComparingLong(Load::session));
     loads.addAll(writers);
-    homeless.forEach(placed -> giveToLightest(loads, placed));
+    dropPending(homeless);
+homeless.forEach(placed -> giveToLightest(loads, placed));
     while (loads.last().tasks().size() - loads.first().tasks().size() > 1) {
       Load heaviest = loads.removeLast();
-      giveToLightest(loads, heaviest.tasks().removeLast());
+      Placed surplus = heaviest.tasks().removeLast();
+dropPending(List.of(surplus));
+giveToLightest(loads, surplus);
       loads.add(heaviest);
     }
   }
@@ -155,7 +169,7 @@ final class TaskRules {
 
   private Placed move(Placed placed, long session) {
     Task old = placed.task();
-    boolean inherits = retire(old.id());
+    boolean inherits = end(old.id());
     return new Placed(
         placed.table(), create(placed.table(), old.stream(), session, old.partitions(), inherits));
   }

@@ -10,9 +10,9 @@ public final class Timelines {
 
   private Timelines() {}
 
-  /** Leaves the stream open. */
+  /** Leaves out segments' column totals, and leaves the stream open. */
   public static void write(Timeline timeline, OutputStream out) throws IOException {
-    Envelope.write(out, MAGIC, generator -> generator.writePOJO(timeline));
+    Envelope.write(out, MAGIC, generator -> Packing.FOR_READERS.writeValue(generator, timeline));
   }
 
   /**

@@ -22,14 +22,13 @@ record Totals(List<Long> figures) {
     long[] sum = figures.stream().mapToLong(Long::longValue).toArray();
     for (StoredSegment segment : segments) {
       SegmentSummary summary = segment.summary();
-      int columns = summary.nonNulls().length;
-      if (sum.length < 1 + 2 * columns) {
-        sum = Arrays.copyOf(sum, 1 + 2 * columns);
+      long[] columns = summary.totals();
+      if (sum.length < 1 + columns.length) {
+        sum = Arrays.copyOf(sum, 1 + columns.length);
       }
       sum[0] += sign * summary.rows();
-      for (int column = 0; column < columns; column++) {
-        sum[1 + 2 * column] += sign * summary.nonNulls(column);
-        sum[2 + 2 * column] += sign * summary.sum(column);
+      for (int i = 0; i < columns.length; i++) {
+        sum[1 + i] += sign * columns[i];
       }
     }
     return new Totals(Arrays.stream(sum).boxed().toList());

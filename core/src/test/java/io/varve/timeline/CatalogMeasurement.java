@@ -121,9 +121,9 @@ final class CatalogMeasurement {
     long start = cpuMicros();
     Catalog.Applied applied = catalog.apply(wall, commands);
     note(name + ": catalog, us", cpuMicros() - start);
-    byte[] delta = Mappers.BINARY.writeValueAsBytes(applied.delta());
+    byte[] delta = applied.delta().encode();
     start = cpuMicros();
-    follower = follower.apply(Mappers.BINARY.readValue(delta, Delta.class));
+    follower = follower.apply(Delta.decode(delta));
     note(name + ": follower, us", cpuMicros() - start);
     note(name + ": delta, bytes", delta.length);
     return applied.outcomes();

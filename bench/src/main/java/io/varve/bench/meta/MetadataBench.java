@@ -32,7 +32,8 @@ import org.HdrHistogram.Histogram;
 /** One run of the metadata workload on a cluster. It prints each figure as it gets it. */
 final class MetadataBench {
   private static final int HOURS = 720;
-  private static final int WRITERS = 8;
+  private static final Interval HISTORY = new Interval(0, HOURS * HOUR);
+private static final int WRITERS = 8;
   private static final int TASKS_A_WRITER = 60;
   private static final int QUIET_RATE = 200;
   private static final int SEGMENTS_A_COMMAND = 1024;
@@ -48,6 +49,7 @@ final class MetadataBench {
   private final MetaUser doomed;
   private final TableView table;
   private final Appends appends;
+private final SmallReplaces smallReplaces;
 
   MetadataBench(MetaCluster cluster, Size size) {
     this.cluster = cluster;
@@ -65,6 +67,7 @@ final class MetadataBench {
       tasksOf(writer).forEach(task -> tasks.add(new Appends.Committer(writer, task, HOURS - 1)));
     }
     appends = new Appends(tasks);
+smallReplaces = new SmallReplaces(router, HOURS);
   }
 
   private void startStream(int tasks) {
@@ -101,9 +104,11 @@ final class MetadataBench {
     System.out.printf(
         "Loaded %,d segments: %d bytes of a replica's heap each%n", size.segments(), each);
     print(QUIET_RATE + " commits/s, with history", appends.run(QUIET_RATE, size.phase()));
-    abandon();
-    print(size.rate() + " commits/s", appends.run(size.rate(), size.phase()));
-    during("  while abandoned allocations go", this::cleanUp);
+    smallReplaces.beside(() -> appends.run(size.rate(), size.phase().dividedBy(2))); // Warms them.
+withReplaces(size.rate() + " commits/s", () -> {});
+abandon();
+withReplaces("  with abandoned allocations", () -> {});
+withReplaces("  while they go", this::cleanUp);
     during("  while a backup is taken", cluster.admin()::backUp);
     restart();
     failOver();
@@ -133,7 +138,7 @@ final class MetadataBench {
     for (int i = 0; i < tasks.size(); i++) {
       List<Long> buckets =
           LongStream.iterate(i, n -> n < size.abandoned(), n -> n + tasks.size())
-              .mapToObj(n -> n / tasks.size() % HOURS * HOUR)
+              .mapToObj(n -> (HOURS - n / tasks.size() % HOURS) * HOUR)
               .toList();
       doomed
           .meta()
@@ -191,9 +196,9 @@ final class MetadataBench {
   }
 
   private void replace() {
-    Interval all = new Interval(0, HOURS * HOUR);
+    
     long lock =
-        router.run(new Command.LockReplace(request(), TABLE, all, null, Duration.ofMinutes(5)));
+        router.run(new Command.LockReplace(request(), TABLE, HISTORY, null, Duration.ofMinutes(5)));
     for (int hour = 0; hour < HOURS; hour++) {
       int part = hour;
       List<StoredSegment> output =
@@ -208,13 +213,20 @@ final class MetadataBench {
   /** Fails the run unless the timeline holds exactly one segment for each that was acknowledged. */
   private void check(long expected) {
     long found =
-        latest().requireTable(TABLE).buckets().stream().mapToLong(b -> b.committed().size()).sum();
+        latest().requireTable(TABLE).buckets(HISTORY).stream().mapToLong(b -> b.committed().size()).sum();
     if (found != expected) {
       throw new IllegalStateException("The timeline has " + found + " segments, not " + expected);
     }
   }
 
-  private void during(String what, Runnable action) {
+  /** Phases of equal length, so that their percentiles can be compared. */
+private void withReplaces(String what, Runnable action) {
+  var timed = smallReplaces.beside(() -> appends.runDuring(size.rate(), size.phase(), action));
+  print(what, timed.result());
+  print("    one-hour replaces", timed.replaces());
+}
+
+private void during(String what, Runnable action) {
     print(what, appends.runDuring(size.rate(), Duration.ZERO, action));
   }
 
@@ -243,7 +255,7 @@ final class MetadataBench {
 
   private static void print(String what, Histogram micros) {
     System.out.printf(
-        "%-36s %,8d commits  p50 %6.1f  p99 %6.1f  max %7.1f ms%n",
+        "%-36s %,8d times  p50 %6.1f  p99 %6.1f  max %7.1f ms%n",
         what,
         micros.getTotalCount(),
         micros.getValueAtPercentile(50) / 1e3,
