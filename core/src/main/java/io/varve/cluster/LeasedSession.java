@@ -1,5 +1,7 @@
 package io.varve.cluster;
 
+import java.util.function.Function;
+
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
@@ -22,7 +24,7 @@ final class LeasedSession implements Session {
   private static final Duration HEARTBEAT_EVERY = Duration.ofMillis(400);
 
   private final NodeConfig node;
-  private final Metadata metadata;
+  private final Function<Command, CompletableFuture<Outcome>> submit;
   private final LeaderLink link;
   private final Loop loop;
   private final List<LongConsumer> listeners = new ArrayList<>();
@@ -31,9 +33,9 @@ final class LeasedSession implements Session {
   private volatile long id = NONE;
   private volatile boolean leaving;
 
-  LeasedSession(NodeConfig node, Metadata metadata, LeaderLink link, Loop loop) {
+  LeasedSession(NodeConfig node, Function<Command, CompletableFuture<Outcome>> submit, LeaderLink link, Loop loop) {
     this.node = node;
-    this.metadata = metadata;
+    this.submit = submit;
     this.link = link;
     this.loop = loop;
     this.outage = new Outage(loop);
@@ -54,7 +56,7 @@ final class LeasedSession implements Session {
       return;
     }
     loop.await(
-        metadata.submit(command, Outcome.Done.class),
+        submit.apply(command).thenApply(outcome -> outcome.expect(Outcome.Done.class)),
         done -> {
           outage.ended(seconds -> LOG.info("Registered with metadata after {} s", seconds));
           become(done.commit());
@@ -135,6 +137,6 @@ final class LeasedSession implements Session {
 
   private CompletableFuture<?> leave(Command command) {
     leaving = true;
-    return id == NONE ? CompletableFuture.completedFuture(null) : metadata.submit(command);
+    return id == NONE ? CompletableFuture.completedFuture(null) : submit.apply(command);
   }
 }

@@ -43,7 +43,7 @@ public final class MetaClient implements Metadata, AutoCloseable {
     LastKnownTimeline others =
         new LastKnownTimeline(replicas, node.rpc(), StoredImages.backups(node.objects()));
     follower = new FeedFollower(outline, link, others, feedLoop, BLOCKING);
-    session = new LeasedSession(node.config(), this, link, timers);
+    session = new LeasedSession(node.config(), this::submit, link, timers);
   }
 
   /**

@@ -1,5 +1,8 @@
 package io.varve.cluster;
 
+import java.util.ArrayList;
+import java.util.Collections;
+
 import io.varve.schema.Slots;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Collection;
@@ -28,12 +31,11 @@ public final class Placement {
     for (int slot = 0; slot < Slots.COUNT; slot++) {
       Comparator<String> hasRoom =
           Comparator.comparing(store -> Long.bitCount(slots.getOrDefault(store, 0L)) >= cap);
-      List<String> best =
-          slots.keySet().stream()
-              .sorted(hasRoom.thenComparing(rankingOf(slot)))
-              .limit(COPIES)
-              .toList();
-      for (String store : best) {
+      Comparator<String> bestFirst = hasRoom.thenComparing(rankingOf(slot));
+List<String> candidates = new ArrayList<>(slots.keySet());
+for (int copy = 0; copy < COPIES && !candidates.isEmpty(); copy++) {
+ String store = Collections.min(candidates, bestFirst);
+ candidates.remove(store);
         slots.merge(store, Slots.only(slot), (held, added) -> held | added);
       }
     }

@@ -1,5 +1,8 @@
 package io.varve.store;
 
+import io.varve.timeline.Entry;
+import java.util.function.Consumer;
+
 import io.varve.cluster.LiveCut;
 import io.varve.timeline.Node;
 import io.varve.timeline.Task;
@@ -60,10 +63,18 @@ final class Mirrors {
     byTask.values().forEach(TaskMirror::stop);
   }
 
-  void expectRows(long task) {
-    TaskMirror mirror = byTask.get(task);
+  /** Notes that a bucket's pending entries have changed. */
+  void exchange(List<Entry> before, List<Entry> after) {
+    if (before != after) {
+      before.forEach(entry -> withOwner(entry, TaskMirror::remove));
+      after.forEach(entry -> withOwner(entry, mirror -> mirror.add(entry.origin())));
+    }
+  }
+
+  private void withOwner(Entry pending, Consumer<TaskMirror> step) {
+    TaskMirror mirror = byTask.get(pending.owner());
     if (mirror != null) {
-      mirror.expectRows();
+      step.accept(mirror);
     }
   }
 
@@ -89,12 +100,12 @@ final class Mirrors {
   }
 
   /** The time until which answers at a commit hold the live rows of all its tasks. */
-  long wholeUntilNanos(List<Task> tasks, long commit) {
+  long wholeUntilNanos(List<Task> tasks, long commit, long nextOrigin) {
     long until = Long.MAX_VALUE;
     for (Task task : tasks) {
       if (reads(task)) {
         TaskMirror mirror = byTask.get(task.id());
-        until = Math.min(until, mirror == null ? Long.MIN_VALUE : mirror.wholeUntilNanos(commit));
+        until = Math.min(until, mirror == null ? Long.MIN_VALUE : mirror.wholeUntilNanos(commit, nextOrigin));
       } else if (task.inherits()) {
         // A changed stream looks its topic up again, and until then nobody rereads its live rows.
         return Long.MIN_VALUE;

@@ -89,12 +89,9 @@ final class TableReplica {
     mirrors.follow(table.tasks(), nodeOfSession);
     table.forEachChangedBucket(
         orEmpty(prepared, table),
-        (_, after) -> {
-          if (after != null) {
-            after.pending().forEach(entry -> mirrors.expectRows(entry.owner()));
-          }
-        });
-  }
+        (before, after) -> mirrors.exchange(pendingOf(before), pendingOf(after))); }
+
+private static List<Entry> pendingOf(@Nullable Bucket bucket) { return bucket == null ? List.of() : bucket.pending(); }
 
   /** Whether a task that has rows was first asked for them after the given time, in vain so far. */
   boolean firstAnswerDueSince(long nanos) {
@@ -134,7 +131,7 @@ final class TableReplica {
             shelver.with(changes, table.schema().segmentGranularity()),
             tail.freeze(table.schema(), mirrors.withHoles(commit)),
             mirrors.cut(),
-            mirrors.wholeUntilNanos(table.tasks(), commit));
+            mirrors.wholeUntilNanos(table.tasks(), commit, nextOrigin));
     return latest;
   }
 

@@ -8,7 +8,12 @@ import io.varve.rpc.Rpc;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** Copies one task's live rows into a tail, and knows how far that copy can be trusted. */
+/**
+ * Copies one task's live rows into a tail, and knows how far that copy can be trusted.
+ *
+ * <p>A task without pending origins has no rows to miss, so its mirror rests until the timeline shows
+ * one. Otherwise an idle cluster would spend its time on a poll for each store and task.
+ */
 final class TaskMirror {
   /** After this long without word from a writer, answers are marked partial. */
   private static final Duration SILENCE = Duration.ofSeconds(1);
@@ -19,7 +24,9 @@ final class TaskMirror {
   /** What the mirrors of one table share. {@code onHeard} runs after each answer of a writer. */
   record Target(Loop loop, Rpc rpc, Tail tail, Share share, Runnable onHeard) {}
 
-  private final Target target;
+  private static final long NOT_WOKEN = Long.MAX_VALUE;
+
+private final Target target;
   private final long task;
   private @Nullable String address;
   private long seq = LiveApi.FROM_START;
@@ -28,6 +35,13 @@ final class TaskMirror {
   private long heardAtNanos;
   private boolean mayHaveRows;
   private boolean stopped;
+private int pendingOrigins;
+private boolean hadOriginsSinceAsked;
+private boolean resting;
+
+/** The origin that ended a rest, until the writer has answered. */
+private long wokenBy = NOT_WOKEN;
+
 
   TaskMirror(Target target, long task) {
     this.target = target;
@@ -53,9 +67,25 @@ final class TaskMirror {
     }
   }
 
-  /** Whether it began to expect rows after the given time, and has no answer yet. */
+  /** Notes a pending origin that a snapshot brings, perhaps again. Each ends in {@link #remove}. */
+void add(long origin) {
+  pendingOrigins++;
+  hadOriginsSinceAsked = true;
+  expectRows();
+  if (resting && wokenBy == NOT_WOKEN) {
+    wokenBy = origin;
+    heardAtNanos = target.loop.nanos();
+    poll();
+  }
+}
+
+void remove() {
+  pendingOrigins--;
+}
+
+/** Whether it began to expect rows after the given time, and has no answer yet. */
   boolean firstAnswerDueSince(long nanos) {
-    return !heard() && mayHaveRows && heardAtNanos > nanos;
+    return (heard() ? wokenBy != NOT_WOKEN : mayHaveRows) && heardAtNanos > nanos;
   }
 
   /** Whether the writer still had all of a snapshot's pending origins when it was asked. */
@@ -68,13 +98,12 @@ final class TaskMirror {
   }
 
   /** The time until which answers at a commit are known to hold this task's live rows. */
-  long wholeUntilNanos(long commit) {
+  long wholeUntilNanos(long commit, long nextOrigin) {
     if (!heard()) {
       return mayHaveRows ? Long.MIN_VALUE : Long.MAX_VALUE;
     }
-    return commit >= caughtUpAt && covers(commit)
-        ? heardAtNanos + SILENCE.toNanos()
-        : Long.MIN_VALUE;
+    if (commit < caughtUpAt || !covers(commit) || wokenBy < nextOrigin) { return Long.MIN_VALUE; }
+return resting ? Long.MAX_VALUE : heardAtNanos + SILENCE.toNanos();
   }
 
   private boolean heard() {
@@ -91,6 +120,7 @@ final class TaskMirror {
       return;
     }
     long askedAt = loop.nanos();
+hadOriginsSinceAsked = pendingOrigins > 0;
     LivePoll poll = new LivePoll(task, seq, target.share.keyColumn(), target.share.slots());
     loop.await(
         target.rpc.call(address, LiveApi.POLL, poll, POLL_TIMEOUT),
@@ -111,7 +141,9 @@ final class TaskMirror {
     // A slow answer may have waited in a buffer while this process was paused.
     long now = target.loop.nanos();
     heardAtNanos = now - askedAt < SILENCE.toNanos() ? now : askedAt;
-    target.onHeard.run();
-    poll();
+    wokenBy = NOT_WOKEN;
+resting = !hadOriginsSinceAsked && reply.chunks().isEmpty() && caughtUpAt != LiveReply.BEHIND;
+target.onHeard.run();
+if (!resting) { poll(); }
   }
 }

@@ -49,8 +49,13 @@ return new BucketPatch(
         version,
         parentVersion,
         committed.applyTo(from.committedIndex()),
-        pending.applyTo(pendingAnew ? NO_ENTRIES : from.pendingIndex()));
-  }
+        pendingAnew ? pending.applyTo(NO_ENTRIES, entry -> shared(entry, from)) : pending.applyTo(from.pendingIndex())); }
+
+/** An entry that stayed is still the same object. */
+private static Entry shared(Entry pending, Bucket from) {
+  Entry known = from.findPending(pending.origin());
+  return known != null && known.equals(pending) ? known : pending;
+}
 
   private static Bucket startingPoint(
       @Nullable Bucket older, long start, long version, Timeline base) {

@@ -26,7 +26,10 @@ public final class VirtualLoop implements Loop {
     events.add(new Event(nanos + Math.max(0, delay.toNanos()), order++, task));
   }
 
-  public void run(long millis) {
+  /** How many tasks have run. */
+public long steps() { return order - events.size(); }
+
+public void run(long millis) {
     long end = nanos + millis * 1_000_000;
     while (!events.isEmpty() && events.element().nanos() <= end) {
       Event event = events.remove();

@@ -61,7 +61,7 @@ final class BrokenRulesTest {
     RULE_8_A_HANDOVER_LEAVES_PENDING_ORIGINS(
         Promise.NO_ROW_COUNTS_TWICE,
         "timeline/TaskRules",
-        "book.allocations().forEach(buckets::dropPending);",
+        "buckets.dropAllPending(books);",
         ""),
     RULE_9_A_MERGE_TAKES_A_REPLACES_INPUT(
         Promise.NO_ROW_COUNTS_TWICE,

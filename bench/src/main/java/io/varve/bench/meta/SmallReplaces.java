@@ -3,7 +3,7 @@ package io.varve.bench.meta;
 import static io.varve.bench.meta.MetaUser.HOUR;
 import static io.varve.bench.meta.MetaUser.TABLE;
 
-import io.varve.schema.Interval;
+import io.varve.base.Interval;
 import io.varve.timeline.Command;
 import io.varve.timeline.Outcome;
 import java.time.Duration;

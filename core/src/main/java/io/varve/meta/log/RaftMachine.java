@@ -123,7 +123,8 @@ final class RaftMachine extends BaseStateMachine {
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
     byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
-    Change change = machine.apply(bytes);
+Change change = machine.apply(bytes);
+
     applied = Position.of(TermIndex.valueOf(entry));
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     events.applied(applied, change);

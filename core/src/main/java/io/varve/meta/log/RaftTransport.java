@@ -76,10 +76,12 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
   private final Peers peers;
   private final Leadership leadership;
   private final Curtain curtain;
+private final DiskWatch disk;
   private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
   private final Map<String, Contact> contacts = new ConcurrentHashMap<>();
 
-  RaftTransport(Peers peers, Leadership leadership, Curtain curtain) {
+  RaftTransport(Peers peers, Leadership leadership, Curtain curtain, DiskWatch disk) {
+this.disk = disk;
     this.peers = peers;
     this.leadership = leadership;
     this.curtain = curtain;
@@ -111,21 +113,41 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    RequestVoteReplyProto reply = call(request.getServerRequest(), RaftApi.VOTE, request, TIMEOUT);
+    refuseIfDiskIsStuck();
+RequestVoteReplyProto reply = call(request.getServerRequest(), RaftApi.VOTE, request, TIMEOUT);
     return reply.getServerReply().getSuccess() ? leadership.countVote(request, reply) : reply;
   }
 
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
-    AppendEntriesReplyProto reply = await(append(request), () -> keepInTouch(request));
+    compareDisks();
+refuseIfDiskIsStuck();
+AppendEntriesReplyProto reply = await(append(request), () -> keepInTouch(request));
     if (reply.getResult() == AppendResult.INCONSISTENCY) {
       forgetProgressIfLost(nameOf(request.getServerRequest()), reply.getNextIndex());
     }
     return reply;
   }
 
-  private CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request) {
+  private void compareDisks() {
+  List<LogAppender> followers = List.copyOf(appenders.values());
+  long[] synced = followers.stream().mapToLong(each -> each.getFollower().getMatchIndex()).sorted().toArray();
+  int majority = (followers.size() + 1) / 2 + 1;
+  if (majority <= synced.length) {
+    disk.othersHaveSynced(followers.getFirst().getRaftLog(), synced[synced.length - majority]);
+  }
+}
+
+/** Stepping down through Ratis would itself write to that disk. */
+private void refuseIfDiskIsStuck() throws IOException {
+  if (disk.isStuck()) {
+    pauseBeforeRetry();
+    throw new IOException("This replica's disk is not keeping up");
+  }
+}
+
+private CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request) {
     Contact contact = new Contact(request.getLeaderTerm(), Clock.SYSTEM.nanos());
     String follower = nameOf(request.getServerRequest());
     return peers

@@ -38,6 +38,7 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
   private final long incarnation;
   private final Runnable onChange;
   private final Curtain curtain = new Curtain();
+private final DiskWatch disk = new DiskWatch();
   private final ThreadLoop snapshots = new ThreadLoop("meta-snapshot");
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
@@ -70,7 +71,7 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
     this.incarnation = incarnation;
     this.onChange = onChange;
     leadership = new Leadership(witness, incarnation, curtain, this::deposed);
-    transport = new RaftTransport(peers, leadership, curtain);
+    transport = new RaftTransport(peers, leadership, curtain, disk);
     machine = new RaftMachine(settings, incarnation, folder, state, this, snapshots);
     RaftGroupId group = RaftGroupId.valueOf(new UUID(GROUP_TAG, incarnation));
     List<RaftPeer> members =
@@ -112,10 +113,10 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
 
   /** The term in which this replica leads and may append, or 0. */
   long leadingTerm() {
-    DivisionInfo info = division.getInfo();
-    long term = info.getCurrentTerm();
-    return info.isLeaderReady() && leadership.holds(term) ? term : 0;
-  }
+    DivisionInfo info = division.getInfo(); long term = info.getCurrentTerm();
+return info.isLeaderReady() && leadership.holds(term) && !disk.isStuck() ? term : 0; }
+
+boolean hasStuckDisk() { return disk.isStuck(); }
 
   /** Whether an entry of that term, and so all before it, has been revealed. */
   boolean hasRevealed(long term) {

@@ -1,0 +1,28 @@
+package io.varve.cluster;
+
+import java.util.function.Function;
+import java.util.concurrent.CompletableFuture;
+import io.varve.timeline.Command;
+import io.varve.timeline.Outcome;
+
+import io.varve.base.Loop;
+import io.varve.objects.MemoryObjectStore;
+import io.varve.objects.ObjectStore;
+import io.varve.rpc.Rpc;
+import io.varve.timeline.Timeline;
+
+/** A node's real session and feed follower on a test's loop, starting from an empty timeline. */
+public record VirtualClient(Session session, TimelineFeed feed) {
+  public static VirtualClient start(NodeConfig node, Function<Command, CompletableFuture<Outcome>> submit, Rpc rpc, Loop loop) {
+    ObjectStore objects = new MemoryObjectStore();
+    ReplicaAddresses replicas = new ReplicaAddresses(node.metaRpcAddresses(), objects, rpc);
+    LeaderLink link = new LeaderLink(replicas, loop);
+    LastKnownTimeline others = new LastKnownTimeline(replicas, rpc, StoredImages.backups(objects));
+    FeedFollower follower = new FeedFollower(node.role() == Role.WRITER, link, others, loop, loop);
+    LeasedSession session = new LeasedSession(node, submit, link, loop);
+    follower.state().offer(Timeline.EMPTY);
+    follower.poll();
+    session.open();
+    return new VirtualClient(session, follower.state());
+  }
+}
