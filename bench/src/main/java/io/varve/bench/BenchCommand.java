@@ -34,7 +34,7 @@ import picocli.CommandLine.Spec;
 /** {@code bin/varve bench}. Its options stay as they are, so that any two versions compare. */
 @Command(
     name = "bench",
-    subcommands = {DuckDbCommand.class, MetadataCommand.class},
+    subcommands = {DuckDbCommand.class, MetadataCommand.class, IdleCommand.class},
     sortOptions = false,
     description = {
       "Runs a workload on a cluster of its own, checks every answer, and reports.",

@@ -76,7 +76,8 @@ public final class MetaNode implements RoleNode {
         new CatalogMachine(StoredImages.beginnings(node.objects()), feed, proposer),
         node.rpcServer());
     new Timekeeper(log, feed, proposer, leases, commands).start();
-    backups.start();
+    backing.execute(Rehearsal::run);
+backups.start();
     reaper.start();
   }
 

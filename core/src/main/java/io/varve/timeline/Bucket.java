@@ -81,10 +81,7 @@ public record Bucket(
    * last two are upgraded simply by being in it.
    */
   Bucket replaced(long newVersion, long cut, List<Entry> output) {
-    Index<Entry.Key, Entry> entries = Index.of(Entry.ORDER, output);
-    for (Entry carried : committedAfter(cut)) {
-      entries = entries.with(carried);
-    }
+    List<Entry> entries = Index.of(Entry.ORDER, output).followedBy(committedAfter(cut));
     return new Bucket(start, newVersion, version, entries, pending);
   }
 

@@ -1,5 +1,7 @@
 package io.varve.meta.log;
 
+import java.util.concurrent.ThreadLocalRandom;
+
 import io.varve.meta.log.Machine.Change;
 import java.io.IOException;
 import java.io.InputStream;
@@ -59,6 +61,7 @@ final class RaftMachine extends BaseStateMachine {
   private volatile boolean snapshotting;
   private volatile long snapshotBytes;
   private long bytesSinceSnapshot;
+private double dueShare = drawShare();
 
   RaftMachine(
       LogSettings settings,
@@ -75,7 +78,10 @@ final class RaftMachine extends BaseStateMachine {
     this.files = new SnapshotFiles(folder.resolve("snapshot.draft"));
   }
 
-  /** The last of our own entries that was applied. Those that Ratis adds do not count. */
+  /** Replicas apply the same entries, and would otherwise all write their snapshots at once. */
+private static double drawShare() { return ThreadLocalRandom.current().nextDouble(0.5, 1); }
+
+/** The last of our own entries that was applied. Those that Ratis adds do not count. */
   Position applied() {
     return applied;
   }
@@ -130,7 +136,8 @@ Change change = machine.apply(bytes);
     events.applied(applied, change);
     bytesSinceSnapshot += bytes.length + ENTRY_OVERHEAD_BYTES;
     long due = Math.max(settings.snapshotEveryBytes(), snapshotBytes / SNAPSHOT_TO_LOG_RATIO);
-    if (bytesSinceSnapshot >= due && !snapshotting) {
+    if (bytesSinceSnapshot >= due * dueShare && !snapshotting) {
+dueShare = drawShare();
       bytesSinceSnapshot = 0;
       snapshotting = true;
       Position position = applied;

@@ -35,16 +35,23 @@ final class KafkaClients {
 
   private KafkaClients() {}
 
-  /**
-   * The broker holds each fetch for one chunk period, so a task wakes once for each chunk.
-   *
-   * @param onMetadata runs each time the consumer learns about the topic anew
+  /** How long a broker holds a fetch, unless it has that many bytes. */
+record Pace(Duration hold, int bytes) {
+  /** Answers with the first record, and seldom before. */
+  static final Pace WAITING = new Pace(Duration.ofSeconds(2), 1);
+
+  /** A task wakes once for each chunk. */
+  static Pace reading(Duration chunkPeriod) { return new Pace(chunkPeriod, MIN_FETCH_BYTES); }
+}
+
+/**
+ * @param onMetadata runs each time the consumer learns about the topic anew
    */
   static Consumer<byte[], byte[]> consumer(
-      StreamSpec spec, Duration chunkPeriod, Runnable onMetadata) {
+      StreamSpec spec, Pace pace, Runnable onMetadata) {
     Map<String, Object> config = new HashMap<>(QUIET);
-    config.put("fetch.max.wait.ms", (int) chunkPeriod.toMillis());
-    config.put("fetch.min.bytes", MIN_FETCH_BYTES);
+    config.put("fetch.max.wait.ms", (int) pace.hold().toMillis());
+    config.put("fetch.min.bytes", pace.bytes());
     config.put("fetch.max.bytes", MAX_FETCH_BYTES);
     config.put("max.partition.fetch.bytes", MAX_FETCH_BYTES);
     config.put("max.poll.records", MAX_POLL_RECORDS);

@@ -1,5 +1,7 @@
 package io.varve.writer.kafka;
 
+import io.varve.writer.kafka.KafkaClients.Pace;
+
 import io.varve.timeline.StreamSpec;
 import io.varve.writer.RecordSource;
 import java.time.Duration;
@@ -35,7 +37,10 @@ public final class KafkaSource implements RecordSource {
   private static final Duration PROBE_PERIOD = Duration.ofSeconds(3);
   private static final int MAX_CHUNK_RECORDS = 16_000;
   private static final int MAX_CHUNK_BYTES = 2 << 20;
-  private static final byte[] EMPTY = {};
+  /** After this many, the consumer is exchanged for one that costs less while nothing arrives. */
+private static final int MAX_EMPTY_READS = 10;
+
+private static final byte[] EMPTY = {};
 
   private final StreamSpec spec;
   private final Duration chunkPeriod;
@@ -47,6 +52,8 @@ public final class KafkaSource implements RecordSource {
 
   private @Nullable Consumer<byte[], byte[]> consumer;
   private boolean idInDoubt;
+private Pace pace;
+private long emptyReads;
 
   /** Notices new partitions and absent brokers, of which an idle consumer says nothing. */
   private CompletableFuture<Boolean> probe = CompletableFuture.completedFuture(true);
@@ -56,6 +63,7 @@ public final class KafkaSource implements RecordSource {
   public KafkaSource(String threadName, StreamSpec spec, Duration chunkPeriod) {
     this.spec = spec;
     this.chunkPeriod = chunkPeriod;
+pace = Pace.reading(chunkPeriod);
     watch = new TopicWatch(spec);
     thread =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name(threadName).daemon().factory());
@@ -107,9 +115,11 @@ public final class KafkaSource implements RecordSource {
       LockSupport.parkNanos(MAX_IDLE_WAIT.toNanos());
       return new Records(List.of(), Map.of(), Map.of());
     }
-    Fetch found = pollOrFindRanges(seek(from));
+    setPace(emptyReads < MAX_EMPTY_READS ? Pace.reading(chunkPeriod) : Pace.WAITING);
+Fetch found = pollOrFindRanges(seek(from));
     boolean nothing = found instanceof Records records && records.next().isEmpty();
-    if (idInDoubt && !nothing) {
+    emptyReads = nothing ? emptyReads + 1 : 0;
+if (idInDoubt && !nothing) {
       if (!watch.matches(topic).join()) {
         positions.clear();
         return new TopicChanged();
@@ -119,9 +129,20 @@ public final class KafkaSource implements RecordSource {
     return found;
   }
 
-  private Consumer<byte[], byte[]> seek(SortedMap<Integer, Long> from) {
+  private void setPace(Pace wanted) {
+  if (!wanted.equals(pace)) { closeConsumer(); pace = wanted; }
+}
+
+private void closeConsumer() {
+  Consumer<byte[], byte[]> open = consumer;
+  consumer = null;
+  positions.clear();
+  if (open != null) { open.close(CloseOptions.timeout(Duration.ZERO)); }
+}
+
+private Consumer<byte[], byte[]> seek(SortedMap<Integer, Long> from) {
     if (consumer == null) {
-      consumer = KafkaClients.consumer(spec, chunkPeriod, () -> idInDoubt = true);
+      consumer = KafkaClients.consumer(spec, pace, () -> idInDoubt = true);
     }
     Consumer<byte[], byte[]> open = consumer;
     if (!positions.equals(from)) {
@@ -178,9 +199,7 @@ public final class KafkaSource implements RecordSource {
   public void close() {
     thread.execute(() -> {
       watch.close();
-      if (consumer != null) {
-        consumer.close(CloseOptions.timeout(Duration.ZERO));
-      }
+      closeConsumer();
     });
     thread.shutdown();
   }

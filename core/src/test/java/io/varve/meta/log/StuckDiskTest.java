@@ -19,25 +19,26 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import org.apache.ratis.util.CodeInjectionForTesting;
+import org.apache.ratis.server.raftlog.segmented.LogDisks;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Three real replicas in this process. A disk hangs when its log's writing thread is held. */
+/** Three real replicas in this process. */
 @Timeout(120)
 @SuppressWarnings("FutureReturnValueIgnored") // What was revealed tells which entries committed.
 class StuckDiskTest {
-  private static final String BEFORE_EACH_WRITE = "SegmentedRaftLogWorker.runWorker";
+  
   private static final List<String> NAMES = List.of("a", "b", "c");
 
-  private final Map<String, Member> members = new ConcurrentHashMap<>();
+  private final LogDisks disks = new LogDisks();
+private final Map<String, Member> members = new ConcurrentHashMap<>();
 
   @BeforeEach
   void start(@TempDir Path dir) {
-    CodeInjectionForTesting.put(BEFORE_EACH_WRITE, (name, _, _) -> member(name).diskWorks.join());
+    
     Witness witness = new Witness(new MemoryObjectStore(), Clock.SYSTEM);
     for (String name : NAMES) {
       var settings = new LogSettings(name, NAMES, dir.resolve(name), Duration.ofMillis(250), 1 << 20);
@@ -48,17 +49,18 @@ class StuckDiskTest {
 
   @AfterEach
   void stop() {
-    members.values().forEach(member -> member.diskWorks.complete(true));
+    disks.close();
     members.values().forEach(member -> member.log.close());
-    CodeInjectionForTesting.remove(BEFORE_EACH_WRITE);
+    
   }
 
   @Test
   void aLeaderWhoseDiskHangsIsReplacedAndCatchesUpLater() throws InterruptedException {
     commitUntil(() -> members.values().stream().anyMatch(Member::leads));
-    Member stuck = members.values().stream().filter(Member::leads).findAny().orElseThrow();
+    String first = NAMES.stream().filter(name -> member(name).leads()).findAny().orElseThrow();
+Member stuck = member(first);
 
-    stuck.diskWorks = new CompletableFuture<>();
+    disks.hang(first);
     commitUntil(() -> members.values().stream().anyMatch(other -> other != stuck && other.leads()));
     long goal = revealed() + 100;
     commitUntil(() -> revealed() >= goal);
@@ -66,7 +68,7 @@ class StuckDiskTest {
     assertThat(stuck.leads()).isFalse();
     assertThat(stuck.log.problem()).contains("disk is stuck");
 
-    stuck.diskWorks.complete(true);
+    disks.mend();
     commitUntil(() -> stuck.revealed.get() >= goal && stuck.log.problem() == null);
   }
 
@@ -81,8 +83,8 @@ class StuckDiskTest {
     }
   }
 
-  private Member member(Object name) {
-    return Objects.requireNonNull(members.get(name.toString()));
+  private Member member(String name) {
+    return Objects.requireNonNull(members.get(name));
   }
 
   @SuppressWarnings("unchecked") // A handler is filed under its own method.
@@ -98,7 +100,7 @@ class StuckDiskTest {
     final ReplicatedLog log;
     final Map<String, Function<?, ?>> handlers = new ConcurrentHashMap<>();
     final AtomicLong revealed = new AtomicLong();
-    volatile CompletableFuture<Boolean> diskWorks = CompletableFuture.completedFuture(true);
+    
     private long applied;
 
     Member(ReplicatedLog log) {
