@@ -1,20 +1,17 @@
 package io.varve.bench;
 
+import io.varve.base.VarveException;
 import io.varve.bench.report.Resources;
 import io.varve.bench.report.Resources.Usage;
 import io.varve.bench.report.Resources.Watched;
-
-import io.varve.base.VarveException;
 import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -24,7 +21,8 @@ import picocli.CommandLine.Option;
 /** {@code bin/varve bench idle}. */
 @Command(
     name = "idle",
-    description = "Times a cluster's start, then measures it while each writer waits on an empty partition.",
+    description =
+        "Times a cluster's start, then measures it while each writer waits on an empty partition.",
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
 final class IdleCommand implements Callable<Integer> {
@@ -71,7 +69,9 @@ final class IdleCommand implements Callable<Integer> {
       var shape = new LocalCluster.Shape(meta, writers, stores, routers, workers);
       long began = System.nanoTime();
       try (LocalCluster cluster = LocalCluster.up(dir.resolve("cluster"), shape)) {
-        System.out.printf("%d processes started in %.1f s%n", cluster.nodes().size(), (System.nanoTime() - began) / 1e9);
+        System.out.printf(
+            "%d processes started in %.1f s%n",
+            cluster.nodes().size(), (System.nanoTime() - began) / 1e9);
         startStream(cluster.client(), kafka);
         Thread.sleep(Duration.ofSeconds(settleSeconds));
         measure(cluster.nodes());
@@ -92,7 +92,8 @@ final class IdleCommand implements Callable<Integer> {
   }
 
   private void measure(List<LocalCluster.Node> nodes) throws InterruptedException {
-    List<Watched> watched = nodes.stream().map(node -> new Watched(node.role(), node.pid())).toList();
+    List<Watched> watched =
+        nodes.stream().map(node -> new Watched(node.role(), node.pid())).toList();
     Resources resources = new Resources(() -> watched);
     Map<String, Usage> before = resources.sample();
     Thread.sleep(Duration.ofSeconds(seconds));

@@ -1,12 +1,11 @@
 package io.varve.base;
 
-import tools.jackson.dataformat.smile.SmileWriteFeature;
-
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.dataformat.smile.SmileMapper;
+import tools.jackson.dataformat.smile.SmileWriteFeature;
 
 /** The two encodings of records: JSON for people, and Smile between nodes and on disk. */
 public final class Mappers {
@@ -16,7 +15,8 @@ public final class Mappers {
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
           .build();
 
-  public static final ObjectMapper BINARY = SmileMapper.builder().disable(SmileWriteFeature.ENCODE_BINARY_AS_7BIT).build();
+  public static final ObjectMapper BINARY =
+      SmileMapper.builder().disable(SmileWriteFeature.ENCODE_BINARY_AS_7BIT).build();
 
   private Mappers() {}
 }

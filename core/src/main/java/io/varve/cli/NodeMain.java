@@ -45,7 +45,7 @@ public final class NodeMain {
   static void run(NodeFile file) throws InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler(NodeMain::die);
     Thread.startVirtualThread(SoftHeapLimit::followLiveData);
-NodeConfig config = file.toConfig();
+    NodeConfig config = file.toConfig();
     NodeServer node = NodeServer.start(config, file.loadSecrets(), NodeMain::startRole);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
     LOG.info("{} is listening on {}", config.name(), config.httpAddress());

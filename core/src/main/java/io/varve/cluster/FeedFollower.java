@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class FeedFollower {
   private static final Logger LOG = LoggerFactory.getLogger(FeedFollower.class);
   private static final Duration WAIT_FOR_LEADER = Duration.ofSeconds(2);
+  private static final Duration WAIT_BEYOND_HOLD = WAIT_FOR_LEADER.minus(MetaApi.POLL_HOLD);
   private static final Duration RETRY = Duration.ofMillis(100);
 
   private final boolean outline;
@@ -72,7 +73,7 @@ final class FeedFollower {
 
   private CompletableFuture<LeaderLink.From<Changes>> ask(PollMode mode) {
     Poll poll = new Poll(state.commit(), outline, mode);
-    return link.call(MetaApi.POLL, poll, MetaApi.POLL_HOLD, WAIT_FOR_LEADER);
+    return link.call(MetaApi.POLL, poll, poll.hold(), poll.hold().plus(WAIT_BEYOND_HOLD));
   }
 
   /** An outline's poll is held through commits that leave it alone, so a waiter asks apart. */

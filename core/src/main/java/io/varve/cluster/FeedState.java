@@ -2,7 +2,6 @@ package io.varve.cluster;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
-import io.varve.base.Mappers;
 import io.varve.base.VarveException;
 import io.varve.cluster.MetaApi.Changes;
 import io.varve.timeline.Delta;

@@ -1,7 +1,5 @@
 package io.varve.cluster;
 
-import java.util.function.Function;
-
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
@@ -14,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +20,8 @@ import org.slf4j.LoggerFactory;
 /** Keeps a session open by heartbeats, and opens another when one is lost. */
 final class LeasedSession implements Session {
   private static final Logger LOG = LoggerFactory.getLogger(LeasedSession.class);
-  private static final Duration HEARTBEAT_EVERY = Duration.ofMillis(400);
+  private static final int HEARTBEATS_A_LEASE = 4;
+  private static final Duration RETRY = Duration.ofMillis(400);
 
   private final NodeConfig node;
   private final Function<Command, CompletableFuture<Outcome>> submit;
@@ -33,7 +33,11 @@ final class LeasedSession implements Session {
   private volatile long id = NONE;
   private volatile boolean leaving;
 
-  LeasedSession(NodeConfig node, Function<Command, CompletableFuture<Outcome>> submit, LeaderLink link, Loop loop) {
+  LeasedSession(
+      NodeConfig node,
+      Function<Command, CompletableFuture<Outcome>> submit,
+      LeaderLink link,
+      Loop loop) {
     this.node = node;
     this.submit = submit;
     this.link = link;
@@ -69,21 +73,24 @@ final class LeasedSession implements Session {
                   seconds,
                   failure.getMessage()));
           boolean unknown = failure.code() == ErrorCode.NO_QUORUM;
-          loop.schedule(HEARTBEAT_EVERY, unknown ? () -> open(command) : this::open);
+          loop.schedule(RETRY, unknown ? () -> open(command) : this::open);
         });
   }
 
   private void heartbeat() {
-    loop.await(
-        link.call(MetaApi.HEARTBEAT, id),
-        stillOpen -> {
-          if (stillOpen) {
-            loop.schedule(HEARTBEAT_EVERY, this::heartbeat);
-          } else {
-            lose();
-          }
-        },
-        _ -> loop.schedule(HEARTBEAT_EVERY, this::heartbeat));
+    // Not through the loop: in an idle cluster, waking threads is most of the cost.
+    var _ =
+        link.call(MetaApi.HEARTBEAT, id)
+            .whenComplete((leaseMillis, failure) -> {
+              if (failure != null) {
+                loop.schedule(RETRY, this::heartbeat);
+              } else if (leaseMillis > 0) {
+                loop.schedule(
+                    Duration.ofMillis(leaseMillis).dividedBy(HEARTBEATS_A_LEASE), this::heartbeat);
+              } else {
+                loop.execute(this::lose);
+              }
+            });
   }
 
   private void lose() {

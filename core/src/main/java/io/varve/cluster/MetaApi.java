@@ -25,6 +25,9 @@ public final class MetaApi {
   /** How long a poll of the feed is held while nothing changes. */
   public static final Duration POLL_HOLD = Duration.ofMillis(500);
 
+  /** Writers answer no queries, so they need not hear as often that nothing has changed. */
+  private static final Duration OUTLINE_POLL_HOLD = Duration.ofSeconds(4);
+
   static final Codec<byte[]> BYTES =
       Codec.of((bytes, out) -> Wire.writeBytes(out, bytes), Wire::readBytes);
   private static final Codec<Long> LONG =
@@ -39,9 +42,8 @@ public final class MetaApi {
   public static final Method<byte[], Outcome> SUBMIT_LARGE =
       Method.bulk("meta.submitLarge", BYTES, Codec.of(Outcome.class));
 
-  /** Renews a session's lease, and says whether it is still open. */
-  public static final Method<Long, Boolean> HEARTBEAT =
-      new Method<>("meta.heartbeat", LONG, BOOLEAN);
+  /** Renews a session's lease, and gives its length in milliseconds, or 0 if it has ended. */
+  public static final Method<Long, Long> HEARTBEAT = new Method<>("meta.heartbeat", LONG, LONG);
 
   public static final Method<Empty, Long> LATEST_COMMIT =
       new Method<>("meta.latestCommit", Empty.CODEC, LONG);
@@ -109,6 +111,11 @@ public final class MetaApi {
 
   /** Asks for the changes after a commit, to the whole timeline or to its outline. */
   public record Poll(long after, boolean outline, PollMode mode) {
+    /** How long it may be held. */
+    public Duration hold() {
+      return outline ? OUTLINE_POLL_HOLD : POLL_HOLD;
+    }
+
     private void write(ByteBuf out) {
       out.writeLong(after).writeBoolean(outline).writeByte(mode.ordinal());
     }

@@ -1,11 +1,10 @@
 package io.varve.cluster;
 
-import java.util.ArrayList;
-import java.util.Collections;
-
 import io.varve.schema.Slots;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -32,10 +31,10 @@ public final class Placement {
       Comparator<String> hasRoom =
           Comparator.comparing(store -> Long.bitCount(slots.getOrDefault(store, 0L)) >= cap);
       Comparator<String> bestFirst = hasRoom.thenComparing(rankingOf(slot));
-List<String> candidates = new ArrayList<>(slots.keySet());
-for (int copy = 0; copy < COPIES && !candidates.isEmpty(); copy++) {
- String store = Collections.min(candidates, bestFirst);
- candidates.remove(store);
+      List<String> candidates = new ArrayList<>(slots.keySet());
+      for (int copy = 0; copy < COPIES && !candidates.isEmpty(); copy++) {
+        String store = Collections.min(candidates, bestFirst);
+        candidates.remove(store);
         slots.merge(store, Slots.only(slot), (held, added) -> held | added);
       }
     }

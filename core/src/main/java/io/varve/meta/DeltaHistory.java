@@ -1,6 +1,5 @@
 package io.varve.meta;
 
-import io.varve.base.Mappers;
 import io.varve.timeline.Delta;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -3,7 +3,6 @@ package io.varve.meta;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
-import io.varve.cluster.MetaApi;
 import io.varve.cluster.MetaApi.Changes;
 import io.varve.cluster.MetaApi.Poll;
 import io.varve.cluster.MetaApi.PollMode;
@@ -100,7 +99,7 @@ final class Feed {
       if (poll.mode() != PollMode.HELD || log.reign() == null) {
         answer(held);
       } else if (!answerIfChanged(held)) {
-        loop.schedule(MetaApi.POLL_HOLD, () -> answer(held));
+        loop.schedule(poll.hold(), () -> answer(held));
       }
     });
     return held.reply();

@@ -29,6 +29,10 @@ final class Leases {
     this.otherLease = otherLease;
   }
 
+  Duration leaseOf(Node node) {
+    return node.role().equals(Node.WRITER) ? writerLease : otherLease;
+  }
+
   synchronized void heard(long session, long nanos) {
     heardNanos.put(session, nanos);
   }
@@ -47,8 +51,7 @@ final class Leases {
     List<Node> expired = new ArrayList<>();
     for (Node node : open) {
       long heard = heardNanos.getOrDefault(node.session(), nanos);
-      Duration lease = node.role().equals(Node.WRITER) ? writerLease : otherLease;
-      if (nanos - heard > lease.toNanos()) {
+      if (nanos - heard > leaseOf(node).toNanos()) {
         expired.add(node);
       } else {
         kept.put(node.session(), heard);

@@ -77,7 +77,7 @@ public final class MetaNode implements RoleNode {
         node.rpcServer());
     new Timekeeper(log, feed, proposer, leases, commands).start();
     backing.execute(Rehearsal::run);
-backups.start();
+    backups.start();
     reaper.start();
   }
 

@@ -15,6 +15,7 @@ import io.varve.meta.log.ReplicatedLog;
 import io.varve.rpc.Method;
 import io.varve.rpc.RpcServer;
 import io.varve.timeline.CatalogImage;
+import io.varve.timeline.Node;
 import io.varve.timeline.Outcome;
 import io.varve.timeline.Positions;
 import io.varve.timeline.Timeline;
@@ -115,20 +116,24 @@ final class MetaService {
     }
   }
 
-  private CompletableFuture<Boolean> heartbeat(long session) {
+  private CompletableFuture<Long> heartbeat(long session) {
     if (log.reign() == null) {
       throw Proposer.notLeading();
     }
-    if (isOpen(session)) {
-      leases.heard(session, Clock.SYSTEM.nanos());
-      return CompletableFuture.completedFuture(true);
-    }
+    long lease = renew(session);
     // A deposed leader would not know of a session that its successor opened.
-    return proposer.barrier().thenApply(_ -> isOpen(session));
+    return lease > 0
+        ? CompletableFuture.completedFuture(lease)
+        : proposer.barrier().thenApply(_ -> renew(session));
   }
 
-  private boolean isOpen(long session) {
-    return feed.image().timeline().node(session) != null;
+  private long renew(long session) {
+    Node open = feed.image().timeline().node(session);
+    if (open == null) {
+      return 0;
+    }
+    leases.heard(session, Clock.SYSTEM.nanos());
+    return leases.leaseOf(open).toMillis();
   }
 
   /** Newcomers share one encoding of the timeline for as long as deltas can follow it. */

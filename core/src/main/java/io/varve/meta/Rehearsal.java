@@ -53,7 +53,8 @@ final class Rehearsal {
   private long createStream() {
     long writer = openWriter();
     TimeSpec time = new TimeSpec("time", TimeSpec.Format.MILLIS);
-    var schema = new TableSchema(time, List.of(Column.TIME), Granularity.HOUR, List.of(), List.of(), null);
+    var schema =
+        new TableSchema(time, List.of(Column.TIME), Granularity.HOUR, List.of(), List.of(), null);
     done(new Command.PutTable(++counter, TABLE, schema));
     Map<String, String> consumer = Map.of("bootstrap.servers", "none");
     var spec = new StreamSpec(TABLE, consumer, "json", 1, StreamSpec.StartAt.EARLIEST);
@@ -71,7 +72,8 @@ final class Rehearsal {
   }
 
   private void allocate() {
-    List<Long> buckets = LongStream.range(0, ALLOCATIONS).mapToObj(n -> n % BUCKETS * HOUR).toList();
+    List<Long> buckets =
+        LongStream.range(0, ALLOCATIONS).mapToObj(n -> n % BUCKETS * HOUR).toList();
     apply(new Command.Allocate(task().id(), 1, buckets)).expect(Outcome.Allocated.class);
   }
 

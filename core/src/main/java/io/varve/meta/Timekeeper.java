@@ -5,6 +5,7 @@ import io.varve.meta.log.Log;
 import io.varve.timeline.Command;
 import io.varve.timeline.Node;
 import io.varve.timeline.Outcome;
+import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,10 @@ final class Timekeeper {
   private static final Logger LOG = LoggerFactory.getLogger(Timekeeper.class);
   private static final Duration CHECK_EVERY = Duration.ofMillis(50);
   private static final Duration TICK_EVERY = Duration.ofMillis(250);
+
+  /** Each tick is a commit, which every store and router must follow. */
+  private static final Duration IDLE_TICK_EVERY = Duration.ofSeconds(1);
+
   private static final Duration OVERDUE_TICK_EVERY = Duration.ofMillis(10);
 
   /** If ticks stop for longer, so did commits, and no lock's holder could renew it. */
@@ -86,9 +91,18 @@ final class Timekeeper {
           tickedNanos = now;
           watchCalendar();
           boolean more = outcome instanceof Outcome.Ticked ticked && ticked.more();
-          loop.schedule(more ? OVERDUE_TICK_EVERY : TICK_EVERY, this::tick);
+          loop.schedule(more ? OVERDUE_TICK_EVERY : usualPause(), this::tick);
         },
         _ -> loop.schedule(TICK_EVERY, this::tick));
+  }
+
+  /** Only locks and flushes have deadlines that someone may be waiting on. */
+  private Duration usualPause() {
+    Timeline timeline = feed.image().timeline();
+    boolean idle =
+        timeline.locks().isEmpty()
+            && timeline.tables().stream().allMatch(table -> table.flushes().isEmpty());
+    return idle ? IDLE_TICK_EVERY : TICK_EVERY;
   }
 
   private void watchCalendar() {

@@ -78,10 +78,12 @@ public final class DirectoryObjectStore implements ObjectStore {
         file -> {
           try (FileChannel from = FileChannel.open(source)) {
             long size = from.size();
-for (long done = 0; done < size; done += MAX_UNSYNCED_BYTES) {
-  if (done > 0) { file.force(false); }
-  copy(from, done, Math.min(MAX_UNSYNCED_BYTES, size - done), file);
-}
+            for (long done = 0; done < size; done += MAX_UNSYNCED_BYTES) {
+              if (done > 0) {
+                file.force(false);
+              }
+              copy(from, done, Math.min(MAX_UNSYNCED_BYTES, size - done), file);
+            }
           }
         },
         true);

@@ -15,7 +15,8 @@ import java.util.Objects;
  * @param maxTime the latest row's time, inclusive
  * @param keyColumn the column that {@code slots} refers to, or -1 with every slot set
  * @param layout the {@link #layoutOf} the schema that it was written under
- * @param packedTotals see {@link #totals}. Only the catalog needs them, so the feed leaves them out.
+ * @param packedTotals see {@link #totals}. Only the catalog needs them, so the feed leaves them
+ *     out.
  */
 @SuppressWarnings(
     "ArrayRecordComponent") // Metadata holds millions of these; equals compares contents.
@@ -37,10 +38,17 @@ public record SegmentSummary(
    * @param nonNulls each column's count of values
    * @param sums each long or timestamp column's sum modulo 2^64, and 0 for the others
    */
-  public SegmentSummary(long rows, long minTime, long maxTime, int keyColumn, long slots, int layout, long[] nonNulls, long[] sums) {
+  public SegmentSummary(
+      long rows,
+      long minTime,
+      long maxTime,
+      int keyColumn,
+      long slots,
+      int layout,
+      long[] nonNulls,
+      long[] sums) {
     this(rows, minTime, maxTime, keyColumn, slots, layout, ColumnTotals.pack(rows, nonNulls, sums));
   }
-
 
   public static SegmentSummary of(RowBatch batch, TableSchema schema) {
     long[] nonNulls = new long[batch.width()];
@@ -104,12 +112,6 @@ public record SegmentSummary(
   @Override
   public String toString() {
     return "%d rows in [%d, %d], slots %x of column %d, counts and sums %s"
-        .formatted(
-            rows,
-            minTime,
-            maxTime,
-            slots,
-            keyColumn,
-            Arrays.toString(totals()));
+        .formatted(rows, minTime, maxTime, slots, keyColumn, Arrays.toString(totals()));
   }
 }

@@ -1,18 +1,17 @@
 package io.varve.store;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
-import java.util.List;
-
 /** Files of neighbouring buckets, in the order of those, under a name that stands for them all. */
 final class FileSet {
   /** Passing over this many files costs about as much as looking a slot up. */
-private static final int FEW_FILES = 256;
+  private static final int FEW_FILES = 256;
 
-/** No other set or file of this store ever has it. */
+  /** No other set or file of this store ever has it. */
   final long id;
 
   private final HeldFile[] files;
@@ -21,9 +20,9 @@ private static final int FEW_FILES = 256;
   private final long[] slots;
 
   /** For each slot that was asked for alone, the ranks of the files that have it. */
-private final Map<Long, int[]> ranksBySlot = new ConcurrentHashMap<>(0);
+  private final Map<Long, int[]> ranksBySlot = new ConcurrentHashMap<>(0);
 
-FileSet(long id, List<HeldFile> files) {
+  FileSet(long id, List<HeldFile> files) {
     this.id = id;
     this.files = files.toArray(HeldFile[]::new);
     slots = files.stream().mapToLong(HeldFile::slots).toArray();
@@ -50,15 +49,22 @@ FileSet(long id, List<HeldFile> files) {
 
   /** Adds to {@code out} the files between two ranks that have rows in the wanted slots. */
   void collect(int from, int to, long wanted, List<HeldFile> out) {
-if (to - from > FEW_FILES && Long.bitCount(wanted) == 1) {
-  int[] ranks = ranksBySlot.computeIfAbsent(wanted, this::ranksWith);
-  int found = Arrays.binarySearch(ranks, from);
-  for (int at = found < 0 ? -found - 1 : found; at < ranks.length && ranks[at] < to; at++) { out.add(files[ranks[at]]); }
-  return;
-}
-for (int i = from; i < to; i++) { if ((slots[i] & wanted) != 0) { out.add(files[i]); } } }
+    if (to - from > FEW_FILES && Long.bitCount(wanted) == 1) {
+      int[] ranks = ranksBySlot.computeIfAbsent(wanted, this::ranksWith);
+      int found = Arrays.binarySearch(ranks, from);
+      for (int at = found < 0 ? -found - 1 : found; at < ranks.length && ranks[at] < to; at++) {
+        out.add(files[ranks[at]]);
+      }
+      return;
+    }
+    for (int i = from; i < to; i++) {
+      if ((slots[i] & wanted) != 0) {
+        out.add(files[i]);
+      }
+    }
+  }
 
-private int[] ranksWith(long slot) {
-  return IntStream.range(0, slots.length).filter(rank -> (slots[rank] & slot) != 0).toArray();
-}
+  private int[] ranksWith(long slot) {
+    return IntStream.range(0, slots.length).filter(rank -> (slots[rank] & slot) != 0).toArray();
+  }
 }

@@ -1,9 +1,7 @@
 package io.varve.store;
 
-import io.varve.timeline.Entry;
-import java.util.function.Consumer;
-
 import io.varve.cluster.LiveCut;
+import io.varve.timeline.Entry;
 import io.varve.timeline.Node;
 import io.varve.timeline.Task;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
@@ -13,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +104,10 @@ final class Mirrors {
     for (Task task : tasks) {
       if (reads(task)) {
         TaskMirror mirror = byTask.get(task.id());
-        until = Math.min(until, mirror == null ? Long.MIN_VALUE : mirror.wholeUntilNanos(commit, nextOrigin));
+        until =
+            Math.min(
+                until,
+                mirror == null ? Long.MIN_VALUE : mirror.wholeUntilNanos(commit, nextOrigin));
       } else if (task.inherits()) {
         // A changed stream looks its topic up again, and until then nobody rereads its live rows.
         return Long.MIN_VALUE;

@@ -59,8 +59,13 @@ final class SlotClaim {
     stores.forEach(store -> names.add(store.name()));
     stores.stream().filter(Node::draining).forEach(store -> names.remove(store.name()));
     draining = !names.contains(self);
-    if (!names.isEmpty() && names.equals(placement.keySet())) { return; }
-Map<String, Long> next = Placement.of(names); if (next.equals(placement)) { return; }
+    if (!names.isEmpty() && names.equals(placement.keySet())) {
+      return;
+    }
+    Map<String, Long> next = Placement.of(names);
+    if (next.equals(placement)) {
+      return;
+    }
     placement = next;
     slots |= next.getOrDefault(self, 0L);
     if (draining || slots != next.getOrDefault(self, 0L)) {

@@ -89,9 +89,12 @@ final class TableReplica {
     mirrors.follow(table.tasks(), nodeOfSession);
     table.forEachChangedBucket(
         orEmpty(prepared, table),
-        (before, after) -> mirrors.exchange(pendingOf(before), pendingOf(after))); }
+        (before, after) -> mirrors.exchange(pendingOf(before), pendingOf(after)));
+  }
 
-private static List<Entry> pendingOf(@Nullable Bucket bucket) { return bucket == null ? List.of() : bucket.pending(); }
+  private static List<Entry> pendingOf(@Nullable Bucket bucket) {
+    return bucket == null ? List.of() : bucket.pending();
+  }
 
   /** Whether a task that has rows was first asked for them after the given time, in vain so far. */
   boolean firstAnswerDueSince(long nanos) {

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Copies one task's live rows into a tail, and knows how far that copy can be trusted.
  *
- * <p>A task without pending origins has no rows to miss, so its mirror rests until the timeline shows
- * one. Otherwise an idle cluster would spend its time on a poll for each store and task.
+ * <p>A task without pending origins has no rows to miss, so its mirror rests until the timeline
+ * shows one. Otherwise an idle cluster would spend its time on a poll for each store and task.
  */
 final class TaskMirror {
   /** After this long without word from a writer, answers are marked partial. */
@@ -26,7 +26,7 @@ final class TaskMirror {
 
   private static final long NOT_WOKEN = Long.MAX_VALUE;
 
-private final Target target;
+  private final Target target;
   private final long task;
   private @Nullable String address;
   private long seq = LiveApi.FROM_START;
@@ -35,13 +35,12 @@ private final Target target;
   private long heardAtNanos;
   private boolean mayHaveRows;
   private boolean stopped;
-private int pendingOrigins;
-private boolean hadOriginsSinceAsked;
-private boolean resting;
+  private int pendingOrigins;
+  private boolean hadOriginsSinceAsked;
+  private boolean resting;
 
-/** The origin that ended a rest, until the writer has answered. */
-private long wokenBy = NOT_WOKEN;
-
+  /** The origin that ended a rest, until the writer has answered. */
+  private long wokenBy = NOT_WOKEN;
 
   TaskMirror(Target target, long task) {
     this.target = target;
@@ -68,22 +67,22 @@ private long wokenBy = NOT_WOKEN;
   }
 
   /** Notes a pending origin that a snapshot brings, perhaps again. Each ends in {@link #remove}. */
-void add(long origin) {
-  pendingOrigins++;
-  hadOriginsSinceAsked = true;
-  expectRows();
-  if (resting && wokenBy == NOT_WOKEN) {
-    wokenBy = origin;
-    heardAtNanos = target.loop.nanos();
-    poll();
+  void add(long origin) {
+    pendingOrigins++;
+    hadOriginsSinceAsked = true;
+    expectRows();
+    if (resting && wokenBy == NOT_WOKEN) {
+      wokenBy = origin;
+      heardAtNanos = target.loop.nanos();
+      poll();
+    }
   }
-}
 
-void remove() {
-  pendingOrigins--;
-}
+  void remove() {
+    pendingOrigins--;
+  }
 
-/** Whether it began to expect rows after the given time, and has no answer yet. */
+  /** Whether it began to expect rows after the given time, and has no answer yet. */
   boolean firstAnswerDueSince(long nanos) {
     return (heard() ? wokenBy != NOT_WOKEN : mayHaveRows) && heardAtNanos > nanos;
   }
@@ -102,8 +101,10 @@ void remove() {
     if (!heard()) {
       return mayHaveRows ? Long.MIN_VALUE : Long.MAX_VALUE;
     }
-    if (commit < caughtUpAt || !covers(commit) || wokenBy < nextOrigin) { return Long.MIN_VALUE; }
-return resting ? Long.MAX_VALUE : heardAtNanos + SILENCE.toNanos();
+    if (commit < caughtUpAt || !covers(commit) || wokenBy < nextOrigin) {
+      return Long.MIN_VALUE;
+    }
+    return resting ? Long.MAX_VALUE : heardAtNanos + SILENCE.toNanos();
   }
 
   private boolean heard() {
@@ -120,7 +121,7 @@ return resting ? Long.MAX_VALUE : heardAtNanos + SILENCE.toNanos();
       return;
     }
     long askedAt = loop.nanos();
-hadOriginsSinceAsked = pendingOrigins > 0;
+    hadOriginsSinceAsked = pendingOrigins > 0;
     LivePoll poll = new LivePoll(task, seq, target.share.keyColumn(), target.share.slots());
     loop.await(
         target.rpc.call(address, LiveApi.POLL, poll, POLL_TIMEOUT),
@@ -142,8 +143,10 @@ hadOriginsSinceAsked = pendingOrigins > 0;
     long now = target.loop.nanos();
     heardAtNanos = now - askedAt < SILENCE.toNanos() ? now : askedAt;
     wokenBy = NOT_WOKEN;
-resting = !hadOriginsSinceAsked && reply.chunks().isEmpty() && caughtUpAt != LiveReply.BEHIND;
-target.onHeard.run();
-if (!resting) { poll(); }
+    resting = !hadOriginsSinceAsked && reply.chunks().isEmpty() && caughtUpAt != LiveReply.BEHIND;
+    target.onHeard.run();
+    if (!resting) {
+      poll();
+    }
   }
 }

@@ -1,9 +1,8 @@
 package io.varve.timeline;
 
-import java.util.ArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
-
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,12 @@
 package io.varve.timeline;
 
-import java.util.ArrayList;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.segment.SegmentSummary;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Changes the buckets of one table. Nothing reaches the state before {@link #save}. */

@@ -16,9 +16,9 @@ record BucketPatch(
     long version,
     long parentVersion,
     Patch<Entry.Key, Entry> committed,
-    boolean pendingAnew, Patch<Entry.Key, Entry> pending) {
- private static final Index<Entry.Key, Entry> NO_ENTRIES = Index.empty(Entry.ORDER);
-
+    boolean pendingAnew,
+    Patch<Entry.Key, Entry> pending) {
+  private static final Index<Entry.Key, Entry> NO_ENTRIES = Index.empty(Entry.ORDER);
 
   static Patch<Long, BucketPatch> between(
       Index<Long, Bucket> before, Index<Long, Bucket> after, Timeline base) {
@@ -28,12 +28,13 @@ record BucketPatch(
         (older, newer) -> {
           Bucket from = startingPoint(older, newer.start(), newer.version(), base);
           boolean anew = 2 * newer.pending().size() < from.pending().size();
-return new BucketPatch(
+          return new BucketPatch(
               newer.start(),
               newer.version(),
               newer.parentVersion(),
               Patch.between(from.committedIndex(), newer.committedIndex()),
-              anew, Patch.between(anew ? NO_ENTRIES : from.pendingIndex(), newer.pendingIndex()));
+              anew,
+              Patch.between(anew ? NO_ENTRIES : from.pendingIndex(), newer.pendingIndex()));
         });
   }
 
@@ -49,13 +50,16 @@ return new BucketPatch(
         version,
         parentVersion,
         committed.applyTo(from.committedIndex()),
-        pendingAnew ? pending.applyTo(NO_ENTRIES, entry -> shared(entry, from)) : pending.applyTo(from.pendingIndex())); }
+        pendingAnew
+            ? pending.applyTo(NO_ENTRIES, entry -> shared(entry, from))
+            : pending.applyTo(from.pendingIndex()));
+  }
 
-/** An entry that stayed is still the same object. */
-private static Entry shared(Entry pending, Bucket from) {
-  Entry known = from.findPending(pending.origin());
-  return known != null && known.equals(pending) ? known : pending;
-}
+  /** An entry that stayed is still the same object. */
+  private static Entry shared(Entry pending, Bucket from) {
+    Entry known = from.findPending(pending.origin());
+    return known != null && known.equals(pending) ? known : pending;
+  }
 
   private static Bucket startingPoint(
       @Nullable Bucket older, long start, long version, Timeline base) {

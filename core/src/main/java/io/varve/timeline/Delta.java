@@ -1,7 +1,6 @@
 package io.varve.timeline;
 
 import io.varve.base.Mappers;
-
 import io.varve.schema.TableSchema;
 import java.util.List;
 import java.util.Objects;

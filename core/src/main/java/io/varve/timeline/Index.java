@@ -46,15 +46,20 @@ final class Index<K, V> extends AbstractList<V> implements RandomAccess {
     }
     Object[] elements = values.toArray();
     Arrays.sort(elements, (a, b) -> order.compare((V) a, order.keyOf((V) b)));
-    return new Index<>(order, IndexNode.over(elements)); }
+    return new Index<>(order, IndexNode.over(elements));
+  }
 
-/** A copy that ends in some more elements, which are sorted and have higher keys than any here. */
-Index<K, V> followedBy(List<V> later) {
-  if (later.isEmpty()) { return this; }
-  Object[] elements = Arrays.copyOf(toArray(), size() + later.size());
-  System.arraycopy(later.toArray(), 0, elements, size(), later.size());
-  return new Index<>(order, IndexNode.over(elements));
-}
+  /**
+   * A copy that ends in some more elements, which are sorted and have higher keys than any here.
+   */
+  Index<K, V> followedBy(List<V> later) {
+    if (later.isEmpty()) {
+      return this;
+    }
+    Object[] elements = Arrays.copyOf(toArray(), size() + later.size());
+    System.arraycopy(later.toArray(), 0, elements, size(), later.size());
+    return new Index<>(order, IndexNode.over(elements));
+  }
 
   @Override
   public int size() {

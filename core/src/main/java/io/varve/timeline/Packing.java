@@ -1,10 +1,8 @@
 package io.varve.timeline;
 
-import io.varve.base.Mappers;
-import tools.jackson.databind.ObjectWriter;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.varve.base.Mappers;
 import io.varve.rpc.Wire;
 import io.varve.segment.SegmentSummary;
 import java.util.List;
@@ -12,6 +10,7 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
@@ -28,7 +27,8 @@ final class Packing {
   private static final byte[] NO_BYTES = {};
 
   /** Leaves out segments' column totals, which only the catalog reads. */
-  static final ObjectWriter FOR_READERS = Mappers.BINARY.writer().withAttribute(WITHOUT_TOTALS, true);
+  static final ObjectWriter FOR_READERS =
+      Mappers.BINARY.writer().withAttribute(WITHOUT_TOTALS, true);
 
   private Packing() {}
 
@@ -47,7 +47,7 @@ final class Packing {
       Wire.writeSignedVarLong(out, summary.keyColumn());
       out.writeLong(summary.slots()).writeInt(summary.layout());
       boolean forReaders = context.getAttribute(WITHOUT_TOTALS) != null;
-Wire.writeBytes(out, forReaders ? NO_BYTES : summary.packedTotals());
+      Wire.writeBytes(out, forReaders ? NO_BYTES : summary.packedTotals());
       to.writeBinary(out.array(), out.arrayOffset(), out.writerIndex());
     }
   }

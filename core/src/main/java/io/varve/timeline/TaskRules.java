@@ -108,10 +108,16 @@ final class TaskRules {
 
   /** Retires some tasks, and says whether any successor inherits. */
   boolean retireIf(String table, Predicate<Task> condition) {
-    List<Placed> ending = state.table(table).tasks().stream().filter(condition).map(task -> new Placed(table, task)).toList();
-dropPending(ending);
-boolean bequeaths = false;
-for (Placed placed : ending) { bequeaths |= end(placed.task().id()); }
+    List<Placed> ending =
+        state.table(table).tasks().stream()
+            .filter(condition)
+            .map(task -> new Placed(table, task))
+            .toList();
+    dropPending(ending);
+    boolean bequeaths = false;
+    for (Placed placed : ending) {
+      bequeaths |= end(placed.task().id());
+    }
     return bequeaths;
   }
 
@@ -134,11 +140,13 @@ for (Placed placed : ending) { bequeaths |= end(placed.task().id()); }
       }
     }
     if (writers.isEmpty()) {
-      List<Placed> orphans = homeless.stream().filter(
-              placed -> placed.task().session() != 0 && !state.nodes.has(placed.task().session()))
-          .toList();
-dropPending(orphans);
-orphans.forEach(placed -> move(placed, 0));
+      List<Placed> orphans =
+          homeless.stream()
+              .filter(placed ->
+                  placed.task().session() != 0 && !state.nodes.has(placed.task().session()))
+              .toList();
+      dropPending(orphans);
+      orphans.forEach(placed -> move(placed, 0));
     } else {
       spread(writers.values(), homeless);
     }
@@ -151,12 +159,12 @@ orphans.forEach(placed -> move(placed, 0));
                 .thenComparingLong(Load::session));
     loads.addAll(writers);
     dropPending(homeless);
-homeless.forEach(placed -> giveToLightest(loads, placed));
+    homeless.forEach(placed -> giveToLightest(loads, placed));
     while (loads.last().tasks().size() - loads.first().tasks().size() > 1) {
       Load heaviest = loads.removeLast();
       Placed surplus = heaviest.tasks().removeLast();
-dropPending(List.of(surplus));
-giveToLightest(loads, surplus);
+      dropPending(List.of(surplus));
+      giveToLightest(loads, surplus);
       loads.add(heaviest);
     }
   }

@@ -27,9 +27,11 @@ public final class VirtualLoop implements Loop {
   }
 
   /** How many tasks have run. */
-public long steps() { return order - events.size(); }
+  public long steps() {
+    return order - events.size();
+  }
 
-public void run(long millis) {
+  public void run(long millis) {
     long end = nanos + millis * 1_000_000;
     while (!events.isEmpty() && events.element().nanos() <= end) {
       Event event = events.remove();

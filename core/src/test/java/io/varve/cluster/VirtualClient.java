@@ -1,19 +1,19 @@
 package io.varve.cluster;
 
-import java.util.function.Function;
-import java.util.concurrent.CompletableFuture;
-import io.varve.timeline.Command;
-import io.varve.timeline.Outcome;
-
 import io.varve.base.Loop;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.objects.ObjectStore;
 import io.varve.rpc.Rpc;
+import io.varve.timeline.Command;
+import io.varve.timeline.Outcome;
 import io.varve.timeline.Timeline;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** A node's real session and feed follower on a test's loop, starting from an empty timeline. */
 public record VirtualClient(Session session, TimelineFeed feed) {
-  public static VirtualClient start(NodeConfig node, Function<Command, CompletableFuture<Outcome>> submit, Rpc rpc, Loop loop) {
+  public static VirtualClient start(
+      NodeConfig node, Function<Command, CompletableFuture<Outcome>> submit, Rpc rpc, Loop loop) {
     ObjectStore objects = new MemoryObjectStore();
     ReplicaAddresses replicas = new ReplicaAddresses(node.metaRpcAddresses(), objects, rpc);
     LeaderLink link = new LeaderLink(replicas, loop);

@@ -2,7 +2,6 @@ package io.varve.meta;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.varve.base.Loop;
 import io.varve.cluster.MetaApi;
 import io.varve.cluster.MetaStatus;
 import io.varve.cluster.NodeConfig;
@@ -10,12 +9,12 @@ import io.varve.cluster.Role;
 import io.varve.cluster.VirtualClient;
 import io.varve.rpc.Codec;
 import io.varve.rpc.Method;
-import io.varve.rpc.Rpc;
 import io.varve.schema.Column;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import io.varve.timeline.Command;
+import io.varve.timeline.Node;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.Task;
 import io.varve.timeline.Timeline;
@@ -29,13 +28,21 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Nodes' real sessions and feed followers around a {@link FakeLeader}, with all traffic counted. */
+/**
+ * Nodes' real sessions and feed followers around a {@link FakeLeader}, with all traffic counted.
+ */
 final class Crowd {
   private static final String TABLE = "events";
-  private static final long WINDOW_MILLIS = 10_000;
+  private static final long WINDOW_MILLIS = 12_000;
+
+  /** Told to an evicted node as its lease, so that it stays away. */
+  private static final long SILENT_MILLIS = 3_600_000;
+
   private static final int WRITERS_PERCENT = 80;
 
-  /** What happened in one window. Steps are the tasks that the leader's and all nodes' loops ran. */
+  /**
+   * What happened in one window. Steps are the tasks that the leader's and all nodes' loops ran.
+   */
   record Cost(long calls, long bytes, long steps, long entries, long tasksMoved) {}
 
   private final FakeLeader leader = new FakeLeader();
@@ -54,7 +61,8 @@ final class Crowd {
     }
     leader.loop.run(1000);
     TimeSpec time = new TimeSpec("ts", TimeSpec.Format.MILLIS);
-    var schema = new TableSchema(time, List.of(Column.TIME), Granularity.HOUR, List.of(), List.of(), null);
+    var schema =
+        new TableSchema(time, List.of(Column.TIME), Granularity.HOUR, List.of(), List.of(), null);
     leader.run(new Command.PutTable(1, TABLE, schema));
     Map<String, String> kafka = Map.of("bootstrap.servers", "unused");
     var spec = new StreamSpec("topic", kafka, "json", writers, StreamSpec.StartAt.EARLIEST);
@@ -66,7 +74,8 @@ final class Crowd {
 
   void add(Role role) {
     Map<String, String> meta = Map.of("meta", "meta:1");
-    var node = new NodeConfig("node-" + clients.size(), role, "host", 1, Path.of(""), "", meta, Map.of());
+    var node =
+        new NodeConfig("node-" + clients.size(), role, "host", 1, Path.of(""), "", meta, Map.of());
     clients.add(VirtualClient.start(node, leader.proposer::submit, this::call, leader.loop));
   }
 
@@ -108,7 +117,8 @@ final class Crowd {
   }
 
   @SuppressWarnings("unchecked") // Each method gets its own kind of reply.
-  private <Q, R> CompletableFuture<R> call(String address, Method<Q, R> method, Q request, Duration timeout) {
+  private <Q, R> CompletableFuture<R> call(
+      String address, Method<Q, R> method, Q request, Duration timeout) {
     calls++;
     return answer(overTheWire(method.request(), request))
         .thenApply(reply -> overTheWire(method.reply(), (R) reply));
@@ -121,9 +131,13 @@ final class Crowd {
         if (session != silentSession) {
           leases.heard(session, leader.loop.nanos());
         }
-        yield CompletableFuture.completedFuture(true);
+        Node node = timeline().node(session);
+        yield CompletableFuture.completedFuture(
+            node == null ? SILENT_MILLIS : leases.leaseOf(node).toMillis());
       }
-      default -> CompletableFuture.completedFuture(new MetaStatus.Replica("meta", true, 0, 1, 0, null));
+      default ->
+          CompletableFuture.completedFuture(
+              new MetaStatus.Replica("meta", true, 0, 1, 0, null, List.of()));
     };
   }
 

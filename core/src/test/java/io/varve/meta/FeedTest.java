@@ -2,7 +2,6 @@ package io.varve.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.cluster.MetaApi;
 import io.varve.cluster.MetaApi.Changes;
 import io.varve.cluster.MetaApi.Poll;
 import io.varve.cluster.MetaApi.PollMode;
@@ -42,7 +41,7 @@ class FeedTest {
     long commit = leader.run(new Command.RenewLeases());
     assertThat(quiet).isNotDone();
 
-    leader.loop.run(MetaApi.POLL_HOLD.toMillis());
+    leader.loop.run(new Poll(0, true, PollMode.HELD).hold().toMillis());
     assertThat(quiet.resultNow().commit()).isEqualTo(commit);
     assertThat(quiet.resultNow().deltas()).isEmpty();
 

@@ -54,7 +54,8 @@ class ThousandNodesTest {
 
     int moved = 0;
     for (String newcomer : names.subList(0, FEW)) {
-      Map<String, Long> before = Placement.of(names.stream().filter(name -> !name.equals(newcomer)).toList());
+      Map<String, Long> before =
+          Placement.of(names.stream().filter(name -> !name.equals(newcomer)).toList());
       for (String store : names) {
         moved += Long.bitCount(all.getOrDefault(store, 0L) & ~before.getOrDefault(store, 0L));
       }

@@ -51,7 +51,7 @@ final class BrokenRulesTest {
     RULE_6_A_REPLACE_CARRIES_NOTHING(
         Promise.ACKNOWLEDGED_ROWS_ARE_KEPT,
         "timeline/Bucket",
-        "entries = entries.with(carried);",
+        ".followedBy(committedAfter(cut))",
         ""),
     RULE_7_A_COMMIT_DOES_NOT_COMPARE_POSITIONS(
         Promise.NO_ROW_COUNTS_TWICE,
@@ -59,10 +59,7 @@ final class BrokenRulesTest {
         "String id = batch.producer();",
         "String id = null;"),
     RULE_8_A_HANDOVER_LEAVES_PENDING_ORIGINS(
-        Promise.NO_ROW_COUNTS_TWICE,
-        "timeline/TaskRules",
-        "buckets.dropAllPending(books);",
-        ""),
+        Promise.NO_ROW_COUNTS_TWICE, "timeline/TaskRules", "buckets.dropAllPending(books);", ""),
     RULE_9_A_MERGE_TAKES_A_REPLACES_INPUT(
         Promise.NO_ROW_COUNTS_TWICE,
         "timeline/ReplaceLock",

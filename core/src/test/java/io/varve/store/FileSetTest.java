@@ -31,7 +31,10 @@ class FileSetTest {
       set.collect(from, to, wanted, found);
 
       assertThat(found)
-          .isEqualTo(files.subList(from, to).stream().filter(file -> (file.slots() & wanted) != 0).toList());
+          .isEqualTo(
+              files.subList(from, to).stream()
+                  .filter(file -> (file.slots() & wanted) != 0)
+                  .toList());
     }
   }
 }

@@ -15,8 +15,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /**
- * Times how a store picks the files of a one-key query over 720 hours. One file an hour has the key's
- * slot, and the rest are skipped.
+ * Times how a store picks the files of a one-key query over 720 hours. One file an hour has the
+ * key's slot, and the rest are skipped.
  */
 public final class PlanningMeasurement {
   private static final int HOURS = 720;

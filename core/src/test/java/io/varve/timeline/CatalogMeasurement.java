@@ -1,6 +1,5 @@
 package io.varve.timeline;
 
-import io.varve.base.Mappers;
 import io.varve.segment.SegmentSummary;
 import io.varve.timeline.Command.Advance;
 import io.varve.timeline.Command.Allocate;

@@ -294,11 +294,16 @@ final class CatalogTest extends RaceSetting {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     Timelines.write(world.follower, out);
     Timeline streamed = Timelines.read(new ByteArrayInputStream(out.toByteArray()));
-Delta whole = Delta.between(Timeline.EMPTY, world.follower);
+    Delta whole = Delta.between(Timeline.EMPTY, world.follower);
 
-assertThat(streamed).usingRecursiveComparison().ignoringFieldsMatchingRegexes(".*packedTotals").isEqualTo(world.follower);
-assertThat(streamed).isEqualTo(Timeline.EMPTY.apply(Delta.decode(whole.encode())));
-assertThat(streamed.locks().getFirst().staged().getFirst().committed()).isNotEmpty().allMatch(entry -> entry.stored().summary().totals().length == 0);
+    assertThat(streamed)
+        .usingRecursiveComparison()
+        .ignoringFieldsMatchingRegexes(".*packedTotals")
+        .isEqualTo(world.follower);
+    assertThat(streamed).isEqualTo(Timeline.EMPTY.apply(Delta.decode(whole.encode())));
+    assertThat(streamed.locks().getFirst().staged().getFirst().committed())
+        .isNotEmpty()
+        .allMatch(entry -> entry.stored().summary().totals().length == 0);
   }
 
   @Test

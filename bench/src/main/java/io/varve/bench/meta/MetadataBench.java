@@ -33,7 +33,7 @@ import org.HdrHistogram.Histogram;
 final class MetadataBench {
   private static final int HOURS = 720;
   private static final Interval HISTORY = new Interval(0, HOURS * HOUR);
-private static final int WRITERS = 8;
+  private static final int WRITERS = 8;
   private static final int TASKS_A_WRITER = 60;
   private static final int QUIET_RATE = 200;
   private static final int SEGMENTS_A_COMMAND = 1024;
@@ -49,7 +49,7 @@ private static final int WRITERS = 8;
   private final MetaUser doomed;
   private final TableView table;
   private final Appends appends;
-private final SmallReplaces smallReplaces;
+  private final SmallReplaces smallReplaces;
 
   MetadataBench(MetaCluster cluster, Size size) {
     this.cluster = cluster;
@@ -67,7 +67,7 @@ private final SmallReplaces smallReplaces;
       tasksOf(writer).forEach(task -> tasks.add(new Appends.Committer(writer, task, HOURS - 1)));
     }
     appends = new Appends(tasks);
-smallReplaces = new SmallReplaces(router, HOURS);
+    smallReplaces = new SmallReplaces(router, HOURS);
   }
 
   private void startStream(int tasks) {
@@ -105,10 +105,10 @@ smallReplaces = new SmallReplaces(router, HOURS);
         "Loaded %,d segments: %d bytes of a replica's heap each%n", size.segments(), each);
     print(QUIET_RATE + " commits/s, with history", appends.run(QUIET_RATE, size.phase()));
     smallReplaces.beside(() -> appends.run(size.rate(), size.phase().dividedBy(2))); // Warms them.
-withReplaces(size.rate() + " commits/s", () -> {});
-abandon();
-withReplaces("  with abandoned allocations", () -> {});
-withReplaces("  while they go", this::cleanUp);
+    withReplaces(size.rate() + " commits/s", () -> {});
+    abandon();
+    withReplaces("  with abandoned allocations", () -> {});
+    withReplaces("  while they go", this::cleanUp);
     during("  while a backup is taken", cluster.admin()::backUp);
     restart();
     failOver();
@@ -196,7 +196,7 @@ withReplaces("  while they go", this::cleanUp);
   }
 
   private void replace() {
-    
+
     long lock =
         router.run(new Command.LockReplace(request(), TABLE, HISTORY, null, Duration.ofMinutes(5)));
     for (int hour = 0; hour < HOURS; hour++) {
@@ -213,20 +213,22 @@ withReplaces("  while they go", this::cleanUp);
   /** Fails the run unless the timeline holds exactly one segment for each that was acknowledged. */
   private void check(long expected) {
     long found =
-        latest().requireTable(TABLE).buckets(HISTORY).stream().mapToLong(b -> b.committed().size()).sum();
+        latest().requireTable(TABLE).buckets(HISTORY).stream()
+            .mapToLong(b -> b.committed().size())
+            .sum();
     if (found != expected) {
       throw new IllegalStateException("The timeline has " + found + " segments, not " + expected);
     }
   }
 
   /** Phases of equal length, so that their percentiles can be compared. */
-private void withReplaces(String what, Runnable action) {
-  var timed = smallReplaces.beside(() -> appends.runDuring(size.rate(), size.phase(), action));
-  print(what, timed.result());
-  print("    one-hour replaces", timed.replaces());
-}
+  private void withReplaces(String what, Runnable action) {
+    var timed = smallReplaces.beside(() -> appends.runDuring(size.rate(), size.phase(), action));
+    print(what, timed.result());
+    print("    one-hour replaces", timed.replaces());
+  }
 
-private void during(String what, Runnable action) {
+  private void during(String what, Runnable action) {
     print(what, appends.runDuring(size.rate(), Duration.ZERO, action));
   }
 

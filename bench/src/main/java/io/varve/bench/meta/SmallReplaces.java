@@ -32,7 +32,8 @@ record SmallReplaces(MetaUser user, long hour) {
     Interval interval = new Interval(hour * HOUR, (hour + 1) * HOUR);
     long lock =
         user.run(
-            new Command.LockReplace(MetaUser.request(), TABLE, interval, null, Duration.ofMinutes(1)));
+            new Command.LockReplace(
+                MetaUser.request(), TABLE, interval, null, Duration.ofMinutes(1)));
     Command part = new Command.StagePart(lock, 0, List.of(user.segment(hour)));
     user.meta().submit(part, Outcome.Staged.class).join();
     user.run(new Command.CommitReplace(lock, 1));

@@ -149,6 +149,19 @@ class KafkaStreamTest {
   }
 
   @Test
+  void aStreamThatHasFallenQuietReadsOnExactly() throws InterruptedException {
+    startStream();
+    produce(0, 100);
+    awaitExactRows();
+    Thread.sleep(Duration.ofSeconds(15)); // Long enough for tasks to change their consumers.
+    produce(0, 1);
+    produce(1, 1_000);
+    awaitExactRows();
+    produce(0, 1_000);
+    awaitExactRows();
+  }
+
+  @Test
   void aBrokerRestartIsReportedAndAWritersDeathLosesNothing() {
     startStream();
     produce(0, 100);

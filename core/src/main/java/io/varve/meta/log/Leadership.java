@@ -110,7 +110,7 @@ final class Leadership implements AutoCloseable {
       return;
     }
     try {
-if (held.advance(position, next.commit())) {
+      if (held.advance(position, next.commit())) {
 
         trouble = null;
         curtain.raiseTo(position);

@@ -1,7 +1,5 @@
 package io.varve.meta.log;
 
-import java.util.concurrent.ThreadLocalRandom;
-
 import io.varve.meta.log.Machine.Change;
 import java.io.IOException;
 import java.io.InputStream;
@@ -9,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -61,7 +60,7 @@ final class RaftMachine extends BaseStateMachine {
   private volatile boolean snapshotting;
   private volatile long snapshotBytes;
   private long bytesSinceSnapshot;
-private double dueShare = drawShare();
+  private double dueShare = drawShare();
 
   RaftMachine(
       LogSettings settings,
@@ -79,9 +78,11 @@ private double dueShare = drawShare();
   }
 
   /** Replicas apply the same entries, and would otherwise all write their snapshots at once. */
-private static double drawShare() { return ThreadLocalRandom.current().nextDouble(0.5, 1); }
+  private static double drawShare() {
+    return ThreadLocalRandom.current().nextDouble(0.5, 1);
+  }
 
-/** The last of our own entries that was applied. Those that Ratis adds do not count. */
+  /** The last of our own entries that was applied. Those that Ratis adds do not count. */
   Position applied() {
     return applied;
   }
@@ -129,7 +130,7 @@ private static double drawShare() { return ThreadLocalRandom.current().nextDoubl
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
     byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
-Change change = machine.apply(bytes);
+    Change change = machine.apply(bytes);
 
     applied = Position.of(TermIndex.valueOf(entry));
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
@@ -137,7 +138,7 @@ Change change = machine.apply(bytes);
     bytesSinceSnapshot += bytes.length + ENTRY_OVERHEAD_BYTES;
     long due = Math.max(settings.snapshotEveryBytes(), snapshotBytes / SNAPSHOT_TO_LOG_RATIO);
     if (bytesSinceSnapshot >= due * dueShare && !snapshotting) {
-dueShare = drawShare();
+      dueShare = drawShare();
       bytesSinceSnapshot = 0;
       snapshotting = true;
       Position position = applied;

@@ -76,12 +76,12 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
   private final Peers peers;
   private final Leadership leadership;
   private final Curtain curtain;
-private final DiskWatch disk;
+  private final DiskWatch disk;
   private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
   private final Map<String, Contact> contacts = new ConcurrentHashMap<>();
 
   RaftTransport(Peers peers, Leadership leadership, Curtain curtain, DiskWatch disk) {
-this.disk = disk;
+    this.disk = disk;
     this.peers = peers;
     this.leadership = leadership;
     this.curtain = curtain;
@@ -114,7 +114,7 @@ this.disk = disk;
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     refuseIfDiskIsStuck();
-RequestVoteReplyProto reply = call(request.getServerRequest(), RaftApi.VOTE, request, TIMEOUT);
+    RequestVoteReplyProto reply = call(request.getServerRequest(), RaftApi.VOTE, request, TIMEOUT);
     return reply.getServerReply().getSuccess() ? leadership.countVote(request, reply) : reply;
   }
 
@@ -122,8 +122,8 @@ RequestVoteReplyProto reply = call(request.getServerRequest(), RaftApi.VOTE, req
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
     compareDisks();
-refuseIfDiskIsStuck();
-AppendEntriesReplyProto reply = await(append(request), () -> keepInTouch(request));
+    refuseIfDiskIsStuck();
+    AppendEntriesReplyProto reply = await(append(request), () -> keepInTouch(request));
     if (reply.getResult() == AppendResult.INCONSISTENCY) {
       forgetProgressIfLost(nameOf(request.getServerRequest()), reply.getNextIndex());
     }
@@ -131,23 +131,24 @@ AppendEntriesReplyProto reply = await(append(request), () -> keepInTouch(request
   }
 
   private void compareDisks() {
-  List<LogAppender> followers = List.copyOf(appenders.values());
-  long[] synced = followers.stream().mapToLong(each -> each.getFollower().getMatchIndex()).sorted().toArray();
-  int majority = (followers.size() + 1) / 2 + 1;
-  if (majority <= synced.length) {
-    disk.othersHaveSynced(followers.getFirst().getRaftLog(), synced[synced.length - majority]);
+    List<LogAppender> followers = List.copyOf(appenders.values());
+    long[] synced =
+        followers.stream().mapToLong(each -> each.getFollower().getMatchIndex()).sorted().toArray();
+    int majority = (followers.size() + 1) / 2 + 1;
+    if (majority <= synced.length) {
+      disk.othersHaveSynced(followers.getFirst().getRaftLog(), synced[synced.length - majority]);
+    }
   }
-}
 
-/** Stepping down through Ratis would itself write to that disk. */
-private void refuseIfDiskIsStuck() throws IOException {
-  if (disk.isStuck()) {
-    pauseBeforeRetry();
-    throw new IOException("This replica's disk is not keeping up");
+  /** Stepping down through Ratis would itself write to that disk. */
+  private void refuseIfDiskIsStuck() throws IOException {
+    if (disk.isStuck()) {
+      pauseBeforeRetry();
+      throw new IOException("This replica's disk is not keeping up");
+    }
   }
-}
 
-private CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request) {
+  private CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request) {
     Contact contact = new Contact(request.getLeaderTerm(), Clock.SYSTEM.nanos());
     String follower = nameOf(request.getServerRequest());
     return peers

@@ -38,7 +38,7 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
   private final long incarnation;
   private final Runnable onChange;
   private final Curtain curtain = new Curtain();
-private final DiskWatch disk = new DiskWatch();
+  private final DiskWatch disk = new DiskWatch();
   private final ThreadLoop snapshots = new ThreadLoop("meta-snapshot");
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
@@ -113,10 +113,14 @@ private final DiskWatch disk = new DiskWatch();
 
   /** The term in which this replica leads and may append, or 0. */
   long leadingTerm() {
-    DivisionInfo info = division.getInfo(); long term = info.getCurrentTerm();
-return info.isLeaderReady() && leadership.holds(term) && !disk.isStuck() ? term : 0; }
+    DivisionInfo info = division.getInfo();
+    long term = info.getCurrentTerm();
+    return info.isLeaderReady() && leadership.holds(term) && !disk.isStuck() ? term : 0;
+  }
 
-boolean hasStuckDisk() { return disk.isStuck(); }
+  boolean hasStuckDisk() {
+    return disk.isStuck();
+  }
 
   /** Whether an entry of that term, and so all before it, has been revealed. */
   boolean hasRevealed(long term) {

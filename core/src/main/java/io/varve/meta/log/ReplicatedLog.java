@@ -225,7 +225,10 @@ public final class ReplicatedLog implements Log, AutoCloseable {
       return null;
     } else if (open.isBroken()) {
       shut(open);
-      return "Its log failed, and will be opened again. Check its disk."; } else if (open.hasStuckDisk()) { return "Its disk is stuck or much slower than the others, so it does not lead."; }
+      return "Its log failed, and will be opened again. Check its disk.";
+    } else if (open.hasStuckDisk()) {
+      return "Its disk is stuck or much slower than the others, so it does not lead.";
+    }
     open.claimIfSole();
     if (open.leadingTerm() > 0) {
       beginReign(open);

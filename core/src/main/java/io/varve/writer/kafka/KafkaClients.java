@@ -36,19 +36,20 @@ final class KafkaClients {
   private KafkaClients() {}
 
   /** How long a broker holds a fetch, unless it has that many bytes. */
-record Pace(Duration hold, int bytes) {
-  /** Answers with the first record, and seldom before. */
-  static final Pace WAITING = new Pace(Duration.ofSeconds(2), 1);
+  record Pace(Duration hold, int bytes) {
+    /** Answers with the first record, and seldom before. */
+    static final Pace WAITING = new Pace(Duration.ofSeconds(3), 1);
 
-  /** A task wakes once for each chunk. */
-  static Pace reading(Duration chunkPeriod) { return new Pace(chunkPeriod, MIN_FETCH_BYTES); }
-}
+    /** A task wakes once for each chunk. */
+    static Pace reading(Duration chunkPeriod) {
+      return new Pace(chunkPeriod, MIN_FETCH_BYTES);
+    }
+  }
 
-/**
- * @param onMetadata runs each time the consumer learns about the topic anew
+  /**
+   * @param onMetadata runs each time the consumer learns about the topic anew
    */
-  static Consumer<byte[], byte[]> consumer(
-      StreamSpec spec, Pace pace, Runnable onMetadata) {
+  static Consumer<byte[], byte[]> consumer(StreamSpec spec, Pace pace, Runnable onMetadata) {
     Map<String, Object> config = new HashMap<>(QUIET);
     config.put("fetch.max.wait.ms", (int) pace.hold().toMillis());
     config.put("fetch.min.bytes", pace.bytes());

@@ -1,9 +1,8 @@
 package io.varve.writer.kafka;
 
-import io.varve.writer.kafka.KafkaClients.Pace;
-
 import io.varve.timeline.StreamSpec;
 import io.varve.writer.RecordSource;
+import io.varve.writer.kafka.KafkaClients.Pace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,12 +34,14 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaSource implements RecordSource {
   private static final Duration MAX_IDLE_WAIT = Duration.ofSeconds(1);
   private static final Duration PROBE_PERIOD = Duration.ofSeconds(3);
+  private static final Duration WAITING_PROBE_PERIOD = Duration.ofSeconds(8);
   private static final int MAX_CHUNK_RECORDS = 16_000;
   private static final int MAX_CHUNK_BYTES = 2 << 20;
-  /** After this many, the consumer is exchanged for one that costs less while nothing arrives. */
-private static final int MAX_EMPTY_READS = 10;
 
-private static final byte[] EMPTY = {};
+  /** After this many, the consumer is exchanged for one that costs less while nothing arrives. */
+  private static final int MAX_EMPTY_READS = 10;
+
+  private static final byte[] EMPTY = {};
 
   private final StreamSpec spec;
   private final Duration chunkPeriod;
@@ -52,8 +53,8 @@ private static final byte[] EMPTY = {};
 
   private @Nullable Consumer<byte[], byte[]> consumer;
   private boolean idInDoubt;
-private Pace pace;
-private long emptyReads;
+  private Pace pace;
+  private long emptyReads;
 
   /** Notices new partitions and absent brokers, of which an idle consumer says nothing. */
   private CompletableFuture<Boolean> probe = CompletableFuture.completedFuture(true);
@@ -63,7 +64,7 @@ private long emptyReads;
   public KafkaSource(String threadName, StreamSpec spec, Duration chunkPeriod) {
     this.spec = spec;
     this.chunkPeriod = chunkPeriod;
-pace = Pace.reading(chunkPeriod);
+    pace = Pace.reading(chunkPeriod);
     watch = new TopicWatch(spec);
     thread =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name(threadName).daemon().factory());
@@ -103,7 +104,8 @@ pace = Pace.reading(chunkPeriod);
       return true;
     }
     boolean agreed = !probe.isCompletedExceptionally() && probe.join();
-    if (!agreed || System.nanoTime() - probedAtNanos >= PROBE_PERIOD.toNanos()) {
+    Duration period = waiting() ? WAITING_PROBE_PERIOD : PROBE_PERIOD;
+    if (!agreed || System.nanoTime() - probedAtNanos >= period.toNanos()) {
       probedAtNanos = System.nanoTime();
       probe = watch.matches(topic);
     }
@@ -116,10 +118,10 @@ pace = Pace.reading(chunkPeriod);
       return new Records(List.of(), Map.of(), Map.of());
     }
     setPace(emptyReads < MAX_EMPTY_READS ? Pace.reading(chunkPeriod) : Pace.WAITING);
-Fetch found = pollOrFindRanges(seek(from));
+    Fetch found = pollOrFindRanges(seek(from));
     boolean nothing = found instanceof Records records && records.next().isEmpty();
     emptyReads = nothing ? emptyReads + 1 : 0;
-if (idInDoubt && !nothing) {
+    if (idInDoubt && !nothing) {
       if (!watch.matches(topic).join()) {
         positions.clear();
         return new TopicChanged();
@@ -129,18 +131,27 @@ if (idInDoubt && !nothing) {
     return found;
   }
 
+  private boolean waiting() {
+    return pace.equals(Pace.WAITING);
+  }
+
   private void setPace(Pace wanted) {
-  if (!wanted.equals(pace)) { closeConsumer(); pace = wanted; }
-}
+    if (!wanted.equals(pace)) {
+      closeConsumer();
+      pace = wanted;
+    }
+  }
 
-private void closeConsumer() {
-  Consumer<byte[], byte[]> open = consumer;
-  consumer = null;
-  positions.clear();
-  if (open != null) { open.close(CloseOptions.timeout(Duration.ZERO)); }
-}
+  private void closeConsumer() {
+    Consumer<byte[], byte[]> open = consumer;
+    consumer = null;
+    positions.clear();
+    if (open != null) {
+      open.close(CloseOptions.timeout(Duration.ZERO));
+    }
+  }
 
-private Consumer<byte[], byte[]> seek(SortedMap<Integer, Long> from) {
+  private Consumer<byte[], byte[]> seek(SortedMap<Integer, Long> from) {
     if (consumer == null) {
       consumer = KafkaClients.consumer(spec, pace, () -> idInDoubt = true);
     }
@@ -170,9 +181,10 @@ private Consumer<byte[], byte[]> seek(SortedMap<Integer, Long> from) {
     List<SourceRecord> records = new ArrayList<>();
     Map<Integer, Long> next = new TreeMap<>();
     long bytes = 0;
+    Duration firstWait = waiting() ? pace.hold() : MAX_IDLE_WAIT;
     ConsumerRecords<byte[], byte[]> polled;
     do {
-      polled = open.poll(records.isEmpty() ? MAX_IDLE_WAIT : Duration.ZERO);
+      polled = open.poll(records.isEmpty() ? firstWait : Duration.ZERO);
       for (ConsumerRecord<byte[], byte[]> record : polled) {
         byte[] value = record.value() == null ? EMPTY : record.value();
         int size = Math.max(0, record.serializedValueSize());

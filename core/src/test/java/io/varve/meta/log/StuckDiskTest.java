@@ -30,18 +30,19 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 @SuppressWarnings("FutureReturnValueIgnored") // What was revealed tells which entries committed.
 class StuckDiskTest {
-  
+
   private static final List<String> NAMES = List.of("a", "b", "c");
 
   private final LogDisks disks = new LogDisks();
-private final Map<String, Member> members = new ConcurrentHashMap<>();
+  private final Map<String, Member> members = new ConcurrentHashMap<>();
 
   @BeforeEach
   void start(@TempDir Path dir) {
-    
+
     Witness witness = new Witness(new MemoryObjectStore(), Clock.SYSTEM);
     for (String name : NAMES) {
-      var settings = new LogSettings(name, NAMES, dir.resolve(name), Duration.ofMillis(250), 1 << 20);
+      var settings =
+          new LogSettings(name, NAMES, dir.resolve(name), Duration.ofMillis(250), 1 << 20);
       members.put(name, new Member(new ReplicatedLog(settings, witness, this::call)));
     }
     members.values().forEach(member -> member.log.start(member, member));
@@ -51,14 +52,13 @@ private final Map<String, Member> members = new ConcurrentHashMap<>();
   void stop() {
     disks.close();
     members.values().forEach(member -> member.log.close());
-    
   }
 
   @Test
   void aLeaderWhoseDiskHangsIsReplacedAndCatchesUpLater() throws InterruptedException {
     commitUntil(() -> members.values().stream().anyMatch(Member::leads));
     String first = NAMES.stream().filter(name -> member(name).leads()).findAny().orElseThrow();
-Member stuck = member(first);
+    Member stuck = member(first);
 
     disks.hang(first);
     commitUntil(() -> members.values().stream().anyMatch(other -> other != stuck && other.leads()));
@@ -88,7 +88,8 @@ Member stuck = member(first);
   }
 
   @SuppressWarnings("unchecked") // A handler is filed under its own method.
-  private <Q, R> CompletableFuture<R> call(String name, Method<Q, R> method, Q request, Duration timeout) {
+  private <Q, R> CompletableFuture<R> call(
+      String name, Method<Q, R> method, Q request, Duration timeout) {
     var handler = (Function<Q, CompletableFuture<R>>) member(name).handlers.get(method.name());
     return handler == null
         ? CompletableFuture.failedFuture(new VarveException(ErrorCode.UNAVAILABLE, "not started"))
@@ -100,7 +101,7 @@ Member stuck = member(first);
     final ReplicatedLog log;
     final Map<String, Function<?, ?>> handlers = new ConcurrentHashMap<>();
     final AtomicLong revealed = new AtomicLong();
-    
+
     private long applied;
 
     Member(ReplicatedLog log) {

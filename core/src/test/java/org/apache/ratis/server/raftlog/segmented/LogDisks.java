@@ -8,11 +8,12 @@ import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.DataBlockingQueue;
 
 /**
- * Holds up the thread that writes a replica's log, as a hung disk would. It lives in Ratis's package
- * to put a task on that thread's queue, and must be made before the replicas start.
+ * Holds up the thread that writes a replica's log, as a hung disk would. It lives in Ratis's
+ * package to put a task on that thread's queue, and must be made before the replicas start.
  */
 public final class LogDisks implements AutoCloseable {
-  private final Map<String, DataBlockingQueue<SegmentedRaftLog.Task>> queues = new ConcurrentHashMap<>();
+  private final Map<String, DataBlockingQueue<SegmentedRaftLog.Task>> queues =
+      new ConcurrentHashMap<>();
   private final CompletableFuture<Boolean> mended = new CompletableFuture<>();
 
   @SuppressWarnings("unchecked") // Ratis passes its queue as an object.
