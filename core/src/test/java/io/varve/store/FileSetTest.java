@@ -19,7 +19,7 @@ class FileSetTest {
     CachedSegment copy = new CachedSegment(new FileRef("file", 0, 1), 1);
     List<HeldFile> files =
         IntStream.range(0, FILES)
-            .mapToObj(i -> new HeldFile(copy, random.nextLong() & random.nextLong(), i, i, 1))
+            .mapToObj(i -> new HeldFile(copy, random.nextLong(), i, i, 1))
             .toList();
     FileSet set = new FileSet(2, files);
 
