@@ -24,7 +24,7 @@ final class PackageOrderTest {
           Set.of("timeline", "input"),
           Set.of("query"),
           Set.of("cluster"),
-          Set.of("meta", "writer", "store", "router", "worker"),
+          Set.of("meta", "writer", "store", "router", "worker", "client"),
           Set.of("cli"));
 
   private static final JavaClasses PRODUCT =

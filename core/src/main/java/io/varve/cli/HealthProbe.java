@@ -1,6 +1,7 @@
 package io.varve.cli;
 
 import io.varve.base.Mappers;
+import io.varve.client.Api;
 import io.varve.base.VarveException;
 import io.varve.cli.ClusterFile.Member;
 import io.varve.cluster.NodeServer;
@@ -41,7 +42,7 @@ final class HealthProbe {
     token = secrets == null ? null : Secrets.readTokens(secrets).weakest();
     https =
         secrets != null && Secrets.servesHttps(secrets)
-            ? trusting(secrets.resolve(Secrets.HTTPS_CERTIFICATE))
+            ? Api.trusting(secrets.resolve(Secrets.HTTPS_CERTIFICATE))
             : null;
   }
 
@@ -91,22 +92,6 @@ final class HealthProbe {
     try (InputStream body =
         status == 200 ? connection.getInputStream() : connection.getErrorStream()) {
       return new Reply(status, stale, body == null ? new byte[0] : body.readAllBytes());
-    }
-  }
-
-  private static SSLContext trusting(Path certificate) {
-    try (InputStream pem = Files.newInputStream(certificate)) {
-      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-      trusted.load(null, null);
-      trusted.setCertificateEntry(
-          "node", CertificateFactory.getInstance("X.509").generateCertificate(pem));
-      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trust.init(trusted);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trust.getTrustManagers(), null);
-      return context;
-    } catch (IOException | GeneralSecurityException e) {
-      throw VarveException.badInput("Cannot read " + certificate + ": " + e);
     }
   }
 }

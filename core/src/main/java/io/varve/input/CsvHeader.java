@@ -103,7 +103,7 @@ record CsvHeader(char separator, boolean padded, long line, int[] columns) {
   }
 
   /** A cell names the column spelled exactly like it, or else one that no other cell names so. */
-  private static int[] match(List<String> cells, List<String> fieldNames) {
+  static int[] match(List<String> cells, List<String> fieldNames) {
     List<String> unnamed =
         fieldNames.stream().map(name -> cells.contains(name) ? "\n" : loosely(name)).toList();
     return cells.stream()

@@ -15,6 +15,12 @@ final class EventTimes {
           Instant.parse("1900-01-01T00:00:00Z").toEpochMilli(),
           Instant.parse("2200-01-01T00:00:00Z").toEpochMilli());
 
+  /**
+   * The years 2000 to 2049 in epoch seconds. Read as milliseconds, they are 19 days of January
+   * 1970, so refusing them costs almost no real time and none of the small numbers that tests use.
+   */
+  private static final Interval RECENT_SECONDS = new Interval(946_684_800L, 2_524_608_000L);
+
   /** Beyond this power of ten, rounding a decimal would take unbounded time. */
   private static final int MAX_SCALE = 100;
 
@@ -39,7 +45,38 @@ final class EventTimes {
     if (!PLAUSIBLE.contains(millis)) {
       throw implausible(Long.toString(number));
     }
+    if (millis < RECENT_SECONDS.end()) {
+      requireDeclaredUnit(number);
+    }
     return inWindow(millis);
+  }
+
+  long fromInstant(Instant time) {
+    long millis = time.toEpochMilli();
+    if (!PLAUSIBLE.contains(millis)) {
+      throw BadValue.about(time.toString(), "is not in the years 1900 to 2199");
+    }
+    return inWindow(millis);
+  }
+
+  /** Refuses a number that is a recent time in a coarser unit than the table's. */
+  private void requireDeclaredUnit(long number) {
+    long seconds = number;
+    for (TimeSpec.Format unit : TimeSpec.Format.values()) {
+      if (unit == format || format == TimeSpec.Format.ISO) {
+        return;
+      }
+      if (RECENT_SECONDS.contains(seconds)) {
+        throw BadValue.about(
+            Long.toString(number),
+            "looks like %s in %s, but the table's time format is %s, which puts it in January 1970"
+                .formatted(
+                    Instant.ofEpochSecond(seconds),
+                    unit.name().toLowerCase(Locale.ROOT),
+                    formatName()));
+      }
+      seconds /= 1_000;
+    }
   }
 
   long fromText(String text) {
@@ -70,6 +107,9 @@ final class EventTimes {
             case NANOS -> floor(number, -6);
             case ISO -> dates.toMillis(text);
           };
+      if (millis >= 0 && millis < RECENT_SECONDS.end()) {
+        requireDeclaredUnit(number.longValue());
+      }
       return checked(millis, text);
     } catch (ArithmeticException _) {
       throw implausible(text);

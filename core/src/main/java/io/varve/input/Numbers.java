@@ -56,6 +56,15 @@ final class Numbers {
     }
   }
 
+  /** Past 2^53 a double no longer holds every whole number, as when pandas widens a column. */
+  static BigDecimal unrounded(double value) {
+    if (Math.abs(value) >= 0x1p53) {
+      throw BadValue.about(
+          Double.toString(value), "may have lost digits as a double: save it as an integer");
+    }
+    return BigDecimal.valueOf(value);
+  }
+
   static double toDouble(String text) {
     requireDecimal(text);
     double value = Double.parseDouble(text);

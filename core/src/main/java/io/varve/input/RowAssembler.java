@@ -6,9 +6,10 @@ import io.varve.schema.TableSchema;
 import io.varve.segment.RowBatch;
 import io.varve.segment.RowBatchBuilder;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Fits values to their columns' types. Every format goes through here, so all of them agree. */
@@ -18,11 +19,15 @@ final class RowAssembler {
   /** Rows are set aside in pieces of this many cells, so that no large array is ever doubled. */
   private static final int PIECE_CELLS = 1 << 18;
 
+  /** A piece also ends at this much text, which bounds one of long strings. */
+  private static final int PIECE_CHARS = 4 << 20;
+
   private final List<String> fieldNames;
   private final ColumnType[] types;
-  private final EventTimes times;
+  private final EventTimes eventTimes;
+  private final EventTimes otherTimes;
   private final RowBatchBuilder builder;
-  private final LongConsumer onGrowth;
+  private final Predicate<RowBatch> keep;
   private final List<RowBatch> pieces = new ArrayList<>();
 
   /** The last attempt at a row that named each column, which saves clearing flags for each row. */
@@ -30,22 +35,21 @@ final class RowAssembler {
 
   private long attempt = 1;
   private boolean hasTime;
+  private long chars;
 
   RowAssembler(TableSchema schema, TimeWindow window) {
-    this(schema, window, _ -> {});
+    this(schema, window, _ -> true);
   }
 
-  RowAssembler(TableSchema schema, TimeWindow window, LongConsumer onGrowth) {
-    fieldNames =
-        Stream.concat(
-                Stream.of(schema.time().field()),
-                schema.columns().stream().skip(1).map(Column::name))
-            .toList();
+  /** {@code keep} sees each piece as it ends, and says whether {@link #finish} should return it. */
+  RowAssembler(TableSchema schema, TimeWindow window, Predicate<RowBatch> keep) {
+    fieldNames = schema.fieldNames();
     types = schema.types().toArray(ColumnType[]::new);
-    times = new EventTimes(schema.time().format(), window);
+    eventTimes = new EventTimes(schema.time().format(), window);
+    otherTimes = new EventTimes(schema.time().format(), TimeWindow.ANY);
     builder = new RowBatchBuilder(schema.types());
     claimedBy = new long[types.length];
-    this.onGrowth = onGrowth;
+    this.keep = keep;
   }
 
   /** What the input calls each column. */
@@ -68,7 +72,7 @@ final class RowAssembler {
   void setInteger(int column, long value) {
     switch (types[column]) {
       case LONG -> builder.putLong(column, value);
-      case TIMESTAMP -> setTime(column, times.fromNumber(value));
+      case TIMESTAMP -> setTime(column, times(column).fromNumber(value));
       case DOUBLE -> builder.putDouble(column, (double) value);
       case BOOLEAN, STRING -> parse(column, Long.toString(value));
     }
@@ -81,7 +85,7 @@ final class RowAssembler {
     if (types[column] == ColumnType.LONG) {
       builder.putLong(column, Numbers.exactLong(value));
     } else {
-      setTime(column, times.fromDecimal(value));
+      setTime(column, times(column).fromDecimal(value));
     }
   }
 
@@ -90,6 +94,7 @@ final class RowAssembler {
     if (types[column] == ColumnType.STRING) {
       requireUnicode(text, offset, length);
       builder.putString(column, text, offset, length);
+      chars += length;
     } else if (Numbers.isSmallInteger(text, offset, length)) {
       setInteger(column, Numbers.smallInteger(text, offset, length));
     } else {
@@ -103,11 +108,36 @@ final class RowAssembler {
   private void parse(int column, String text) {
     switch (types[column]) {
       case LONG -> builder.putLong(column, Numbers.toLong(text));
-      case TIMESTAMP -> setTime(column, times.fromText(text));
+      case TIMESTAMP -> setTime(column, times(column).fromText(text));
       case DOUBLE -> builder.putDouble(column, Numbers.toDouble(text));
       case BOOLEAN -> builder.putBoolean(column, Numbers.toBoolean(text));
       case STRING -> builder.putString(column, text);
     }
+  }
+
+  /** For a format whose times carry their own unit. */
+  void setInstant(int column, Instant value) {
+    switch (types[column]) {
+      case TIMESTAMP -> setTime(column, times(column).fromInstant(value));
+      case STRING -> builder.putString(column, value.toString());
+      default -> throw BadValue.about(value.toString(), "is a time, and the column's type is not");
+    }
+  }
+
+  void setDouble(int column, double value) {
+    if (!Double.isFinite(value)) {
+      throw BadValue.about(Double.toString(value), "is not a finite number: make it null");
+    }
+    switch (types[column]) {
+      case DOUBLE -> builder.putDouble(column, value);
+      case LONG, TIMESTAMP -> setDecimal(column, Numbers.unrounded(value));
+      case BOOLEAN, STRING -> parse(column, Double.toString(value));
+    }
+  }
+
+  /** Retention and a replace's interval restrict the row's own time alone. */
+  private EventTimes times(int column) {
+    return column == TIME ? eventTimes : otherTimes;
   }
 
   private void setTime(int column, long millis) {
@@ -132,7 +162,7 @@ final class RowAssembler {
     }
     builder.endRow();
     startRow();
-    if (builder.rows() * types.length >= PIECE_CELLS) {
+    if (builder.rows() * types.length >= PIECE_CELLS || chars >= PIECE_CHARS) {
       endPiece();
     }
   }
@@ -147,11 +177,13 @@ final class RowAssembler {
     hasTime = false;
   }
 
-  private void endPiece() {
+  void endPiece() {
     RowBatch piece = builder.build();
     builder.clear();
-    onGrowth.accept(piece.heapBytes());
-    pieces.add(piece);
+    chars = 0;
+    if (keep.test(piece)) {
+      pieces.add(piece);
+    }
   }
 
   RowBatch finish() {

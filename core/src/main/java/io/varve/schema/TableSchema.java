@@ -2,6 +2,7 @@ package io.varve.schema;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,12 @@ public record TableSchema(
   /** The index of the first {@code clusterBy} column, which places rows on stores, or -1. */
   public int keyColumn() {
     return clusterBy.isEmpty() ? -1 : indexOf(clusterBy.getFirst());
+  }
+
+  /** What input calls each column: its name, except for the time field. */
+  public List<String> fieldNames() {
+    return Stream.concat(Stream.of(time.field()), columns.stream().skip(1).map(Column::name))
+        .toList();
   }
 
   public List<ColumnType> types() {

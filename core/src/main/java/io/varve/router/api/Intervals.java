@@ -16,7 +16,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Reads ISO 8601 intervals: a start, a slash, and an end or a length. */
-final class Intervals {
+public final class Intervals {
   private static final DateTimeFormatter TIME =
       new DateTimeFormatterBuilder()
           .appendPattern("uuuu-MM-dd['T'HH[:mm[:ss")
@@ -30,7 +30,7 @@ final class Intervals {
   private Intervals() {}
 
   /** A time with no offset is in UTC. */
-  static Interval parse(@Nullable String text) {
+  public static Interval parse(@Nullable String text) {
     if (text == null) {
       throw VarveException.badInput("'interval' is required");
     }

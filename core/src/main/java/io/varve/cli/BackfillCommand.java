@@ -1,0 +1,43 @@
+package io.varve.cli;
+
+import java.util.ArrayList;
+import io.varve.client.Backfill;
+import picocli.CommandLine.Command;
+import io.varve.router.api.Intervals;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import java.nio.file.Path;
+import io.varve.base.VarveException;
+@Command(name = "backfill", description = "Replaces an interval's rows with those of files, all at once.")
+final class BackfillCommand implements Runnable {
+  @Mixin final RouterOptions router = new RouterOptions();
+  @Mixin final TransferOptions transfer = new TransferOptions();
+
+  @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE", description = "NDJSON, CSV or Parquet, gzipped or not.")
+  List<Path> files = new ArrayList<>();
+
+  @Option(names = "--lock", paramLabel = "FILE.lock", description = "From export --lock: replaces just the exported rows.")
+  @Nullable Path lockFile;
+
+  @Option(names = "--interval", description = "For files from elsewhere: the whole buckets to fill.")
+  @Nullable String interval;
+
+  @Option(names = "--overwrite", description = "With --interval: discard the rows that are there.")
+  boolean overwrite;
+
+  @Override
+  public void run() {
+    var backfill = new Backfill(router.api(), transfer.table, files, transfer.parallel(), RouterOptions.output());
+    if (lockFile != null && interval == null && !overwrite) {
+      backfill.underLock(lockFile);
+    } else if (lockFile == null && interval != null) {
+      backfill.over(Intervals.parse(interval), overwrite);
+    } else {
+      throw VarveException.badInput(
+          "Give either --lock with the file that 'varve export --lock' wrote, or --interval and perhaps --overwrite");
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package io.varve.cli;
+
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import io.varve.base.VarveException;
+/** What load, export and backfill share. */
+final class TransferOptions {
+  private static final int MAX_PARALLEL = 16;
+
+  @Parameters(index = "0", paramLabel = "TABLE", description = "The table, which must exist.")
+  String table = "";
+
+  @Option(names = "--parallel", paramLabel = "N", description = "Requests at a time, up to 16 (default: ${DEFAULT-VALUE}).")
+  int requests = 4;
+
+  int parallel() {
+    if (requests < 1 || requests > MAX_PARALLEL) {
+      throw VarveException.badInput("--parallel must be from 1 to " + MAX_PARALLEL);
+    }
+    return requests;
+  }
+}

@@ -1,0 +1,225 @@
+package io.varve.client;
+
+import java.util.ArrayList;
+import java.security.cert.CertificateFactory;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import java.time.Duration;
+import java.io.EOFException;
+import io.varve.base.ErrorCode;
+import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import io.varve.schema.Granularity;
+import java.net.HttpURLConnection;
+import javax.net.ssl.HttpsURLConnection;
+import java.io.IOException;
+import java.io.InputStream;
+import java.security.KeyStore;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLSocketFactory;
+import java.util.Set;
+import java.util.function.Supplier;
+import io.varve.schema.TableSchema;
+import io.varve.schema.TimeSpec;
+import javax.net.ssl.TrustManagerFactory;
+import java.net.URI;
+import java.net.URLEncoder;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.varve.base.VarveException;
+/** A blocking client of one router, on the JDK's older HTTP client, which starts much sooner. */
+public final class Api {
+  private static final int CONNECT_MILLIS = 10_000;
+  private static final Duration READ_LIMIT = Duration.ofMinutes(61);
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(50);
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(2);
+  private static final int MAX_ERROR_BYTES = 64 << 10;
+  private static final Set<ErrorCode> PASSING =
+      Set.of(ErrorCode.OVERLOADED, ErrorCode.NO_QUORUM, ErrorCode.UNAVAILABLE, ErrorCode.TIMEOUT);
+
+  static {
+    // Otherwise the JDK repeats a POST by itself after a broken connection.
+    System.setProperty("sun.net.http.retryPost", "false");
+  }
+
+  /** A whole answer, with the marks that a query's may bear. */
+  record Reply(byte[] body, long commit, boolean stale, boolean partial) {
+    Json json() {
+      return Json.parse(body);
+    }
+  }
+
+  private final String base;
+  private final @Nullable String token;
+  private final @Nullable SSLSocketFactory trust;
+  private final Duration patience;
+  private volatile boolean reached;
+
+  /**
+   * A client of the router at this URL.
+   *
+   * @param certificates PEM certificates to trust in place of the system's
+   * @param patience how long a request that is safe to repeat is tried for
+   */
+  public Api(String url, @Nullable String token, @Nullable Path certificates, Duration patience) {
+    this.base = (url.contains("://") ? url : "http://" + url).replaceAll("/+$", "");
+    this.token = token;
+    this.trust = certificates == null ? null : trusting(certificates).getSocketFactory();
+    this.patience = patience;
+  }
+
+  static String tablePath(String table) {
+    return "/v1/tables/" + URLEncoder.encode(table, UTF_8);
+  }
+
+  /** The table's time field, columns and buckets, which is all that reading and writing need. */
+  TableSchema schema(String table) {
+    Json shown = get(tablePath(table));
+    List<Column> columns = new ArrayList<>(List.of(Column.TIME));
+    for (Json column : shown.get("columns").list()) {
+      columns.add(new Column(column.get("name").text(), column.get("type").constant(ColumnType.class)));
+    }
+    Json time = shown.get("time");
+    Json retention = shown.get("retention");
+    return new TableSchema(
+        new TimeSpec(time.get("field").text(), time.get("format").constant(TimeSpec.Format.class)),
+        columns,
+        shown.get("segmentGranularity").constant(Granularity.class),
+        List.of(),
+        List.of(),
+        retention.value() == null ? null : Duration.parse(retention.text()));
+  }
+
+  Json get(String path) {
+    return patiently(() -> send("GET", path, null)).json();
+  }
+
+  Json postCsv(String path, byte[] rows) {
+    return patiently(() -> exchange("POST", path, "text/csv", rows, Integer.MAX_VALUE)).json();
+  }
+
+  Reply send(String verb, String path, @Nullable Map<String, ?> json) {
+    return exchange(verb, path, "application/json", json == null ? null : Json.write(json), Integer.MAX_VALUE);
+  }
+
+  /** Runs a query once. An answer of more than {@code maxBytes} is {@code TOO_LARGE}. */
+  Reply sql(Map<String, ?> request, int maxBytes) {
+    return exchange("POST", "/v1/sql", "application/json", Json.write(request), maxBytes);
+  }
+
+  /** Repeats a request through an outage. A router that never answered is a wrong address. */
+  <T> T patiently(Supplier<T> request) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    for (long pause = FIRST_PAUSE.toNanos(); ; pause = Math.min(2 * pause, LONGEST_PAUSE.toNanos())) {
+      try {
+        return request.get();
+      } catch (VarveException failure) {
+        if (!reached || !PASSING.contains(failure.code()) || System.nanoTime() - deadline > 0) {
+          throw failure;
+        }
+        LockSupport.parkNanos(pause);
+      }
+    }
+  }
+
+  private Reply exchange(String verb, String path, String type, byte @Nullable [] body, int maxBytes) {
+    try {
+      HttpURLConnection http = open(verb, path);
+      if (body != null) {
+        http.setRequestProperty("Content-Type", type);
+        http.setDoOutput(true);
+        try (OutputStream out = http.getOutputStream()) {
+          out.write(body);
+        }
+      }
+      int status = http.getResponseCode();
+      reached = true;
+      if (status != 200) {
+        throw refusal(status, http.getErrorStream());
+      }
+      return read(http, maxBytes);
+    } catch (SSLHandshakeException e) {
+      throw VarveException.badInput(
+          "TLS with " + base + " failed; name its certificate with --cacert if it is your own: " + e.getMessage());
+    } catch (IOException e) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, "No answer from " + base + " (see --url): " + e, e);
+    }
+  }
+
+  private HttpURLConnection open(String verb, String path) throws IOException {
+    if (!base.matches("https?://[\\w.:\\[\\]/~%-]+")) {
+      throw VarveException.badInput("--url must be like http://127.0.0.1:8400");
+    }
+    var http = (HttpURLConnection) URI.create(base + path).toURL().openConnection();
+    http.setRequestMethod(verb);
+    http.setConnectTimeout(CONNECT_MILLIS);
+    http.setReadTimeout((int) (path.equals("/v1/sql") ? READ_LIMIT : Duration.ofMinutes(2)).toMillis());
+    http.setInstanceFollowRedirects(false);
+    if (token != null) {
+      http.setRequestProperty("Authorization", "Bearer " + token);
+    }
+    if (trust != null && http instanceof HttpsURLConnection secure) {
+      secure.setSSLSocketFactory(trust);
+    }
+    return http;
+  }
+
+  private static Reply read(HttpURLConnection http, int maxBytes) throws IOException {
+    int length = http.getContentLength();
+    if (length > maxBytes) {
+      http.disconnect();
+      throw new VarveException(ErrorCode.TOO_LARGE, "An answer of " + length + " bytes is too large");
+    }
+    try (InputStream in = http.getInputStream()) {
+      byte[] body = length < 0 ? in.readAllBytes() : new byte[length];
+      if (length > 0 && in.readNBytes(body, 0, length) < length) {
+        throw new EOFException("the answer was cut short");
+      }
+      return new Reply(
+          body,
+          http.getHeaderFieldLong("X-Varve-Commit", 0),
+          http.getHeaderField("X-Varve-Stale") != null,
+          http.getHeaderField("X-Varve-Live") != null);
+    }
+  }
+
+  private VarveException refusal(int status, @Nullable InputStream body) throws IOException {
+    if (status == ErrorCode.UNAUTHENTICATED.httpStatus()) {
+      return new VarveException(
+          ErrorCode.UNAUTHENTICATED, base + " needs a valid token: set VARVE_TOKEN, or give --token-file");
+    }
+    try (body) {
+      Json error = Json.parse(body == null ? new byte[0] : body.readNBytes(MAX_ERROR_BYTES));
+      return new VarveException(error.get("error").constant(ErrorCode.class), error.get("errorMessage").text());
+    } catch (VarveException _) {
+      // A proxy's page, or another program's.
+      return new VarveException(
+          status >= 500 ? ErrorCode.UNAVAILABLE : ErrorCode.BAD_INPUT,
+          base + " answered with status " + status + ", and not as a Varve router does");
+    }
+  }
+
+  /** TLS that trusts only the certificates in a PEM file. */
+  public static SSLContext trusting(Path certificates) {
+    try (InputStream pem = Files.newInputStream(certificates)) {
+      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+      trusted.load(null, null);
+      for (var each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
+        trusted.setCertificateEntry(Integer.toString(trusted.size()), each);
+      }
+      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(trusted);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context;
+    } catch (IOException | GeneralSecurityException e) {
+      throw VarveException.badInput("Cannot read " + certificates + ": " + e);
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package io.varve.client;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import io.varve.client.FileBatches.Batch;
+import java.time.Duration;
+import io.varve.base.ErrorCode;
+import io.varve.base.Interval;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.Map;
+import java.nio.file.Path;
+import io.varve.input.TimeWindow;
+import io.varve.base.VarveException;
+/** Replaces an interval's rows with those of files, all at once. */
+public record Backfill(Api api, String table, List<Path> files, int parallel, Output output) {
+  private static final Duration LEASE = Duration.ofMinutes(5);
+
+  /** Replaces exactly the rows of the export that wrote this lock file. */
+  public void underLock(Path lockFile) {
+    Lock lock = Lock.read(lockFile);
+    if (!lock.table().equals(table)) {
+      throw VarveException.badInput(lockFile + " locks the table " + lock.table() + ", not " + table);
+    }
+    FileBatches batches = checked(lock.interval());
+    try (SentLog log = SentLog.open(Path.of(lockFile + ".sent"))) {
+      if (!lock.toString().equals(log.title())) {
+        log.restart(lock.toString());
+      }
+      if (lock.isHeld(api)) {
+        replace(lock, batches, log);
+      } else {
+        explainEnd(lock, batches, log);
+      }
+    }
+  }
+
+  /** Takes a lock of its own. Rows that it would hide stop it, unless told to overwrite them. */
+  public void over(Interval interval, boolean overwrite) {
+    FileBatches batches = checked(interval);
+    Path lockFile = Disk.stateFile("backfill", table, interval, FileBatches.realPaths(files));
+    try (SentLog log = SentLog.open(Path.of(lockFile + ".sent"))) {
+      Lock lock = Lock.resume(api, lockFile, table, interval);
+      if (lock == null) {
+        lock = Lock.take(api, table, interval, LEASE);
+        lock.write(lockFile);
+        log.restart(lock.toString());
+      }
+      try {
+        requireConsent(lock, overwrite);
+        replace(lock, batches, log);
+      } catch (VarveException failure) {
+        if (failure.code().httpStatus() < ErrorCode.OVERLOADED.httpStatus() && lock.isHeld(api)) {
+          Lock.release(api, lock.id());
+        }
+        throw failure;
+      }
+    }
+    Disk.delete(lockFile);
+    Disk.delete(Path.of(lockFile + ".sent"));
+  }
+
+  /** A part cannot be taken back, so every file is checked before the first is sent. */
+  private FileBatches checked(Interval interval) {
+    FileBatches batches = new FileBatches(api.schema(table), TimeWindow.replacing(interval));
+    var _ = batches.check(FileBatches.realPaths(files), parallel, output);
+    batches.warnOfEmptyColumns(output);
+    return batches;
+  }
+
+  private long hiddenBy(Lock lock) {
+    return new TableQueries(api, table, lock.context()).count(Filter.of(lock.interval()));
+  }
+
+  private void requireConsent(Lock lock, boolean overwrite) {
+    long rows = overwrite ? 0 : hiddenBy(lock);
+    if (rows > 0) {
+      throw new VarveException(
+          ErrorCode.CONFLICT,
+          ("%s already has %s in %s, and any that the files lack would be lost. Start from 'varve"
+                  + " export --lock' and give its --lock file, or give --overwrite to discard them")
+              .formatted(table, Output.rows(rows), lock.interval()));
+    }
+  }
+
+  private void replace(Lock lock, FileBatches batches, SentLog log) {
+    long hidden = hiddenBy(lock);
+    LongAdder rows = new LongAdder();
+    int parts;
+    try (var progress = new Progress(output, "Uploading", FileBatches.size(files));
+        var sending = new InFlight<Batch>(parallel, sent -> {
+          rows.add(sent.rows().rows());
+          progress.advance(sent.fileBytes(), sent.rows().rows());
+        })) {
+      parts = eachPart(batches, log, (part, batch, body) -> sending.start(() -> {
+        api.postCsv(lock.path("data?part=" + part), body);
+        return batch;
+      }));
+      sending.finish();
+    }
+    output.result(
+        "Replaced %s of %s in %s with %s, at commit %d"
+            .formatted(Output.rows(hidden), table, lock.interval(), Output.rows(rows.sum()), commit(lock, parts)));
+  }
+
+  private long commit(Lock lock, int parts) {
+    return api.patiently(() -> {
+      try {
+        return api.send("POST", lock.path("commit"), Map.of("parts", parts)).json().get("commit").number();
+      } catch (VarveException refusal) {
+        // An upload of an interrupted run, which the router has yet to give up.
+        throw refusal.getMessage().endsWith("is still arriving")
+            ? new VarveException(ErrorCode.OVERLOADED, refusal.getMessage())
+            : refusal;
+      }
+    });
+  }
+
+  private interface Parts {
+    void accept(int part, Batch batch, byte[] body);
+  }
+
+  /** The cluster keeps the first copy of a part, so an earlier run's parts must be the same now. */
+  private int eachPart(FileBatches batches, SentLog log, Parts parts) {
+    AtomicInteger count = new AtomicInteger();
+    for (Path file : files) {
+      batches.read(file, batch -> {
+        byte[] body = batches.body(batch);
+        if (!log.admit(count.get(), body)) {
+          throw changed();
+        }
+        parts.accept(count.getAndIncrement(), batch, body);
+      });
+    }
+    if (count.get() < log.batches()) {
+      throw changed();
+    }
+    return count.get();
+  }
+
+  private void explainEnd(Lock lock, FileBatches batches, SentLog log) {
+    String end = "Replace " + lock.id() + " of this cluster locks other rows";
+    try {
+      api.patiently(() -> api.send("POST", lock.path("renew"), Map.of()));
+    } catch (VarveException refusal) {
+      end = refusal.getMessage();
+    }
+    if (!end.endsWith("is already committed")) {
+      throw new VarveException(ErrorCode.CONFLICT, end + ". Export the rows again, with --lock");
+    }
+    int sent = log.batches();
+    if (eachPart(batches, log, (_, _, _) -> {}) != sent) {
+      log.restart("unknown");
+      throw changed();
+    }
+    output.result(end + ", with these rows");
+  }
+
+  private static VarveException changed() {
+    return new VarveException(
+        ErrorCode.CONFLICT,
+        "The rows differ from those that an earlier run sent under the same lock, and this run"
+            + " replaced nothing. Give the files as they were, or start again with a new lock");
+  }
+}

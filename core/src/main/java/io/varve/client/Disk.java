@@ -1,0 +1,74 @@
+package io.varve.client;
+
+import java.util.Arrays;
+import java.security.DigestInputStream;
+import java.nio.file.Files;
+import java.util.HexFormat;
+import java.io.IOException;
+import java.io.InputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.nio.file.NoSuchFileException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.varve.base.VarveException;
+/** The few things that the commands keep on the user's disk, and how they name them. */
+final class Disk {
+  private static final int DIGEST_BYTES = 16;
+
+  interface Work<T> {
+    T run() throws IOException;
+  }
+
+  private Disk() {}
+
+  /** Runs file work, and names the file if it fails. */
+  static <T> T at(Path file, Work<T> work) {
+    try {
+      return work.run();
+    } catch (NoSuchFileException e) {
+      throw VarveException.badInput(file + ": there is no such file or folder");
+    } catch (IOException e) {
+      throw VarveException.badInput(file + ": " + e);
+    }
+  }
+
+  /** A file in the user's state folder, named after what it is about. */
+  static Path stateFile(String kind, Object... subject) {
+    String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
+    Path folder = Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", home + "/.local/state"), "varve");
+    return at(folder, () -> Files.createDirectories(folder))
+        .resolve(kind + "-" + digest(Arrays.toString(subject).getBytes(UTF_8)));
+  }
+
+  static void delete(Path file) {
+    var _ = at(file, () -> Files.deleteIfExists(file));
+  }
+
+  static String digest(byte[] bytes) {
+    return hex(sha256().digest(bytes));
+  }
+
+  static String digest(Path file, String salt) {
+    MessageDigest sum = sha256();
+    return at(file, () -> {
+      try (InputStream in = new DigestInputStream(Files.newInputStream(file), sum)) {
+        in.transferTo(OutputStream.nullOutputStream());
+      }
+      return hex(sum.digest(salt.getBytes(UTF_8)));
+    });
+  }
+
+  private static String hex(byte[] digest) {
+    return HexFormat.of().formatHex(digest, 0, DIGEST_BYTES);
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package io.varve.client;
+
+import java.time.Duration;
+import io.varve.client.ExportFile.Encoded;
+import io.varve.base.ErrorCode;
+import java.time.Instant;
+import io.varve.base.Interval;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.varve.client.Pager.Page;
+import java.nio.file.Path;
+import io.varve.segment.RowBatch;
+import io.varve.schema.TableSchema;
+import io.varve.base.VarveException;
+/** Writes an interval's acknowledged rows to a file, a page at a time. */
+public final class Export {
+  private static final int PAGE_CELLS = 1 << 20;
+  private static final int MAX_PAGE_ROWS = 250_000;
+  private static final int SHRINK = 4;
+
+  /** A page and its rows, or no rows if they were too many bytes for one answer. */
+  private record Fetched(Page page, @Nullable Encoded rows) {}
+
+  private final Api api;
+  private final String table;
+  private final int parallel;
+  private final Output output;
+  private final TableSchema schema;
+
+  public Export(Api api, String table, int parallel, Output output) {
+    this.api = api;
+    this.table = table;
+    this.parallel = parallel;
+    this.output = output;
+    this.schema = api.schema(table);
+  }
+
+  /** Exports the rows that a lock will hide, and leaves the lock for their backfill. */
+  public void locked(Interval interval, Path path, Duration lease) {
+    Path lockFile = Path.of(path + ".lock");
+    try (ExportFile file = new ExportFile(path, schema)) {
+      Lock lock = Lock.resume(api, lockFile, table, interval);
+      if (lock == null) {
+        lock = Lock.take(api, table, interval, lease);
+        lock.write(lockFile);
+        Disk.delete(Path.of(lockFile + ".sent"));
+      }
+      output.note("Holding lock " + lock.id() + ". To give it up: varve unlock " + lock.id());
+      long rows = new Copy(lock.context(), file).of(interval, true);
+      file.publish();
+      output.result("Exported " + Output.rows(rows) + " to " + path);
+      output.note("To put them back: varve backfill " + table + " FIXED_FILE --lock " + lockFile);
+    }
+  }
+
+  /** Exports without a lock, and fails if a replace could have mixed two versions into the file. */
+  public void unlocked(@Nullable Interval asked, Path path) {
+    try (ExportFile file = new ExportFile(path, schema)) {
+      Interval interval = asked == null ? span() : asked;
+      List<String> before = versions(interval);
+      long rows = new Copy(Map.of("live", false), file).of(interval, false);
+      if (!before.equals(versions(interval))) {
+        throw new VarveException(
+            ErrorCode.CONFLICT, "Some of the rows were replaced during the export. Run it again, or give --lock");
+      }
+      file.publish();
+      output.result("Exported " + Output.rows(rows) + " to " + path);
+    }
+  }
+
+  private Interval span() {
+    Json ends =
+        new TableQueries(api, table, Map.of("live", false))
+            .select("TIMESTAMP_TO_MILLIS(MIN(__time)), TIMESTAMP_TO_MILLIS(MAX(__time))", new Filter("TRUE", List.of()), "")
+            .at(0);
+    return ends.at(0).value() == null ? new Interval(0, 1) : new Interval(ends.at(0).number(), ends.at(1).number() + 1);
+  }
+
+  /** The buckets that have ever been replaced, each with its version. */
+  private List<String> versions(Interval interval) {
+    String sql =
+        "SELECT DISTINCT \"start\", \"end\", CAST(version AS VARCHAR) FROM sys.segments"
+            + " WHERE datasource = '" + table + "' AND CAST(version AS VARCHAR) <> '0' ORDER BY 1";
+    return api.patiently(() -> api.send("POST", "/v1/sql", Map.of("query", sql, "resultFormat", "array"))).json().list().stream()
+        .filter(bucket -> interval.overlaps(new Interval(millis(bucket.at(0)), millis(bucket.at(1)))))
+        .map(bucket -> bucket.at(0).text() + " " + bucket.at(2).text())
+        .toList();
+  }
+
+  private static long millis(Json time) {
+    return Instant.parse(time.text()).toEpochMilli();
+  }
+
+  private final class Copy {
+    private final TableQueries queries;
+    private final ExportFile file;
+    private long written;
+
+    Copy(Map<String, Object> context, ExportFile file) {
+      this.queries = new TableQueries(api, table, context);
+      this.file = file;
+    }
+
+    /** Without a lock, appends may add to the rows that were counted at the start. */
+    long of(Interval interval, boolean pinned) {
+      long counted = queries.count(Filter.of(interval));
+      try (Progress progress = new Progress(output, "Exporting", counted)) {
+        copy(Page.of(interval, counted), Math.min(MAX_PAGE_ROWS, PAGE_CELLS / schema.columns().size()), progress);
+      }
+      if (pinned ? written != counted : written < counted) {
+        throw new VarveException(
+            ErrorCode.CONFLICT,
+            "The interval had " + Output.rows(counted) + " at the start, but gave " + written + ". Run the export again");
+      }
+      return written;
+    }
+
+    private void copy(Page all, long pageRows, Progress progress) {
+      try (var fetching = new InFlight<Fetched>(parallel, fetched -> write(fetched, progress))) {
+        new Pager(queries, schema.columns(), pageRows, page -> fetching.start(() -> fetch(page))).split(all);
+        fetching.finish();
+      }
+    }
+
+    private boolean holdsCopies(Page page) {
+      return page.fixed() == schema.columns().size();
+    }
+
+    private Fetched fetch(Page page) {
+      try {
+        return new Fetched(page, holdsCopies(page) ? null : file.encode(queries.rows(schema, page.filter(), "")));
+      } catch (VarveException failure) {
+        if (failure.code() != ErrorCode.TOO_LARGE || page.rows() <= 1) {
+          throw failure;
+        }
+        return new Fetched(page, null);
+      }
+    }
+
+    private void write(Fetched fetched, Progress progress) {
+      Page page = fetched.page();
+      if (fetched.rows() != null) {
+        add(fetched.rows(), progress);
+      } else if (holdsCopies(page)) {
+        repeat(queries.rows(schema, page.filter(), "LIMIT 1"), page.rows(), progress);
+      } else {
+        copy(page, Math.max(1, page.rows() / SHRINK), progress);
+      }
+    }
+
+    private void repeat(RowBatch row, long times, Progress progress) {
+      long step = Math.max(1, (16L << 20) / row.heapBytes());
+      for (long left = times; left > 0 && row.rows() > 0; left -= step) {
+        add(file.encode(row.take(new int[(int) Math.min(left, step)])), progress);
+      }
+    }
+
+    private void add(Encoded rows, Progress progress) {
+      if (rows.rows() > 0) {
+        file.add(rows);
+        written += rows.rows();
+        progress.advance((double) rows.rows(), rows.rows());
+      }
+    }
+  }
+}

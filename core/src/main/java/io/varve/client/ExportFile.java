@@ -1,0 +1,124 @@
+package io.varve.client;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import java.io.ByteArrayOutputStream;
+import static java.nio.file.StandardOpenOption.CREATE;
+import java.nio.channels.Channels;
+import io.varve.base.ErrorCode;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.zip.GZIPOutputStream;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import io.varve.segment.RowBatch;
+import io.varve.schema.TableSchema;
+import io.varve.base.VarveException;
+import static java.nio.file.StandardOpenOption.WRITE;
+/** A file being exported. It gets its name only when it is whole. */
+final class ExportFile implements AutoCloseable {
+  /** Rows encoded on any thread, to be added on one. */
+  record Encoded(long rows, byte[] bytes, ParquetEncoder.@Nullable RowGroup group) {}
+
+  private enum Format {
+    NDJSON,
+    CSV,
+    PARQUET
+  }
+
+  private final Path path;
+  private final Path draft;
+  private final TableSchema schema;
+  private final Format format;
+  private final boolean zipped;
+  private final ParquetEncoder parquet;
+  private final FileChannel file;
+
+  ExportFile(Path path, TableSchema schema) {
+    this.path = path;
+    this.draft = Path.of(path + ".part");
+    this.schema = schema;
+    String name = path.toString().toLowerCase(Locale.ROOT);
+    this.zipped = name.endsWith(".gz");
+    this.format = formatOf(name.replaceFirst("\\.gz$", ""));
+    this.parquet = new ParquetEncoder(schema);
+    this.file = Disk.at(path, () -> FileChannel.open(draft, CREATE, WRITE));
+    if (Disk.at(path, file::tryLock) == null) {
+      throw new VarveException(ErrorCode.CONFLICT, "Another export is writing " + path);
+    }
+    var _ = Disk.at(path, () -> file.truncate(0));
+    write(packed(switch (format) {
+      case NDJSON -> new byte[0];
+      case CSV -> TextRows.csvHeader(schema);
+      case PARQUET -> ParquetEncoder.magic();
+    }));
+  }
+
+  private static Format formatOf(String name) {
+    return switch (name.substring(name.lastIndexOf('.') + 1)) {
+      case "ndjson", "jsonl", "json" -> Format.NDJSON;
+      case "csv" -> Format.CSV;
+      case "parquet" -> Format.PARQUET;
+      default -> throw VarveException.badInput("End the file's name in .ndjson, .csv or .parquet, and then .gz if you like");
+    };
+  }
+
+  Encoded encode(RowBatch rows) {
+    return switch (format) {
+      case NDJSON -> new Encoded(rows.rows(), packed(TextRows.ndjson(schema, rows)), null);
+      case CSV -> new Encoded(rows.rows(), packed(TextRows.csv(schema, rows, false)), null);
+      case PARQUET -> {
+        var bytes = new ByteArrayOutputStream();
+        ParquetEncoder.RowGroup group = ParquetEncoder.encode(rows, bytes);
+        yield new Encoded(rows.rows(), packed(bytes.toByteArray()), group);
+      }
+    };
+  }
+
+  void add(Encoded rows) {
+    write(rows.bytes());
+    if (rows.group() != null) {
+      parquet.add(rows.group());
+    }
+  }
+
+  void publish() {
+    if (format == Format.PARQUET) {
+      write(packed(parquet.footer()));
+    }
+    var _ = Disk.at(path, () -> {
+      file.force(true);
+      return Files.move(draft, path, ATOMIC_MOVE);
+    });
+  }
+
+  /** Gzip members may follow one another, so pages are compressed in parallel. */
+  private byte[] packed(byte[] bytes) {
+    if (!zipped) {
+      return bytes;
+    }
+    return Disk.at(path, () -> {
+      var member = new ByteArrayOutputStream();
+      try (OutputStream out = new GZIPOutputStream(member)) {
+        out.write(bytes);
+      }
+      return member.toByteArray();
+    });
+  }
+
+  private void write(byte[] bytes) {
+    var _ = Disk.at(path, () -> {
+      Channels.newOutputStream(file).write(bytes);
+      return bytes;
+    });
+  }
+
+  @Override
+  public void close() {
+    var _ = Disk.at(path, () -> {
+      file.close();
+      return Files.deleteIfExists(draft);
+    });
+  }
+}

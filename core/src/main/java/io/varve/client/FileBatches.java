@@ -1,0 +1,119 @@
+package io.varve.client;
+
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.nio.file.Files;
+import java.util.stream.Gatherers;
+import io.varve.schema.Granularity;
+import java.util.stream.IntStream;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.nio.file.Path;
+import io.varve.segment.RowBatch;
+import io.varve.input.RowFile;
+import java.util.Set;
+import io.varve.schema.TableSchema;
+import io.varve.input.TimeWindow;
+import io.varve.base.VarveException;
+/** Cuts files into the batches that are sent, the same way every time. */
+final class FileBatches {
+  /** Well under the most buckets that a batch may touch. */
+  private static final int MAX_BUCKETS = 2_000;
+
+  /** Rows, and the bytes of their file that they stand for. */
+  record Batch(RowBatch rows, double fileBytes) {}
+
+  private final TableSchema schema;
+  private final TimeWindow window;
+  private final Set<Integer> filledColumns = ConcurrentHashMap.newKeySet();
+
+  FileBatches(TableSchema schema, TimeWindow window) {
+    this.schema = schema;
+    this.window = window;
+  }
+
+  /** The files' real paths. Each must be readable twice, so a pipe is refused. */
+  static List<Path> realPaths(List<Path> files) {
+    Set<Path> real = new LinkedHashSet<>();
+    for (Path file : files) {
+      if (Files.exists(file) && !Files.isRegularFile(file)) {
+        throw VarveException.badInput(file + ": it is a folder or a pipe: name the files themselves");
+      }
+      if (!real.add(Disk.at(file, file::toRealPath))) {
+        throw VarveException.badInput(file + ": it is named twice");
+      }
+    }
+    return List.copyOf(real);
+  }
+
+  static long size(List<Path> files) {
+    return files.stream().mapToLong(file -> Disk.at(file, () -> Files.size(file))).sum();
+  }
+
+  byte[] body(Batch batch) {
+    return TextRows.csv(schema, batch.rows(), true);
+  }
+
+  void read(Path file, Consumer<Batch> batches) {
+    long size = size(List.of(file));
+    double[] lastShare = {0};
+    RowFile.read(file, schema, window, (piece, share) -> {
+      noteFilledColumns(piece);
+      List<RowBatch> parts = withFewBuckets(piece);
+      double bytes = (share - lastShare[0]) * size / parts.size();
+      lastShare[0] = share;
+      parts.forEach(part -> batches.accept(new Batch(part, bytes)));
+    });
+  }
+
+  /** Reads the files without sending them, and counts their rows. */
+  long check(List<Path> files, int parallel, Output output) {
+    LongAdder rows = new LongAdder();
+    try (var progress = new Progress(output, "Checking", size(files));
+        var reading = new InFlight<Path>(parallel, _ -> {})) {
+      for (Path file : files) {
+        reading.start(() -> {
+          read(file, batch -> {
+            rows.add(batch.rows().rows());
+            progress.advance(batch.fileBytes(), batch.rows().rows());
+          });
+          return file;
+        });
+      }
+      reading.finish();
+    }
+    return rows.sum();
+  }
+
+  private List<RowBatch> withFewBuckets(RowBatch piece) {
+    Granularity buckets = schema.segmentGranularity();
+    if ((piece.max(0) - piece.min(0)) / buckets.millis() < MAX_BUCKETS) {
+      return List.of(piece);
+    }
+    return piece.byBucket(buckets).values().stream()
+        .gather(Gatherers.windowFixed(MAX_BUCKETS))
+        .map(RowBatch::concat)
+        .toList();
+  }
+
+  private void noteFilledColumns(RowBatch piece) {
+    for (int column = 0; column < piece.width(); column++) {
+      for (int row = 0; row < piece.rows() && !filledColumns.contains(column); row++) {
+        if (!piece.isNull(column, row)) {
+          filledColumns.add(column);
+        }
+      }
+    }
+  }
+
+  /** Unknown fields are ignored, so a misspelled name shows only as a column with no values. */
+  void warnOfEmptyColumns(Output output) {
+    List<String> names = schema.fieldNames();
+    List<String> empty =
+        IntStream.range(0, names.size()).filter(column -> !filledColumns.contains(column)).mapToObj(names::get).toList();
+    if (!empty.isEmpty() && !filledColumns.isEmpty()) {
+      output.note("Warning: no row has a value for " + String.join(", ", empty) + ". Check the names in the file.");
+    }
+  }
+}

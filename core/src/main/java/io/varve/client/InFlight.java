@@ -1,0 +1,56 @@
+package io.varve.client;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.Deque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import io.varve.base.VarveException;
+/** Runs tasks in parallel, a bounded number at a time, and hands over their results in order. */
+final class InFlight<T> implements AutoCloseable {
+  private static final Executor THREADS = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+
+  private final int width;
+  private final Consumer<T> inOrder;
+  private final Deque<CompletableFuture<T>> running = new ArrayDeque<>();
+
+  InFlight(int width, Consumer<T> inOrder) {
+    this.width = width;
+    this.inOrder = inOrder;
+  }
+
+  /** Starts a task once the one that is {@code width} places before it has ended. */
+  void start(Supplier<T> task) {
+    makeRoom();
+    running.add(CompletableFuture.supplyAsync(task, THREADS));
+  }
+
+  void makeRoom() {
+    while (running.size() >= width) {
+      finishOldest();
+    }
+  }
+
+  void finish() {
+    while (!running.isEmpty()) {
+      finishOldest();
+    }
+  }
+
+  private void finishOldest() {
+    try {
+      inOrder.accept(running.remove().join());
+    } catch (CompletionException e) {
+      throw VarveException.of(e);
+    }
+  }
+
+  /** After a failure, lets the other tasks end, so that none outlives its command. */
+  @Override
+  public void close() {
+    running.forEach(task -> task.exceptionally(_ -> null).join());
+  }
+}

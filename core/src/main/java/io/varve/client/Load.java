@@ -1,0 +1,56 @@
+package io.varve.client;
+
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
+import io.varve.schema.TableSchema;
+import io.varve.input.TimeWindow;
+import io.varve.base.VarveException;
+/** Appends files to a table, several at a time. */
+public final class Load {
+  private final Api api;
+  private final String table;
+  private final int parallel;
+  private final Output output;
+  private final FileBatches batches;
+
+  public Load(Api api, String table, int parallel, Output output) {
+    this.api = api;
+    this.table = table;
+    this.parallel = parallel;
+    this.output = output;
+    TableSchema schema = api.schema(table);
+    batches = new FileBatches(schema, TimeWindow.retained(schema, System.currentTimeMillis()));
+  }
+
+  public void check(List<Path> files) {
+    long rows = batches.check(FileBatches.realPaths(files), parallel, output);
+    batches.warnOfEmptyColumns(output);
+    output.result("The files hold " + Output.rows(rows) + " that fit " + table + ". Nothing was loaded.");
+  }
+
+  /** Loads what earlier runs under the same label have not. */
+  public void run(List<Path> files, String label) {
+    List<Path> real = FileBatches.realPaths(files);
+    LongAdder added = new LongAdder();
+    LongAdder present = new LongAdder();
+    try (var progress = new Progress(output, "Loading", FileBatches.size(real));
+        var loading = new InFlight<Path>(parallel, _ -> {})) {
+      var job = new FileLoad.Job(api, table, label, batches, new Semaphore(parallel), progress, added, present);
+      for (Path file : real) {
+        loading.start(() -> FileLoad.run(job, file));
+      }
+      loading.finish();
+    } catch (VarveException failure) {
+      if (added.sum() > 0) {
+        output.note(Output.rows(added.sum()) + " went in before this error. Fix it and run the same command to add the rest.");
+      }
+      throw failure;
+    }
+    batches.warnOfEmptyColumns(output);
+    output.result(
+        "Loaded " + Output.rows(added.sum()) + " into " + table
+            + (present.sum() == 0 ? "" : ", and skipped " + Output.rows(present.sum()) + " loaded before"));
+  }
+}

@@ -1,0 +1,23 @@
+package io.varve.client;
+
+import java.util.Locale;
+import java.io.PrintStream;
+/**
+ * Where a command writes: results, and notes that must stay out of a redirected result.
+ *
+ * @param watched whether the notes go to a terminal, so that a progress bar is welcome
+ */
+public record Output(PrintStream results, PrintStream notes, boolean watched) {
+  void result(String line) {
+    results.println(line);
+    results.flush();
+  }
+
+  void note(String line) {
+    notes.println((watched ? "\r\033[K" : "") + line);
+  }
+
+  static String rows(long count) {
+    return String.format(Locale.ROOT, "%,d row%s", count, count == 1 ? "" : "s");
+  }
+}

@@ -1,0 +1,85 @@
+package io.varve.client;
+
+import java.util.ArrayList;
+import static java.nio.file.StandardOpenOption.CREATE;
+import java.nio.channels.Channels;
+import io.varve.base.ErrorCode;
+import java.nio.channels.FileChannel;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.varve.base.VarveException;
+import static java.nio.file.StandardOpenOption.WRITE;
+/**
+ * A line that names an upload, and then the digest of each batch, synced before the batch is sent.
+ * A later run may go on only if its batches start with the very same ones.
+ */
+final class SentLog implements AutoCloseable {
+  private final Path path;
+  private final FileChannel file;
+  private final List<String> lines = new ArrayList<>();
+
+  private SentLog(Path path, FileChannel file) throws IOException {
+    this.path = path;
+    this.file = file;
+    String text = new String(Channels.newInputStream(file).readAllBytes(), UTF_8);
+    // A torn last line was never synced, so its batch was never sent.
+    String whole = text.substring(0, text.lastIndexOf('\n') + 1);
+    file.truncate(whole.length());
+    lines.addAll(whole.lines().toList());
+  }
+
+  static SentLog open(Path path) {
+    return Disk.at(path, () -> {
+      FileChannel file = FileChannel.open(path, CREATE, READ, WRITE);
+      if (file.tryLock() == null) {
+        file.close();
+        throw new VarveException(ErrorCode.CONFLICT, "The same command is running already: it holds " + path);
+      }
+      return new SentLog(path, file);
+    });
+  }
+
+  @Nullable String title() {
+    return lines.isEmpty() ? null : lines.getFirst();
+  }
+
+  int batches() {
+    return Math.max(0, lines.size() - 1);
+  }
+
+  void restart(String title) {
+    var _ = Disk.at(path, () -> file.truncate(0));
+    lines.clear();
+    append(title);
+  }
+
+  /** Records the next batch, or says whether an earlier one has the contents that it had then. */
+  boolean admit(int index, byte[] batch) {
+    String digest = Disk.digest(batch);
+    if (index < batches()) {
+      return lines.get(index + 1).equals(digest);
+    }
+    append(digest);
+    return true;
+  }
+
+  private void append(String line) {
+    var _ = Disk.at(path, () -> {
+      Channels.newOutputStream(file).write((line + "\n").getBytes(UTF_8));
+      file.force(false);
+      return lines.add(line);
+    });
+  }
+
+  @Override
+  public void close() {
+    var _ = Disk.at(path, () -> {
+      file.close();
+      return path;
+    });
+  }
+}

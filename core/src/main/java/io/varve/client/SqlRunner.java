@@ -1,0 +1,128 @@
+package io.varve.client;
+
+import java.util.HashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import io.varve.base.VarveException;
+/** Runs statements and prints their results. Marks go with the notes, whatever the format. */
+public final class SqlRunner {
+  /** How a result is printed. */
+  public enum Format {
+    TABLE,
+    CSV,
+    JSON,
+    NDJSON
+  }
+
+  private final Api api;
+  private final Output output;
+  private final Map<String, String> context;
+  private Format format;
+  private volatile @Nullable String running;
+  private boolean marked;
+
+  public SqlRunner(Api api, Output output, Format format, Map<String, String> context) {
+    this.api = api;
+    this.output = output;
+    this.format = format;
+    this.context = new HashMap<>(context);
+  }
+
+  void use(Format next) {
+    format = next;
+  }
+
+  void set(String key, String value) {
+    context.put(key, value);
+  }
+
+  /** Whether any answer was stale or partial. */
+  public boolean marked() {
+    return marked;
+  }
+
+  /** Runs each statement in the text, up to the first that fails. */
+  public void runAll(String text) {
+    Statements.split(text).all().forEach(this::run);
+  }
+
+  private void run(String sql) {
+    String id = "cli-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
+    Map<String, String> settings = new HashMap<>(context);
+    settings.put("sqlQueryId", id);
+    if (Statements.isReplace(sql)) {
+      replace(Map.of("query", sql, "context", context, "requestId", id));
+      return;
+    }
+    running = id;
+    try {
+      query(sql, settings);
+    } finally {
+      running = null;
+    }
+  }
+
+  private void query(String sql, Map<String, String> settings) {
+    boolean table = format == Format.TABLE;
+    String asked = switch (format) {
+      case TABLE -> "array";
+      case CSV -> "csv";
+      case JSON -> "object";
+      case NDJSON -> "objectLines";
+    };
+    long start = System.nanoTime();
+    Api.Reply reply = api.sql(
+        Map.of("query", sql, "context", settings, "resultFormat", asked, "header", table || format == Format.CSV, "sqlTypesHeader", table),
+        Integer.MAX_VALUE);
+    long millis = (System.nanoTime() - start) / 1_000_000;
+    if (table) {
+      long rows = TablePrinter.print(reply.body(), output.results());
+      output.result("(" + Output.rows(rows) + (output.watched() ? ", " + millis + " ms)" : ")"));
+    } else {
+      // The line formats end in a blank line, which a reader of the file would take for a row.
+      output.results().write(reply.body(), 0, reply.body().length - (format == Format.JSON ? 0 : 1));
+      output.results().flush();
+    }
+    warn(reply);
+  }
+
+  private void warn(Api.Reply reply) {
+    if (reply.stale()) {
+      output.note("STALE: the router could not confirm that commit " + reply.commit() + " is current.");
+    }
+    if (reply.partial()) {
+      output.note("PARTIAL: some rows that are not yet acknowledged may be missing.");
+    }
+    marked |= reply.stale() || reply.partial();
+  }
+
+  private void replace(Map<String, ?> request) {
+    long id = api.patiently(() -> api.send("POST", "/v1/sql/task", request)).json().get("job").number();
+    output.note("Job " + id + " is submitted, and goes on even if you leave.");
+    Json job = api.get("/v1/jobs/" + id);
+    while (Set.of("queued", "running").contains(job.get("state").text())) {
+      LockSupport.parkNanos(100_000_000);
+      job = api.get("/v1/jobs/" + id);
+    }
+    if (job.get("state").text().equals("failed")) {
+      throw VarveException.badInput("Job " + id + " failed: " + job.get("error").text());
+    }
+    context.put("minCommit", job.get("commit").text());
+    output.result("Job " + id + " succeeded at commit " + job.get("commit").text());
+  }
+
+  /** Cancels the running query, from another thread. */
+  void cancel() {
+    String id = running;
+    try {
+      if (id != null) {
+        api.send("DELETE", "/v1/sql/" + id, null);
+      }
+    } catch (VarveException _) {
+      // It has just ended, or the query is about to report the same failure.
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package io.varve.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+/**
+ * SQL text, cut at the semicolons outside quotes and comments.
+ *
+ * @param finished whether nothing but comments follows the last semicolon
+ */
+record Statements(List<String> all, boolean finished) {
+  private static final String COMMENT = "--[^\\n]*+|/\\*.*?\\*/";
+  private static final Pattern TOKEN =
+      Pattern.compile("(\\s++|" + COMMENT + ")|'[^']*+'?|\"[^\"]*+\"?|/\\*.*+|\\w++|.", Pattern.DOTALL);
+  private static final Pattern REPLACE =
+      Pattern.compile("(?>\\s++|" + COMMENT + ")*+REPLACE\\s", Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
+
+  static Statements split(String text) {
+    List<String> all = new ArrayList<>();
+    int start = text.startsWith("\uFEFF") ? 1 : 0;
+    boolean blank = true;
+    for (Matcher token = TOKEN.matcher(text).region(start, text.length()); token.find(); ) {
+      if (text.charAt(token.start()) == ';') {
+        if (!blank) {
+          all.add(text.substring(start, token.start()).strip());
+        }
+        start = token.end();
+        blank = true;
+      } else {
+        blank &= token.start(1) >= 0;
+      }
+    }
+    if (!blank) {
+      all.add(text.substring(start).strip());
+    }
+    return new Statements(all, blank);
+  }
+
+  static boolean isReplace(String sql) {
+    return REPLACE.matcher(sql).lookingAt();
+  }
+}

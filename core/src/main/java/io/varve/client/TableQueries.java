@@ -1,0 +1,69 @@
+package io.varve.client;
+
+import java.util.stream.Collectors;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import java.util.List;
+import java.util.Map;
+import io.varve.segment.RowBatch;
+import io.varve.segment.RowBatchBuilder;
+import io.varve.schema.TableSchema;
+/** Queries on one table, all in one context. */
+record TableQueries(Api api, String table, Map<String, Object> context) {
+  /** Bounds the memory that a page of long strings takes here. */
+  private static final int MAX_ANSWER_BYTES = 32 << 20;
+
+  static String quoted(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** The column, with a time as its milliseconds. */
+  static String selected(Column column) {
+    String name = quoted(column.name());
+    return column.type() == ColumnType.TIMESTAMP ? "TIMESTAMP_TO_MILLIS(" + name + ")" : name;
+  }
+
+  long count(Filter filter) {
+    return select("COUNT(*)", filter, "").at(0).at(0).number();
+  }
+
+  Json select(String items, Filter filter, String tail) {
+    return run(items, filter, tail).json();
+  }
+
+  RowBatch rows(TableSchema schema, Filter filter, String tail) {
+    String items = schema.columns().stream().map(TableQueries::selected).collect(Collectors.joining(", "));
+    List<ColumnType> types = schema.types();
+    RowBatchBuilder rows = new RowBatchBuilder(types);
+    try (JsonParser cells = Json.parser(run(items, filter, tail).body())) {
+      cells.nextToken();
+      while (cells.nextToken() == JsonToken.START_ARRAY) {
+        for (int column = 0; cells.nextToken() != JsonToken.END_ARRAY; column++) {
+          if (!cells.hasToken(JsonToken.VALUE_NULL)) {
+            put(rows, column, types.get(column), cells);
+          }
+        }
+        rows.endRow();
+      }
+    }
+    return rows.build();
+  }
+
+  private static void put(RowBatchBuilder rows, int column, ColumnType type, JsonParser cell) {
+    switch (type) {
+      case LONG, TIMESTAMP -> rows.putLong(column, cell.getLongValue());
+      case DOUBLE -> rows.putDouble(column, Double.parseDouble(cell.getString()));
+      case BOOLEAN -> rows.putBoolean(column, cell.getBooleanValue());
+      case STRING -> rows.putString(column, cell.getStringCharacters(), cell.getStringOffset(), cell.getStringLength());
+    }
+  }
+
+  private Api.Reply run(String items, Filter filter, String tail) {
+    String sql = "SELECT " + items + " FROM " + quoted(table) + " WHERE " + filter.sql() + " " + tail;
+    Map<String, ?> request =
+        Map.of("query", sql, "parameters", filter.parameters(), "resultFormat", "array", "context", context);
+    return api.patiently(() -> api.sql(request, MAX_ANSWER_BYTES));
+  }
+}

@@ -1,0 +1,2 @@
+/** Querying, loading, exporting and backfilling, through the public HTTP API alone. */
+package io.varve.client;
