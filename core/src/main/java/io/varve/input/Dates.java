@@ -35,6 +35,9 @@ final class Dates {
           .toList();
   private static final Pattern YEAR_LAST = Pattern.compile("\\d\\d?[-/.]\\d\\d?[-/.]\\d\\d");
 
+  private static final String TO_SECONDS = "0000-00-00T00:00:00Z";
+  private static final String TO_MILLIS = "0000-00-00T00:00:00.000Z";
+
   private int lastSpelling;
 
   private static DateTimeFormatter spelling(String date, char hour, String halfOfDay) {
@@ -53,6 +56,13 @@ final class Dates {
   }
 
   long toMillis(String text) {
+    if (hasUsualShape(text)) {
+      try {
+        return usualMillis(text);
+      } catch (DateTimeException _) {
+        // The general way gives the reason.
+      }
+    }
     for (int i = 0; i < SPELLINGS.size(); i++) {
       int spelling = (lastSpelling + i) % SPELLINGS.size();
       try {
@@ -64,6 +74,28 @@ final class Dates {
       }
     }
     throw BadValue.about(text, whyNot(text) + ": write it like 2027-01-31T09:30:00Z");
+  }
+
+  /** What programs write, with or without the milliseconds, needs no formatter. */
+  private static boolean hasUsualShape(String text) {
+    String shape = text.length() == TO_SECONDS.length() ? TO_SECONDS : TO_MILLIS;
+    boolean fits = text.length() == shape.length();
+    for (int i = 0; fits && i < shape.length(); i++) {
+      char next = text.charAt(i);
+      fits = shape.charAt(i) == '0' ? next >= '0' && next <= '9' : next == shape.charAt(i);
+    }
+    return fits;
+  }
+
+  private static long usualMillis(String text) {
+    LocalDate date = LocalDate.of(digits(text, 0, 4), digits(text, 5, 7), digits(text, 8, 10));
+    LocalTime time = LocalTime.of(digits(text, 11, 13), digits(text, 14, 16), digits(text, 17, 19));
+    int millis = text.length() == TO_MILLIS.length() ? digits(text, 20, 23) : 0;
+    return date.toEpochSecond(time, ZoneOffset.UTC) * 1_000 + millis;
+  }
+
+  private static int digits(String text, int from, int to) {
+    return Integer.parseInt(text, from, to, 10);
   }
 
   private static long millisOf(TemporalAccessor parsed) {

@@ -35,7 +35,7 @@ public interface Codec<T> {
 
       @Override
       public T read(ByteBuf in) {
-        return reader.apply(in);
+        return Wire.decoding(() -> reader.apply(in));
       }
     };
   }

@@ -10,6 +10,8 @@ import java.util.List;
 /** One end of a connection: cuts what arrives into frames, and flushes once for each loop turn. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught.
 abstract class FrameHandler extends ByteToMessageDecoder {
+  private static final int GROWTH = 16;
+
   private boolean flushPlanned;
 
   /** The frame's bytes are valid only during the call. */
@@ -27,8 +29,11 @@ abstract class FrameHandler extends ByteToMessageDecoder {
     }
     int missing = Integer.BYTES + length - in.readableBytes();
     if (missing > 0) {
-      // Growing step by step would copy a big frame many times over.
-      in.ensureWritable(missing, false);
+      // Growing step by step would copy a big frame many times over. Growing by a factor
+      // keeps a false length from costing far more than was sent.
+      if (in.writableBytes() < Math.min(missing, in.readableBytes())) {
+        in.ensureWritable((int) Math.min(missing, (long) GROWTH * in.readableBytes()), false);
+      }
       return;
     }
     ByteBuf frame = in.skipBytes(Integer.BYTES).readSlice(length);

@@ -1,5 +1,8 @@
 package io.varve.rpc;
 
+import java.util.zip.CRC32C;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -111,11 +114,53 @@ public final class Wire {
     return available(in, readVarInt(in));
   }
 
-  private static int available(ByteBuf in, int length) {
+  /** Returns a length or a count that was read, if at least so many bytes are left. */
+  public static int available(ByteBuf in, int length) {
     if (length < 0 || length > in.readableBytes()) {
       throw malformed("a length of " + length + " with " + in.readableBytes() + " bytes left");
     }
     return length;
+  }
+
+  /** Writes a body under a checksum, for one whose reader must be able to trust it. */
+  public static void writeChecked(ByteBuf out, Consumer<ByteBuf> body) {
+    int start = out.writeInt(0).writerIndex();
+    body.accept(out);
+    int length = out.writerIndex() - start;
+    out.setInt(start - Integer.BYTES, length).writeInt(checksum(out, start, length));
+  }
+
+  /** The body that {@link #writeChecked} wrote, sharing the memory of {@code in}. */
+  public static ByteBuf readChecked(ByteBuf in) {
+    available(in, Integer.BYTES);
+    ByteBuf body = in.readSlice(available(in, in.readInt()));
+    available(in, Integer.BYTES);
+    if (in.readInt() != checksum(body, 0, body.readableBytes())) {
+      throw malformed("bytes that fail their checksum");
+    }
+    return body;
+  }
+
+  private static int checksum(ByteBuf bytes, int start, int length) {
+    CRC32C crc = new CRC32C();
+    if (bytes.hasArray()) {
+      crc.update(bytes.array(), bytes.arrayOffset() + start, length);
+    } else {
+      // CRC32C refuses direct memory that another thread could free.
+      crc.update(ByteBufUtil.getBytes(bytes, start, length));
+    }
+    return (int) crc.getValue();
+  }
+
+  /** Runs a reader, and reports whatever it trips over as a damaged message. */
+  public static <T> T decoding(Supplier<T> reader) {
+    try {
+      return reader.get();
+    } catch (VarveException known) {
+      throw known;
+    } catch (RuntimeException e) {
+      throw new VarveException(ErrorCode.DAMAGED, "A message cannot be read: " + e, e);
+    }
   }
 
   private static VarveException malformed(String what) {

@@ -1,5 +1,6 @@
 package io.varve.segment;
 
+import java.util.Objects;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,7 @@ final class Cursor {
 
   /** Steps over some bytes, and returns where they start. */
   int skip(int bytes) {
-    position += bytes;
+    position += below(bytes, file.byteSize() - position + 1);
     return position - bytes;
   }
 
@@ -32,9 +33,23 @@ final class Cursor {
     return file.get(Bits.LONG, skip(Long.BYTES));
   }
 
+  /** The number of items that follow, each of at least four bytes. */
+  int nextCount() {
+    return below(nextInt(), (file.byteSize() - position) / Integer.BYTES + 1);
+  }
+
+  private static int below(int value, long end) {
+    return (int) Objects.checkIndex(value, end);
+  }
+
+  /** Indexes of columns, of which there are so many. */
+  List<Integer> nextColumns(int width) {
+    return nextInts().stream().map(column -> below(column, width)).toList();
+  }
+
   List<Integer> nextInts() {
     List<Integer> values = new ArrayList<>();
-    for (int left = nextInt(); left > 0; left--) {
+    for (int left = nextCount(); left > 0; left--) {
       values.add(nextInt());
     }
     return values;

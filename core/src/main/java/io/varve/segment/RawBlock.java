@@ -33,7 +33,7 @@ final class RawBlock extends StoredBlock {
   RawBlock(Cursor contents) {
     super(contents);
     sortColumns = contents.nextInts().stream().mapToInt(Integer::intValue).toArray();
-    types = new ColumnType[contents.nextInt()];
+    types = new ColumnType[contents.nextCount()];
     dictionaries = new Dictionary[types.length];
     offsets = new int[2 * types.length];
     bounds = new long[2 * types.length];

@@ -1,5 +1,6 @@
 package io.varve.segment;
 
+import io.varve.rpc.Wire;
 import io.netty.buffer.ByteBuf;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
@@ -64,7 +65,7 @@ public final class RowBatch implements Block {
 
   /** Reads what {@link #write} wrote. */
   public static RowBatch read(ByteBuf in) {
-    return RowBatchCodec.read(in);
+    return Wire.decoding(() -> RowBatchCodec.read(in));
   }
 
   /** Writes the rows compactly. The reader does not learn that they were sorted. */

@@ -1,5 +1,7 @@
 package io.varve.segment;
 
+import java.util.Objects;
+import io.varve.rpc.Wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * column  = type:u8 hasNulls:u8 [null:u8 * rows] [strings] least:i64 bytes:u8 (value - least) * rows
  * strings = count:i32 (length:i32 utf8)*
  * </pre>
+ *
+ * <p>The first column takes at least a byte a row, so that a false count of rows can be told.
  */
 final class RowBatchCodec {
   private RowBatchCodec() {}
@@ -35,13 +39,14 @@ final class RowBatchCodec {
       if (vector.type() == ColumnType.STRING) {
         writeStrings(vector.dictionary(), out);
       }
-      writeValues(vector, out);
+      writeValues(vector, column == 0 ? 1 : 0, out);
     }
   }
 
   static RowBatch read(ByteBuf in) {
     int rows = in.readInt();
-    int width = in.readInt();
+    int width = Wire.available(in, in.readInt());
+    Wire.available(in, width == 0 ? Math.min(0, rows) : rows);
     List<Vector> columns = new ArrayList<>();
     while (columns.size() < width) {
       ColumnType type = TypeCodes.typeOf(in.readByte());
@@ -65,16 +70,16 @@ final class RowBatchCodec {
   }
 
   private static Dictionary readStrings(ByteBuf in) {
-    String[] strings = new String[in.readInt()];
+    String[] strings = new String[Wire.available(in, in.readInt())];
     for (int code = 0; code < strings.length; code++) {
-      strings[code] = in.readCharSequence(in.readInt(), UTF_8).toString();
+      strings[code] = in.readCharSequence(Wire.available(in, in.readInt()), UTF_8).toString();
     }
     return new HeapDictionary(strings);
   }
 
-  private static void writeValues(Vector vector, ByteBuf out) {
+  private static void writeValues(Vector vector, int leastBytes, ByteBuf out) {
     long least = vector.bounds().min();
-    int bytes = Math.ceilDiv(vector.bounds().bits(), Byte.SIZE);
+    int bytes = Math.max(leastBytes, Math.ceilDiv(vector.bounds().bits(), Byte.SIZE));
     long[] values = vector.values();
     // Each store spills past its value, and the next one overwrites the spill.
     byte[] packed = new byte[values.length * bytes + Long.BYTES];
@@ -86,9 +91,9 @@ final class RowBatchCodec {
 
   private static long[] readValues(ByteBuf in, int rows, boolean @Nullable [] nulls) {
     long least = in.readLong();
-    int bytes = in.readByte();
+    int bytes = Objects.checkIndex(in.readByte(), Long.BYTES + 1);
     long mask = Bits.mask(bytes * Byte.SIZE);
-    byte[] packed = new byte[rows * bytes + Long.BYTES];
+    byte[] packed = new byte[Wire.available(in, Math.multiplyExact(rows, bytes)) + Long.BYTES];
     in.readBytes(packed, 0, rows * bytes);
     long[] values = new long[rows];
     for (int row = 0; row < rows; row++) {

@@ -42,7 +42,7 @@ public final class Segment implements RowSet {
 
   private Segment(Cursor contents) {
     raw = new RawBlock(contents);
-    Rollup[] rollups = new Rollup[contents.nextInt()];
+    Rollup[] rollups = new Rollup[contents.nextCount()];
     for (int i = 0; i < rollups.length; i++) {
       rollups[i] = new RollupBlock(contents, raw);
     }
@@ -71,7 +71,11 @@ public final class Segment implements RowSet {
         || !matches(file, contents, trailer + Integer.BYTES)) {
       throw damaged("it is cut short, or its table of contents fails its checksum");
     }
-    return new Segment(new Cursor(file, contents));
+    try {
+      return new Segment(new Cursor(file, contents));
+    } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+      throw damaged("its table of contents makes no sense: " + e.getMessage());
+    }
   }
 
   /** Checks every byte against the checksum, or throws {@code DAMAGED}. */

@@ -25,6 +25,10 @@ class EventTimesTest {
           ISO     | 2027-01-05                  | 2027-01-05T00:00:00Z
           ISO     | 5 JAN 2027 10:20            | 2027-01-05T10:20:00Z
           ISO     | January 5, 2027 12:20 AM    | 2027-01-05T00:20:00Z
+          ISO     | 2027-01-05T10:20:30.456Z    | 2027-01-05T10:20:30.456Z
+          ISO     | 1969-12-31T23:59:59Z        | 1969-12-31T23:59:59Z
+          MILLIS  | 86400000                    | 1970-01-02T00:00:00Z
+          MILLIS  | 631152000000                | 1990-01-01T00:00:00Z
           SECONDS | 1.2345                      | 1970-01-01T00:00:01.234Z
           MICROS  | -1                          | 1969-12-31T23:59:59.999Z
           NANOS   | 1799144430456789012         | 2027-01-05T10:20:30.456Z
@@ -47,6 +51,12 @@ class EventTimesTest {
           ISO     | 1799144430           | time format is iso
           ISO     | 9999-12-31           | 1900 to 2199
           SECONDS | 1799144430456        | 1900 to 2199
+          ISO     | 2027-02-30T00:00:00Z | not a valid time
+          MILLIS  | 1799144430           | looks like 2027-01-05T10:20:30Z in seconds
+          MILLIS  | 1799144430.456       | in seconds
+          MICROS  | 1799144430456        | in millis
+          NANOS   | 1799144430           | in seconds
+          NANOS   | 1799144430456789     | in micros
           MILLIS  | 1e-999999999         | 1900 to 2199
           """)
   void refusesTheRest(Format format, String text, String cause) {
@@ -58,6 +68,12 @@ class EventTimesTest {
   void secondsThatWouldWrapAroundAreRefused() {
     EventTimes times = new EventTimes(Format.SECONDS, TimeWindow.ANY);
     assertThatThrownBy(() -> times.fromNumber(Long.MIN_VALUE)).hasMessageContaining("1900 to 2199");
+  }
+
+  @Test
+  void secondsInATableOfMillisAreRefused() {
+    assertThatThrownBy(() -> Inputs.json("\n{\"ts\": 1799144430}"))
+        .hasMessageContainingAll("line 2", "in seconds", "January 1970");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.varve.query.exec;
 
+import io.varve.rpc.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.varve.query.exec.kernel.Bindings;
@@ -169,15 +170,18 @@ public final class Scan {
   /** Adds what another scan wrote. */
   public void mergePartial(ByteBuf in) {
     requireOpen();
-    earlier = earlier.plus(ScanStats.read(in));
-    results.merge(in);
+    ByteBuf checked = Wire.readChecked(in);
+    earlier = earlier.plus(ScanStats.read(checked));
+    results.merge(checked);
   }
 
   /** Ends the scan, writing what it found for {@link #mergePartial}. */
   public void writePartial(ByteBuf out) {
     retireReader();
-    earlier.write(out);
-    results.write(out);
+    Wire.writeChecked(out, body -> {
+      earlier.write(body);
+      results.write(body);
+    });
     end();
   }
 

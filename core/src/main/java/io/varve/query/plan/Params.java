@@ -1,5 +1,6 @@
 package io.varve.query.plan;
 
+import io.varve.rpc.Wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -35,7 +36,11 @@ public record Params(List<Value> values) {
   }
 
   public static Params read(ByteBuf in) {
-    int count = in.readInt();
+    return Wire.decoding(() -> readValues(in));
+  }
+
+  private static Params readValues(ByteBuf in) {
+    int count = Wire.available(in, in.readInt());
     List<Value> values = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       values.add(readValue(in));
@@ -49,7 +54,7 @@ public record Params(List<Value> values) {
       return Value.nullOf(type);
     }
     return type == ColumnType.STRING
-        ? Value.ofString(in.readString(in.readInt(), UTF_8))
+        ? Value.ofString(in.readString(Wire.available(in, in.readInt()), UTF_8))
         : new Value(type, false, in.readLong(), null);
   }
 }

@@ -1,0 +1,27 @@
+package io.varve.client;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+class StatementsTest {
+  @Test
+  void onlySemicolonsOutsideQuotesAndCommentsSplit() {
+    Statements split = Statements.split("SELECT 'a;''b' AS \"c;\" /* ; */;; -- it's; over\nSELECT 2; -- end");
+    assertThat(split.all()).containsExactly("SELECT 'a;''b' AS \"c;\" /* ; */", "-- it's; over\nSELECT 2");
+    assertThat(split.finished()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "SELECT ';", "SELECT 1 /* ;", "SELECT 1 -- ;"})
+  void anOpenStatementIsNotFinished(String text) {
+    assertThat(Statements.split(text)).isEqualTo(new Statements(List.of(text), false));
+  }
+
+  @Test
+  void aReplaceIsKnownByItsFirstWord() {
+    assertThat(Statements.isReplace("-- fix\n replace INTO t")).isTrue();
+    assertThat(Statements.isReplace("SELECT REPLACE (a, 'b', 'c')")).isFalse();
+  }
+}
