@@ -1,28 +1,40 @@
 package io.varve.cli;
 
-import java.util.ArrayList;
+import io.varve.base.VarveException;
 import io.varve.client.Backfill;
-import picocli.CommandLine.Command;
 import io.varve.router.api.Intervals;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import picocli.CommandLine.Mixin;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import io.varve.base.VarveException;
-@Command(name = "backfill", description = "Replaces an interval's rows with those of files, all at once.")
+
+@Command(
+    name = "backfill",
+    description = "Replaces an interval's rows with those of files, all at once.")
 final class BackfillCommand implements Runnable {
   @Mixin final RouterOptions router = new RouterOptions();
   @Mixin final TransferOptions transfer = new TransferOptions();
 
-  @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE", description = "NDJSON, CSV or Parquet, gzipped or not.")
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "NDJSON, CSV or Parquet, gzipped or not.")
   List<Path> files = new ArrayList<>();
 
-  @Option(names = "--lock", paramLabel = "FILE.lock", description = "From export --lock: replaces just the exported rows.")
+  @Option(
+      names = "--lock",
+      paramLabel = "FILE.lock",
+      description = "From export --lock: replaces just the exported rows.")
   @Nullable Path lockFile;
 
-  @Option(names = "--interval", description = "For files from elsewhere: the whole buckets to fill.")
+  @Option(
+      names = "--interval",
+      description = "For files from elsewhere: the whole buckets to fill.")
   @Nullable String interval;
 
   @Option(names = "--overwrite", description = "With --interval: discard the rows that are there.")
@@ -30,7 +42,9 @@ final class BackfillCommand implements Runnable {
 
   @Override
   public void run() {
-    var backfill = new Backfill(router.api(), transfer.table, files, transfer.parallel(), RouterOptions.output());
+    var backfill =
+        new Backfill(
+            router.api(), transfer.table, files, transfer.parallel(), RouterOptions.output());
     if (lockFile != null && interval == null && !overwrite) {
       backfill.underLock(lockFile);
     } else if (lockFile == null && interval != null) {

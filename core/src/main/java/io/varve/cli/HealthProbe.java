@@ -1,9 +1,8 @@
 package io.varve.cli;
 
 import io.varve.base.Mappers;
-import io.varve.client.Api;
-import io.varve.base.VarveException;
 import io.varve.cli.ClusterFile.Member;
+import io.varve.client.Api;
 import io.varve.cluster.NodeServer;
 import io.varve.cluster.Secrets;
 import java.io.IOException;
@@ -11,14 +10,9 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 

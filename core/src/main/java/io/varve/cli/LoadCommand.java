@@ -1,25 +1,35 @@
 package io.varve.cli;
 
-import java.util.ArrayList;
-import picocli.CommandLine.Command;
-import java.util.List;
 import io.varve.client.Load;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-@Command(name = "load", description = "Appends files to a table. Running it again adds only what is missing.")
+
+@Command(
+    name = "load",
+    description = "Appends files to a table. Running it again adds only what is missing.")
 final class LoadCommand implements Runnable {
   @Mixin final RouterOptions router = new RouterOptions();
   @Mixin final TransferOptions transfer = new TransferOptions();
 
-  @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE", description = "NDJSON, CSV or Parquet, gzipped or not.")
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "NDJSON, CSV or Parquet, gzipped or not.")
   List<Path> files = new ArrayList<>();
 
   @Option(names = "--check", description = "Only read the files, and report the first bad row.")
   boolean check;
 
-  @Option(names = "--as", paramLabel = "NAME", description = "Names this load. Under a new name, a file is loaded once more.")
+  @Option(
+      names = "--as",
+      paramLabel = "NAME",
+      description = "Names this load. Under a new name, a file is loaded once more.")
   String label = "";
 
   @Override

@@ -2,6 +2,7 @@ package io.varve.cli;
 
 import io.varve.base.VarveException;
 import io.varve.base.Version;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -12,33 +13,41 @@ import picocli.CommandLine.Command;
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
     version = "Varve " + Version.CURRENT,
-    footer = "%nAlso: varve demo, varve bench and varve chaos. Every command takes --help.",
-    subcommands = {
-      UpCommand.class,
-      StartCommand.class,
-      DownCommand.class,
-      NodeCommand.class,
- SqlCommand.class,
- LoadCommand.class,
- ExportCommand.class,
- BackfillCommand.class,
- UnlockCommand.class,
-      SecretsCommand.class,
-      VerifyCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      MoveReplicaCommand.class,
-    })
+    footer = "%nAlso: varve demo, varve bench and varve chaos. Every command takes --help.")
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          UpCommand.class,
+          StartCommand.class,
+          DownCommand.class,
+          NodeCommand.class,
+          SqlCommand.class,
+          LoadCommand.class,
+          ExportCommand.class,
+          BackfillCommand.class,
+          UnlockCommand.class,
+          SecretsCommand.class,
+          VerifyCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          MoveReplicaCommand.class);
+
   private Main() {}
 
   public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+    System.exit(commandLine(args).execute(args));
   }
 
-  static CommandLine commandLine() {
-    return new CommandLine(new Main())
-        .setCaseInsensitiveEnumValuesAllowed(true)
+  /** Reflecting on a command is slow, so the others are left out when the first word names one. */
+  static CommandLine commandLine(String... args) {
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(
+                type -> args.length > 0 && type.getAnnotation(Command.class).name().equals(args[0]))
+            .toList();
+    CommandLine line = new CommandLine(new Main());
+    (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
+    return line.setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler((failure, command, _) -> {
           if (!(failure instanceof VarveException)) {
             throw failure;

@@ -1,8 +1,9 @@
 package io.varve.cli;
 
+import io.varve.base.VarveException;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import io.varve.base.VarveException;
+
 /** What load, export and backfill share. */
 final class TransferOptions {
   private static final int MAX_PARALLEL = 16;
@@ -10,7 +11,10 @@ final class TransferOptions {
   @Parameters(index = "0", paramLabel = "TABLE", description = "The table, which must exist.")
   String table = "";
 
-  @Option(names = "--parallel", paramLabel = "N", description = "Requests at a time, up to 16 (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--parallel",
+      paramLabel = "N",
+      description = "Requests at a time, up to 16 (default: ${DEFAULT-VALUE}).")
   int requests = 4;
 
   int parallel() {

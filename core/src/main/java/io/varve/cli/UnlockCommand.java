@@ -1,10 +1,13 @@
 package io.varve.cli;
 
-import picocli.CommandLine.Command;
 import io.varve.client.Lock;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
-@Command(name = "unlock", description = "Gives up the lock of an export or a backfill. No row changes.")
+
+@Command(
+    name = "unlock",
+    description = "Gives up the lock of an export or a backfill. No row changes.")
 final class UnlockCommand implements Runnable {
   @Mixin final RouterOptions router = new RouterOptions();
 

@@ -1,38 +1,40 @@
 package io.varve.client;
 
-import java.util.ArrayList;
-import java.security.cert.CertificateFactory;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
-import java.time.Duration;
-import java.io.EOFException;
-import io.varve.base.ErrorCode;
-import java.nio.file.Files;
-import java.security.GeneralSecurityException;
 import io.varve.schema.Granularity;
-import java.net.HttpURLConnection;
-import javax.net.ssl.HttpsURLConnection;
+import io.varve.schema.TableSchema;
+import io.varve.schema.TimeSpec;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.security.KeyStore;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocketFactory;
-import java.util.Set;
-import java.util.function.Supplier;
-import io.varve.schema.TableSchema;
-import io.varve.schema.TimeSpec;
 import javax.net.ssl.TrustManagerFactory;
-import java.net.URI;
-import java.net.URLEncoder;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.varve.base.VarveException;
+import org.jspecify.annotations.Nullable;
+
 /** A blocking client of one router, on the JDK's older HTTP client, which starts much sooner. */
 public final class Api {
   private static final int CONNECT_MILLIS = 10_000;
@@ -83,7 +85,8 @@ public final class Api {
     Json shown = get(tablePath(table));
     List<Column> columns = new ArrayList<>(List.of(Column.TIME));
     for (Json column : shown.get("columns").list()) {
-      columns.add(new Column(column.get("name").text(), column.get("type").constant(ColumnType.class)));
+      columns.add(
+          new Column(column.get("name").text(), column.get("type").constant(ColumnType.class)));
     }
     Json time = shown.get("time");
     Json retention = shown.get("retention");
@@ -105,7 +108,8 @@ public final class Api {
   }
 
   Reply send(String verb, String path, @Nullable Map<String, ?> json) {
-    return exchange(verb, path, "application/json", json == null ? null : Json.write(json), Integer.MAX_VALUE);
+    return exchange(
+        verb, path, "application/json", json == null ? null : Json.write(json), Integer.MAX_VALUE);
   }
 
   /** Runs a query once. An answer of more than {@code maxBytes} is {@code TOO_LARGE}. */
@@ -116,7 +120,9 @@ public final class Api {
   /** Repeats a request through an outage. A router that never answered is a wrong address. */
   <T> T patiently(Supplier<T> request) {
     long deadline = System.nanoTime() + patience.toNanos();
-    for (long pause = FIRST_PAUSE.toNanos(); ; pause = Math.min(2 * pause, LONGEST_PAUSE.toNanos())) {
+    for (long pause = FIRST_PAUSE.toNanos();
+        ;
+        pause = Math.min(2 * pause, LONGEST_PAUSE.toNanos())) {
       try {
         return request.get();
       } catch (VarveException failure) {
@@ -128,7 +134,8 @@ public final class Api {
     }
   }
 
-  private Reply exchange(String verb, String path, String type, byte @Nullable [] body, int maxBytes) {
+  private Reply exchange(
+      String verb, String path, String type, byte @Nullable [] body, int maxBytes) {
     try {
       HttpURLConnection http = open(verb, path);
       if (body != null) {
@@ -146,9 +153,13 @@ public final class Api {
       return read(http, maxBytes);
     } catch (SSLHandshakeException e) {
       throw VarveException.badInput(
-          "TLS with " + base + " failed; name its certificate with --cacert if it is your own: " + e.getMessage());
+          "TLS with "
+              + base
+              + " failed; name its certificate with --cacert if it is your own: "
+              + e.getMessage());
     } catch (IOException e) {
-      throw new VarveException(ErrorCode.UNAVAILABLE, "No answer from " + base + " (see --url): " + e, e);
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE, "No answer from " + base + " (see --url): " + e, e);
     }
   }
 
@@ -159,7 +170,8 @@ public final class Api {
     var http = (HttpURLConnection) URI.create(base + path).toURL().openConnection();
     http.setRequestMethod(verb);
     http.setConnectTimeout(CONNECT_MILLIS);
-    http.setReadTimeout((int) (path.equals("/v1/sql") ? READ_LIMIT : Duration.ofMinutes(2)).toMillis());
+    http.setReadTimeout(
+        (int) (path.equals("/v1/sql") ? READ_LIMIT : Duration.ofMinutes(2)).toMillis());
     http.setInstanceFollowRedirects(false);
     if (token != null) {
       http.setRequestProperty("Authorization", "Bearer " + token);
@@ -174,7 +186,8 @@ public final class Api {
     int length = http.getContentLength();
     if (length > maxBytes) {
       http.disconnect();
-      throw new VarveException(ErrorCode.TOO_LARGE, "An answer of " + length + " bytes is too large");
+      throw new VarveException(
+          ErrorCode.TOO_LARGE, "An answer of " + length + " bytes is too large");
     }
     try (InputStream in = http.getInputStream()) {
       byte[] body = length < 0 ? in.readAllBytes() : new byte[length];
@@ -192,11 +205,13 @@ public final class Api {
   private VarveException refusal(int status, @Nullable InputStream body) throws IOException {
     if (status == ErrorCode.UNAUTHENTICATED.httpStatus()) {
       return new VarveException(
-          ErrorCode.UNAUTHENTICATED, base + " needs a valid token: set VARVE_TOKEN, or give --token-file");
+          ErrorCode.UNAUTHENTICATED,
+          base + " needs a valid token: set VARVE_TOKEN, or give --token-file");
     }
     try (body) {
       Json error = Json.parse(body == null ? new byte[0] : body.readNBytes(MAX_ERROR_BYTES));
-      return new VarveException(error.get("error").constant(ErrorCode.class), error.get("errorMessage").text());
+      return new VarveException(
+          error.get("error").constant(ErrorCode.class), error.get("errorMessage").text());
     } catch (VarveException _) {
       // A proxy's page, or another program's.
       return new VarveException(

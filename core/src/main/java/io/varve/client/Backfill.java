@@ -1,16 +1,17 @@
 package io.varve.client;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.varve.client.FileBatches.Batch;
-import java.time.Duration;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.Map;
-import java.nio.file.Path;
-import io.varve.input.TimeWindow;
 import io.varve.base.VarveException;
+import io.varve.client.FileBatches.Batch;
+import io.varve.input.TimeWindow;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+
 /** Replaces an interval's rows with those of files, all at once. */
 public record Backfill(Api api, String table, List<Path> files, int parallel, Output output) {
   private static final Duration LEASE = Duration.ofMinutes(5);
@@ -19,7 +20,8 @@ public record Backfill(Api api, String table, List<Path> files, int parallel, Ou
   public void underLock(Path lockFile) {
     Lock lock = Lock.read(lockFile);
     if (!lock.table().equals(table)) {
-      throw VarveException.badInput(lockFile + " locks the table " + lock.table() + ", not " + table);
+      throw VarveException.badInput(
+          lockFile + " locks the table " + lock.table() + ", not " + table);
     }
     FileBatches batches = checked(lock.interval());
     try (SentLog log = SentLog.open(Path.of(lockFile + ".sent"))) {
@@ -87,25 +89,41 @@ public record Backfill(Api api, String table, List<Path> files, int parallel, Ou
     LongAdder rows = new LongAdder();
     int parts;
     try (var progress = new Progress(output, "Uploading", FileBatches.size(files));
-        var sending = new InFlight<Batch>(parallel, sent -> {
-          rows.add(sent.rows().rows());
-          progress.advance(sent.fileBytes(), sent.rows().rows());
-        })) {
-      parts = eachPart(batches, log, (part, batch, body) -> sending.start(() -> {
-        api.postCsv(lock.path("data?part=" + part), body);
-        return batch;
-      }));
+        var sending =
+            new InFlight<Batch>(
+                parallel,
+                sent -> {
+                  rows.add(sent.rows().rows());
+                  progress.advance(sent.fileBytes(), sent.rows().rows());
+                })) {
+      parts =
+          eachPart(
+              batches,
+              log,
+              (part, batch, body) ->
+                  sending.start(() -> {
+                    api.postCsv(lock.path("data?part=" + part), body);
+                    return batch;
+                  }));
       sending.finish();
     }
     output.result(
         "Replaced %s of %s in %s with %s, at commit %d"
-            .formatted(Output.rows(hidden), table, lock.interval(), Output.rows(rows.sum()), commit(lock, parts)));
+            .formatted(
+                Output.rows(hidden),
+                table,
+                lock.interval(),
+                Output.rows(rows.sum()),
+                commit(lock, parts)));
   }
 
   private long commit(Lock lock, int parts) {
     return api.patiently(() -> {
       try {
-        return api.send("POST", lock.path("commit"), Map.of("parts", parts)).json().get("commit").number();
+        return api.send("POST", lock.path("commit"), Map.of("parts", parts))
+            .json()
+            .get("commit")
+            .number();
       } catch (VarveException refusal) {
         // An upload of an interrupted run, which the router has yet to give up.
         throw refusal.getMessage().endsWith("is still arriving")
@@ -123,13 +141,15 @@ public record Backfill(Api api, String table, List<Path> files, int parallel, Ou
   private int eachPart(FileBatches batches, SentLog log, Parts parts) {
     AtomicInteger count = new AtomicInteger();
     for (Path file : files) {
-      batches.read(file, batch -> {
-        byte[] body = batches.body(batch);
-        if (!log.admit(count.get(), body)) {
-          throw changed();
-        }
-        parts.accept(count.getAndIncrement(), batch, body);
-      });
+      batches.read(
+          file,
+          batch -> {
+            byte[] body = batches.body(batch);
+            if (!log.admit(count.get(), body)) {
+              throw changed();
+            }
+            parts.accept(count.getAndIncrement(), batch, body);
+          });
     }
     if (count.get() < log.batches()) {
       throw changed();

@@ -1,18 +1,20 @@
 package io.varve.client;
 
-import java.util.Arrays;
-import java.security.DigestInputStream;
-import java.nio.file.Files;
-import java.util.HexFormat;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.varve.base.VarveException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.nio.file.NoSuchFileException;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.varve.base.VarveException;
+import java.util.Arrays;
+import java.util.HexFormat;
+
 /** The few things that the commands keep on the user's disk, and how they name them. */
 final class Disk {
   private static final int DIGEST_BYTES = 16;
@@ -37,7 +39,8 @@ final class Disk {
   /** A file in the user's state folder, named after what it is about. */
   static Path stateFile(String kind, Object... subject) {
     String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
-    Path folder = Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", home + "/.local/state"), "varve");
+    Path folder =
+        Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", home + "/.local/state"), "varve");
     return at(folder, () -> Files.createDirectories(folder))
         .resolve(kind + "-" + digest(Arrays.toString(subject).getBytes(UTF_8)));
   }
@@ -52,12 +55,14 @@ final class Disk {
 
   static String digest(Path file, String salt) {
     MessageDigest sum = sha256();
-    return at(file, () -> {
-      try (InputStream in = new DigestInputStream(Files.newInputStream(file), sum)) {
-        in.transferTo(OutputStream.nullOutputStream());
-      }
-      return hex(sum.digest(salt.getBytes(UTF_8)));
-    });
+    return at(
+        file,
+        () -> {
+          try (InputStream in = new DigestInputStream(Files.newInputStream(file), sum)) {
+            in.transferTo(OutputStream.nullOutputStream());
+          }
+          return hex(sum.digest(salt.getBytes(UTF_8)));
+        });
   }
 
   private static String hex(byte[] digest) {

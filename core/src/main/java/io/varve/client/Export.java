@@ -1,18 +1,19 @@
 package io.varve.client;
 
-import java.time.Duration;
-import io.varve.client.ExportFile.Encoded;
 import io.varve.base.ErrorCode;
-import java.time.Instant;
 import io.varve.base.Interval;
+import io.varve.base.VarveException;
+import io.varve.client.ExportFile.Encoded;
+import io.varve.client.Pager.Page;
+import io.varve.schema.TableSchema;
+import io.varve.segment.RowBatch;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.varve.client.Pager.Page;
-import java.nio.file.Path;
-import io.varve.segment.RowBatch;
-import io.varve.schema.TableSchema;
-import io.varve.base.VarveException;
+
 /** Writes an interval's acknowledged rows to a file, a page at a time. */
 public final class Export {
   private static final int PAGE_CELLS = 1 << 20;
@@ -62,7 +63,8 @@ public final class Export {
       long rows = new Copy(Map.of("live", false), file).of(interval, false);
       if (!before.equals(versions(interval))) {
         throw new VarveException(
-            ErrorCode.CONFLICT, "Some of the rows were replaced during the export. Run it again, or give --lock");
+            ErrorCode.CONFLICT,
+            "Some of the rows were replaced during the export. Run it again, or give --lock");
       }
       file.publish();
       output.result("Exported " + Output.rows(rows) + " to " + path);
@@ -72,18 +74,30 @@ public final class Export {
   private Interval span() {
     Json ends =
         new TableQueries(api, table, Map.of("live", false))
-            .select("TIMESTAMP_TO_MILLIS(MIN(__time)), TIMESTAMP_TO_MILLIS(MAX(__time))", new Filter("TRUE", List.of()), "")
+            .select(
+                "TIMESTAMP_TO_MILLIS(MIN(__time)), TIMESTAMP_TO_MILLIS(MAX(__time))",
+                new Filter("TRUE", List.of()),
+                "")
             .at(0);
-    return ends.at(0).value() == null ? new Interval(0, 1) : new Interval(ends.at(0).number(), ends.at(1).number() + 1);
+    return ends.at(0).value() == null
+        ? new Interval(0, 1)
+        : new Interval(ends.at(0).number(), ends.at(1).number() + 1);
   }
 
   /** The buckets that have ever been replaced, each with its version. */
   private List<String> versions(Interval interval) {
     String sql =
-        "SELECT DISTINCT \"start\", \"end\", CAST(version AS VARCHAR) FROM sys.segments"
-            + " WHERE datasource = '" + table + "' AND CAST(version AS VARCHAR) <> '0' ORDER BY 1";
-    return api.patiently(() -> api.send("POST", "/v1/sql", Map.of("query", sql, "resultFormat", "array"))).json().list().stream()
-        .filter(bucket -> interval.overlaps(new Interval(millis(bucket.at(0)), millis(bucket.at(1)))))
+        "SELECT DISTINCT \"start\", \"end\", version FROM sys.segments"
+            + " WHERE datasource = '"
+            + table
+            + "' AND version <> '0' ORDER BY 1";
+    return api
+        .patiently(() -> api.send("POST", "/v1/sql", Map.of("query", sql, "resultFormat", "array")))
+        .json()
+        .list()
+        .stream()
+        .filter(
+            bucket -> interval.overlaps(new Interval(millis(bucket.at(0)), millis(bucket.at(1)))))
         .map(bucket -> bucket.at(0).text() + " " + bucket.at(2).text())
         .toList();
   }
@@ -106,19 +120,27 @@ public final class Export {
     long of(Interval interval, boolean pinned) {
       long counted = queries.count(Filter.of(interval));
       try (Progress progress = new Progress(output, "Exporting", counted)) {
-        copy(Page.of(interval, counted), Math.min(MAX_PAGE_ROWS, PAGE_CELLS / schema.columns().size()), progress);
+        copy(
+            Page.of(interval, counted),
+            Math.min(MAX_PAGE_ROWS, PAGE_CELLS / schema.columns().size()),
+            progress);
       }
       if (pinned ? written != counted : written < counted) {
         throw new VarveException(
             ErrorCode.CONFLICT,
-            "The interval had " + Output.rows(counted) + " at the start, but gave " + written + ". Run the export again");
+            "The interval had "
+                + Output.rows(counted)
+                + " at the start, but gave "
+                + written
+                + ". Run the export again");
       }
       return written;
     }
 
     private void copy(Page all, long pageRows, Progress progress) {
       try (var fetching = new InFlight<Fetched>(parallel, fetched -> write(fetched, progress))) {
-        new Pager(queries, schema.columns(), pageRows, page -> fetching.start(() -> fetch(page))).split(all);
+        new Pager(queries, schema.columns(), pageRows, page -> fetching.start(() -> fetch(page)))
+            .split(all);
         fetching.finish();
       }
     }
@@ -129,7 +151,8 @@ public final class Export {
 
     private Fetched fetch(Page page) {
       try {
-        return new Fetched(page, holdsCopies(page) ? null : file.encode(queries.rows(schema, page.filter(), "")));
+        return new Fetched(
+            page, holdsCopies(page) ? null : file.encode(queries.rows(schema, page.filter(), "")));
       } catch (VarveException failure) {
         if (failure.code() != ErrorCode.TOO_LARGE || page.rows() <= 1) {
           throw failure;

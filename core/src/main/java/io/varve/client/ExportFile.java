@@ -1,21 +1,23 @@
 package io.varve.client;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import java.io.ByteArrayOutputStream;
 import static java.nio.file.StandardOpenOption.CREATE;
-import java.nio.channels.Channels;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.schema.TableSchema;
+import io.varve.segment.RowBatch;
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.util.zip.GZIPOutputStream;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import java.io.OutputStream;
 import java.nio.file.Path;
-import io.varve.segment.RowBatch;
-import io.varve.schema.TableSchema;
-import io.varve.base.VarveException;
-import static java.nio.file.StandardOpenOption.WRITE;
+import java.util.Locale;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+
 /** A file being exported. It gets its name only when it is whole. */
 final class ExportFile implements AutoCloseable {
   /** Rows encoded on any thread, to be added on one. */
@@ -48,11 +50,13 @@ final class ExportFile implements AutoCloseable {
       throw new VarveException(ErrorCode.CONFLICT, "Another export is writing " + path);
     }
     var _ = Disk.at(path, () -> file.truncate(0));
-    write(packed(switch (format) {
-      case NDJSON -> new byte[0];
-      case CSV -> TextRows.csvHeader(schema);
-      case PARQUET -> ParquetEncoder.magic();
-    }));
+    write(
+        packed(
+            switch (format) {
+              case NDJSON -> new byte[0];
+              case CSV -> TextRows.csvHeader(schema);
+              case PARQUET -> ParquetEncoder.magic();
+            }));
   }
 
   private static Format formatOf(String name) {
@@ -60,7 +64,9 @@ final class ExportFile implements AutoCloseable {
       case "ndjson", "jsonl", "json" -> Format.NDJSON;
       case "csv" -> Format.CSV;
       case "parquet" -> Format.PARQUET;
-      default -> throw VarveException.badInput("End the file's name in .ndjson, .csv or .parquet, and then .gz if you like");
+      default ->
+          throw VarveException.badInput(
+              "End the file's name in .ndjson, .csv or .parquet, and then .gz if you like");
     };
   }
 
@@ -87,10 +93,13 @@ final class ExportFile implements AutoCloseable {
     if (format == Format.PARQUET) {
       write(packed(parquet.footer()));
     }
-    var _ = Disk.at(path, () -> {
-      file.force(true);
-      return Files.move(draft, path, ATOMIC_MOVE);
-    });
+    var _ =
+        Disk.at(
+            path,
+            () -> {
+              file.force(true);
+              return Files.move(draft, path, ATOMIC_MOVE);
+            });
   }
 
   /** Gzip members may follow one another, so pages are compressed in parallel. */
@@ -98,27 +107,35 @@ final class ExportFile implements AutoCloseable {
     if (!zipped) {
       return bytes;
     }
-    return Disk.at(path, () -> {
-      var member = new ByteArrayOutputStream();
-      try (OutputStream out = new GZIPOutputStream(member)) {
-        out.write(bytes);
-      }
-      return member.toByteArray();
-    });
+    return Disk.at(
+        path,
+        () -> {
+          var member = new ByteArrayOutputStream();
+          try (OutputStream out = new GZIPOutputStream(member)) {
+            out.write(bytes);
+          }
+          return member.toByteArray();
+        });
   }
 
   private void write(byte[] bytes) {
-    var _ = Disk.at(path, () -> {
-      Channels.newOutputStream(file).write(bytes);
-      return bytes;
-    });
+    var _ =
+        Disk.at(
+            path,
+            () -> {
+              Channels.newOutputStream(file).write(bytes);
+              return bytes;
+            });
   }
 
   @Override
   public void close() {
-    var _ = Disk.at(path, () -> {
-      file.close();
-      return Files.deleteIfExists(draft);
-    });
+    var _ =
+        Disk.at(
+            path,
+            () -> {
+              file.close();
+              return Files.deleteIfExists(draft);
+            });
   }
 }

@@ -1,21 +1,22 @@
 package io.varve.client;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.nio.file.Files;
-import java.util.stream.Gatherers;
+import io.varve.base.VarveException;
+import io.varve.input.RowFile;
+import io.varve.input.TimeWindow;
 import io.varve.schema.Granularity;
-import java.util.stream.IntStream;
+import io.varve.schema.TableSchema;
+import io.varve.segment.RowBatch;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import java.nio.file.Path;
-import io.varve.segment.RowBatch;
-import io.varve.input.RowFile;
 import java.util.Set;
-import io.varve.schema.TableSchema;
-import io.varve.input.TimeWindow;
-import io.varve.base.VarveException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
 /** Cuts files into the batches that are sent, the same way every time. */
 final class FileBatches {
   /** Well under the most buckets that a batch may touch. */
@@ -38,7 +39,8 @@ final class FileBatches {
     Set<Path> real = new LinkedHashSet<>();
     for (Path file : files) {
       if (Files.exists(file) && !Files.isRegularFile(file)) {
-        throw VarveException.badInput(file + ": it is a folder or a pipe: name the files themselves");
+        throw VarveException.badInput(
+            file + ": it is a folder or a pipe: name the files themselves");
       }
       if (!real.add(Disk.at(file, file::toRealPath))) {
         throw VarveException.badInput(file + ": it is named twice");
@@ -58,13 +60,17 @@ final class FileBatches {
   void read(Path file, Consumer<Batch> batches) {
     long size = size(List.of(file));
     double[] lastShare = {0};
-    RowFile.read(file, schema, window, (piece, share) -> {
-      noteFilledColumns(piece);
-      List<RowBatch> parts = withFewBuckets(piece);
-      double bytes = (share - lastShare[0]) * size / parts.size();
-      lastShare[0] = share;
-      parts.forEach(part -> batches.accept(new Batch(part, bytes)));
-    });
+    RowFile.read(
+        file,
+        schema,
+        window,
+        (piece, share) -> {
+          noteFilledColumns(piece);
+          List<RowBatch> parts = withFewBuckets(piece);
+          double bytes = (share - lastShare[0]) * size / parts.size();
+          lastShare[0] = share;
+          parts.forEach(part -> batches.accept(new Batch(part, bytes)));
+        });
   }
 
   /** Reads the files without sending them, and counts their rows. */
@@ -74,10 +80,12 @@ final class FileBatches {
         var reading = new InFlight<Path>(parallel, _ -> {})) {
       for (Path file : files) {
         reading.start(() -> {
-          read(file, batch -> {
-            rows.add(batch.rows().rows());
-            progress.advance(batch.fileBytes(), batch.rows().rows());
-          });
+          read(
+              file,
+              batch -> {
+                rows.add(batch.rows().rows());
+                progress.advance(batch.fileBytes(), batch.rows().rows());
+              });
           return file;
         });
       }
@@ -111,9 +119,15 @@ final class FileBatches {
   void warnOfEmptyColumns(Output output) {
     List<String> names = schema.fieldNames();
     List<String> empty =
-        IntStream.range(0, names.size()).filter(column -> !filledColumns.contains(column)).mapToObj(names::get).toList();
+        IntStream.range(0, names.size())
+            .filter(column -> !filledColumns.contains(column))
+            .mapToObj(names::get)
+            .toList();
     if (!empty.isEmpty() && !filledColumns.isEmpty()) {
-      output.note("Warning: no row has a value for " + String.join(", ", empty) + ". Check the names in the file.");
+      output.note(
+          "Warning: no row has a value for "
+              + String.join(", ", empty)
+              + ". Check the names in the file.");
     }
   }
 }

@@ -1,18 +1,19 @@
 package io.varve.client;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.client.FileBatches.Batch;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.varve.client.FileBatches.Batch;
-import java.time.Duration;
-import io.varve.base.ErrorCode;
-import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Matcher;
-import java.nio.file.Path;
 import java.util.regex.Pattern;
-import java.util.concurrent.Semaphore;
-import io.varve.base.VarveException;
+
 /**
  * Appends one file exactly once. Batch {@code i} goes out as number {@code i / LANES} of the
  * producer {@code i % LANES}, and the producers are named after the file's contents at the first
@@ -28,8 +29,14 @@ final class FileLoad {
 
   /** What all the files of a command share. */
   record Job(
-      Api api, String table, String label, FileBatches batches, Semaphore requests,
-      Progress progress, LongAdder added, LongAdder present) {}
+      Api api,
+      String table,
+      String label,
+      FileBatches batches,
+      Semaphore requests,
+      Progress progress,
+      LongAdder added,
+      LongAdder present) {}
 
   private record Numbered(int index, Batch batch, byte[] body) {}
 
@@ -80,7 +87,9 @@ final class FileLoad {
     if (began.plus(REMEMBERED).isBefore(Instant.now())) {
       throw new VarveException(
           ErrorCode.CONFLICT,
-          file + ": a load of it began at " + began
+          file
+              + ": a load of it began at "
+              + began
               + ", too long ago to tell which rows the table has. To add all its rows, give --as with a new name");
     }
     Arrays.setAll(nextSeqs, lane -> lane < log.batches() ? nextSeq(lane) : 0);
@@ -126,8 +135,11 @@ final class FileLoad {
   private boolean send(Numbered next) {
     job.requests().acquireUninterruptibly();
     try {
-      Json answer = job.api().postCsv(path(next.index() % LANES, next.index() / LANES), next.body());
-      count(next.batch(), answer.get("duplicate").text().equals("true") ? job.present() : job.added());
+      Json answer =
+          job.api().postCsv(path(next.index() % LANES, next.index() / LANES), next.body());
+      count(
+          next.batch(),
+          answer.get("duplicate").text().equals("true") ? job.present() : job.added());
       return true;
     } finally {
       job.requests().release();
@@ -146,7 +158,8 @@ final class FileLoad {
   private VarveException changed() {
     return new VarveException(
         ErrorCode.CONFLICT,
-        "rows that an earlier run loaded into " + job.table()
+        "rows that an earlier run loaded into "
+            + job.table()
             + " have changed in the file, or the table's columns have. Nothing more was loaded."
             + " Use backfill to replace those rows, or --as with a new name to add the whole file beside them");
   }

@@ -1,14 +1,16 @@
 package io.varve.client;
 
-import java.util.ArrayList;
 import io.varve.base.Interval;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+
 /** A WHERE clause and its parameters. */
 record Filter(String sql, List<Map<String, Object>> parameters) {
   static Filter of(Interval interval) {
     return new Filter(
-        "__time >= MILLIS_TO_TIMESTAMP(%s) AND __time < MILLIS_TO_TIMESTAMP(%s)".formatted(interval.start(), interval.end()),
+        "__time >= MILLIS_TO_TIMESTAMP(%s) AND __time < MILLIS_TO_TIMESTAMP(%s)"
+            .formatted(interval.start(), interval.end()),
         List.of());
   }
 

@@ -1,22 +1,25 @@
 package io.varve.client;
 
+import io.varve.base.VarveException;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.io.ByteArrayOutputStream;
 import java.util.HashMap;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
-import io.varve.base.VarveException;
-/** A small JSON value, on Jackson's streaming layer: its mapper takes longer to start than a query. */
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * A small JSON value, on Jackson's streaming layer: its mapper takes longer to start than a query.
+ */
 record Json(@Nullable Object value) {
   private static final JsonFactory FACTORY = new JsonFactory();
 
@@ -78,7 +81,9 @@ record Json(@Nullable Object value) {
   }
 
   Json get(String name) {
-    return value instanceof Map<?, ?> fields && fields.get(name) instanceof Json field ? field : new Json(null);
+    return value instanceof Map<?, ?> fields && fields.get(name) instanceof Json field
+        ? field
+        : new Json(null);
   }
 
   Json at(int index) {

@@ -1,12 +1,13 @@
 package io.varve.client;
 
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import java.nio.file.Path;
-import java.util.concurrent.Semaphore;
-import io.varve.schema.TableSchema;
-import io.varve.input.TimeWindow;
 import io.varve.base.VarveException;
+import io.varve.input.TimeWindow;
+import io.varve.schema.TableSchema;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
+
 /** Appends files to a table, several at a time. */
 public final class Load {
   private final Api api;
@@ -27,7 +28,8 @@ public final class Load {
   public void check(List<Path> files) {
     long rows = batches.check(FileBatches.realPaths(files), parallel, output);
     batches.warnOfEmptyColumns(output);
-    output.result("The files hold " + Output.rows(rows) + " that fit " + table + ". Nothing was loaded.");
+    output.result(
+        "The files hold " + Output.rows(rows) + " that fit " + table + ". Nothing was loaded.");
   }
 
   /** Loads what earlier runs under the same label have not. */
@@ -37,20 +39,29 @@ public final class Load {
     LongAdder present = new LongAdder();
     try (var progress = new Progress(output, "Loading", FileBatches.size(real));
         var loading = new InFlight<Path>(parallel, _ -> {})) {
-      var job = new FileLoad.Job(api, table, label, batches, new Semaphore(parallel), progress, added, present);
+      var job =
+          new FileLoad.Job(
+              api, table, label, batches, new Semaphore(parallel), progress, added, present);
       for (Path file : real) {
         loading.start(() -> FileLoad.run(job, file));
       }
       loading.finish();
     } catch (VarveException failure) {
       if (added.sum() > 0) {
-        output.note(Output.rows(added.sum()) + " went in before this error. Fix it and run the same command to add the rest.");
+        output.note(
+            Output.rows(added.sum())
+                + " went in before this error. Fix it and run the same command to add the rest.");
       }
       throw failure;
     }
     batches.warnOfEmptyColumns(output);
     output.result(
-        "Loaded " + Output.rows(added.sum()) + " into " + table
-            + (present.sum() == 0 ? "" : ", and skipped " + Output.rows(present.sum()) + " loaded before"));
+        "Loaded "
+            + Output.rows(added.sum())
+            + " into "
+            + table
+            + (present.sum() == 0
+                ? ""
+                : ", and skipped " + Output.rows(present.sum()) + " loaded before"));
   }
 }

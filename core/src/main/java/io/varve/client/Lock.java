@@ -3,38 +3,52 @@ package io.varve.client;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
-import java.time.Duration;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+
 import io.varve.base.ErrorCode;
-import java.nio.file.Files;
-import java.io.InputStream;
 import io.varve.base.Interval;
+import io.varve.base.VarveException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import io.varve.base.VarveException;
+
 /** A replace's lock, as a file carries it from an export to its backfill. */
 public record Lock(long id, String table, Interval interval) {
   static Lock take(Api api, String table, Interval interval, Duration lease) {
-    Map<String, ?> request = Map.of("interval", interval.toString(), "leaseSeconds", lease.toSeconds());
+    Map<String, ?> request =
+        Map.of("interval", interval.toString(), "leaseSeconds", lease.toSeconds());
     try {
-      return new Lock(api.send("POST", Api.tablePath(table) + "/replaces", request).json().get("id").number(), table, interval);
+      return new Lock(
+          api.send("POST", Api.tablePath(table) + "/replaces", request).json().get("id").number(),
+          table,
+          interval);
     } catch (VarveException refusal) {
       throw refusal.code() == ErrorCode.CONFLICT
-          ? new VarveException(ErrorCode.CONFLICT, refusal.getMessage() + ". Wait for it, or end it with: varve unlock ID")
+          ? new VarveException(
+              ErrorCode.CONFLICT,
+              refusal.getMessage() + ". Wait for it, or end it with: varve unlock ID")
           : refusal;
     }
   }
 
   static Lock read(Path file) {
-    byte[] bytes = Disk.at(file, () -> {
-      try (InputStream in = Files.newInputStream(file)) {
-        return in.readNBytes(1 << 10);
-      }
-    });
+    byte[] bytes =
+        Disk.at(
+            file,
+            () -> {
+              try (InputStream in = Files.newInputStream(file)) {
+                return in.readNBytes(1 << 10);
+              }
+            });
     try {
       Json lock = Json.parse(bytes);
-      return new Lock(lock.get("id").number(), lock.get("table").text(), new Interval(lock.get("start").number(), lock.get("end").number()));
+      return new Lock(
+          lock.get("id").number(),
+          lock.get("table").text(),
+          new Interval(lock.get("start").number(), lock.get("end").number()));
     } catch (VarveException | NumberFormatException _) {
       throw VarveException.badInput(file + " is not the .lock file of an export");
     }
@@ -43,7 +57,12 @@ public record Lock(long id, String table, Interval interval) {
   /** The lock in the file, if it is still held on just these rows. */
   static @Nullable Lock resume(Api api, Path file, String table, Interval interval) {
     Lock lock = Files.exists(file) ? read(file) : null;
-    return lock != null && lock.table.equals(table) && lock.interval.equals(interval) && lock.isHeld(api) ? lock : null;
+    return lock != null
+            && lock.table.equals(table)
+            && lock.interval.equals(interval)
+            && lock.isHeld(api)
+        ? lock
+        : null;
   }
 
   public static void release(Api api, long id) {
@@ -51,16 +70,29 @@ public record Lock(long id, String table, Interval interval) {
   }
 
   void write(Path file) {
-    byte[] json = Json.write(Map.of("id", id, "table", table, "start", interval.start(), "end", interval.end()));
+    byte[] json =
+        Json.write(
+            Map.of("id", id, "table", table, "start", interval.start(), "end", interval.end()));
     Path draft = Path.of(file + ".part");
-    var _ = Disk.at(file, () -> Files.move(Files.write(draft, json, CREATE, TRUNCATE_EXISTING, DSYNC), file, ATOMIC_MOVE));
+    var _ =
+        Disk.at(
+            file,
+            () ->
+                Files.move(
+                    Files.write(draft, json, CREATE, TRUNCATE_EXISTING, DSYNC), file, ATOMIC_MOVE));
   }
 
   /** The number alone could be another cluster's lock, on other rows. */
   boolean isHeld(Api api) {
     Interval moment = new Interval(interval.start(), interval.start() + 1);
-    return api.get(Api.tablePath(table) + "/timeline?interval=" + moment).get("locks").list().stream()
-        .anyMatch(held -> held.get("id").number() == id && held.get("interval").text().equals(interval.toString()));
+    return api
+        .get(Api.tablePath(table) + "/timeline?interval=" + moment)
+        .get("locks")
+        .list()
+        .stream()
+        .anyMatch(held ->
+            held.get("id").number() == id
+                && held.get("interval").text().equals(interval.toString()));
   }
 
   String path(String step) {

@@ -1,7 +1,8 @@
 package io.varve.client;
 
-import java.util.Locale;
 import java.io.PrintStream;
+import java.util.Locale;
+
 /**
  * Where a command writes: results, and notes that must stay out of a redirected result.
  *

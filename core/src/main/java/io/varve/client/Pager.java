@@ -1,10 +1,11 @@
 package io.varve.client;
 
+import io.varve.base.Interval;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
-import java.util.function.Consumer;
-import io.varve.base.Interval;
 import java.util.List;
+import java.util.function.Consumer;
+
 /**
  * Splits rows into pages by their values, never by their positions. Every possible row fits the
  * filter of at most one page, so merges and appends between two queries cannot shift a row from one
@@ -45,24 +46,33 @@ record Pager(TableQueries queries, List<Column> columns, long pageRows, Consumer
     long width = Math.ceilDiv(page.time().end() - start, SLICES);
     String slice = "(TIMESTAMP_TO_MILLIS(__time) - (%s)) / %s".formatted(start, width);
     Page joined = Page.of(new Interval(start, start), 0);
-    for (Json counted : queries.select(slice + ", COUNT(*)", page.filter(), "GROUP BY 1 ORDER BY 1").list()) {
+    for (Json counted :
+        queries.select(slice + ", COUNT(*)", page.filter(), "GROUP BY 1 ORDER BY 1").list()) {
       long from = start + counted.at(0).number() * width;
       long rows = counted.at(1).number();
       if (joined.rows() == 0 || joined.rows() + rows > pageRows) {
         split(joined);
         joined = Page.of(new Interval(from, from), 0);
       }
-      joined = Page.of(new Interval(joined.time().start(), Math.min(from + width, page.time().end())), joined.rows() + rows);
+      joined =
+          Page.of(
+              new Interval(joined.time().start(), Math.min(from + width, page.time().end())),
+              joined.rows() + rows);
     }
     split(joined);
   }
 
-  /** For a millisecond with more than a page, as when the times are dates: walks the next column. */
+  /**
+   * For a millisecond with more than a page, as when the times are dates: walks the next column.
+   */
   private void splitByValue(Page page) {
     Column column = columns.get(page.fixed());
     boolean whole = column.type() == ColumnType.LONG || column.type() == ColumnType.TIMESTAMP;
     // As text, NaN equals itself and the two zeros differ.
-    String key = whole ? TableQueries.selected(column) : "CAST(" + TableQueries.selected(column) + " AS VARCHAR)";
+    String key =
+        whole
+            ? TableQueries.selected(column)
+            : "CAST(" + TableQueries.selected(column) + " AS VARCHAR)";
     split(part(page, page.filter().and(key + " IS NULL"), 1));
     Filter rest = page.filter().and(key + " IS NOT NULL");
     while (true) {
@@ -71,7 +81,8 @@ record Pager(TableQueries queries, List<Column> columns, long pageRows, Consumer
         split(part(page, rest, 0));
         return;
       }
-      Object pivot = whole ? (Object) found.getFirst().at(0).number() : found.getFirst().at(0).text();
+      Object pivot =
+          whole ? (Object) found.getFirst().at(0).number() : found.getFirst().at(0).text();
       split(part(page, rest.and(key + " <", pivot), 0));
       split(part(page, page.filter().and(key + " =", pivot), 1));
       rest = page.filter().and(key + " >", pivot);

@@ -1,24 +1,26 @@
 package io.varve.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.luben.zstd.Zstd;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.varve.base.Version;
+import io.varve.rpc.Wire;
+import io.varve.schema.ColumnType;
+import io.varve.schema.TableSchema;
+import io.varve.segment.RowBatch;
+import io.varve.segment.Vector;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.io.ByteArrayOutputStream;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.varve.schema.ColumnType;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.List;
-import io.varve.segment.RowBatch;
-import io.varve.schema.TableSchema;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.netty.buffer.Unpooled;
-import io.varve.segment.Vector;
-import io.varve.base.Version;
-import io.varve.rpc.Wire;
-import com.github.luben.zstd.Zstd;
+
 /**
  * Writes the simplest Parquet: flat optional columns, each chunk one page of plain values under
  * Zstandard. The numbers of fields and enums are those of the format's {@code parquet.thrift}.
@@ -55,8 +57,14 @@ final class ParquetEncoder {
       byte[] plain = page(rows.column(column), rows.rows());
       byte[] stored = Zstd.compress(plain);
       ByteBuf header = Unpooled.buffer();
-      Thrift.write(header, page -> page.i32(1, DATA_PAGE).i32(2, plain.length).i32(3, stored.length)
-          .struct(5, data -> data.i32(1, rows.rows()).i32(2, PLAIN).i32(3, RLE).i32(4, RLE)));
+      Thrift.write(
+          header,
+          page ->
+              page.i32(1, DATA_PAGE)
+                  .i32(2, plain.length)
+                  .i32(3, stored.length)
+                  .struct(
+                      5, data -> data.i32(1, rows.rows()).i32(2, PLAIN).i32(3, RLE).i32(4, RLE)));
       group.plainBytes()[column] = (long) header.readableBytes() + plain.length;
       group.storedBytes()[column] = (long) header.readableBytes() + stored.length;
       out.writeBytes(ByteBufUtil.getBytes(header));
@@ -74,7 +82,8 @@ final class ParquetEncoder {
     out.writeBytes(bits(rows, row -> !column.isNull(row)));
     out.setIntLE(0, out.readableBytes() - Integer.BYTES);
     switch (column.type()) {
-      case LONG, DOUBLE, TIMESTAMP -> Arrays.stream(present).forEach(row -> out.writeLongLE(values[row]));
+      case LONG, DOUBLE, TIMESTAMP ->
+          Arrays.stream(present).forEach(row -> out.writeLongLE(values[row]));
       case BOOLEAN -> out.writeBytes(bits(present.length, i -> values[present[i]] != 0));
       case STRING -> {
         for (int row : present) {
@@ -99,11 +108,14 @@ final class ParquetEncoder {
 
   byte[] footer() {
     ByteBuf out = Unpooled.buffer();
-    Thrift.write(out, file -> file.i32(1, 1)
-        .structs(2, names.size() + 1, this::schemaElement)
-        .i64(3, groups.stream().mapToLong(RowGroup::rows).sum())
-        .structs(4, groups.size(), (each, index) -> rowGroup(each, groups.get(index)))
-        .string(6, "Varve version " + Version.CURRENT));
+    Thrift.write(
+        out,
+        file ->
+            file.i32(1, 1)
+                .structs(2, names.size() + 1, this::schemaElement)
+                .i64(3, groups.stream().mapToLong(RowGroup::rows).sum())
+                .structs(4, groups.size(), (each, index) -> rowGroup(each, groups.get(index)))
+                .string(6, "Varve version " + Version.CURRENT));
     return ByteBufUtil.getBytes(out.writeIntLE(out.readableBytes()).writeBytes(magic()));
   }
 
@@ -118,19 +130,30 @@ final class ParquetEncoder {
       element.i32(6, CONVERTED_UTF8).struct(10, logical -> logical.struct(1, _ -> {}));
     } else if (type == ColumnType.TIMESTAMP) {
       Consumer<Thrift> utcMillis = time -> time.yes(1).struct(2, unit -> unit.struct(1, _ -> {}));
-      element.i32(6, CONVERTED_TIMESTAMP_MILLIS).struct(10, logical -> logical.struct(8, utcMillis));
+      element
+          .i32(6, CONVERTED_TIMESTAMP_MILLIS)
+          .struct(10, logical -> logical.struct(8, utcMillis));
     }
   }
 
   private void rowGroup(Thrift out, RowGroup group) {
-    out.structs(1, names.size(), (chunk, column) -> chunk.i64(2, offset).struct(3, meta -> chunk(meta, group, column)))
+    out.structs(
+            1,
+            names.size(),
+            (chunk, column) -> chunk.i64(2, offset).struct(3, meta -> chunk(meta, group, column)))
         .i64(2, Arrays.stream(group.plainBytes()).sum())
         .i64(3, group.rows());
   }
 
   private void chunk(Thrift meta, RowGroup group, int column) {
-    meta.i32(1, physical(types.get(column))).i32s(2, PLAIN, RLE).oneString(3, names.get(column)).i32(4, ZSTD)
-        .i64(5, group.rows()).i64(6, group.plainBytes()[column]).i64(7, group.storedBytes()[column]).i64(9, offset);
+    meta.i32(1, physical(types.get(column)))
+        .i32s(2, PLAIN, RLE)
+        .oneString(3, names.get(column))
+        .i32(4, ZSTD)
+        .i64(5, group.rows())
+        .i64(6, group.plainBytes()[column])
+        .i64(7, group.storedBytes()[column])
+        .i64(9, offset);
     offset += group.storedBytes()[column];
   }
 

@@ -1,6 +1,7 @@
 package io.varve.client;
 
 import java.util.Locale;
+
 /** A progress bar, drawn only when someone is watching. Any thread may advance it. */
 final class Progress implements AutoCloseable {
   private static final int BAR_WIDTH = 30;
@@ -28,10 +29,17 @@ final class Progress implements AutoCloseable {
       drawn = now;
       double share = Math.min(1, done / total);
       int filled = (int) (share * BAR_WIDTH);
-      output.notes().printf(
-          Locale.ROOT,
-          "\r%s [%s%s] %3.0f%% %,d rows, %,.0f/s\033[K",
-          label, "#".repeat(filled), ".".repeat(BAR_WIDTH - filled), share * 100, rows, rows * 1e9 / (now - started + 1));
+      output
+          .notes()
+          .printf(
+              Locale.ROOT,
+              "\r%s [%s%s] %3.0f%% %,d rows, %,.0f/s\033[K",
+              label,
+              "#".repeat(filled),
+              ".".repeat(BAR_WIDTH - filled),
+              share * 100,
+              rows,
+              rows * 1e9 / (now - started + 1));
     }
   }
 

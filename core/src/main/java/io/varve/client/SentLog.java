@@ -1,18 +1,20 @@
 package io.varve.client;
 
-import java.util.ArrayList;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
-import java.nio.channels.Channels;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.varve.base.ErrorCode;
-import java.nio.channels.FileChannel;
+import io.varve.base.VarveException;
 import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.varve.base.VarveException;
-import static java.nio.file.StandardOpenOption.WRITE;
+
 /**
  * A line that names an upload, and then the digest of each batch, synced before the batch is sent.
  * A later run may go on only if its batches start with the very same ones.
@@ -33,14 +35,17 @@ final class SentLog implements AutoCloseable {
   }
 
   static SentLog open(Path path) {
-    return Disk.at(path, () -> {
-      FileChannel file = FileChannel.open(path, CREATE, READ, WRITE);
-      if (file.tryLock() == null) {
-        file.close();
-        throw new VarveException(ErrorCode.CONFLICT, "The same command is running already: it holds " + path);
-      }
-      return new SentLog(path, file);
-    });
+    return Disk.at(
+        path,
+        () -> {
+          FileChannel file = FileChannel.open(path, CREATE, READ, WRITE);
+          if (file.tryLock() == null) {
+            file.close();
+            throw new VarveException(
+                ErrorCode.CONFLICT, "The same command is running already: it holds " + path);
+          }
+          return new SentLog(path, file);
+        });
   }
 
   @Nullable String title() {
@@ -68,18 +73,24 @@ final class SentLog implements AutoCloseable {
   }
 
   private void append(String line) {
-    var _ = Disk.at(path, () -> {
-      Channels.newOutputStream(file).write((line + "\n").getBytes(UTF_8));
-      file.force(false);
-      return lines.add(line);
-    });
+    var _ =
+        Disk.at(
+            path,
+            () -> {
+              Channels.newOutputStream(file).write((line + "\n").getBytes(UTF_8));
+              file.force(false);
+              return lines.add(line);
+            });
   }
 
   @Override
   public void close() {
-    var _ = Disk.at(path, () -> {
-      file.close();
-      return path;
-    });
+    var _ =
+        Disk.at(
+            path,
+            () -> {
+              file.close();
+              return path;
+            });
   }
 }

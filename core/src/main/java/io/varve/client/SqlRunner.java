@@ -1,12 +1,13 @@
 package io.varve.client;
 
+import io.varve.base.VarveException;
 import java.util.HashMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import io.varve.base.VarveException;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
 /** Runs statements and prints their results. Marks go with the notes, whatever the format. */
 public final class SqlRunner {
   /** How a result is printed. */
@@ -67,23 +68,37 @@ public final class SqlRunner {
 
   private void query(String sql, Map<String, String> settings) {
     boolean table = format == Format.TABLE;
-    String asked = switch (format) {
-      case TABLE -> "array";
-      case CSV -> "csv";
-      case JSON -> "object";
-      case NDJSON -> "objectLines";
-    };
+    String asked =
+        switch (format) {
+          case TABLE -> "array";
+          case CSV -> "csv";
+          case JSON -> "object";
+          case NDJSON -> "objectLines";
+        };
     long start = System.nanoTime();
-    Api.Reply reply = api.sql(
-        Map.of("query", sql, "context", settings, "resultFormat", asked, "header", table || format == Format.CSV, "sqlTypesHeader", table),
-        Integer.MAX_VALUE);
+    Api.Reply reply =
+        api.sql(
+            Map.of(
+                "query",
+                sql,
+                "context",
+                settings,
+                "resultFormat",
+                asked,
+                "header",
+                table || format == Format.CSV,
+                "sqlTypesHeader",
+                table),
+            Integer.MAX_VALUE);
     long millis = (System.nanoTime() - start) / 1_000_000;
     if (table) {
       long rows = TablePrinter.print(reply.body(), output.results());
       output.result("(" + Output.rows(rows) + (output.watched() ? ", " + millis + " ms)" : ")"));
     } else {
       // The line formats end in a blank line, which a reader of the file would take for a row.
-      output.results().write(reply.body(), 0, reply.body().length - (format == Format.JSON ? 0 : 1));
+      output
+          .results()
+          .write(reply.body(), 0, reply.body().length - (format == Format.JSON ? 0 : 1));
       output.results().flush();
     }
     warn(reply);
@@ -91,7 +106,8 @@ public final class SqlRunner {
 
   private void warn(Api.Reply reply) {
     if (reply.stale()) {
-      output.note("STALE: the router could not confirm that commit " + reply.commit() + " is current.");
+      output.note(
+          "STALE: the router could not confirm that commit " + reply.commit() + " is current.");
     }
     if (reply.partial()) {
       output.note("PARTIAL: some rows that are not yet acknowledged may be missing.");
@@ -100,7 +116,8 @@ public final class SqlRunner {
   }
 
   private void replace(Map<String, ?> request) {
-    long id = api.patiently(() -> api.send("POST", "/v1/sql/task", request)).json().get("job").number();
+    long id =
+        api.patiently(() -> api.send("POST", "/v1/sql/task", request)).json().get("job").number();
     output.note("Job " + id + " is submitted, and goes on even if you leave.");
     Json job = api.get("/v1/jobs/" + id);
     while (Set.of("queued", "running").contains(job.get("state").text())) {

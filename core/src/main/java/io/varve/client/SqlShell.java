@@ -1,18 +1,19 @@
 package io.varve.client;
 
+import io.varve.base.VarveException;
+import java.io.IOException;
 import java.util.Arrays;
-import org.jline.reader.impl.DefaultParser;
 import org.jline.reader.EOFError;
 import org.jline.reader.EndOfFileException;
-import java.io.IOException;
 import org.jline.reader.LineReader;
 import org.jline.reader.LineReaderBuilder;
 import org.jline.reader.ParsedLine;
 import org.jline.reader.Parser;
+import org.jline.reader.UserInterruptException;
+import org.jline.reader.impl.DefaultParser;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
-import org.jline.reader.UserInterruptException;
-import io.varve.base.VarveException;
+
 /** The interactive prompt, with line editing and a history. */
 public record SqlShell(SqlRunner runner, Output output) {
   private static final String HELP =
@@ -22,7 +23,8 @@ public record SqlShell(SqlRunner runner, Output output) {
         \\d TABLE         list a table's columns
         \\format FORMAT   table, csv, json or ndjson
         \\set KEY VALUE   set a context key, such as: \\set sqlTimeZone Europe/Berlin
-        \\q               leave""";
+        \\q               leave\
+      """;
 
   public void run() {
     try (Terminal terminal = TerminalBuilder.builder().system(true).build()) {
@@ -77,14 +79,19 @@ public record SqlShell(SqlRunner runner, Output output) {
 
   private void command(String[] words) {
     switch (words[0] + " " + (words.length - 1)) {
-      case "\\d 0" -> runner.runAll("SELECT TABLE_NAME FROM INFORMATION_SCHEMA.TABLES WHERE TABLE_SCHEMA = 'druid' ORDER BY 1");
-      case "\\d 1" -> runner.runAll(
-          "SELECT COLUMN_NAME, DATA_TYPE FROM INFORMATION_SCHEMA.COLUMNS WHERE TABLE_NAME = '"
-              + words[1].replace("'", "''") + "' ORDER BY ORDINAL_POSITION");
-      case "\\format 1" -> Arrays.stream(SqlRunner.Format.values())
-          .filter(format -> format.name().equalsIgnoreCase(words[1]))
-          .findAny()
-          .ifPresentOrElse(runner::use, () -> output.note(HELP));
+      case "\\d 0" ->
+          runner.runAll(
+              "SELECT TABLE_NAME FROM INFORMATION_SCHEMA.TABLES WHERE TABLE_SCHEMA = 'druid' ORDER BY 1");
+      case "\\d 1" ->
+          runner.runAll(
+              "SELECT COLUMN_NAME, DATA_TYPE FROM INFORMATION_SCHEMA.COLUMNS WHERE TABLE_NAME = '"
+                  + words[1].replace("'", "''")
+                  + "' ORDER BY ORDINAL_POSITION");
+      case "\\format 1" ->
+          Arrays.stream(SqlRunner.Format.values())
+              .filter(format -> format.name().equalsIgnoreCase(words[1]))
+              .findAny()
+              .ifPresentOrElse(runner::use, () -> output.note(HELP));
       case "\\set 2" -> runner.set(words[1], words[2]);
       default -> output.note(HELP);
     }

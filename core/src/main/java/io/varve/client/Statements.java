@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+
 /**
  * SQL text, cut at the semicolons outside quotes and comments.
  *
@@ -12,9 +13,11 @@ import java.util.regex.Pattern;
 record Statements(List<String> all, boolean finished) {
   private static final String COMMENT = "--[^\\n]*+|/\\*.*?\\*/";
   private static final Pattern TOKEN =
-      Pattern.compile("(\\s++|" + COMMENT + ")|'[^']*+'?|\"[^\"]*+\"?|/\\*.*+|\\w++|.", Pattern.DOTALL);
+      Pattern.compile(
+          "(\\s++|" + COMMENT + ")|'[^']*+'?|\"[^\"]*+\"?|/\\*.*+|\\w++|.", Pattern.DOTALL);
   private static final Pattern REPLACE =
-      Pattern.compile("(?>\\s++|" + COMMENT + ")*+REPLACE\\s", Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
+      Pattern.compile(
+          "(?>\\s++|" + COMMENT + ")*+REPLACE\\s", Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
 
   static Statements split(String text) {
     List<String> all = new ArrayList<>();

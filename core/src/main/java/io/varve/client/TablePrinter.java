@@ -1,14 +1,16 @@
 package io.varve.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.HexFormat;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
-import java.io.PrintStream;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import org.jline.utils.WCWidth;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
 /** Prints a result in aligned columns. It reads the answer twice, so as to hold no rows. */
 final class TablePrinter {
   /** A longer value is printed whole, but does not widen its column. */
@@ -52,7 +54,10 @@ final class TablePrinter {
     for (int i = 0; i < text.length(); i++) {
       char next = text.charAt(i);
       if (Character.isISOControl(next)) {
-        shown.append(next == '\n' ? "\\n" : next == '\t' ? "\\t" : "\\x" + HexFormat.of().toHexDigits((byte) next));
+        shown.append(
+            next == '\n'
+                ? "\\n"
+                : next == '\t' ? "\\t" : "\\x" + HexFormat.of().toHexDigits((byte) next));
       } else {
         shown.append(next);
       }

@@ -1,15 +1,16 @@
 package io.varve.client;
 
-import java.util.stream.Collectors;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import java.util.List;
-import java.util.Map;
+import io.varve.schema.TableSchema;
 import io.varve.segment.RowBatch;
 import io.varve.segment.RowBatchBuilder;
-import io.varve.schema.TableSchema;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
 /** Queries on one table, all in one context. */
 record TableQueries(Api api, String table, Map<String, Object> context) {
   /** Bounds the memory that a page of long strings takes here. */
@@ -34,7 +35,8 @@ record TableQueries(Api api, String table, Map<String, Object> context) {
   }
 
   RowBatch rows(TableSchema schema, Filter filter, String tail) {
-    String items = schema.columns().stream().map(TableQueries::selected).collect(Collectors.joining(", "));
+    String items =
+        schema.columns().stream().map(TableQueries::selected).collect(Collectors.joining(", "));
     List<ColumnType> types = schema.types();
     RowBatchBuilder rows = new RowBatchBuilder(types);
     try (JsonParser cells = Json.parser(run(items, filter, tail).body())) {
@@ -56,14 +58,25 @@ record TableQueries(Api api, String table, Map<String, Object> context) {
       case LONG, TIMESTAMP -> rows.putLong(column, cell.getLongValue());
       case DOUBLE -> rows.putDouble(column, Double.parseDouble(cell.getString()));
       case BOOLEAN -> rows.putBoolean(column, cell.getBooleanValue());
-      case STRING -> rows.putString(column, cell.getStringCharacters(), cell.getStringOffset(), cell.getStringLength());
+      case STRING ->
+          rows.putString(
+              column, cell.getStringCharacters(), cell.getStringOffset(), cell.getStringLength());
     }
   }
 
   private Api.Reply run(String items, Filter filter, String tail) {
-    String sql = "SELECT " + items + " FROM " + quoted(table) + " WHERE " + filter.sql() + " " + tail;
+    String sql =
+        "SELECT " + items + " FROM " + quoted(table) + " WHERE " + filter.sql() + " " + tail;
     Map<String, ?> request =
-        Map.of("query", sql, "parameters", filter.parameters(), "resultFormat", "array", "context", context);
+        Map.of(
+            "query",
+            sql,
+            "parameters",
+            filter.parameters(),
+            "resultFormat",
+            "array",
+            "context",
+            context);
     return api.patiently(() -> api.sql(request, MAX_ANSWER_BYTES));
   }
 }

@@ -1,19 +1,21 @@
 package io.varve.client;
 
-import java.util.Arrays;
-import java.math.BigDecimal;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import java.util.stream.Collectors;
-import java.time.Instant;
-import java.util.function.IntFunction;
-import tools.jackson.core.io.JsonStringEncoder;
-import java.util.List;
-import io.varve.segment.RowBatch;
+import io.netty.buffer.Unpooled;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.netty.buffer.Unpooled;
+import io.varve.segment.RowBatch;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import tools.jackson.core.io.JsonStringEncoder;
+
 /** Writes rows as an append takes them: with the table's time field, in its time format. */
 final class TextRows {
   private static final byte[] NULL = bytes("null");
@@ -35,7 +37,10 @@ final class TextRows {
   }
 
   static byte[] csvHeader(TableSchema schema) {
-    return bytes(schema.fieldNames().stream().map(TextRows::csvCell).collect(Collectors.joining(",", "", "\n")));
+    return bytes(
+        schema.fieldNames().stream()
+            .map(TextRows::csvCell)
+            .collect(Collectors.joining(",", "", "\n")));
   }
 
   static byte[] csv(TableSchema schema, RowBatch rows, boolean header) {
@@ -86,7 +91,10 @@ final class TextRows {
 
   private String time(long millis) {
     return switch (timeFormat) {
-      case SECONDS -> millis % 1_000 == 0 ? Long.toString(millis / 1_000) : BigDecimal.valueOf(millis, 3).toPlainString();
+      case SECONDS ->
+          millis % 1_000 == 0
+              ? Long.toString(millis / 1_000)
+              : BigDecimal.valueOf(millis, 3).toPlainString();
       case MILLIS -> Long.toString(millis);
       case MICROS -> millis == 0 ? "0" : millis + "000";
       case NANOS -> millis == 0 ? "0" : millis + "000000";

@@ -1,11 +1,12 @@
 package io.varve.client;
 
-import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.function.ObjIntConsumer;
 import io.varve.rpc.Wire;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+
 /** Writes Thrift's compact protocol, as far as Parquet's headers need it. */
 final class Thrift {
   private static final int TRUE = 1;

@@ -38,10 +38,14 @@ public final class BatchReader {
       TableSchema schema,
       TimeWindow window,
       LongConsumer onGrowth) {
-    RowAssembler row = new RowAssembler(schema, window, piece -> {
- onGrowth.accept(piece.heapBytes());
- return true;
-});
+    RowAssembler row =
+        new RowAssembler(
+            schema,
+            window,
+            piece -> {
+              onGrowth.accept(piece.heapBytes());
+              return true;
+            });
     try (BatchStream text = new BatchStream(body)) {
       switch (format) {
         case NDJSON -> new NdjsonReader(row).read(text);

@@ -63,10 +63,16 @@ final class ParquetRowReader {
     int[] columns = CsvHeader.match(names, row.fieldNames());
     if (IntStream.of(columns).noneMatch(column -> column == 0)) {
       throw VarveException.badInput(
-          "it lacks the time field " + BadValue.quote(row.fieldNames().getFirst()) + ": its columns are " + names);
+          "it lacks the time field "
+              + BadValue.quote(row.fieldNames().getFirst())
+              + ": its columns are "
+              + names);
     }
     List<String> wanted =
-        IntStream.range(0, columns.length).filter(i -> columns[i] >= 0).mapToObj(names::get).toList();
+        IntStream.range(0, columns.length)
+            .filter(i -> columns[i] >= 0)
+            .mapToObj(names::get)
+            .toList();
     // A projection would take a dot for a path into a nested column.
     return wanted.stream().anyMatch(name -> name.contains("."))
         ? ColumnProjection.all()
@@ -74,7 +80,8 @@ final class ParquetRowReader {
   }
 
   private List<Source> sources(RowReader rows, FileSchema schema) {
-    List<String> names = IntStream.range(0, rows.getFieldCount()).mapToObj(rows::getFieldName).toList();
+    List<String> names =
+        IntStream.range(0, rows.getFieldCount()).mapToObj(rows::getFieldName).toList();
     int[] columns = CsvHeader.match(names, row.fieldNames());
     List<Source> sources = new ArrayList<>();
     for (int field = 0; field < columns.length; field++) {
@@ -120,28 +127,34 @@ final class ParquetRowReader {
 
   private void set(int column, Object value, boolean unsigned) {
     switch (value) {
-      case Long number when unsigned && number < 0 -> setText(column, Long.toUnsignedString(number));
+      case Long number when unsigned && number < 0 ->
+          setText(column, Long.toUnsignedString(number));
       case Long number -> row.setInteger(column, number);
       case String text -> setText(column, text);
       case Integer number when unsigned -> row.setInteger(column, Integer.toUnsignedLong(number));
       case Double number -> row.setDouble(column, number);
       case Float number -> row.setDouble(column, widened(column, number));
-      case BigDecimal number when row.type(column) == ColumnType.LONG -> row.setDecimal(column, number);
+      case BigDecimal number when row.type(column) == ColumnType.LONG ->
+          row.setDecimal(column, number);
       case BigDecimal number -> setText(column, number.toPlainString());
       case Number number -> row.setInteger(column, number.longValue());
-      case LocalDate date when row.type(column) == ColumnType.STRING -> setText(column, date.toString());
+      case LocalDate date when row.type(column) == ColumnType.STRING ->
+          setText(column, date.toString());
       case LocalDate date -> row.setInstant(column, date.atStartOfDay().toInstant(ZoneOffset.UTC));
       case LocalDateTime time -> row.setInstant(column, time.toInstant(ZoneOffset.UTC));
       case Instant time -> row.setInstant(column, time);
       case Boolean _, UUID _, LocalTime _ -> setText(column, value.toString());
       case byte[] bytes -> setText(column, utf8(bytes));
-      default -> throw new BadValue("a list, a map, a struct or an interval does not fit in a column");
+      default ->
+          throw new BadValue("a list, a map, a struct or an interval does not fit in a column");
     }
   }
 
   /** In a double column, 0.1 as a float stays 0.1. */
   private double widened(int column, float number) {
-    return row.type(column) == ColumnType.LONG ? number : Double.parseDouble(Float.toString(number));
+    return row.type(column) == ColumnType.LONG
+        ? number
+        : Double.parseDouble(Float.toString(number));
   }
 
   private void setText(int column, String text) {

@@ -1,6 +1,5 @@
 package io.varve.input;
 
-import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.TableSchema;
 import io.varve.segment.RowBatch;
@@ -10,7 +9,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** Fits values to their columns' types. Every format goes through here, so all of them agree. */
 final class RowAssembler {

@@ -25,7 +25,8 @@ public final class RowFile {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int PEEK_BYTES = 1 << 10;
   private static final String GZIP = "\u001f\u008b";
-  private static final Pattern JSON = Pattern.compile("(\u00ef\u00bb\u00bf|\u00ff\u00fe)?\\s*(\\{|\\[\\s*\\{)");
+  private static final Pattern JSON =
+      Pattern.compile("(\u00ef\u00bb\u00bf|\u00ff\u00fe)?\\s*(\\{|\\[\\s*\\{)");
 
   /** Zip (which an Excel workbook is), Zstandard, bzip2 and xz. */
   private static final Pattern OTHER_ARCHIVE =
@@ -43,12 +44,15 @@ public final class RowFile {
   private RowFile(Path file, TableSchema schema, TimeWindow window, Pieces pieces) {
     this.file = file;
     this.row =
-        new RowAssembler(schema, window, piece -> {
-          if (piece.rows() > 0) {
-            pieces.accept(piece, share.getAsDouble());
-          }
-          return false;
-        });
+        new RowAssembler(
+            schema,
+            window,
+            piece -> {
+              if (piece.rows() > 0) {
+                pieces.accept(piece, share.getAsDouble());
+              }
+              return false;
+            });
   }
 
   /** Reads the whole file, or throws an error that starts with its name. */
@@ -71,7 +75,8 @@ public final class RowFile {
     String start = peek(bytes);
     share = () -> shareOf(channel);
     if (OTHER_ARCHIVE.matcher(start).lookingAt()) {
-      throw VarveException.badInput("it is a workbook or an archive other than gzip: unpack it, or save it as CSV");
+      throw VarveException.badInput(
+          "it is a workbook or an archive other than gzip: unpack it, or save it as CSV");
     } else if (start.startsWith("PAR1") && zipped) {
       readUnzipped(bytes);
     } else if (start.startsWith("PAR1")) {

@@ -58,10 +58,11 @@ final class Frames {
   /** Reads what follows a reply's id, and throws the failure if it holds one. */
   static <R> R readReply(ByteBuf in, Codec<R> codec) {
     return Wire.decoding(() -> {
-    if (in.readByte() == SUCCEEDED) {
-      return codec.read(in);
-    }
-    throw new VarveException(ErrorCode.valueOf(Wire.readString(in)), Wire.readString(in));});
+      if (in.readByte() == SUCCEEDED) {
+        return codec.read(in);
+      }
+      throw new VarveException(ErrorCode.valueOf(Wire.readString(in)), Wire.readString(in));
+    });
   }
 
   private static ByteBuf frame(long id, Consumer<ByteBuf> contents) {

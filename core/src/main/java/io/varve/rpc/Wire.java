@@ -1,14 +1,14 @@
 package io.varve.rpc;
 
-import java.util.zip.CRC32C;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
 
 /** Pieces of hand-packed messages. A length is checked before anything is allocated for it. */
 public final class Wire {

@@ -1,9 +1,9 @@
 package io.varve.segment;
 
-import java.util.Objects;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** Reads a segment's table of contents from front to back. */
 final class Cursor {

@@ -37,7 +37,11 @@ final class RollupBlock extends StoredBlock implements Rollup {
   RollupBlock(Cursor contents, RawBlock raw) {
     super(contents);
     this.raw = raw;
-    shape = RollupShape.of(contents.nextLong(), contents.nextColumns(raw.width()), contents.nextColumns(raw.width()));
+    shape =
+        RollupShape.of(
+            contents.nextLong(),
+            contents.nextColumns(raw.width()),
+            contents.nextColumns(raw.width()));
     laneTable = contents.skip(shape.lanes() * LANE_BYTES);
     lanes = new long[2 * shape.lanes()];
     for (int lane = 0; lane < shape.lanes(); lane++) {

@@ -1,7 +1,7 @@
 package io.varve.segment;
 
-import io.varve.rpc.Wire;
 import io.netty.buffer.ByteBuf;
+import io.varve.rpc.Wire;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
 import io.varve.schema.Slots;

@@ -1,14 +1,14 @@
 package io.varve.segment;
 
-import java.util.Objects;
-import io.varve.rpc.Wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.varve.rpc.Wire;
 import io.varve.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,19 +1,24 @@
 package io.varve.base;
 
-import java.util.Arrays;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import java.util.function.Consumer;
-import java.lang.management.ManagementFactory;
-import java.util.Random;
 import io.netty.buffer.Unpooled;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.function.Consumer;
+
 /** Damages good bytes in many ways. A decoder must read each or refuse it, and stay small. */
 public final class Mangler {
   private static final int ROUNDS = Integer.getInteger("fuzz.rounds", 3_000);
   private static final long MAX_ALLOCATED_BYTES = 16 << 20;
-  private static final int[] EDGES = {0, -1, 1, 127, 255, 1 << 16, 1 << 24, 1 << 28, Integer.MAX_VALUE, Integer.MIN_VALUE};
-  private static final com.sun.management.ThreadMXBean THREADS = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+  private static final int[] EDGES = {
+    0, -1, 1, 127, 255, 1 << 16, 1 << 24, 1 << 28, Integer.MAX_VALUE, Integer.MIN_VALUE
+  };
+  private static final com.sun.management.ThreadMXBean THREADS =
+      (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private Mangler() {}
 
@@ -34,10 +39,14 @@ public final class Mangler {
       try {
         decoder.accept(bad);
       } catch (VarveException refusal) {
-        assertThat(refusal.code()).as("round %d: %s", round, refusal).isNotEqualTo(ErrorCode.INTERNAL);
+        assertThat(refusal.code())
+            .as("round %d: %s", round, refusal)
+            .isNotEqualTo(ErrorCode.INTERNAL);
         refused++;
       }
-      assertThat(THREADS.getCurrentThreadAllocatedBytes() - before).as("bytes allocated in round %d", round).isLessThan(MAX_ALLOCATED_BYTES);
+      assertThat(THREADS.getCurrentThreadAllocatedBytes() - before)
+          .as("bytes allocated in round %d", round)
+          .isLessThan(MAX_ALLOCATED_BYTES);
     }
     assertThat(refused).isPositive();
     return refused;

@@ -1,15 +1,19 @@
 package io.varve.client;
 
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class StatementsTest {
   @Test
   void onlySemicolonsOutsideQuotesAndCommentsSplit() {
-    Statements split = Statements.split("SELECT 'a;''b' AS \"c;\" /* ; */;; -- it's; over\nSELECT 2; -- end");
-    assertThat(split.all()).containsExactly("SELECT 'a;''b' AS \"c;\" /* ; */", "-- it's; over\nSELECT 2");
+    Statements split =
+        Statements.split("SELECT 'a;''b' AS \"c;\" /* ; */;; -- it's; over\nSELECT 2; -- end");
+    assertThat(split.all())
+        .containsExactly("SELECT 'a;''b' AS \"c;\" /* ; */", "-- it's; over\nSELECT 2");
     assertThat(split.finished()).isTrue();
   }
 

@@ -1,6 +1,5 @@
 package io.varve.query.exec;
 
-import io.varve.rpc.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.varve.query.exec.kernel.Bindings;
@@ -10,6 +9,7 @@ import io.varve.query.exec.kernel.Workspace;
 import io.varve.query.exec.read.InputReader;
 import io.varve.query.exec.read.Span;
 import io.varve.query.exec.read.Tags;
+import io.varve.rpc.Wire;
 import io.varve.schema.Slots;
 import io.varve.segment.Block;
 import io.varve.segment.RolledBatch;
@@ -178,10 +178,12 @@ public final class Scan {
   /** Ends the scan, writing what it found for {@link #mergePartial}. */
   public void writePartial(ByteBuf out) {
     retireReader();
-    Wire.writeChecked(out, body -> {
-      earlier.write(body);
-      results.write(body);
-    });
+    Wire.writeChecked(
+        out,
+        body -> {
+          earlier.write(body);
+          results.write(body);
+        });
     end();
   }
 

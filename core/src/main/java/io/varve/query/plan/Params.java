@@ -1,9 +1,9 @@
 package io.varve.query.plan;
 
-import io.varve.rpc.Wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.varve.rpc.Wire;
 import io.varve.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.List;

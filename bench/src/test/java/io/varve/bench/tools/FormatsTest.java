@@ -1,0 +1,139 @@
+package io.varve.bench.tools;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files in and out, judged by DuckDB, and what {@code sql} prints. */
+final class FormatsTest extends OnToolsCluster {
+  private static final String AWKWARD =
+      """
+      CREATE TABLE t AS SELECT
+        make_timestamp((1799143200000 + i * 61001) * 1000) AS ts,
+        CASE i WHEN 0 THEN 9223372036854775807 WHEN 1 THEN NULL ELSE i - 100 END::BIGINT AS id,
+        [0.1, 1e300, NULL, -2.5e-9][i % 4 + 1]::DOUBLE AS price,
+        ['', NULL, 'a,"b"', E'two\\r\\nlines', ' Zoë 🙂 ', 'back\\', 'NULL'][i % 7 + 1] AS name,
+        [true, false, NULL][i % 3 + 1] AS ok,
+        CASE WHEN i % 5 > 0 THEN TIMESTAMP '1965-03-04 05:06:07.089' END AS seen
+      FROM range(3000) AS r(i)\
+      """;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "seconds csv",
+        "millis ndjson.gz",
+        "micros parquet.gz",
+        "nanos ndjson",
+        "iso csv.gz"
+      })
+  void awkwardValuesSurviveEveryFormat(String formats) throws Exception {
+    String table = formats.substring(0, formats.indexOf(' '));
+    String file = formats.replace(' ', '.');
+    createTable(table, table);
+    duck(AWKWARD, "COPY t TO '@in.parquet'");
+
+    varve("load", table, "in.parquet").succeeded();
+    varve("export", table, file).succeeded();
+    varve("backfill", table, file, "--interval=2027-01-05/P5D", "--overwrite").succeeded();
+    varve("export", table, "out.parquet").succeeded();
+
+    assertThat(
+            duck(
+                AWKWARD,
+                "SET TimeZone = 'UTC'",
+                "CREATE TABLE o AS SELECT * REPLACE (ts::TIMESTAMP AS ts, seen::TIMESTAMP AS seen) FROM '@out.parquet'",
+                "SELECT (SELECT COUNT(*) FROM o) || ' ' || COUNT(*) FROM (FROM t EXCEPT ALL FROM o)"))
+        .isEqualTo("3000 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"zstd", "gzip", "lz4_raw"})
+  void otherParquetTypesAreConverted(String codec) throws Exception {
+    createTable(codec, "millis");
+    duck(
+        "COPY (SELECT [1] AS unused, 0.1::FLOAT AS \"Price\", 4000000000::UINTEGER AS id, DATE '2027-01-05' AS \"TS\","
+            + " 12.50::DECIMAL(9, 2) AS name, 1::TINYINT AS ok, TIMESTAMP_NS '2027-01-01 01:02:03.456789' AS seen)"
+            + " TO '@types.parquet' (COMPRESSION "
+            + codec
+            + ")");
+
+    varve("load", codec, "types.parquet").succeeded();
+
+    assertThat(row("SELECT * FROM " + codec))
+        .isEqualTo("2027-01-05T00:00:00.000Z,4000000000,0.1,12.50,true,2027-01-01T01:02:03.456Z");
+  }
+
+  @Test
+  void doubtfulParquetIsRefused() throws Exception {
+    createTable("doubt", "millis");
+    duck(
+        "COPY (SELECT now() AS ts, [1, 1e17][i + 1]::DOUBLE AS id FROM range(2) r(i)) TO '@wide.parquet'",
+        "COPY (SELECT now() AS ts, [1] AS id) TO '@list.parquet'");
+    Files.write(
+        dir.resolve("cut.parquet"),
+        Arrays.copyOf(Files.readAllBytes(dir.resolve("wide.parquet")), 100));
+
+    assertThat(varve("load", "doubt", "wide.parquet").failed())
+        .contains("row number 2", "lost digits");
+    assertThat(varve("load", "doubt", "list.parquet").failed()).contains("'id'", "a list");
+    assertThat(varve("load", "doubt", "cut.parquet").failed()).contains("cut.parquet", "cut short");
+    assertThat(row("SELECT COUNT(*) FROM doubt")).isEqualTo("0");
+  }
+
+  @Test
+  void moreThanAResultsRowsInOneMillisecondAreExportedExactly() throws Exception {
+    createTable("daily", "millis");
+    String rows =
+        """
+        CREATE TABLE t AS SELECT DATE '2027-01-05' AS ts,
+          CASE WHEN i < 400000 THEN i WHEN i < 900000 THEN 7 END AS id,
+          CASE WHEN i < 650000 THEN i / 8 ELSE 0.5 END::DOUBLE AS price,
+          CASE WHEN i >= 900000 THEN 'n' || i % 3 END AS name FROM range(1200000) r(i)\
+        """;
+    duck(rows, "COPY t TO '@daily.parquet'");
+    varve("load", "daily", "daily.parquet").succeeded();
+
+    varve("export", "daily", "daily-out.parquet").succeeded();
+
+    assertThat(
+            duck(
+                rows,
+                "CREATE TABLE o AS SELECT id, price, name FROM '@daily-out.parquet'",
+                "SELECT (SELECT COUNT(*) FROM o) || ' ' || COUNT(*) FROM (SELECT id, price, name FROM t EXCEPT ALL FROM o)"))
+        .isEqualTo("1200000 0");
+  }
+
+  @Test
+  void longStringsMakeSmallerPages() throws Exception {
+    createTable("essays", "millis");
+    duck(
+        "COPY (SELECT "
+            + HOUR
+            + " + i AS ts, i AS id, repeat('x', 50000) || i AS name FROM range(1000) r(i)) TO '@essays.csv'");
+    varve("load", "essays", "essays.csv").succeeded();
+
+    varve("export", "essays", "essays.parquet").succeeded();
+
+    assertThat(duck("SELECT COUNT(*) || ' ' || COUNT(DISTINCT name) FROM '@essays.parquet'"))
+        .isEqualTo("1000 1000");
+  }
+
+  @Test
+  void sqlPrintsEachFormat() throws Exception {
+    String sql = "SELECT 'a;\033b' AS word, 12 AS number, CAST(NULL AS VARCHAR) AS z";
+
+    assertThat(varve("sql", sql).succeeded())
+        .isEqualTo("word     number  z\n-------  ------  ----\na;\\x1bb      12  NULL\n(1 row)\n");
+    assertThat(varve("sql", "-f", "csv", sql).succeeded())
+        .isEqualTo("word,number,z\na;\033b,12,\n");
+    assertThat(varve("sql", "-f", "json", "SELECT 1 AS a").succeeded()).isEqualTo("[{\"a\":1}]\n");
+    assertThat(varve("sql", "-f", "ndjson", "SELECT 1 AS a; SELECT 2 AS a").succeeded())
+        .isEqualTo("{\"a\":1}\n{\"a\":2}\n");
+    assertThat(varve("sql", "SELECT * FROM missing").failed()).contains("missing");
+  }
+}

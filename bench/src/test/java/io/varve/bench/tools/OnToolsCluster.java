@@ -1,0 +1,131 @@
+package io.varve.bench.tools;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.bench.rig.LocalCluster;
+import io.varve.bench.rig.VarveClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** A small cluster, and {@code bin/varve} run against it as a user runs it. */
+@Timeout(600)
+abstract class OnToolsCluster {
+  static final long HOUR = 1_799_143_200_000L;
+  static final String INTERVAL = "2027-01-05T10:00Z/PT1H";
+  static final String TOTALS = "SELECT COUNT(*), COUNT(DISTINCT id), SUM(id) FROM ";
+
+  @TempDir static Path dir;
+  static LocalCluster cluster;
+  static VarveClient client;
+
+  record Ran(int exit, String out, String err) {
+    String succeeded() {
+      assertThat(exit).as(err).isZero();
+      return out;
+    }
+
+    String failed() {
+      assertThat(exit).as(out + err).isEqualTo(1);
+      assertThat(err).doesNotContain("\tat ");
+      return err;
+    }
+  }
+
+  @BeforeAll
+  static void up() {
+    cluster = LocalCluster.up(dir.resolve("cluster"), new LocalCluster.Shape(1, 1, 2, 1, 1));
+    client = cluster.client();
+  }
+
+  @AfterAll
+  static void down() {
+    cluster.close();
+  }
+
+  static void createTable(String name, String timeFormat) {
+    client.putTable(
+        name,
+        """
+        {"time": {"field": "ts", "format": "%s"}, "clusterBy": ["id"], "columns": [
+          {"name": "id", "type": "long"}, {"name": "price", "type": "double"},
+          {"name": "name", "type": "string"}, {"name": "ok", "type": "boolean"},
+          {"name": "seen", "type": "timestamp"}]}\
+        """
+            .formatted(timeFormat));
+  }
+
+  static Process start(String... arguments) throws IOException {
+    List<String> command =
+        new ArrayList<>(List.of(Path.of("../bin/varve").toAbsolutePath().toString()));
+    command.addAll(List.of(arguments));
+    ProcessBuilder builder = new ProcessBuilder(command).directory(dir.toFile());
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    builder.environment().put("VARVE_URL", client.base().toString());
+    builder.environment().put("XDG_STATE_HOME", dir.resolve("state").toString());
+    builder.environment().put("VARVE_JAVA_OPTS_CLIENT", "-Xmx400m");
+    return builder
+        .redirectOutput(dir.resolve("out").toFile())
+        .redirectError(dir.resolve("err").toFile())
+        .start();
+  }
+
+  static Ran varve(String... arguments) throws Exception {
+    int exit = start(arguments).waitFor();
+    return new Ran(
+        exit, Files.readString(dir.resolve("out")), Files.readString(dir.resolve("err")));
+  }
+
+  /** The first row of a result, joined by commas. */
+  static String row(String sql) {
+    return client
+        .rows(sql)
+        .get(0)
+        .valueStream()
+        .map(JsonNode::asString)
+        .collect(Collectors.joining(","));
+  }
+
+  static String totalsOf(long ids) {
+    return ids + "," + ids + "," + ids * (ids - 1) / 2;
+  }
+
+  /**
+   * Runs statements in DuckDB, where {@code @} is the test's folder, and gives the last one's cell.
+   */
+  static String duck(String... statements) throws SQLException {
+    try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+        var statement = duck.createStatement()) {
+      String cell = "";
+      for (String sql : statements) {
+        if (statement.execute(sql.replace("@", dir + "/")) && statement.getResultSet().next()) {
+          cell = statement.getResultSet().getString(1);
+        }
+      }
+      return cell;
+    }
+  }
+
+  /** A CSV file with the ids below a count, in one hour. */
+  static Path ids(String name, int count) throws IOException {
+    return Files.write(
+        dir.resolve(name),
+        Stream.concat(
+                Stream.of("ts,id,price"),
+                IntStream.range(0, count).mapToObj(id -> (HOUR + id) + "," + id + ",1"))
+            .toList());
+  }
+}

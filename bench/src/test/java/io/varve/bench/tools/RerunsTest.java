@@ -1,0 +1,158 @@
+package io.varve.bench.tools;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.base.Mappers;
+import io.varve.bench.rig.Processes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+/** Loads and backfills that are interrupted, repeated or raced lose no row and double none. */
+final class RerunsTest extends OnToolsCluster {
+  private static final int MANY = 1_500_000;
+
+  private static void killWhen(BooleanSupplier begun, String... arguments) throws Exception {
+    Process command = start(arguments);
+    Processes.await(
+        "the command to be under way", Duration.ofMinutes(5), Duration.ofMillis(10), begun);
+    assertThat(command.isAlive()).as("it is still running").isTrue();
+    command.destroyForcibly().waitFor();
+  }
+
+  private static void edit(Path file, String from, String to) throws IOException {
+    Files.writeString(file, Files.readString(file).replace(from, to));
+  }
+
+  @Test
+  void aKilledLoadIsFinishedByTheNextAndAChangeIsNoticed() throws Exception {
+    createTable("killed", "millis");
+    Path file = ids("killed.csv", MANY);
+    killWhen(
+        () -> !row("SELECT COUNT(*) FROM killed").equals("0"),
+        "load",
+        "killed",
+        "killed.csv",
+        "--parallel=2");
+
+    edit(file, ",5,1\n", ",5,2\n");
+    assertThat(varve("load", "killed", "killed.csv").failed()).contains("have changed");
+    edit(file, ",5,2\n", ",5,1\n");
+    assertThat(varve("load", "killed", "killed.csv").succeeded()).contains("skipped");
+    Processes.deleteTree(dir.resolve("state"));
+    assertThat(varve("load", "killed", "killed.csv").succeeded()).startsWith("Loaded 0 rows");
+
+    assertThat(row(TOTALS + "killed")).isEqualTo(totalsOf(MANY));
+  }
+
+  @Test
+  void aBadRowIsNamedByItsLineAndTheLoadGoesOnOnceItIsFixed() throws Exception {
+    createTable("typo", "millis");
+    Path file = ids("typo.csv", 200_000);
+    edit(file, ",150000,1\n", ",150000,one\n");
+
+    assertThat(varve("load", "typo", "typo.csv").failed())
+        .contains("typo.csv", "line 150002", "'price'");
+    edit(file, ",one\n", ",1\n");
+    varve("load", "typo", "typo.csv").succeeded();
+
+    assertThat(row(TOTALS + "typo")).isEqualTo(totalsOf(200_000));
+  }
+
+  @Test
+  void aFileIsLoadedAgainIntoANewTableOrUnderANewName() throws Exception {
+    createTable("again", "millis");
+    ids("again.csv", 10);
+    varve("load", "again", "again.csv").succeeded();
+    client.send("DELETE", "/v1/tables/again", "").orThrow();
+    createTable("again", "millis");
+    ids("again.csv", 20);
+
+    varve("load", "again", "again.csv").succeeded();
+    varve("load", "again", "again.csv", "--as=twice").succeeded();
+    varve("load", "again", "again.csv", "--as=twice").succeeded();
+
+    assertThat(row("SELECT COUNT(*) FROM again")).isEqualTo("40");
+  }
+
+  @Test
+  void anHourIsFixedOutsideWhileItIsAppendedToAndMerged() throws Exception {
+    createTable("busy", "millis");
+    ids("busy.csv", MANY);
+    varve("load", "busy", "busy.csv").succeeded();
+    AtomicLong next = new AtomicLong(MANY);
+    AtomicBoolean stop = new AtomicBoolean();
+    CompletableFuture<Void> appends =
+        CompletableFuture.runAsync(() -> {
+          for (; !stop.get(); next.incrementAndGet()) {
+            client.append(
+                "busy",
+                "{\"ts\": %d, \"id\": %d, \"price\": 1}"
+                    .formatted(HOUR + next.get() * 7919 % MANY, next.get()));
+          }
+        });
+    String exported;
+    try {
+      killWhen(
+          () -> Files.exists(dir.resolve("hour.parquet.lock")),
+          "export",
+          "busy",
+          "hour.parquet",
+          "--lock",
+          "--interval",
+          INTERVAL);
+      varve("export", "busy", "hour.parquet", "--lock", "--interval", INTERVAL).succeeded();
+      exported =
+          duck(
+              "COPY (SELECT * REPLACE (2 AS price) FROM '@hour.parquet') TO '@fixed.parquet'",
+              "COPY (SELECT * REPLACE (3 AS price) FROM '@hour.parquet') TO '@other.parquet'",
+              "SELECT COUNT(*) FROM '@fixed.parquet'");
+      killWhen(
+          () -> dir.resolve("hour.parquet.lock.sent").toFile().length() > 300,
+          "backfill",
+          "busy",
+          "fixed.parquet",
+          "--lock=hour.parquet.lock");
+      assertThat(varve("backfill", "busy", "other.parquet", "--lock=hour.parquet.lock").failed())
+          .contains("differ");
+      varve("backfill", "busy", "fixed.parquet", "--lock=hour.parquet.lock").succeeded();
+      assertThat(varve("backfill", "busy", "fixed.parquet", "--lock=hour.parquet.lock").succeeded())
+          .contains("already committed");
+    } finally {
+      stop.set(true);
+      appends.join();
+    }
+
+    assertThat(next.get()).isGreaterThan(Long.parseLong(exported));
+    assertThat(row(TOTALS + "busy")).isEqualTo(totalsOf(next.get()));
+    assertThat(row("SELECT COUNT(*) FROM busy WHERE price = 2")).isEqualTo(exported);
+  }
+
+  @Test
+  void aBackfillOverRowsNeedsALockOrConsent() throws Exception {
+    createTable("guarded", "millis");
+    ids("ten.csv", 10);
+    ids("three.csv", 3);
+    varve("backfill", "guarded", "ten.csv", "--interval", INTERVAL).succeeded();
+
+    assertThat(varve("backfill", "guarded", "three.csv", "--interval", INTERVAL).failed())
+        .contains("10 rows", "--lock", "--overwrite");
+    assertThat(varve("backfill", "guarded", "three.csv", "--interval=2027-01-06/P1D").failed())
+        .contains("line 2", "outside");
+    assertThat(row(TOTALS + "guarded")).isEqualTo(totalsOf(10));
+    varve("backfill", "guarded", "three.csv", "--interval", INTERVAL, "--overwrite").succeeded();
+    assertThat(row(TOTALS + "guarded")).isEqualTo(totalsOf(3));
+
+    varve("export", "guarded", "given-up.csv", "--lock", "--interval", INTERVAL).succeeded();
+    varve("unlock", Mappers.JSON.readTree(dir.resolve("given-up.csv.lock")).path("id").asString())
+        .succeeded();
+    assertThat(varve("backfill", "guarded", "ten.csv", "--lock=given-up.csv.lock").failed())
+        .contains("given up", "again");
+  }
+}
