@@ -149,7 +149,8 @@ public final class Wire {
       // CRC32C refuses direct memory that another thread could free.
       crc.update(ByteBufUtil.getBytes(bytes, start, length));
     }
-    return (int) crc.getValue();
+    // Zeros would otherwise pass for an empty body.
+    return (int) crc.getValue() ^ ~length;
   }
 
   /** Runs a reader, and reports whatever it trips over as a damaged message. */

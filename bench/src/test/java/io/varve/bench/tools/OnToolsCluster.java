@@ -1,5 +1,6 @@
 package io.varve.bench.tools;
 
+import io.varve.bench.rig.Processes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.bench.rig.LocalCluster;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** A small cluster, and {@code bin/varve} run against it as a user runs it. */
+/** A cluster with small heaps, and {@code bin/varve} run against it as a user runs it. */
 @Timeout(600)
 abstract class OnToolsCluster {
   static final long HOUR = 1_799_143_200_000L;
@@ -46,8 +47,9 @@ abstract class OnToolsCluster {
   }
 
   @BeforeAll
-  static void up() {
-    cluster = LocalCluster.up(dir.resolve("cluster"), new LocalCluster.Shape(1, 1, 2, 1, 1));
+  static void up() throws Exception {
+    varve("up", "--detach", "--dir=cluster", "--meta=1", "--writers=1", "--port=" + Processes.freePorts(24)).succeeded();
+    cluster = LocalCluster.at(dir.resolve("cluster"));
     client = cluster.client();
   }
 
@@ -74,7 +76,8 @@ abstract class OnToolsCluster {
     command.addAll(List.of(arguments));
     ProcessBuilder builder = new ProcessBuilder(command).directory(dir.toFile());
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    builder.environment().put("VARVE_URL", client.base().toString());
+    builder.environment().put("VARVE_URL", client == null ? "" : client.base().toString());
+    builder.environment().put("VARVE_JAVA_OPTS", "-Xmx448m -XX:ActiveProcessorCount=2");
     builder.environment().put("XDG_STATE_HOME", dir.resolve("state").toString());
     builder.environment().put("VARVE_JAVA_OPTS_CLIENT", "-Xmx400m");
     return builder

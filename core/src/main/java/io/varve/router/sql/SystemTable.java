@@ -62,8 +62,7 @@ final class SystemTable<T> {
       boolean text = columns.get(column).type() == ColumnType.STRING;
       switch (cells.get(column).of(item)) {
         case null -> rows.putNull(column);
-        case Object value when text ->
-            rows.putString(column, value.toString());
+        case Object value when text -> rows.putString(column, value.toString());
         case Double value -> rows.putDouble(column, value);
         case Number value -> rows.putLong(column, value.longValue());
         case Boolean value -> rows.putBoolean(column, value);
