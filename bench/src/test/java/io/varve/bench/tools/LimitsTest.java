@@ -70,8 +70,8 @@ final class LimitsTest extends OnToolsCluster {
   @Test
   void results() {
     assertTooLarge("1,?000,?000", "SELECT ok FROM t");
-    assertTooLarge("groups|memory", "SELECT COUNT(*) FROM t GROUP BY __time ORDER BY 1 LIMIT 1");
-    assertTooLarge("MiB|bytes", "SELECT REPEAT('x', 60000) FROM t LIMIT 5000");
+    assertTooLarge("2000000 groups", "SELECT COUNT(*) FROM t GROUP BY __time ORDER BY 1 LIMIT 1");
+    assertTooLarge("56 MiB", "SELECT REPEAT('x', 60000) FROM t LIMIT 5000");
     assertTooLarge("memory", "SELECT REPEAT(CAST(id AS VARCHAR), 5000) FROM t GROUP BY 1");
     assertTooLarge("65,?536", "SELECT REPEAT('xy', 40000)");
     assertTooLarge("steps", "SELECT REGEXP_LIKE(REPEAT('a', 60), '(.*a){20}b')");
@@ -88,12 +88,12 @@ final class LimitsTest extends OnToolsCluster {
     assertRefused(413, "4 MiB", () -> client.sql(" ".repeat(5 << 20), Map.of()));
     assertRefused(413, "10,?000", () -> append(("ts\n" + joined(10_001, "\n", i -> "" + (HOUR + i * 3_600_000L))).getBytes(UTF_8)));
     assertRefused(400, "line 2.*4 MiB", () -> append(("ts,name\n" + HOUR + "," + "x".repeat(5 << 20)).getBytes(UTF_8)));
-    assertRefused(413, "16 KiB", () -> client.send("POST", "/v1/sql?" + "x".repeat(17 << 10), "{}"));
+    assertRefused(413, "16384 bytes", () -> client.send("POST", "/v1/sql?" + "x".repeat(17 << 10), "{}"));
   }
 
   @Test
   void tables() {
-    assertRefused(413, "1,?000", () -> putTable("\"columns\": [" + joined(1_000, ",", i -> "{\"name\": \"c" + i + "\", \"type\": \"long\"}") + "]"));
-    assertRefused(413, "16", () -> putTable("\"columns\": [], \"projections\": [" + joined(17, ",", _ -> "{\"granularity\": \"hour\"}") + "]"));
+    assertRefused(400, "1,?000", () -> putTable("\"columns\": [" + joined(1_000, ",", i -> "{\"name\": \"c" + i + "\", \"type\": \"long\"}") + "]"));
+    assertRefused(400, "16", () -> putTable("\"columns\": [], \"projections\": [" + joined(17, ",", _ -> "{\"granularity\": \"hour\"}") + "]"));
   }
 }

@@ -114,9 +114,10 @@ abstract class OnToolsCluster {
         var statement = duck.createStatement()) {
       String cell = "";
       for (String sql : statements) {
-        if (statement.execute(sql.replace("@", dir + "/")) && statement.getResultSet().next()) {
-          cell = statement.getResultSet().getString(1);
-        }
+        if (statement.execute(sql.replace("@", dir + "/"))) {
+ var result = statement.getResultSet();
+ cell = result.next() ? result.getString(1) : cell;
+ }
       }
       return cell;
     }
