@@ -63,7 +63,8 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
       if (cause instanceof VarveException refusal) {
         throw refusal;
       }
-      throw BatchReader.badLine(getStartingLineNumber(),
+      throw BatchReader.badLine(
+          getStartingLineNumber(),
           String.valueOf(cause.getMessage()).startsWith("The maximum buffer size")
               ? BatchReader.ROW_TOO_LONG + ", or a quote is never closed"
               : "malformed CSV: " + cause.getMessage());

@@ -1,20 +1,22 @@
 package io.varve.bench.tools;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.bench.rig.VarveClient;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import java.io.ByteArrayOutputStream;
-import java.util.stream.Collectors;
-import java.util.zip.GZIPOutputStream;
-import java.io.IOException;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.io.OutputStream;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.varve.bench.rig.VarveClient;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Going past a limit gets a message that names it, and leaves every node running. */
 final class LimitsTest extends OnToolsCluster {
   private static final int ROWS = 2_100_000;
@@ -36,7 +38,8 @@ final class LimitsTest extends OnToolsCluster {
     long start = System.nanoTime();
     VarveClient.Reply reply = request.get();
     String shown = reply.body().substring(0, Math.min(300, reply.body().length()));
-    System.out.printf("%d in %d ms: %s%n", reply.status(), (System.nanoTime() - start) / 1_000_000, shown);
+    System.out.printf(
+        "%d in %d ms: %s%n", reply.status(), (System.nanoTime() - start) / 1_000_000, shown);
     assertThat(reply.status() + " " + shown).matches("(?s)" + status + " .*(" + cause + ").*");
   }
 
@@ -53,7 +56,10 @@ final class LimitsTest extends OnToolsCluster {
   }
 
   private static VarveClient.Reply putTable(String rest) {
-    return client.send("PUT", "/v1/tables/wide", "{\"time\": {\"field\": \"ts\", \"format\": \"iso\"}, " + rest + "}");
+    return client.send(
+        "PUT",
+        "/v1/tables/wide",
+        "{\"time\": {\"field\": \"ts\", \"format\": \"iso\"}, " + rest + "}");
   }
 
   @Test
@@ -64,7 +70,9 @@ final class LimitsTest extends OnToolsCluster {
     assertTooLarge("128", "SELECT " + joined(200, " - ", _ -> "id") + " FROM t");
     assertTooLarge("4,?096", "SELECT " + joined(4_097, ", ", _ -> "id") + " FROM t LIMIT 1");
     assertTooLarge("32", "WITH " + joined(33, ", ", i -> "w" + i + " AS (SELECT 1)") + " SELECT 1");
-    assertTooLarge("100,?000", "SELECT id FROM " + "(SELECT id + id AS id FROM ".repeat(20) + "t" + ")".repeat(20));
+    assertTooLarge(
+        "100,?000",
+        "SELECT id FROM " + "(SELECT id + id AS id FROM ".repeat(20) + "t" + ")".repeat(20));
   }
 
   @Test
@@ -86,14 +94,38 @@ final class LimitsTest extends OnToolsCluster {
     assertRefused(413, "64 MiB", () -> append(new byte[65 << 20]));
     assertRefused(413, "64 MiB", () -> append(bomb.toByteArray()));
     assertRefused(413, "4 MiB", () -> client.sql(" ".repeat(5 << 20), Map.of()));
-    assertRefused(413, "10,?000", () -> append(("ts\n" + joined(10_001, "\n", i -> "" + (HOUR + i * 3_600_000L))).getBytes(UTF_8)));
-    assertRefused(400, "line 2.*4 MiB", () -> append(("ts,name\n" + HOUR + "," + "x".repeat(5 << 20)).getBytes(UTF_8)));
-    assertRefused(413, "16384 bytes", () -> client.send("POST", "/v1/sql?" + "x".repeat(17 << 10), "{}"));
+    assertRefused(
+        413,
+        "10,?000",
+        () ->
+            append(
+                ("ts\n" + joined(10_001, "\n", i -> "" + (HOUR + i * 3_600_000L)))
+                    .getBytes(UTF_8)));
+    assertRefused(
+        400,
+        "line 2.*4 MiB",
+        () -> append(("ts,name\n" + HOUR + "," + "x".repeat(5 << 20)).getBytes(UTF_8)));
+    assertRefused(
+        413, "16384 bytes", () -> client.send("POST", "/v1/sql?" + "x".repeat(17 << 10), "{}"));
   }
 
   @Test
   void tables() {
-    assertRefused(400, "1,?000", () -> putTable("\"columns\": [" + joined(1_000, ",", i -> "{\"name\": \"c" + i + "\", \"type\": \"long\"}") + "]"));
-    assertRefused(400, "16", () -> putTable("\"columns\": [], \"projections\": [" + joined(17, ",", _ -> "{\"granularity\": \"hour\"}") + "]"));
+    assertRefused(
+        400,
+        "1,?000",
+        () ->
+            putTable(
+                "\"columns\": ["
+                    + joined(1_000, ",", i -> "{\"name\": \"c" + i + "\", \"type\": \"long\"}")
+                    + "]"));
+    assertRefused(
+        400,
+        "16",
+        () ->
+            putTable(
+                "\"columns\": [], \"projections\": ["
+                    + joined(17, ",", _ -> "{\"granularity\": \"hour\"}")
+                    + "]"));
   }
 }

@@ -1,9 +1,9 @@
 package io.varve.bench.tools;
 
-import io.varve.bench.rig.Processes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.bench.rig.LocalCluster;
+import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,7 +48,14 @@ abstract class OnToolsCluster {
 
   @BeforeAll
   static void up() throws Exception {
-    varve("up", "--detach", "--dir=cluster", "--meta=1", "--writers=1", "--port=" + Processes.freePorts(24)).succeeded();
+    varve(
+            "up",
+            "--detach",
+            "--dir=cluster",
+            "--meta=1",
+            "--writers=1",
+            "--port=" + Processes.freePorts(24))
+        .succeeded();
     cluster = LocalCluster.at(dir.resolve("cluster"));
     client = cluster.client();
   }
@@ -115,9 +122,9 @@ abstract class OnToolsCluster {
       String cell = "";
       for (String sql : statements) {
         if (statement.execute(sql.replace("@", dir + "/"))) {
- var result = statement.getResultSet();
- cell = result.next() ? result.getString(1) : cell;
- }
+          var result = statement.getResultSet();
+          cell = result.next() ? result.getString(1) : cell;
+        }
       }
       return cell;
     }
