@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.query.exec.ScanStats;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,11 @@ final class ResultCache {
   private static final int MIN_ENTRIES = 32;
   private static final long MAX_RESULT_BYTES = 16 << 20;
   private static final int SIGHTINGS = 1 << 16;
+
+  /** Past this many scans in flight, a store is overloaded. */
+  private static final int CROWD = 64;
+
+  private static final int RECORDERS_IN_A_CROWD_ONE_IN = 16;
 
   /** A result pays for itself if merging it is quicker than reading what it stands for. */
   private static final int WORTHWHILE_BYTES_PER_ROW = 8;
@@ -79,6 +85,7 @@ final class ResultCache {
   /** Hashes of what was missed lately. A lost or a false one costs a little time, so no lock. */
   private final int[] sightings = new int[SIGHTINGS];
 
+  private final AtomicInteger crowded = new AtomicInteger();
   private final LongAdder hits = new LongAdder();
   private final LongAdder misses = new LongAdder();
   private final LongAdder segmentsSpared = new LongAdder();
@@ -103,6 +110,14 @@ final class ResultCache {
 
   boolean enabled() {
     return capacityBytes > 0;
+  }
+
+  /**
+   * Whether a request may add results. That takes it up to four times a scan's memory, so in a
+   * backlog only a few do, which is enough to warm the cache.
+   */
+  boolean mayRecord(int scansInFlight) {
+    return scansInFlight <= CROWD || crowded.incrementAndGet() % RECORDERS_IN_A_CROWD_ONE_IN == 0;
   }
 
   /** The most memory that a result may take, also while it is being made. */

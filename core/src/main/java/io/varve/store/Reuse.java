@@ -31,7 +31,7 @@ final class Reuse {
 
   private final ResultCache cache;
   private final ResultCache.Question question;
-  private final Supplier<Scan> scans;
+  private final @Nullable Supplier<Scan> scans;
   private final WindowFiles files;
   private final Pieces pieces;
   private final Interval window;
@@ -40,7 +40,7 @@ final class Reuse {
   Reuse(
       ResultCache cache,
       ResultCache.Question question,
-      Supplier<Scan> scans,
+      @Nullable Supplier<Scan> scans,
       WindowFiles files,
       Pieces pieces) {
     this.cache = cache;
@@ -128,13 +128,16 @@ final class Reuse {
     ResultCache.Entry entry = cache.find(address, contents);
     if (entry != null && entry.partial() != null) {
       pieces.add(new Pieces.Known(entry.partial()), into);
-      return;
+    } else if (entry == null && scans != null && likelyToRecur(address, contents)) {
+      read.accept(new Recording(cache, address, contents, scans, into));
+    } else {
+      read.accept(into);
     }
-    // A busy table's window changes every second, which most questions do not come back within.
-    boolean record =
-        entry == null
-            && (address.source() != Address.WHOLE_WINDOW || cache.missedBefore(address, contents));
-    read.accept(record ? new Recording(cache, address, contents, scans, into) : into);
+  }
+
+  /** A busy table's files change every second, and most questions are not asked that often. */
+  private boolean likelyToRecur(Address address, long[] contents) {
+    return address.source() != Address.WHOLE_WINDOW || cache.missedBefore(address, contents);
   }
 
   private void addFringes(HeldFile file) {

@@ -31,10 +31,10 @@ final class ScanWork {
    * How a request uses the result cache.
    *
    * @param question null if it must not
-   * @param scans opens more scans like the request's own
+   * @param scans opens more scans like the request's own; null if it may only use what is cached
    */
   record Caching(
-      ResultCache cache, ResultCache.@Nullable Question question, Supplier<Scan> scans) {}
+      ResultCache cache, ResultCache.@Nullable Question question, @Nullable Supplier<Scan> scans) {}
 
   private final Pieces pieces;
   private final long coverage;
