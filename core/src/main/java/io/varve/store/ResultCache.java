@@ -31,19 +31,21 @@ final class ResultCache {
   private static final int RECORDERS_IN_A_CROWD_ONE_IN = 16;
 
   /** A result pays for itself if merging it is quicker than reading what it stands for. */
-  private static final int WORTHWHILE_BYTES_PER_ROW = 8;
+  private static final int WORTHWHILE_BYTES_PER_ROW = 4;
 
-  private static final int WORTHWHILE_BYTES_PER_SEGMENT = 256;
+  private static final int WORTHWHILE_BYTES_PER_SEGMENT = 128;
 
   /**
    * Where a result is kept.
    *
    * @param question everything but files and times that decides the result
-   * @param source the id of a file or of a set, or {@link #WHOLE_WINDOW}
-   * @param from with {@code to}: times, or for a set, ranks
+   * @param source the id of a file, or one of the constants here
+   * @param from with {@code to}, the times that the result is of
    */
   record Address(Question question, long source, long from, long to) {
     static final long WHOLE_WINDOW = -1;
+    static final long BULK_RUN = -2;
+    static final long EXTRA_RUN = -3;
   }
 
   /** Bytes that compare by content. */

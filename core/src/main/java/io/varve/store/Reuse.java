@@ -88,9 +88,10 @@ final class Reuse {
 
   private void addCores(@Nullable Recording into) {
     for (WindowFiles.Run run : files.runs) {
+      long source = run.bulk() ? Address.BULK_RUN : Address.EXTRA_RUN;
       addCached(
-          new Address(question, run.set().id, run.from(), run.to()),
-          NAMED_BY_ADDRESS,
+          new Address(question, source, run.buckets().start(), run.buckets().end()),
+          new long[] {run.set().id},
           into,
           recording -> files.filesOf(run).forEach(file -> addFile(file, Span.ALL, recording)));
     }

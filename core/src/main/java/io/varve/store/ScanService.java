@@ -180,7 +180,9 @@ final class ScanService {
     int key = image.schema().keyColumn();
     Supplier<Scan> scans = opener(request, askedAt, select, key);
     Scan scan = scans.get();
-    var caching = new ScanWork.Caching(results, question(request, stage, key), results.mayRecord(inFlight()) ? scans : null);
+    var caching =
+        new ScanWork.Caching(
+            results, question(request, stage, key), results.mayRecord(inFlight()) ? scans : null);
     ScanWork work = new ScanWork(image, request, select, scan, caching);
     CompletableFuture<Scan> scanned =
         work.needsFetch()

@@ -52,7 +52,7 @@ final class ScanWork {
             request.slots());
     coverage = files.coverage();
     if (caching.question == null) {
-      addInOrder(files.all(), select.prefersNewestFirst());
+      addUncached(files.all(), select);
     } else {
       new Reuse(caching.cache, caching.question, caching.scans, files, pieces).addAll();
     }
@@ -60,9 +60,12 @@ final class ScanWork {
     addTail(image, request);
   }
 
-  private void addInOrder(List<HeldFile> files, boolean newestFirst) {
-    files.sort(Comparator.comparingLong(HeldFile::minTime));
-    for (HeldFile file : newestFirst ? files.reversed() : files) {
+  private void addUncached(List<HeldFile> files, CompiledSelect select) {
+    if (!select.select().grouped()) {
+      // A LIMIT on rows in order of time skips the most this way.
+      files.sort(Comparator.comparingLong(HeldFile::minTime));
+    }
+    for (HeldFile file : select.prefersNewestFirst() ? files.reversed() : files) {
       pieces.read(file, Span.ALL, null);
     }
   }

@@ -15,7 +15,7 @@ final class WindowFiles {
   private static final int MIN_RUN_FILES = 4;
 
   /** The files between two ranks of a lasting set, whose buckets lie wholly inside the window. */
-  record Run(FileSet set, int from, int to) {}
+  record Run(FileSet set, int from, int to, boolean bulk, Interval buckets) {}
 
   final Interval window;
   final Granularity bucket;
@@ -70,13 +70,14 @@ final class WindowFiles {
 
   private void add(Shelf shelf) {
     coverage += shelf.coverage(touched);
-    addLasting(shelf, shelf.bulk());
-    addLasting(shelf, shelf.extra());
+    addLasting(shelf, true);
+    addLasting(shelf, false);
     FileSet loose = shelf.loose();
     addSingles(loose, rank(shelf, loose, touched.start()), rank(shelf, loose, touched.end()));
   }
 
-  private void addLasting(Shelf shelf, FileSet set) {
+  private void addLasting(Shelf shelf, boolean bulk) {
+    FileSet set = bulk ? shelf.bulk() : shelf.extra();
     int first = rank(shelf, set, touched.start());
     int from = rank(shelf, set, enclosed.start());
     int to = rank(shelf, set, enclosed.end());
@@ -85,7 +86,11 @@ final class WindowFiles {
       addSingles(set, first, end);
     } else {
       addSingles(set, first, from);
-      runs.add(new Run(set, from, to));
+      Interval span = shelf.span();
+      Interval buckets =
+          new Interval(
+              Math.max(span.start(), enclosed.start()), Math.min(span.end(), enclosed.end()));
+      runs.add(new Run(set, from, to, bulk, buckets));
       addSingles(set, to, end);
     }
   }

@@ -50,15 +50,15 @@ final class Count implements Accumulator {
 
   @Override
   public void write(int groups, ByteBuf out) {
-    for (int group = 0; group < groups; group++) {
-      out.writeLongLE(counts[group]);
-    }
+    PackedLongs.write(counts, groups, out);
   }
 
   @Override
   public void merge(ByteBuf in, Renumbering renumbering) {
-    for (int group : renumbering.groups()) {
-      counts[group] += in.readLongLE();
+    int[] groups = renumbering.groups();
+    long[] theirs = PackedLongs.read(in, groups.length);
+    for (int i = 0; i < groups.length; i++) {
+      counts[groups[i]] += theirs[i];
     }
   }
 

@@ -111,9 +111,14 @@ final class GroupKeys {
 
   void write(ByteBuf out) {
     out.writeIntLE(table.size());
-    for (int group = 0; group < table.size(); group++) {
-      for (int position = 0; position < words.length; position++) {
-        out.writeLongLE(table.word(group, position));
+    for (int from = 0; from < table.size(); from += Cells.CAPACITY) {
+      int count = Math.min(table.size() - from, Cells.CAPACITY);
+      for (int position = 0; position < buffers.length; position++) {
+        long[] column = buffers[position];
+        for (int i = 0; i < count; i++) {
+          column[i] = table.word(from + i, position);
+        }
+        PackedLongs.write(column, count, out);
       }
     }
   }
@@ -123,21 +128,23 @@ final class GroupKeys {
     int[] groups = new int[in.readIntLE()];
     for (int from = 0; from < groups.length; from += Cells.CAPACITY) {
       int count = Math.min(groups.length - from, Cells.CAPACITY);
-      for (int row = 0; row < count; row++) {
-        readTuple(in, stringIds, row);
-      }
+      readTuples(in, stringIds, count);
       assignment.assign(table, buffers, 0, count);
       System.arraycopy(assignment.groupOfRow(), 0, groups, from, count);
     }
     return keys.isEmpty() ? new int[] {0} : groups;
   }
 
-  private void readTuple(ByteBuf in, int[] stringIds, int row) {
-    long flags = in.readLongLE();
-    buffers[0][row] = flags;
+  private void readTuples(ByteBuf in, int[] stringIds, int count) {
+    long[] flags = buffers[0];
+    PackedLongs.read(in, flags, count);
     for (int key = 0; key < keys.size(); key++) {
-      long value = in.readLongLE();
-      buffers[key + 1][row] = isString(key) && !isNull(flags, key) ? stringIds[(int) value] : value;
+      long[] column = buffers[key + 1];
+      PackedLongs.read(in, column, count);
+      int strings = isString(key) ? count : 0;
+      for (int row = 0; row < strings; row++) {
+        column[row] = isNull(flags[row], key) ? 0 : stringIds[(int) column[row]];
+      }
     }
   }
 }

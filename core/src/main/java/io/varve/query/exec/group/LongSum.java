@@ -11,10 +11,6 @@ import java.util.Arrays;
  * come back, and the outcome doesn't depend on the order of rows or on how they were divided.
  */
 final class LongSum implements Sum {
-  private static final int UNSEEN = 0;
-  private static final int FITS = 1;
-  private static final int WRAPPED = 2;
-
   private long[] sums = {};
   private boolean[] seen = {};
 
@@ -91,25 +87,40 @@ final class LongSum implements Sum {
 
   @Override
   public void write(int groups, ByteBuf out) {
+    PackedLongs.write(sums, groups, out);
     for (int group = 0; group < groups; group++) {
-      int state = !seen[group] ? UNSEEN : wrapsOf(group) == 0 ? FITS : WRAPPED;
-      out.writeByte(state).writeLongLE(sums[group]);
-      if (state == WRAPPED) {
-        out.writeLongLE(wraps[group]);
+      if (!seen[group] || wrapsOf(group) != 0) {
+        writeOddities(groups, out.writeBoolean(true));
+        return;
       }
     }
+    out.writeBoolean(false);
+  }
+
+  /** Most results have no sum that is null or has wrapped, and leave these columns out. */
+  private void writeOddities(int groups, ByteBuf out) {
+    long[] present = new long[groups];
+    Arrays.setAll(present, group -> seen[group] ? 1 : 0);
+    PackedLongs.write(present, groups, out);
+    PackedLongs.write(Arrays.copyOf(wraps, groups), groups, out);
   }
 
   @Override
   public void merge(ByteBuf in, Renumbering renumbering) {
-    for (int group : renumbering.groups()) {
-      int state = in.readByte();
-      long sum = in.readLongLE();
-      if (state != UNSEEN) {
-        addTo(group, sum);
+    int[] groups = renumbering.groups();
+    long[] theirs = PackedLongs.read(in, groups.length);
+    if (!in.readBoolean()) {
+      addEach(groups, theirs, groups.length);
+      return;
+    }
+    long[] present = PackedLongs.read(in, groups.length);
+    long[] theirWraps = PackedLongs.read(in, groups.length);
+    for (int i = 0; i < groups.length; i++) {
+      if (present[i] != 0) {
+        addTo(groups[i], theirs[i]);
       }
-      if (state == WRAPPED) {
-        wrap(group, in.readLongLE());
+      if (theirWraps[i] != 0) {
+        wrap(groups[i], theirWraps[i]);
       }
     }
   }
