@@ -39,7 +39,7 @@ final class PackedLongs {
     int width = in.readByte();
     byte[] packed = padded(count, width);
     in.readBytes(packed, 0, count * width);
-    long mask = width == Long.BYTES ? -1 : (1L << width * Byte.SIZE) - 1;
+    long mask = width == Long.BYTES ? -1 : (1L << (width * Byte.SIZE)) - 1;
     for (int i = 0; i < count; i++) {
       values[i] = least + ((long) LONGS.get(packed, i * width) & mask);
     }
