@@ -74,6 +74,7 @@ final class DemoCommand implements Callable<Integer> {
       rig.keepLogs(true);
       String broker = rig.startKafka();
       rig.startCluster(LocalCluster.Shape.DEFAULT);
+      out().println("Watch it in a browser: " + rig.addresses("router").getFirst());
       var target = new VarveTarget(events, rig.addresses("router"), rig.addresses("writer"));
       target.loadHistory();
       var plan = new Load.Plan(target, broker, PARTITIONS, REPLACE_EVERY, true, seed, () -> 0);

@@ -69,14 +69,24 @@ public final class VarveClient {
 
   private final URI base;
   private final Duration timeout;
+  private final Optional<String> authorization;
 
   public VarveClient(URI base) {
     this(base, DEFAULT_TIMEOUT);
   }
 
   public VarveClient(URI base, Duration timeout) {
+    this(base, timeout, AUTHORIZATION);
+  }
+
+  private VarveClient(URI base, Duration timeout, Optional<String> authorization) {
     this.base = base;
     this.timeout = timeout;
+    this.authorization = authorization;
+  }
+
+  public VarveClient withToken(String token) {
+    return new VarveClient(base, timeout, Optional.of("Bearer " + token));
   }
 
   public URI base() {
@@ -191,7 +201,7 @@ public final class VarveClient {
             .timeout(timeout)
             .header("Content-Type", contentType)
             .method(verb, HttpRequest.BodyPublishers.ofByteArray(body));
-    AUTHORIZATION.ifPresent(token -> builder.header("Authorization", token));
+    authorization.ifPresent(value -> builder.header("Authorization", value));
     HttpRequest request = builder.build();
     try {
       HttpResponse<String> response = HTTP.send(request, HttpResponse.BodyHandlers.ofString());
