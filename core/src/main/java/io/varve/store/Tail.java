@@ -32,7 +32,12 @@ final class Tail {
   private static final int SMALL_ROWS = 2_048;
 
   /** Blocks that may be merged with each other. */
-  private record Tier(long bucket, int level) {}
+  private record Tier(long bucket, boolean leaving, int level) {
+    /** Blocks that are about to leave are merged only if they pile up. */
+    int fanIn() {
+      return leaving ? 2 * FAN_IN : FAN_IN;
+    }
+  }
 
   private final long maxBytes;
   private final Long2ObjectMap<FreshOrigin> mirrored = new Long2ObjectLinkedOpenHashMap<>();
@@ -155,14 +160,12 @@ final class Tail {
       } else if (kept > MAX_MERGED_ROWS) {
         tidied.add(block);
       } else {
-        tiers
-            .computeIfAbsent(new Tier(block.bucket(), level(kept)), _ -> new ArrayList<>())
-            .add(block);
+        Tier tier = new Tier(block.bucket(), block.leaving(), level(kept));
+        tiers.computeIfAbsent(tier, _ -> new ArrayList<>()).add(block);
       }
     }
-    for (List<TailBlock> tier : tiers.values()) {
-      tidied.addAll(tier.size() < FAN_IN ? tier : TailBlock.merge(tier, schema));
-    }
+    tiers.forEach((tier, alike) ->
+        tidied.addAll(alike.size() < tier.fanIn() ? alike : TailBlock.merge(alike, schema)));
     blocks = tidied;
   }
 

@@ -117,6 +117,20 @@ record TailBlock(
     return kept;
   }
 
+  /**
+   * Whether it is a busy bucket's, and has rows that were live and are now committed. The next
+   * merge job will take those, and newer rows in the same block would have to be copied out.
+   */
+  boolean leaving() {
+    for (int i = 0; bucket != MIXED && i < tags.size(); i++) {
+      FreshOrigin origin = tags.get(i).origin;
+      if (origin.task != 0 && origin.visibility == FreshOrigin.Visibility.COMMITTED) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void addTo(Scan scan, boolean[] visibleTags) {
     if (rolled == null) {
       scan.add(rows, tagOfRow, visibleTags);
