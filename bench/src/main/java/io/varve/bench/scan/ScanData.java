@@ -47,20 +47,23 @@ final class ScanData {
 
   /** The ways in which tables differ most, for the engine. */
   enum Shape {
-    STANDARD(720, 3_000_000, 10_000, ColumnType.LONG, true),
-    NO_PROJECTIONS(48, 500_000, 10_000, ColumnType.LONG, false),
-    STRING_KEYS(48, 500_000, 500_000, ColumnType.STRING, true);
+    STANDARD(720, 3_000_000, 10_000, 1, ColumnType.LONG, true),
+    NO_PROJECTIONS(48, 500_000, 10_000, 1, ColumnType.LONG, false),
+    STRING_KEYS(48, 500_000, 500_000, 1, ColumnType.STRING, true),
+    EVEN_KEYS(48, 500_000, 500_000, 0, ColumnType.LONG, false);
 
     final int hours;
     final int hotRows;
     final int keys;
+    final double skew;
     final ColumnType keyType;
     final boolean projections;
 
-    Shape(int hours, int hotRows, int keys, ColumnType keyType, boolean projections) {
+    Shape(int hours, int hotRows, int keys, double skew, ColumnType keyType, boolean projections) {
       this.hours = hours;
       this.hotRows = hotRows;
       this.keys = keys;
+      this.skew = skew;
       this.keyType = keyType;
       this.projections = projections;
     }
@@ -108,7 +111,7 @@ final class ScanData {
   ScanData(Shape shape, Path dir) throws IOException {
     this.shape = shape;
     schema = schemaOf(shape);
-    advertisers = new Zipf(shape.keys, 1);
+    advertisers = new Zipf(shape.keys, shape.skew);
     Files.createDirectories(dir);
     segments =
         IntStream.range(-Math.min(shape.hours, MAX_HOURS), HOT_SEGMENTS)

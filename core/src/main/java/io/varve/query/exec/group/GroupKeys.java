@@ -2,6 +2,7 @@ package io.varve.query.exec.group;
 
 import io.netty.buffer.ByteBuf;
 import io.varve.query.exec.kernel.Cells;
+import io.varve.query.exec.kernel.CodeMemo;
 import io.varve.query.exec.kernel.KeptStrings;
 import io.varve.query.exec.kernel.Kernel;
 import io.varve.query.exec.kernel.KeyStrings;
@@ -102,9 +103,15 @@ final class GroupKeys {
     if (!isString(key)) {
       return;
     }
+    CodeMemo memo = workspace.scratch().codeMemo();
+    long base = memo.claim(key, kept.pool().size());
     for (int i = 0; i < count; i++) {
       if (!cells.isNull(i)) {
-        cells.values[i] = workspace.strings().idOf(kept.pool().text(cells.values[i]));
+        long tag = base + cells.values[i];
+        if (memo.get(tag) == CodeMemo.ABSENT) {
+          memo.put(tag, workspace.strings().idOf(kept.pool().text(cells.values[i])));
+        }
+        cells.values[i] = memo.get(tag);
       }
     }
   }

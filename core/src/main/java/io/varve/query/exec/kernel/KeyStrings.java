@@ -32,6 +32,10 @@ public final class KeyStrings implements StringIds {
     return strings.get((int) id);
   }
 
+  public int size() {
+    return strings.size();
+  }
+
   public long bytes() {
     return strings.heapBytes() + (long) table.length * Long.BYTES;
   }
