@@ -29,6 +29,7 @@ public record Backfill(Api api, String table, List<Path> files, int parallel, Ou
         log.restart(lock.toString());
       }
       if (lock.isHeld(api)) {
+        requireRows(lock, batches);
         replace(lock, batches, log);
       } else {
         explainEnd(lock, batches, log);
@@ -65,12 +66,22 @@ public record Backfill(Api api, String table, List<Path> files, int parallel, Ou
   private FileBatches checked(Interval interval) {
     FileBatches batches = new FileBatches(api.schema(table), TimeWindow.replacing(interval));
     var _ = batches.check(FileBatches.realPaths(files), parallel, output);
-    batches.warnOfEmptyColumns(output);
+    batches.warnOfGaps(output);
     return batches;
   }
 
   private long hiddenBy(Lock lock) {
     return new TableQueries(api, table, lock.context()).count(Filter.of(lock.interval()));
+  }
+
+  /** An empty file is more often a fix that failed than a wish to delete everything. */
+  private void requireRows(Lock lock, FileBatches batches) {
+    if (!batches.sawRows() && hiddenBy(lock) > 0) {
+      throw VarveException.badInput(
+          "The files hold no rows. To empty the interval, run 'varve unlock "
+              + lock.id()
+              + "' and then backfill with --interval and --overwrite");
+    }
   }
 
   private void requireConsent(Lock lock, boolean overwrite) {

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
@@ -28,6 +29,7 @@ final class FileBatches {
   private final TableSchema schema;
   private final TimeWindow window;
   private final Set<Integer> filledColumns = ConcurrentHashMap.newKeySet();
+  private final Set<Path> emptyFiles = new ConcurrentSkipListSet<>();
 
   FileBatches(TableSchema schema, TimeWindow window) {
     this.schema = schema;
@@ -60,11 +62,13 @@ final class FileBatches {
   void read(Path file, Consumer<Batch> batches) {
     long size = size(List.of(file));
     double[] lastShare = {0};
+    emptyFiles.add(file);
     RowFile.read(
         file,
         schema,
         window,
         (piece, share) -> {
+          emptyFiles.remove(file);
           noteFilledColumns(piece);
           List<RowBatch> parts = withFewBuckets(piece);
           double bytes = (share - lastShare[0]) * size / parts.size();
@@ -115,15 +119,20 @@ final class FileBatches {
     }
   }
 
+  boolean sawRows() {
+    return !filledColumns.isEmpty();
+  }
+
   /** Unknown fields are ignored, so a misspelled name shows only as a column with no values. */
-  void warnOfEmptyColumns(Output output) {
+  void warnOfGaps(Output output) {
+    emptyFiles.forEach(file -> output.note("Warning: " + file + " holds no rows."));
     List<String> names = schema.fieldNames();
     List<String> empty =
         IntStream.range(0, names.size())
             .filter(column -> !filledColumns.contains(column))
             .mapToObj(names::get)
             .toList();
-    if (!empty.isEmpty() && !filledColumns.isEmpty()) {
+    if (!empty.isEmpty() && sawRows()) {
       output.note(
           "Warning: no row has a value for "
               + String.join(", ", empty)

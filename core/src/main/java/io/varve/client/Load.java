@@ -27,7 +27,7 @@ public final class Load {
 
   public void check(List<Path> files) {
     long rows = batches.check(FileBatches.realPaths(files), parallel, output);
-    batches.warnOfEmptyColumns(output);
+    batches.warnOfGaps(output);
     output.result(
         "The files hold " + Output.rows(rows) + " that fit " + table + ". Nothing was loaded.");
   }
@@ -54,7 +54,7 @@ public final class Load {
       }
       throw failure;
     }
-    batches.warnOfEmptyColumns(output);
+    batches.warnOfGaps(output);
     output.result(
         "Loaded "
             + Output.rows(added.sum())

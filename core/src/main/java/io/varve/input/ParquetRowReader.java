@@ -23,11 +23,20 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import java.util.stream.IntStream;
 
 /** Reads Parquet's top-level columns, named as in a CSV header. A time with no zone is in UTC. */
 final class ParquetRowReader {
   private record Source(int field, int column, boolean unsigned) {}
+
+  /** Held so that its level lasts: the library announces itself on standard error. */
+  private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
+
+  static {
+    LIBRARY_LOG.setLevel(Level.WARNING);
+  }
 
   private final RowAssembler row;
   private long total;

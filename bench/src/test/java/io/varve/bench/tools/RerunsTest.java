@@ -150,6 +150,9 @@ final class RerunsTest extends OnToolsCluster {
     assertThat(row(TOTALS + "guarded")).isEqualTo(totalsOf(3));
 
     varve("export", "guarded", "given-up.csv", "--lock", "--interval", INTERVAL).succeeded();
+    Files.createFile(dir.resolve("empty.csv"));
+    assertThat(varve("backfill", "guarded", "empty.csv", "--lock=given-up.csv.lock").failed())
+        .contains("no rows");
     varve("unlock", Mappers.JSON.readTree(dir.resolve("given-up.csv.lock")).path("id").asString())
         .succeeded();
     assertThat(varve("backfill", "guarded", "ten.csv", "--lock=given-up.csv.lock").failed())
