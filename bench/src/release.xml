@@ -23,7 +23,7 @@
         <include>LICENSE</include>
         <include>docs/**</include>
         <include>journal/**</include>
-        <include>deploy/**</include>
+        <include>monitoring/**</include>
       </includes>
     </fileSet>
   </fileSets>
