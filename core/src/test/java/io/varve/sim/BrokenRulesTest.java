@@ -27,7 +27,7 @@ final class BrokenRulesTest {
     RULE_3_A_STORE_READS_SLOTS_THAT_ANOTHER_WAS_ASKED_FOR(
         Promise.NO_ROW_COUNTS_TWICE,
         "store/ScanService",
-        "scan.restrictTo(keyColumn, request.slots());",
+        "scan.restrictTo(restrictedColumn(request, keyColumn), request.slots());",
         ""),
     RULE_3_STORES_ARE_READ_AT_DIFFERENT_CUTS(
         Promise.ANSWERS_ARE_PREFIXES, "router/scatter/Attempt", "gather(cut,", "gather(null,"),

@@ -90,6 +90,21 @@ final class ResultCacheTest {
   }
 
   @Test
+  void windowsThatEndInOneMinuteDifferIfOnlyOneCutsAFile() {
+    StoreRig store = history(ROOMY);
+    store.append(START, 5_000);
+    store.append(START + 9 * HOUR, 5_000);
+    // All the starts round up to one minute, and all the ends down to one.
+    String uncut = since(START + 1) + before(START + 10 * HOUR - 1);
+    String lateStart = since(START + 30_000) + before(START + 10 * HOUR - 1);
+    String earlyEnd = since(START + 1) + before(START + 10 * HOUR - 30_000);
+
+    for (String sql : List.of(uncut, uncut, lateStart, uncut, uncut, earlyEnd)) {
+      assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(store.truth(sql, Slots.ALL));
+    }
+  }
+
+  @Test
   void lateRowsLeaveTheResultsOfOldFilesInUse() {
     StoreRig store = history(ROOMY);
     store.ask(since(START), Slots.ALL, true);
@@ -116,6 +131,10 @@ final class ResultCacheTest {
 
   private static String since(long time) {
     return "SELECT COUNT(*) FROM t WHERE __time >= MILLIS_TO_TIMESTAMP(" + time + ")";
+  }
+
+  private static String before(long time) {
+    return " AND __time < MILLIS_TO_TIMESTAMP(" + time + ")";
   }
 
   private StoreRig history(long cacheBytes) {

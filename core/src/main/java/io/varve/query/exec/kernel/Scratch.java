@@ -3,6 +3,8 @@ package io.varve.query.exec.kernel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.function.Supplier;
 
 /**
@@ -11,9 +13,13 @@ import java.util.function.Supplier;
  */
 public final class Scratch {
   private static final int MAX_IDLE_PER_THREAD = 4;
+  private static final int MAX_SPARE = 64;
   private static final int MAX_KEPT_VECTORS = 128;
   private static final ThreadLocal<ArrayDeque<Scratch>> IDLE =
       ThreadLocal.withInitial(ArrayDeque::new);
+
+  /** A long scan ends on another thread than it began on, and its arrays get back through here. */
+  private static final Queue<Scratch> SPARE = new ArrayBlockingQueue<>(MAX_SPARE);
 
   private final Shelf<Cells> vectors;
   private final Shelf<int[]> ints;
@@ -28,6 +34,9 @@ public final class Scratch {
 
   public static Scratch borrow() {
     Scratch idle = IDLE.get().poll();
+    if (idle == null) {
+      idle = SPARE.poll();
+    }
     return idle != null ? idle : new Scratch(Cells.CAPACITY);
   }
 
@@ -37,12 +46,17 @@ public final class Scratch {
 
   /** Ends the borrower's use of every array. If it is never called, the collector takes them. */
   public void release() {
+    if (vectors.taken > MAX_KEPT_VECTORS) {
+      return;
+    }
+    vectors.taken = 0;
+    ints.taken = 0;
+    masks.taken = 0;
     ArrayDeque<Scratch> idle = IDLE.get();
-    if (idle.size() < MAX_IDLE_PER_THREAD && vectors.taken <= MAX_KEPT_VECTORS) {
-      vectors.taken = 0;
-      ints.taken = 0;
-      masks.taken = 0;
+    if (idle.size() < MAX_IDLE_PER_THREAD) {
       idle.push(this);
+    } else {
+      SPARE.offer(this);
     }
   }
 
