@@ -18,7 +18,7 @@ record JvmFlags(Role role, long heapMebibytes, int cores, boolean crowded) {
   private static final long MIN_DIRECT_MEBIBYTES = 768;
 
   private static final long MIN_WORKING_MEBIBYTES = 256;
-  private static final int WORKING_FRACTION = 4;
+  private static final int WORKING_FRACTION = 3;
 
   /** One of a crowd. Its heap grows for a large append, and must not stay that size. */
   private static final List<String> SMALL_WRITER =

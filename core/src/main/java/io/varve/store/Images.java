@@ -28,6 +28,7 @@ final class Images {
   private List<Waiter> waiters = new ArrayList<>();
   private volatile Status status = Status.UNKNOWN;
   private volatile long tailBytes;
+  private volatile long expected = -1;
 
   Images(Loop loop) {
     this.loop = loop;
@@ -35,6 +36,15 @@ final class Images {
 
   Status status() {
     return status;
+  }
+
+  /** Notes that the feed has brought a commit, which will be published in its turn. */
+  void expect(long commit) {
+    expected = commit;
+  }
+
+  boolean expects(long commit) {
+    return commit <= expected;
   }
 
   long tailBytes() {

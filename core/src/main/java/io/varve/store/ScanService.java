@@ -37,7 +37,7 @@ final class ScanService {
   /** They come in bursts, as when this store wakes from a pause or a slot loses its copies. */
   private static final int MAX_AD_HOC_WAITING = 256;
 
-  /** How long a request may wait for the store to catch up with its router. */
+  /** How long a request may wait for the feed to bring its commit. */
   private static final Duration COMMIT_WAIT = Duration.ofMillis(400);
 
   private record Shape(ByteBuffer select, List<Column> input) {}
@@ -103,13 +103,22 @@ final class ScanService {
       // Most scans take less time than waking another thread would.
       return answer(request, held, around.loop().nanos());
     }
+    return awaitCommit(request);
+  }
+
+  /** A store that is only slow lets the request wait: an ad hoc image would slow it further. */
+  private CompletableFuture<ScanReply> awaitCommit(ScanRequest request) {
+    long commit = request.query().commit();
     return images
-        .await(status -> status.commit() >= request.query().commit(), COMMIT_WAIT)
-        .thenCompose(_ -> {
+        .await(status -> status.commit() >= commit, COMMIT_WAIT)
+        .thenCompose(status -> {
           TableImage image = heldFor(request);
-          return image == null
-              ? CompletableFuture.completedFuture(new ScanReply.NeedsView())
-              : answerSoon(request, image);
+          if (image != null) {
+            return answerSoon(request, image);
+          }
+          return status.commit() < commit && images.expects(commit)
+              ? awaitCommit(request)
+              : CompletableFuture.completedFuture(new ScanReply.NeedsView());
         });
   }
 

@@ -49,6 +49,7 @@ public final class Store {
 
   /** Takes the feed's next snapshot, on any thread. */
   public void accept(Timeline timeline) {
+    images.expect(timeline.commit());
     loop.execute(() -> publisher.accept(timeline));
   }
 
