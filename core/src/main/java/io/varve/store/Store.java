@@ -28,6 +28,7 @@ public final class Store {
   private final Images images;
   private final SlotClaim claim;
   private final Publisher publisher;
+  private final Inbox inbox;
   private final ScanService scans;
 
   public Store(String name, Surroundings around, RpcServer server) {
@@ -37,6 +38,7 @@ public final class Store {
     images = new Images(loop);
     claim = new SlotClaim(loop, around.rpc(), name);
     publisher = new Publisher(around, cache, claim, images);
+    inbox = new Inbox(loop, publisher::accept);
     scans = new ScanService(around, cache, images);
     server.serve(StoreApi.SCAN, scans::scan);
     server.serve(StoreApi.CANCEL, this::cancel);
@@ -50,7 +52,7 @@ public final class Store {
   /** Takes the feed's next snapshot, on any thread. */
   public void accept(Timeline timeline) {
     images.expect(timeline.commit());
-    loop.execute(() -> publisher.accept(timeline));
+    inbox.add(timeline);
   }
 
   public StoreApi.Status status() {
