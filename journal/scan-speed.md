@@ -50,6 +50,8 @@ Only prefetching was measured by itself. The other changes were measured togethe
 
 ## Aims that were missed
 
+[fresh-rollups.md](fresh-rollups.md) tells what was done about them next.
+
 | Aim | Measured | What might close it (not built) |
 | --- | --- | --- |
 | Under 1 microsecond a segment | 0.8 to 1.2 | One object for a day of history. |
