@@ -38,8 +38,8 @@ three runs each, and the last is two runs a minute later.
 The first column had 720 hours on disk, which these two queries do not read.
 
 The cost falls on the store's loop. With one store taking 200,000 events a second, keeping the tail
-took 0.27 of a core, and 0.10 of that was rollups. With the third rule, on a busier machine, it
-was 0.18 and 0.09. A store that has
+took 0.27 of a core, and 0.10 of that was rollups. With the third rule it was 0.18 and 0.09, but the
+machine was busier and only 152,000 events a second arrived, so it may have saved little. A store that has
 fallen behind still builds rollups for snapshots that it is about to replace: in a run at a load of
 280, in which most queries timed out, they were half of the loop's time.
 
