@@ -22,6 +22,7 @@ import java.util.function.Supplier;
 final class ScanScheduler {
   private static final Duration FIRST_SLICE = Duration.ofNanos(400_000);
   private static final Duration SLICE = Duration.ofMillis(2);
+  private static final int CROWD = 256;
   private static final int SLICES_UNTIL_LONG = 50;
 
   private final Clock clock;
@@ -53,6 +54,11 @@ final class ScanScheduler {
       merged = merged.thenCombine(new Lane(pieces, next, more.get()).start(), ScanScheduler::merge);
     }
     return merged;
+  }
+
+  /** Whether a new scan should queue before it starts, since a started one holds memory. */
+  boolean crowded() {
+    return runningLanes.get() > CROWD;
   }
 
   private static Scan merge(Scan into, Scan other) {

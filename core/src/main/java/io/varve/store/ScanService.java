@@ -138,7 +138,15 @@ final class ScanService {
       return CompletableFuture.completedFuture(
           new ScanReply.Cut(image.cut(), image.partialAt(askedAt)));
     }
-    return answer(request, image, askedAt, Stint.FIRST);
+    return scheduler.crowded()
+        ? answerLater(request, image, askedAt)
+        : answer(request, image, askedAt, Stint.FIRST);
+  }
+
+  private CompletableFuture<ScanReply> answerLater(
+      ScanRequest request, TableImage image, long askedAt) {
+    return CompletableFuture.completedFuture(image)
+        .thenComposeAsync(_ -> answer(request, image, askedAt, Stint.LATER), around.longScans());
   }
 
   private CompletableFuture<ScanReply> answer(
@@ -171,9 +179,7 @@ final class ScanService {
             return CompletableFuture.failedFuture(failure);
           }
           return overrun.length.equals(Stint.FIRST)
-              ? CompletableFuture.completedFuture(image)
-                  .thenComposeAsync(
-                      _ -> answer(request, image, askedAt, Stint.LATER), around.longScans())
+              ? answerLater(request, image, askedAt)
               : attemptSlowly(request, image, askedAt);
         });
   }
