@@ -55,6 +55,8 @@ final class Timekeeper {
     if (reign != null && !reign.equals(checkedIn)) {
       LOG.info("Leading in term {} from commit {}", reign.term(), feed.commit());
       leases.renewAll();
+    } else if (reign == null && checkedIn != null) {
+      LOG.info("No longer leading, after term {}", checkedIn.term());
     }
     checkedIn = reign;
     // A leader that is cut off hears no heartbeats either. Skipping checks renews the leases.
