@@ -143,14 +143,15 @@ public final class Wire {
 
   private static int checksum(ByteBuf bytes, int start, int length) {
     CRC32C crc = new CRC32C();
+    // The sum of nothing is 0, so zeros would otherwise pass for an empty body.
+    crc.update(length);
     if (bytes.hasArray()) {
       crc.update(bytes.array(), bytes.arrayOffset() + start, length);
     } else {
       // CRC32C refuses direct memory that another thread could free.
       crc.update(ByteBufUtil.getBytes(bytes, start, length));
     }
-    // Zeros would otherwise pass for an empty body.
-    return (int) crc.getValue() ^ ~length;
+    return (int) crc.getValue();
   }
 
   /** Runs a reader, and reports whatever it trips over as a damaged message. */
