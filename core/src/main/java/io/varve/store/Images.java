@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The table images of the last few seconds' commits. The loop publishes, and any thread reads. */
 final class Images {
-  /** Longer than a router that hears from metadata stays on a snapshot that has a successor. */
+  /** Longer than a router stays on a snapshot that has a successor, while no store is slow. */
   private static final Duration KEEP_SUPERSEDED = Duration.ofSeconds(2);
+
+  /** A router that waits for other, slow stores goes on asking this one for an old commit. */
+  private static final Duration KEEP_IN_USE = Duration.ofSeconds(7);
 
   private record Superseded(long commit, long atNanos) {}
 
@@ -26,12 +29,16 @@ final class Images {
   private final Map<Long, Map<Long, TableImage>> byCommit = new ConcurrentHashMap<>();
   private final Deque<Superseded> superseded = new ArrayDeque<>();
   private List<Waiter> waiters = new ArrayList<>();
+  private volatile long oldestAsked = Long.MAX_VALUE;
+  private long oldestAskedBefore = Long.MAX_VALUE;
+  private long askedSinceNanos;
   private volatile Status status = Status.UNKNOWN;
   private volatile long tailBytes;
   private volatile long expected = -1;
 
   Images(Loop loop) {
     this.loop = loop;
+    askedSinceNanos = loop.nanos();
   }
 
   Status status() {
@@ -52,6 +59,10 @@ final class Images {
   }
 
   @Nullable TableImage find(long commit, long table) {
+    // A lost update only lets an image go early.
+    if (commit < oldestAsked) {
+      oldestAsked = commit;
+    }
     return byCommit.getOrDefault(commit, Map.of()).get(table);
   }
 
@@ -76,13 +87,27 @@ final class Images {
     }
     status = next;
     tailBytes = bytesInTails;
-    while (!superseded.isEmpty()
-        && now - superseded.getFirst().atNanos > KEEP_SUPERSEDED.toNanos()) {
-      byCommit.remove(superseded.removeFirst().commit);
-    }
+    dropSuperseded(now);
     List<Waiter> waiting = waiters;
     waiters = new ArrayList<>();
     waiting.forEach(this::offer);
+  }
+
+  private void dropSuperseded(long now) {
+    if (now - askedSinceNanos > KEEP_SUPERSEDED.toNanos() / 2) {
+      askedSinceNanos = now;
+      oldestAskedBefore = oldestAsked;
+      oldestAsked = Long.MAX_VALUE;
+    }
+    long inUseFrom = Math.min(oldestAsked, oldestAskedBefore);
+    while (!superseded.isEmpty()) {
+      Superseded oldest = superseded.getFirst();
+      Duration keep = oldest.commit >= inUseFrom ? KEEP_IN_USE : KEEP_SUPERSEDED;
+      if (now - oldest.atNanos <= keep.toNanos()) {
+        return;
+      }
+      byCommit.remove(superseded.removeFirst().commit);
+    }
   }
 
   private void offer(Waiter waiter) {

@@ -119,11 +119,13 @@ final class TableMerges {
 
   /** The entries that are this worker's to merge, and that nothing else is using. */
   private List<Entry> free(Bucket bucket, Team team, Predicate<Entry> busy) {
-    boolean owner = team.ownsBucket(table.id(), bucket.start());
+    int owner = team.ownerOf(table.id(), bucket.start());
     boolean shared = isShared(bucket, team);
-    int outputRows = capacity.outputRows(table.schema());
+    int tasks = table.tasks().size();
+    int mergeRows = capacity.packRows(table.schema());
     return bucket.committed().stream()
-        .filter(entry -> shared ? team.ownsShared(entry, outputRows, owner) : owner)
+        .filter(
+            entry -> team.isSelf(shared ? team.sharerOf(entry, owner, tasks, mergeRows) : owner))
         .filter(entry ->
             !busy.test(entry)
                 && locks.stream().noneMatch(lock -> lock.freezes(bucket.start(), entry)))

@@ -6,7 +6,9 @@ import io.varve.timeline.Entry;
 import io.varve.timeline.Node;
 import io.varve.timeline.Timeline;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The workers that take new work, as one of them sees it. Each works out by itself whose a merge
@@ -14,16 +16,17 @@ import java.util.List;
  *
  * @param workers in the order of their sessions
  */
-record Team(List<Node> workers, long self, int stores) {
-  /** A smaller append is not worth a merge apart from its bucket's other appends. */
-  private static final int SMALL_APPENDS_PER_OUTPUT = 1_000;
-
+record Team(List<Node> workers, long self, int stores, long writers) {
   static Team of(Timeline timeline, long self) {
     List<Node> workers =
         timeline.nodes().stream()
             .filter(node -> node.role().equals(Node.WORKER) && !node.draining())
             .toList();
-    return new Team(workers, self, StoreApi.stores(timeline).size());
+    return new Team(
+        workers,
+        self,
+        StoreApi.stores(timeline).size(),
+        timeline.nodes().stream().filter(node -> node.role().equals(Node.WRITER)).count());
   }
 
   List<Node> others() {
@@ -35,36 +38,36 @@ record Team(List<Node> workers, long self, int stores) {
     return workers.size() > 1 || stores >= 2 * Placement.COPIES;
   }
 
-  /** Each bucket goes to the worker that hashes highest with it. */
-  boolean ownsBucket(long table, long bucket) {
+  /** The position of the worker that hashes highest with a bucket. */
+  int ownerOf(long table, long bucket) {
     long salt = HashCommon.murmurHash3(bucket + table);
-    Node owner = null;
-    for (Node worker : workers) {
-      if (owner == null
-          || HashCommon.murmurHash3(salt + worker.session())
-              > HashCommon.murmurHash3(salt + owner.session())) {
-        owner = worker;
-      }
-    }
-    return owner != null && owner.session() == self;
+    return IntStream.range(0, workers.size())
+        .boxed()
+        .max(Comparator.comparingLong(i -> HashCommon.murmurHash3(salt + workers.get(i).session())))
+        .orElse(0);
   }
 
   /**
-   * Whether this worker merges an entry of a bucket that all share. Large appends are dealt out by
-   * hash, and segments of one slot by that slot. The bucket's owner gathers the rest.
+   * The position of the worker that merges an entry of a shared bucket. Appends are dealt by hash
+   * to as many workers as can each fill a merge, and segments of one slot by that slot. The
+   * bucket's owner gathers the rest.
+   *
+   * @param tasks how many of the table's tasks append at once
+   * @param mergeRows the least rows that each worker should get of their appends
    */
-  boolean ownsShared(Entry entry, int outputRows, boolean ownsBucket) {
+  long sharerOf(Entry entry, int owner, int tasks, int mergeRows) {
     if (MergePolicy.isNew(entry)) {
-      boolean large = Run.rowsOf(entry) >= outputRows / SMALL_APPENDS_PER_OUTPUT;
-      return large ? isTurn(HashCommon.murmurHash3(entry.origin())) : ownsBucket;
+      long merges = Run.rowsOf(entry) * Math.max(tasks, writers) / mergeRows;
+      int sharers = Math.clamp(merges, 1, Math.max(1, workers.size()));
+      return (long) owner + Math.floorMod(HashCommon.murmurHash3(entry.origin()), sharers);
     }
-    return Run.hasOneSlot(entry)
-        ? isTurn(Long.numberOfTrailingZeros(entry.stored().summary().slots()))
-        : ownsBucket;
+    long slot = Long.numberOfTrailingZeros(entry.stored().summary().slots());
+    return Run.hasOneSlot(entry) ? owner + slot : owner;
   }
 
-  private boolean isTurn(long number) {
+  /** Whether a position, counted round the team, is this worker's. */
+  boolean isSelf(long position) {
     return !workers.isEmpty()
-        && workers.get(Math.floorMod(number, workers.size())).session() == self;
+        && workers.get(Math.floorMod(position, workers.size())).session() == self;
   }
 }

@@ -103,6 +103,13 @@ final class Rig {
     return mute.test(node) ? new CompletableFuture<>() : output;
   }
 
+  /** Registers writers, from whose number workers judge how fast appends come. */
+  void addWriters(int count) {
+    for (int i = 0; i < count; i++) {
+      done(new Command.OpenSession(random.nextLong(), "writer-" + i, Node.WRITER, "", ""));
+    }
+  }
+
   Timeline timeline() {
     return metadata.image().timeline();
   }

@@ -39,6 +39,7 @@ class SharedMergesTest {
 
   private Cost costWith(int count) {
     Rig rig = new Rig(scratch);
+    rig.addWriters(WRITERS - 1);
     List<Rig.Worker> workers = Stream.generate(rig::startWorker).limit(count).toList();
     for (int second = 0; second < SECONDS; second++) {
       IntStream.range(0, WRITERS).forEach(_ -> rig.append(ROWS, 0));

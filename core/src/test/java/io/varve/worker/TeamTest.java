@@ -24,6 +24,7 @@ class TeamTest {
   @BeforeEach
   void fillAnHour() {
     rig = new Rig(scratch);
+    rig.addWriters(3);
     workers = Stream.generate(rig::startWorker).limit(3).toList();
     for (int second = 0; second < 30; second++) {
       for (int writer = 0; writer < 4; writer++) {
