@@ -1,0 +1,52 @@
+# Chaos on real processes
+
+The simulation has no Raft library, threads, sockets or JVM limits. `bin/varve chaos` covers those.
+
+## Cutting links with no switch in the product
+
+A node listens where it advertises, so a proxy can't simply be put in front of it. These options were
+reasoned, not built:
+
+- **A network namespace for each node** needs privileges, and addresses beyond loopback need credentials.
+- **Routing rules in one namespace** can't tell which node opened a loopback connection. Dropping
+  packets one way also stalls TCP both ways, since acknowledgements stop.
+- **A wrapper around the RPC client** would need its own main class, so `bin/varve start` would go untested.
+
+What was built: every node uses one host name, and `jdk.net.hosts.file` resolves it to a different
+loopback address in each JVM. A call to another node's port there reaches a proxy for just that pair.
+It can hold one direction's bytes and deliver them late. It can't cut a node off from Kafka or from a
+directory of objects.
+
+## Episodes, not a stream of faults
+
+With faults at random times, almost any failed query has an excuse. So each episode starts on a healthy
+cluster, and its kind says what it excuses. That costs speed: about 15 faults a minute.
+
+## Bugs found
+
+| bug | found by | fix |
+| --- | --- | --- |
+| A node that missed the last commit before an outage asked only replicas for it. With none reachable, routers and stores stayed apart, and every scan was ad hoc. | Reading the feed's code. The first quorum losses did not hit the window, so the episode now cuts a node off first. | It takes the timeline of a peer that has stopped ahead of it. |
+| A query with a costly regular expression held a shared scan thread for a whole piece of 131,072 rows. After a flood of 4,600 with a 20 s timeout, the store was still scanning 30 s later. | `OverloadTest` | A scan that overruns its stint starts again on other threads. Function calls check the deadline, which counts from arrival. |
+| The first fix was not enough: each query of the flood still took a first stint on the I/O thread. | The same test | While slow scans queue, a select that was slow before goes straight there. |
+| `-Xmx` below the computed soft heap limit stopped a node from starting. | The first run | The limit follows the heap in use. |
+
+Not fixed: a worker with a 300 MiB heap, under the least of 512 that `bin/varve up` gives, ran out of
+memory while it replaced two tables' hours of about 780,000 rows. At 512 MiB, two workers handled hours
+of about 1.5 million. The cause was not found.
+
+One test was wrong. The test of abandoned allocations expected queries to drop a dead writer's live
+rows as soon as `/v1/status` showed no pending segment. Status reads the feed, and queries may be a
+second behind it, so the test now waits for the exact rows.
+
+## Power loss
+
+Three replicas ran on three virtual machines. A fourth kept its power, and ran SeaweedFS, the other
+roles and eight producers. Each replica lost power once by itself, and then all three did together,
+three times: they were killed within 0.25 s of each other, and their unsynced writes were dropped. The
+last time only two came back. A file written without a sync was gone after each of the joint cuts.
+
+All 27,452 acknowledged batches were there exactly once, and `verify` was clean. Appends paused for
+1.2 and 1.5 s when the leader lost power, and 6.9, 6.8 and 9.6 s when all did, restarts included.
+
+`PowerLossTest` repeats this on one machine, and also cuts the power under the directory of objects.
