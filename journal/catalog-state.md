@@ -49,11 +49,8 @@ A commit's cost does not follow the timeline's size. An earlier run of the last 
 of 1.43 ms, with 3.5 ms for the slowest staging and 10 ms for the slowest tick. So the noise is too
 large to tell whether abandoned allocations cost less than 10%.
 
-## What is still large
-
-At 5,000 commits a second each follower takes 13.5 MB a second and about a third of a core. By
-arithmetic, most of an entry's heap is its summary, with two longs for each column. Only the
-catalog's check of a rewrite needs those, so the feed could leave them out.
+The table predates the changes in [commit-stalls.md](commit-stalls.md), which cut the heap and the
+feed.
 
 ## Checking the checks
 

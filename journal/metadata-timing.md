@@ -35,13 +35,11 @@ pointed at Jackson's reflective record creators. Hand-written readers for three 
 cut reading a snapshot from 5.6 s to 2.5 s of CPU. Snapshots were also made twice as frequent, and a
 second checksum pass was dropped. Two later runs restarted a replica in 7.6 s and 11.1 s.
 
-## Still slow
+## A leader whose disk hangs
 
-The slowest commit takes about 100 ms during a 720-hour replace, a backup, or the end of a writer
-with 50,000 allocations, against a goal of 50 ms. The causes have not been separated. The catalog
-ends such a writer, and switches all hours, in one step on the applying thread, and in these runs
-three replicas' snapshots, the logs and the witness all shared one disk.
-
-In two runs on an oversubscribed machine, the replace phase had a p99 of 1.4 and 1.9 s. That looked
-like a fault in the replace, but a quieter run of the same size had 61 ms, with no allocation stall
-and no saturated thread on the leader.
+Ratis commits nothing that the leader has not synced itself, and heartbeats need no disk, so such a
+leader stayed while every write failed. Stepping down through Ratis writes the term to that same
+disk. So the transport falls silent instead, and the others elect as if it had died. A timeout on
+the leader's own syncs was rejected by reasoning: on a shared, busy disk it would hold elections that
+gain nothing. The leader is compared with a majority of the others. `StuckDiskTest` holds up the
+log's writing thread; no real disk was hung.
