@@ -138,6 +138,9 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--table", description = "The table to create. Default: the workload's name.")
   @Nullable String table;
 
+  @Option(names = "--window", description = "Also print latency for each so many seconds.")
+  int windowSeconds;
+
   @Option(names = "--json", description = "Also write the report to this file as JSON.")
   @Nullable Path json;
 
@@ -176,7 +179,8 @@ final class BenchCommand implements Callable<Integer> {
             false,
             data.seed,
             benchmark::workerCpuSeconds);
-    return benchmark.run(plan, settings(events.layout(), replaceEvery));
+    return benchmark.run(
+        plan, settings(events.layout(), replaceEvery), Duration.ofSeconds(windowSeconds));
   }
 
   private Target target(Rig rig, Events events) {

@@ -15,6 +15,7 @@ import io.varve.bench.report.Resources;
 import io.varve.bench.report.Resources.Usage;
 import io.varve.bench.report.Resources.Watched;
 import io.varve.bench.report.Verdict;
+import io.varve.bench.report.Windows;
 import io.varve.bench.rig.Rig;
 import io.varve.bench.workload.Events;
 import java.io.PrintWriter;
@@ -80,7 +81,7 @@ final class Benchmark {
     return resources.cpuSeconds("worker");
   }
 
-  Report run(Load.Plan plan, Map<String, Object> settings) {
+  Report run(Load.Plan plan, Map<String, Object> settings, Duration window) {
     long start = System.nanoTime();
     plan.target().loadHistory();
     double loadSeconds = (System.nanoTime() - start) / 1e9;
@@ -93,6 +94,9 @@ final class Benchmark {
       long ended = System.nanoTime();
       Checker checker = load.finish();
       out.printf("wound down and checked in %.1f s%n", (System.nanoTime() - ended) / 1e9);
+      if (window.isPositive()) {
+        Windows.print(load, window, out);
+      }
       return new Reporter(load, checker, seen).report(settings, plan.tasks());
     }
   }
