@@ -37,7 +37,8 @@ The three changes were not measured apart. REPLACE is still short of the goal of
 Pieces were at first bounded by rows alone, which long strings would have defeated. They are now
 bounded by their stored bytes too.
 
-## Not built
+## Sharing a job among workers
 
-Sharing one job among workers. Pieces are independent and any node may stage a part, but each worker
-would have to download nearly all the input unless it is already cut by slot.
+We first left this out, since each worker would have had to download nearly all the input. Once large
+buckets were [kept by slot](scaling-out.md), a piece of some slots reads little else. Helpers only upload,
+and the lock's holder stages, so the catalog needed no new rule and a piece can be redone at any time.
