@@ -45,6 +45,16 @@ A store now keeps a commit that it is still asked for, up to 7 s. That went in t
 and with letting requests wait for a slow store, and the event rate was lowered too, so the next run's
 success can't be credited to one of them.
 
+## Deleted segments filled the stores' disks
+
+Two and a half minutes into loading a real hour, each store had 3 to 4 GB of segments and had used 16 to 19 GB
+of disk. Some 12,000 deleted files were still mapped. A mapping goes when the collector finds its segment
+unreachable, and we had counted on a major collection every 30 s. ZGC seems to clear such references only once
+they are old, which takes many cycles. One requested collection gave the space back within seconds.
+
+A store now requests one when removed files reach a sixteenth of its free disk, or number 8,192. Closing each
+mapping by hand would need a count of its readers on every scan.
+
 ## A lost request stalled a job
 
 A job's holder first waited five minutes for a helper that still had its session. The simulation dropped one

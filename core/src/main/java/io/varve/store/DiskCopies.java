@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,13 @@ final class DiskCopies implements LocalCopies {
   /** Smaller segments stay in memory, since a process may map only some 65,000 files. */
   private static final int MIN_MAPPED_BYTES = 32 << 10;
 
+  /** Removed files that may still be mapped get this many mappings, and this share of free disk. */
+  private static final int MAX_REMOVED_FILES = 8_192;
+
+  private static final int REMOVED_SHARE = 16;
+
+  private final AtomicLong removedFiles = new AtomicLong();
+  private final AtomicLong removedBytes = new AtomicLong();
   private final ObjectStore objects;
   private final Path folder;
 
@@ -81,6 +89,22 @@ final class DiskCopies implements LocalCopies {
   public void remove(FileRef file) {
     if (file.length() >= MIN_MAPPED_BYTES) {
       delete(pathOf(file));
+      removedFiles.incrementAndGet();
+      removedBytes.addAndGet(file.length());
+    }
+  }
+
+  /**
+   * A deleted file keeps its disk until it is unmapped. ZGC's own cycles leave that for minutes
+   * when little is allocated, and a requested one, which pauses nothing, does it at once.
+   */
+  @Override
+  public void reclaim() {
+    if (removedFiles.get() > MAX_REMOVED_FILES
+        || removedBytes.get() > folder.toFile().getUsableSpace() / REMOVED_SHARE) {
+      removedFiles.set(0);
+      removedBytes.set(0);
+      System.gc();
     }
   }
 

@@ -10,4 +10,7 @@ public interface LocalCopies {
 
   /** Frees a copy. A scan that has the segment open can still read it. */
   void remove(FileRef file);
+
+  /** Frees what removed copies still take up, if that has become much. It blocks. */
+  default void reclaim() {}
 }

@@ -110,6 +110,7 @@ final class SegmentCache {
   void evictReleased() {
     long horizon = clock.nanos() - KEEP_RELEASED.toNanos();
     while (evictOneReleasedBefore(horizon)) {}
+    copies.reclaim();
   }
 
   /** Verifies the next few loaded segments, and replaces any copy that has changed. It blocks. */
