@@ -33,7 +33,7 @@ final class FileBatches {
 
   FileBatches(TableSchema schema, TimeWindow window) {
     this.schema = schema;
-    this.window = window;
+    this.window = window.checkingUnit();
   }
 
   /** The files' real paths. Each must be readable twice, so a pipe is refused. */

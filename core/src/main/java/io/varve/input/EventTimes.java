@@ -61,6 +61,9 @@ final class EventTimes {
 
   /** Refuses a number that is a recent time in a coarser unit than the table's. */
   private void requireDeclaredUnit(long number) {
+    if (!window.checksUnit()) {
+      return;
+    }
     long seconds = number;
     for (TimeSpec.Format unit : TimeSpec.Format.values()) {
       if (unit == format || format == TimeSpec.Format.ISO) {

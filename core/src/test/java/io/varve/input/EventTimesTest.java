@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Interval;
 import io.varve.schema.TimeSpec.Format;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,7 +61,7 @@ class EventTimesTest {
           MILLIS  | 1e-999999999         | 1900 to 2199
           """)
   void refusesTheRest(Format format, String text, String cause) {
-    assertThatThrownBy(() -> new EventTimes(format, TimeWindow.ANY).fromText(text))
+    assertThatThrownBy(() -> new EventTimes(format, TimeWindow.ANY.checkingUnit()).fromText(text))
         .hasMessageContaining(cause);
   }
 
@@ -71,8 +72,12 @@ class EventTimesTest {
   }
 
   @Test
-  void secondsInATableOfMillisAreRefused() {
-    assertThatThrownBy(() -> Inputs.json("\n{\"ts\": 1799144430}"))
+  void secondsInATableOfMillisAreRefusedInAFileAndTakenAsDeclaredElsewhere() {
+    assertThat(new EventTimes(Format.MILLIS, TimeWindow.ANY).fromNumber(1_799_144_430))
+        .isEqualTo(1_799_144_430);
+    byte[] file = "\n{\"ts\": 1799144430}".getBytes(StandardCharsets.UTF_8);
+    TimeWindow window = TimeWindow.ANY.checkingUnit();
+    assertThatThrownBy(() -> BatchReader.read(file, InputFormat.NDJSON, Inputs.SCHEMA, window, _ -> {}))
         .hasMessageContainingAll("line 2", "in seconds", "January 1970");
   }
 
