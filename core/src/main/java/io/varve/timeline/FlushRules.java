@@ -14,19 +14,22 @@ final class FlushRules {
   }
 
   /**
-   * Only a task with a pending origin can have shown a row. If one ends meanwhile, the flush runs
+   * Only a task with a pending origin, or the predecessor of one that inherits, can have shown a row. If one ends meanwhile, the flush runs
    * to its deadline, which gives the successor time to read those rows again.
    */
   Outcome request(String name) {
     TableView table = state.table(name);
     List<Long> busy =
         table.tasks().stream()
+            .filter(task -> task.inherits() || hasPendingOrigins(task))
             .map(Task::id)
-            .filter(
-                task -> !Objects.requireNonNull(state.taskBooks.find(task)).allocations().isEmpty())
             .toList();
     update(name, new Flush(state.commit, state.now + WAIT_MILLIS, busy));
     return state.done();
+  }
+
+  private boolean hasPendingOrigins(Task task) {
+    return !Objects.requireNonNull(state.taskBooks.find(task.id())).allocations().isEmpty();
   }
 
   void acknowledge(String table, long task, long through) {

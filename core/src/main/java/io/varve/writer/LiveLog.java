@@ -91,6 +91,10 @@ final class LiveLog {
   }
 
   /** {@code commit} is one at which the origins of all chunks so far had been allocated. */
+  synchronized boolean caughtUp() {
+    return caughtUpAt != LiveReply.BEHIND;
+  }
+
   void markCaughtUp(long commit) {
     synchronized (this) {
       if (caughtUpAt != LiveReply.BEHIND) {

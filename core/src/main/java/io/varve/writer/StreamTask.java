@@ -230,14 +230,15 @@ public final class StreamTask {
   }
 
   private void commitIfDue() {
-    boolean flush = flushSeen > flushCut;
+    // A flush also waits for the rows that a predecessor showed.
+    boolean flush = flushSeen > flushCut && live.caughtUp();
     boolean full = open.heapBytes() >= memoryBytes() / 2;
     if (committing == null && (commitDue || flush || full)) {
       commitDue = false;
       OriginPool.Cut cut = origins.cut(loop.nanos());
       List<Advance> advances = offsets.cut();
       if (flush || !advances.isEmpty() || !cut.unused().isEmpty()) {
-        commit(new Committer.Plan(open, schema, cut, advances, flushSeen));
+        commit(new Committer.Plan(open, schema, cut, advances, flush ? flushSeen : flushCut));
       }
     }
     if (paused) {

@@ -142,6 +142,18 @@ class StreamTaskTest {
   }
 
   @Test
+  void aFlushAfterATakeoverWaitsForTheRowsThatThePredecessorShowed() {
+    produceSteadily(4, 2_000);
+    rig.restartWriter();
+    long flush = rig.meta.done(new Command.RequestFlush(rig.request(), TABLE));
+    rig.loop.run(150);
+    assertThat(rig.table().flushing(flush)).isTrue();
+    rig.loop.run(300);
+    assertThat(rig.table().flushing(flush)).isFalse();
+    rig.assertAllCommittedOnce();
+  }
+
+  @Test
   void droppingTheTableEndsItsTask() {
     produceSteadily(3, 5);
     rig.meta.done(new Command.DropTable(rig.request(), TABLE));
