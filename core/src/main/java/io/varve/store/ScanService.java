@@ -95,7 +95,7 @@ final class ScanService {
     ScanRequest.View view = request.view();
     if (view != null) {
       return adHoc.pass(() ->
-          AdHocImage.of(around, cache, request, view)
+          AdHocImage.of(around.onSideLoop(), cache, request, view)
               .thenCompose(image -> answerSoon(request, image)));
     }
     TableImage held = heldFor(request);

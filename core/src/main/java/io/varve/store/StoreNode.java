@@ -20,6 +20,7 @@ public final class StoreNode implements RoleNode {
   private static final Duration LEFTOVER_CHECK = Duration.ofSeconds(30);
 
   private final ThreadLoop loop = new ThreadLoop("store");
+  private final ThreadLoop sideLoop = new ThreadLoop("ad-hoc");
   private final ExecutorService loaders = Pools.fixed("load", LOADERS);
   private final ExecutorService quickScans = Pools.prompt("scan", Math.max(2, Pools.CORES / 8));
   private final ExecutorService longScans;
@@ -46,6 +47,7 @@ public final class StoreNode implements RoleNode {
     var around =
         new Surroundings(
             loop,
+            sideLoop,
             node.rpc(),
             node.objects(),
             copies,
@@ -84,6 +86,7 @@ public final class StoreNode implements RoleNode {
   public void close() {
     meta.close();
     loop.close();
+    sideLoop.close();
     List.of(loaders, quickScans, longScans, slowScans).forEach(ExecutorService::shutdown);
   }
 

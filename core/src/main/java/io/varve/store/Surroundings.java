@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 /**
  * What a store is built on. A process gives it real threads and sockets, and a simulation its own.
  *
+ * @param sideLoop builds ad hoc images, which on the main loop would hold up snapshots
  * @param loaders runs what blocks on object storage or the disk
  * @param quickScans runs the start of a scan that had to wait
  * @param longScans runs the rest, in slices
@@ -16,6 +17,7 @@ import java.util.concurrent.Executor;
  */
 public record Surroundings(
     Loop loop,
+    Loop sideLoop,
     Rpc rpc,
     ObjectStore objects,
     LocalCopies copies,
@@ -25,6 +27,21 @@ public record Surroundings(
     Executor slowScans,
     int lanes,
     Bounds bounds) {
+
+  Surroundings onSideLoop() {
+    return new Surroundings(
+        sideLoop,
+        sideLoop,
+        rpc,
+        objects,
+        copies,
+        loaders,
+        quickScans,
+        longScans,
+        slowScans,
+        lanes,
+        bounds);
+  }
 
   static int slowLanes(int lanes) {
     return Math.ceilDiv(lanes, 2);

@@ -14,8 +14,9 @@ final class FlushRules {
   }
 
   /**
-   * Only a task with a pending origin, or the predecessor of one that inherits, can have shown a row. If one ends meanwhile, the flush runs
-   * to its deadline, which gives the successor time to read those rows again.
+   * Only a task with a pending origin, or the predecessor of one that inherits, can have shown a
+   * row. If one ends meanwhile, the flush runs to its deadline, which gives the successor time to
+   * read those rows again.
    */
   Outcome request(String name) {
     TableView table = state.table(name);

@@ -77,7 +77,8 @@ class EventTimesTest {
         .isEqualTo(1_799_144_430);
     byte[] file = "\n{\"ts\": 1799144430}".getBytes(StandardCharsets.UTF_8);
     TimeWindow window = TimeWindow.ANY.checkingUnit();
-    assertThatThrownBy(() -> BatchReader.read(file, InputFormat.NDJSON, Inputs.SCHEMA, window, _ -> {}))
+    assertThatThrownBy(
+            () -> BatchReader.read(file, InputFormat.NDJSON, Inputs.SCHEMA, window, _ -> {}))
         .hasMessageContainingAll("line 2", "in seconds", "January 1970");
   }
 

@@ -163,6 +163,7 @@ final class QueryRacesTest {
 
     // Its cut is a second old, so the answer may be marked partial.
     assertThat(script.await(answer).rows().rows()).isEqualTo(110);
+    assertThat(script.await(answer).stale()).isFalse();
   }
 
   @Test
@@ -235,7 +236,10 @@ final class QueryRacesTest {
 
     // Answers may be marked partial until the dead stores' slots have moved here.
     for (int round = 0; round < HANDED_OFF_MILLIS / 100; round++) {
-      assertThat(Script.revised(script.ask(1, Question.EVERYTHING))).isEqualTo(100);
+      Answer answer = script.ask(1, Question.EVERYTHING);
+      assertThat(Script.revised(answer)).isEqualTo(100);
+      assertThat(answer.rows().rows()).isEqualTo(110);
+      assertThat(answer.stale()).isFalse();
       world.run(100);
     }
     script.watch(1_000, 110);

@@ -108,6 +108,16 @@ final class ScatterTest {
   }
 
   @Test
+  void aQueryOnAnUnknownReplaceIsNotFound() {
+    QueryOptions options =
+        new QueryOptions(
+            0, false, 999_999L, Duration.ofSeconds(1), true, new CompletableFuture<>());
+
+    assertThat(script.failureOf(script.router(1).ask(Script.COMMITTED, options)).code())
+        .isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
   void waitingForACommitThatNeverComesTimesOutAndNamesIt() {
     VarveException failure = script.failureOf(script.router(1).ask(ONE_KEY, within(500, 999_999)));
 

@@ -120,6 +120,7 @@ final class StoreRig {
     var around =
         new Surroundings(
             loop,
+            loop,
             new NoRpc(),
             objects,
             copies,

@@ -64,7 +64,9 @@ final class RunningQuery {
     try {
       Plan plan = planner.get();
       List<Leg> legs = means.stores.route(plan.slots(), plan.snapshot().commit(), avoided);
-      if (legs != null) {
+      // An ad hoc scan costs far more than the one that a store has just had to refuse.
+      boolean overloaded = lastFailure != null && lastFailure.code() == ErrorCode.OVERLOADED;
+      if (legs != null && (!overloaded || legs.stream().allMatch(Leg::followed))) {
         launch(plan, legs);
       } else if (attempts.isEmpty()) {
         waitForStores();

@@ -72,10 +72,13 @@ public final class Scatter implements QueryRunner {
     Long replace = options.replace();
     if (replace != null) {
       // The answer names the lock's commit, and no later one from here may name a lower.
-      CompletableFuture<Timeline> locked =
-          snapshots.await(replace, options.timeout()).thenApply(Snapshot::timeline);
       CompletableFuture<Snapshot> input =
-          metadata.input(replace).thenCombineAsync(locked, Scatter::hiddenBy, means.mergers());
+          metadata
+              .input(replace)
+              .thenCompose(pinned ->
+                  snapshots
+                      .await(replace, options.timeout())
+                      .thenApplyAsync(now -> hiddenBy(pinned, now.timeline()), means.mergers()));
       loop.schedule(options.timeout(), () -> input.completeExceptionally(timedOut(options)));
       return unlessCancelled(input, options)
           .thenCompose(
