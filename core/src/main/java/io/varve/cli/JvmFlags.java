@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** How a node's JVM is sized and tuned. */
-record JvmFlags(Role role, long heapMebibytes, int cores, boolean crowded) {
+record JvmFlags(Role role, long heapMebibytes, int cores, boolean compilesLightly) {
   private static final String EXTRA_OPTIONS = "VARVE_JAVA_OPTS";
 
   /** The rest is left to the page cache, from which stores serve. */
@@ -53,7 +53,16 @@ record JvmFlags(Role role, long heapMebibytes, int cores, boolean crowded) {
         role,
         Math.clamp(heap, share.minMebibytes(), share.maxMebibytes()),
         cores,
-        count > machine.cores() / 2 + 4);
+        compilesLightly(role, count, machine));
+  }
+
+  /**
+   * Dozens of writers each have little to do, and their optimizing compilers would take minutes to
+   * repay. On two cores, a cluster's compilers starve its heartbeats, so only stores get one.
+   */
+  private static boolean compilesLightly(Role role, int count, Machine machine) {
+    return (role == Role.WRITER && count > machine.cores() / 2 + 4)
+        || (role != Role.STORE && machine.cores() <= 2);
   }
 
   /** For a node with a machine to itself. */
@@ -91,8 +100,7 @@ record JvmFlags(Role role, long heapMebibytes, int cores, boolean crowded) {
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             "-Dio.netty.leakDetection.level=disabled"));
-    if (role == Role.WRITER && crowded) {
-      // Each has little to do, and dozens of optimizing compilers would take minutes to repay.
+    if (compilesLightly) {
       options.add("-XX:TieredStopAtLevel=1");
     }
     options.addAll(extra);
