@@ -29,5 +29,16 @@ Three more things that the source and the tests settled:
 - A login's parse error can quote part of the password, so we replace its text.
 
 A partition that is out of range stays stopped until it is reset or its task restarts. Retrying
-would be wrong if the log was cut back, since it would grow past our offset and seem healthy. A task
-that restarts after such a log has regrown can't tell, because leader epochs are not stored.
+would be wrong if the log was cut back, since it would grow past our offset and seem healthy.
+
+At first only offsets were stored, so a task that restarted after such a log had regrown skipped its
+new records with no error. So could a running task, whenever it made a new consumer. Each offset now
+has the leader epoch of the record before it. `seek` takes both, and the client throws
+`LogTruncationException` with the offset where the logs part. One trap: `nextOffsets` also lists
+partitions that have not moved, with no epoch, so the stored one must be kept. `KafkaStreamTest` cuts a
+broker's log file and lets it regrow.
+
+**Not solved: a record that inflates to gigabytes.** `CompletedFetch` allocates the size that a
+compressed record declares, before any deserializer sees it. The class that reads it takes a bound, but
+the consumer passes none and has no setting for it. The manual points to the broker's
+`max.decompressed.message.bytes`, which we have read of in `TopicConfig` and not tried.

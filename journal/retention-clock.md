@@ -23,7 +23,15 @@ that restarts and elections need nobody. So is any gap while no table has a rete
 cluster would complain each morning. The trusted time doesn't follow the calendar backwards either: a
 leader that boots in 1970 and is then set right would otherwise leave a gap of decades.
 
+## Writers
+
+Writers first refused old rows by their own clocks. For a push that is a 400, which its sender sees.
+A stream skipped the records and committed their offsets, so one writer with a clock a year ahead
+lost good rows for good. The catalog now gives its time in the answers that a task gets anyway. The
+task counts on from it with the monotonic clock, and uses the earlier of that and its own calendar.
+The feed was the other way to carry it, but a value that changes with every entry would wake every idle writer.
+
 ## Left open
 
-A clock that creeps ahead in steps of under 10 minutes is believed. Writers refuse old rows by their
-own clocks. `CalendarTest` covers jumps in both directions, on the real catalog in virtual time.
+A clock that creeps ahead in steps of under 10 minutes is believed. `CalendarTest` covers jumps in both
+directions, on the real catalog in virtual time, and `StreamRetentionTest` the writers.

@@ -23,7 +23,12 @@ public final class Pools {
         Math.max(1, threads), TimeSlices.of(PROMPT_SLICE, named(name)));
   }
 
-  private static ThreadFactory named(String name) {
+  /** A pool that grows as needed, for work whose callers already bound it. */
+  public static ExecutorService growing(String name) {
+    return Executors.newCachedThreadPool(named(name));
+  }
+
+  public static ThreadFactory named(String name) {
     return Thread.ofPlatform().name(name + "-", 0).daemon().factory();
   }
 }

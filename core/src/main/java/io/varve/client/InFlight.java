@@ -1,19 +1,18 @@
 package io.varve.client;
 
+import io.varve.base.Pools;
 import io.varve.base.VarveException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Runs tasks in parallel, a bounded number at a time, and hands over their results in order. */
 final class InFlight<T> implements AutoCloseable {
-  private static final Executor THREADS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+  private static final Executor THREADS = Pools.growing("request");
 
   private final int width;
   private final Consumer<T> inOrder;

@@ -79,8 +79,9 @@ final class AppendRules {
     }
     String topicId = Objects.requireNonNull(streams.stream(table, task.stream()).topicId());
     TableBook book = state.book(table);
-    long stored = Objects.requireNonNull(book.offset(topicId, partition));
-    if (stored != advance.from() || advance.from() < 0 || advance.to() < advance.from()) {
+    long stored = Objects.requireNonNull(book.position(topicId, partition)).offset();
+    long to = advance.to().offset();
+    if (stored != advance.from() || advance.from() < 0 || to < advance.from()) {
       throw Refusal.conflict(
           "Partition "
               + partition
@@ -89,9 +90,9 @@ final class AppendRules {
               + ", so it cannot move from "
               + advance.from()
               + " to "
-              + advance.to());
+              + to);
     }
-    state.put(book.withOffset(topicId, partition, advance.to()));
+    state.put(book.withPosition(topicId, partition, advance.to()));
   }
 
   /** Keeps a task's allocations and its buckets' pending entries in step. */
@@ -111,7 +112,7 @@ final class AppendRules {
           allocations.size() + newBuckets.size() - segments.size() - unused.size(),
           MAX_PENDING_A_TASK,
           "pending segments for one task");
-      Outcome outcome = new Outcome.Allocated(state.commit, state.nextId);
+      Outcome outcome = new Outcome.Allocated(state.commit, state.nextId, state.retentionMillis());
       // Minting goes first, so that a bucket is not emptied only to be opened again.
       newBuckets.forEach(this::mint);
       segments.forEach(this::seal);

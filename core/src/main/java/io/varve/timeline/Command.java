@@ -117,7 +117,7 @@ public sealed interface Command {
 
   /** A compare-and-set of one partition's next offset. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  record Advance(int partition, long from, long to) {}
+  record Advance(int partition, long from, LogPosition to) {}
 
   /**
    * Commits pushed batches, in order. No other command may name their objects. {@link Outcome.Each}

@@ -20,13 +20,20 @@ public sealed interface Outcome {
   /** The command took effect at this commit. */
   record Done(long commit) implements Outcome {}
 
-  /** For each of the task's partitions, the next offset to read. */
-  record TaskStarted(Map<Integer, Long> offsets) implements Outcome {}
+  /**
+   * Where to read each of the task's partitions.
+   *
+   * @param retentionMillis the time that retention went by when this was decided
+   */
+  record TaskStarted(Map<Integer, LogPosition> positions, long retentionMillis)
+      implements Outcome {}
 
   /**
    * New pending origins, one for each requested bucket: {@code firstOrigin}, the next, and so on.
+   *
+   * @param retentionMillis as in {@link TaskStarted}
    */
-  record Allocated(long commit, long firstOrigin) implements Outcome {
+  record Allocated(long commit, long firstOrigin, long retentionMillis) implements Outcome {
     public long origin(int index) {
       return firstOrigin + index;
     }

@@ -103,6 +103,11 @@ final class State {
     return new Outcome.Done(commit);
   }
 
+  /** The time that retention goes by. See {@link CalendarRules}. */
+  long retentionMillis() {
+    return Math.min(trustedMillis, wallMillis);
+  }
+
   Timeline timeline() {
     return new Timeline(commit, nextId, tables, nodes, jobs, locks);
   }

@@ -85,7 +85,7 @@ final class StreamRules {
             throw Refusal.invalid(
                 "Stream " + name + " has no offset " + offset + " in partition " + partition);
           }
-          state.put(state.book(table).withOffset(topicId, partition, offset));
+          state.put(state.book(table).withPosition(topicId, partition, LogPosition.at(offset)));
         });
     update(table, stream, task -> !Collections.disjoint(task.partitions(), offsets.keySet()));
     return state.done();
@@ -122,7 +122,7 @@ final class StreamRules {
     }
     // Returned and not thrown, because what the task found out must stay.
     return state.taskBooks.has(task.id())
-        ? new Outcome.TaskStarted(resolveOffsets(table, task, command))
+        ? new Outcome.TaskStarted(resolvePositions(table, task, command), state.retentionMillis())
         : TaskRules.fenced(task.id()).outcome();
   }
 
@@ -162,31 +162,39 @@ final class StreamRules {
     TableBook book = state.book(table);
     for (int partition = 0; partition < command.ranges().size(); partition++) {
       Command.OffsetRange range = command.ranges().get(partition);
-      if (book.offset(command.topicId(), partition) == null) {
+      if (book.position(command.topicId(), partition) == null) {
         book =
-            book.withOffset(
-                command.topicId(), partition, atEnd ? range.latest() : range.earliest());
+            book.withPosition(
+                command.topicId(),
+                partition,
+                LogPosition.at(atEnd ? range.latest() : range.earliest()));
       }
     }
     state.put(book);
   }
 
-  /** A task's offsets, with those that a reset left as earliest or latest made definite. */
-  private Map<Integer, Long> resolveOffsets(String table, Task task, Command.StartTask command) {
-    Map<Integer, Long> offsets = new TreeMap<>();
+  /** A task's positions, with those that a reset left as earliest or latest made definite. */
+  private Map<Integer, LogPosition> resolvePositions(
+      String table, Task task, Command.StartTask command) {
+    Map<Integer, LogPosition> positions = new TreeMap<>();
     for (int partition : task.partitions()) {
       if (partition >= command.ranges().size()) {
         throw Refusal.conflict("Kafka did not list partition " + partition + ": ask it again");
       }
-      long offset = Objects.requireNonNull(state.book(table).offset(command.topicId(), partition));
-      if (offset < 0) {
+      LogPosition position =
+          Objects.requireNonNull(state.book(table).position(command.topicId(), partition));
+      if (position.offset() < 0) {
         Command.OffsetRange range = command.ranges().get(partition);
-        offset = offset == Command.ResetStream.LATEST ? range.latest() : range.earliest();
-        state.put(state.book(table).withOffset(command.topicId(), partition, offset));
+        position =
+            LogPosition.at(
+                position.offset() == Command.ResetStream.LATEST
+                    ? range.latest()
+                    : range.earliest());
+        state.put(state.book(table).withPosition(command.topicId(), partition, position));
       }
-      offsets.put(partition, offset);
+      positions.put(partition, position);
     }
-    return offsets;
+    return positions;
   }
 
   void countRejected(String table, String stream, long count, @Nullable FileRef file) {

@@ -26,7 +26,7 @@ record TableBook(
 
   record Partition(String topicId, int number) {}
 
-  record Offset(Partition partition, long next) {}
+  record Offset(Partition partition, LogPosition next) {}
 
   /** A producer's first and latest batches, and the lease clock at the latest. */
   record Producer(
@@ -50,7 +50,7 @@ record TableBook(
     return new TableBook(name, List.of(), List.of(), List.of(), List.of());
   }
 
-  @Nullable Long offset(String topicId, int partition) {
+  @Nullable LogPosition position(String topicId, int partition) {
     Offset offset = Index.of(OFFSETS, offsets).find(new Partition(topicId, partition));
     return offset == null ? null : offset.next();
   }
@@ -62,12 +62,12 @@ record TableBook(
     if (topicId != null) {
       Index.of(OFFSETS, offsets)
           .between(new Partition(topicId, 0), new Partition(topicId, Integer.MAX_VALUE))
-          .forEach(offset -> result.put(offset.partition().number(), offset.next()));
+          .forEach(offset -> result.put(offset.partition().number(), offset.next().offset()));
     }
     return result;
   }
 
-  TableBook withOffset(String topicId, int partition, long next) {
+  TableBook withPosition(String topicId, int partition, LogPosition next) {
     Offset offset = new Offset(new Partition(topicId, partition), next);
     return new TableBook(
         name, Index.of(OFFSETS, offsets).with(offset), producers, replaced, rejects);

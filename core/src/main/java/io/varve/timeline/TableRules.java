@@ -60,8 +60,8 @@ final class TableRules {
     if (retention == null) {
       return false;
     }
-    long today = Math.min(state.trustedMillis, state.wallMillis);
-    long horizon = table.schema().segmentGranularity().floor(today - retention.toMillis());
+    long horizon =
+        table.schema().segmentGranularity().floor(state.retentionMillis() - retention.toMillis());
     Timeline timeline = state.timeline();
     List<Bucket> expired =
         table.bucketIndex().between(Long.MIN_VALUE, horizon).stream()

@@ -2,6 +2,7 @@ package io.varve.writer;
 
 import io.varve.cluster.WriterApi.TaskProgress;
 import io.varve.timeline.Command.Advance;
+import io.varve.timeline.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,26 +16,26 @@ import java.util.function.IntToLongFunction;
 final class Offsets {
   private static final class Partition {
     long cut;
-    long published;
+    LogPosition published = LogPosition.at(0);
     long firstEnd;
     long end;
   }
 
   private final SortedMap<Integer, Partition> partitions = new TreeMap<>();
 
-  synchronized void start(Map<Integer, Long> committed, IntToLongFunction ends) {
-    committed.forEach((number, offset) -> {
+  synchronized void start(Map<Integer, LogPosition> committed, IntToLongFunction ends) {
+    committed.forEach((number, position) -> {
       Partition partition = new Partition();
-      partition.cut = offset;
-      partition.published = offset;
+      partition.cut = position.offset();
+      partition.published = position;
       partition.firstEnd = ends.applyAsLong(number);
       partition.end = partition.firstEnd;
       partitions.put(number, partition);
     });
   }
 
-  synchronized void advance(Map<Integer, Long> next, Map<Integer, Long> ends) {
-    next.forEach((number, offset) -> partition(number).published = offset);
+  synchronized void advance(Map<Integer, LogPosition> next, Map<Integer, Long> ends) {
+    next.forEach((number, position) -> partition(number).published = position);
     ends.forEach((number, end) -> partition(number).end = end);
   }
 
@@ -46,9 +47,9 @@ final class Offsets {
   synchronized List<Advance> cut() {
     List<Advance> advances = new ArrayList<>();
     partitions.forEach((number, partition) -> {
-      if (partition.published != partition.cut) {
+      if (partition.published.offset() != partition.cut) {
         advances.add(new Advance(number, partition.cut, partition.published));
-        partition.cut = partition.published;
+        partition.cut = partition.published.offset();
       }
     });
     return advances;
@@ -58,19 +59,19 @@ final class Offsets {
   synchronized boolean reachedFirstEnds(IntPredicate among) {
     return partitions.entrySet().stream()
         .filter(each -> among.test(each.getKey()))
-        .allMatch(each -> each.getValue().published >= each.getValue().firstEnd);
+        .allMatch(each -> each.getValue().published.offset() >= each.getValue().firstEnd);
   }
 
   synchronized long lag() {
     return partitions.values().stream()
-        .mapToLong(partition -> Math.max(0, partition.end - partition.published))
+        .mapToLong(partition -> Math.max(0, partition.end - partition.published.offset()))
         .sum();
   }
 
   synchronized TaskProgress progress() {
     TaskProgress progress = new TaskProgress(new TreeMap<>(), new TreeMap<>());
     partitions.forEach((number, partition) -> {
-      progress.read().put(number, partition.published);
+      progress.read().put(number, partition.published.offset());
       progress.ends().put(number, partition.end);
     });
     return progress;

@@ -3,7 +3,9 @@ package io.varve.writer;
 import io.varve.base.VarveException;
 import io.varve.timeline.Command;
 import io.varve.timeline.Command.OffsetRange;
+import io.varve.timeline.LogPosition;
 import io.varve.timeline.Outcome;
+import io.varve.writer.RecordSource.Diverged;
 import io.varve.writer.RecordSource.Fetch;
 import io.varve.writer.RecordSource.OutOfRange;
 import io.varve.writer.RecordSource.Records;
@@ -11,10 +13,10 @@ import io.varve.writer.RecordSource.Topic;
 import io.varve.writer.RecordSource.TopicChanged;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /**
  * Gets a task its next records, through whatever happens to the source. It waits out failures, and
@@ -28,7 +30,7 @@ final class PartitionReader {
   private final RecordSource source;
 
   /** Where to fetch from, for each partition that can still be read. */
-  private final SortedMap<Integer, Long> next = new TreeMap<>();
+  private final SortedMap<Integer, LogPosition> next = new TreeMap<>();
 
   private Topic topic = new Topic("", List.of());
 
@@ -38,15 +40,15 @@ final class PartitionReader {
   }
 
   /** Looks the topic up, and hands on the committed offsets, from which reading will start. */
-  void start(Consumer<Map<Integer, Long>> then) {
-    announceTopic(offsets -> {
-      next.putAll(offsets);
-      then.accept(offsets);
+  void start(Consumer<Outcome.TaskStarted> then) {
+    announceTopic(started -> {
+      next.putAll(started.positions());
+      then.accept(started);
     });
   }
 
   /** Metadata compares the topic with the one it knows, and fences the task if that matters. */
-  private void announceTopic(Consumer<Map<Integer, Long>> then) {
+  private void announceTopic(Consumer<Outcome.TaskStarted> then) {
     channel.await(
         source.describe(),
         found ->
@@ -58,7 +60,7 @@ final class PartitionReader {
                   } else {
                     topic = found;
                     channel.report(SOURCE, null);
-                    then.accept(outcome.expect(Outcome.TaskStarted.class).offsets());
+                    then.accept(outcome.expect(Outcome.TaskStarted.class));
                   }
                 }),
         failure -> retry(failure, () -> announceTopic(then)));
@@ -88,27 +90,39 @@ final class PartitionReader {
         then.accept(records);
       }
       case OutOfRange lost -> {
-        new TreeMap<>(lost.held()).forEach(this::setAside);
+        new TreeMap<>(lost.held())
+            .forEach((partition, held) -> setAside(partition, wanted -> whyGone(wanted, held)));
+        read(then);
+      }
+      case Diverged diverged -> {
+        new TreeMap<>(diverged.from())
+            .forEach((partition, from) ->
+                setAside(
+                    partition,
+                    wanted ->
+                        "its log was cut back to offset %d, after it had been read up to %d"
+                            .formatted(from, wanted)));
         read(then);
       }
       case TopicChanged _ -> announceTopic(_ -> channel.schedule(RETRY_DELAY, () -> read(then)));
     }
   }
 
-  private void setAside(int partition, OffsetRange held) {
-    Long wanted = next.remove(partition);
-    if (wanted == null) {
-      return;
+  private void setAside(int partition, LongFunction<String> why) {
+    LogPosition wanted = next.remove(partition);
+    if (wanted != null) {
+      channel.report(
+          "partition " + partition,
+          "Partition %d is stopped: %s. Reset it to go on."
+              .formatted(partition, why.apply(wanted.offset())));
     }
-    String what =
-        wanted < held.earliest()
-            ? "offsets %d to %d expired before they were read"
-                .formatted(wanted, held.earliest() - 1)
-            : "its log was cut back or replaced before offset %d, and now ends at %d"
-                .formatted(wanted, held.latest());
-    channel.report(
-        "partition " + partition,
-        "Partition %d is stopped: %s. Reset it to go on.".formatted(partition, what));
+  }
+
+  private static String whyGone(long wanted, OffsetRange held) {
+    return wanted < held.earliest()
+        ? "offsets %d to %d expired before they were read".formatted(wanted, held.earliest() - 1)
+        : "its log was cut back or replaced before offset %d, and now ends at %d"
+            .formatted(wanted, held.latest());
   }
 
   private void retry(VarveException failure, Runnable step) {

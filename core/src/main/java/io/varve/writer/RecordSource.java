@@ -1,6 +1,7 @@
 package io.varve.writer;
 
 import io.varve.timeline.Command.OffsetRange;
+import io.varve.timeline.LogPosition;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -19,7 +20,11 @@ public interface RecordSource extends AutoCloseable {
    *
    * @param value its bytes, or only the first of them if it is too long to be a row
    */
-  record SourceRecord(int partition, long offset, byte[] value, int size) {}
+  record SourceRecord(int partition, long offset, int epoch, byte[] value, int size) {
+    LogPosition next() {
+      return new LogPosition(offset + 1, epoch);
+    }
+  }
 
   /** What a fetch found. */
   sealed interface Fetch {}
@@ -30,11 +35,15 @@ public interface RecordSource extends AutoCloseable {
    * @param next where to go on in the partitions that moved, which may lie past a gap
    * @param ends the partitions' ends, as far as they are known
    */
-  record Records(List<SourceRecord> records, Map<Integer, Long> next, Map<Integer, Long> ends)
+  record Records(
+      List<SourceRecord> records, Map<Integer, LogPosition> next, Map<Integer, Long> ends)
       implements Fetch {}
 
   /** These partitions no longer hold the offsets asked for, but the given ranges. */
   record OutOfRange(Map<Integer, OffsetRange> held) implements Fetch {}
+
+  /** From the given offsets on, these partitions no longer hold the records that were read. */
+  record Diverged(Map<Integer, Long> from) implements Fetch {}
 
   /** The topic was recreated, or has more partitions. */
   record TopicChanged() implements Fetch {}
@@ -45,7 +54,7 @@ public interface RecordSource extends AutoCloseable {
    * Waits for what arrives within about one chunk period, which paces the task. It never gives
    * records of another topic than {@code topic}.
    */
-  CompletableFuture<Fetch> fetch(Topic topic, SortedMap<Integer, Long> from);
+  CompletableFuture<Fetch> fetch(Topic topic, SortedMap<Integer, LogPosition> from);
 
   @Override
   void close();

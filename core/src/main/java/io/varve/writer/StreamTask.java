@@ -8,6 +8,7 @@ import io.varve.schema.TableSchema;
 import io.varve.timeline.Command;
 import io.varve.timeline.Command.Advance;
 import io.varve.timeline.Flush;
+import io.varve.timeline.LogPosition;
 import io.varve.timeline.Outcome;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
@@ -50,6 +51,7 @@ public final class StreamTask {
   private final Committer committer;
   private final TaskMeters meters;
   private final LiveLog live;
+  private final RetentionClock retentionClock;
   private final OriginPool origins = new OriginPool();
   private final Offsets offsets = new Offsets();
   private final Deque<Records> unpublished = new ArrayDeque<>();
@@ -79,6 +81,7 @@ public final class StreamTask {
     committer = new Committer(channel, env);
     meters = new TaskMeters(env.metrics(), table.name(), task);
     live = new LiveLog(loop);
+    retentionClock = new RetentionClock(loop);
     if (!task.inherits()) {
       live.markCaughtUp(0);
     }
@@ -88,8 +91,9 @@ public final class StreamTask {
   public void start() {
     channel.execute(() -> {
       scheduleTick();
-      reader.start(committed -> {
-        offsets.start(committed, reader::knownEnd);
+      reader.start(started -> {
+        retentionClock.hear(started.retentionMillis());
+        offsets.start(started.positions(), reader::knownEnd);
         checkCaughtUp();
         readOn();
       });
@@ -150,7 +154,9 @@ public final class StreamTask {
     }
     long cells = (long) records.records().size() * schema.columns().size();
     Chunk chunk =
-        cells > MAX_CHUNK_CELLS ? null : Chunk.decode(records.records(), schema, loop.wallMillis());
+        cells > MAX_CHUNK_CELLS
+            ? null
+            : Chunk.decode(records.records(), schema, retentionClock.millis());
     if (chunk != null && chunk.rows().buckets().length <= MAX_BUCKETS) {
       allocateAndPublish(chunk, records);
     } else {
@@ -162,8 +168,8 @@ public final class StreamTask {
   private void splitInHalves(Records records) {
     List<SourceRecord> all = records.records();
     List<SourceRecord> first = all.subList(0, all.size() / 2);
-    Map<Integer, Long> afterFirst = new TreeMap<>();
-    first.forEach(record -> afterFirst.put(record.partition(), record.offset() + 1));
+    Map<Integer, LogPosition> afterFirst = new TreeMap<>();
+    first.forEach(record -> afterFirst.put(record.partition(), record.next()));
     unpublished.addFirst(
         new Records(all.subList(first.size(), all.size()), records.next(), records.ends()));
     unpublished.addFirst(new Records(first, afterFirst, records.ends()));
@@ -258,6 +264,7 @@ public final class StreamTask {
         plan,
         done -> {
           committing = null;
+          retentionClock.hear(done.retentionMillis());
           origins.add(plan.origins().successors(), done, loop.nanos());
           live.markCommitted(lastChunk, done.commit(), generation.heapBytes());
           meters.committed(generation, Duration.ofNanos(loop.nanos() - cutAt));

@@ -1,5 +1,6 @@
 package io.varve.writer;
 
+import io.varve.base.Pools;
 import io.varve.base.ThreadLoop;
 import io.varve.cluster.LiveApi;
 import io.varve.cluster.MetaClient;
@@ -15,8 +16,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadFactory;
 
 /** A writer process: its stream tasks, its appender, and the calls that reach them. */
 public final class WriterNode implements RoleNode {
@@ -26,11 +25,9 @@ public final class WriterNode implements RoleNode {
   private final ThreadLoop appendLoop = new ThreadLoop("appender");
 
   /** It needs no bound: each task has one upload in flight, and each table's appends have two. */
-  private final ExecutorService uploaders = Executors.newCachedThreadPool(threads("upload-"));
+  private final ExecutorService uploaders = Pools.growing("upload");
 
-  private final ExecutorService decoders =
-      Executors.newFixedThreadPool(
-          Math.max(2, Runtime.getRuntime().availableProcessors()), threads("decode-"));
+  private final ExecutorService decoders = Pools.fixed("decode", Math.max(2, Pools.CORES));
   private final MetaClient meta;
   private final Appender appender;
   private final TaskRunner tasks;
@@ -62,10 +59,6 @@ public final class WriterNode implements RoleNode {
     WriterNode writer = new WriterNode(node);
     writer.serve(node);
     return writer;
-  }
-
-  private static ThreadFactory threads(String prefix) {
-    return Thread.ofPlatform().name(prefix, 1).daemon().factory();
   }
 
   private void serve(NodeContext node) {

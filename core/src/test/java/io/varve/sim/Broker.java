@@ -3,6 +3,7 @@ package io.varve.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.timeline.Command;
+import io.varve.timeline.LogPosition;
 import io.varve.writer.RecordSource;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,12 +60,13 @@ final class Broker {
   }
 
   private RecordSource.Fetch read(
-      RecordSource.Topic known, SortedMap<Integer, Long> from, int most) {
+      RecordSource.Topic known, SortedMap<Integer, LogPosition> from, int most) {
     if (known.ranges().size() != partitions.size()) {
       return new RecordSource.TopicChanged();
     }
     var found = new RecordSource.Records(new ArrayList<>(), new TreeMap<>(), new TreeMap<>());
-    from.forEach((partition, first) -> {
+    from.forEach((partition, position) -> {
+      long first = position.offset();
       List<byte[]> log = partitions.get(partition);
       long end = Math.min(log.size(), first + most);
       for (long offset = first; offset < end; offset++) {
@@ -72,10 +74,12 @@ final class Broker {
         if (value.length > 0) {
           found
               .records()
-              .add(new RecordSource.SourceRecord(partition, offset, value, value.length));
+              .add(
+                  new RecordSource.SourceRecord(
+                      partition, offset, LogPosition.NO_EPOCH, value, value.length));
         }
       }
-      found.next().put(partition, end);
+      found.next().put(partition, LogPosition.at(end));
       found.ends().put(partition, (long) log.size());
     });
     return found;
@@ -91,7 +95,7 @@ final class Broker {
       }
 
       @Override
-      public CompletableFuture<Fetch> fetch(Topic known, SortedMap<Integer, Long> from) {
+      public CompletableFuture<Fetch> fetch(Topic known, SortedMap<Integer, LogPosition> from) {
         return network.call(
             host,
             NAME,

@@ -78,7 +78,8 @@ final class Ledger {
         && done.commit() == commit) {
       append
           .advances()
-          .forEach(advance -> append(commit, advance.partition(), advance.from(), advance.to()));
+          .forEach(advance ->
+              append(commit, advance.partition(), advance.from(), advance.to().offset()));
     } else if (outcome instanceof Outcome.Done done && done.commit() == commit) {
       recordReplace(commit, command);
     }

@@ -288,7 +288,8 @@ final class CatalogMeasurement {
           IntStream.range(0, BUCKETS_A_COMMIT)
               .mapToObj(i -> new Sealed(open.origin(i), segment(pack, buckets.get(i), 10)))
               .toList();
-      List<Advance> advances = List.of(new Advance(task.partitions().getFirst(), seq, seq + 1));
+      List<Advance> advances =
+          List.of(new Advance(task.partitions().getFirst(), seq, LogPosition.at(seq + 1)));
       return new CommitAppend(task.id(), ++seq, segments, List.of(), advances, 0, null, buckets, 0);
     }
   }

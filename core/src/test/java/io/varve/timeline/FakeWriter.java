@@ -39,7 +39,11 @@ final class FakeWriter {
             task.id(), Objects.requireNonNull(stream.topicId()), World.ranges(stream.partitions()));
     read =
         Objects.requireNonNull(
-            world.submit(start).expect(Outcome.TaskStarted.class).offsets().get(partition));
+            world
+                .submit(start)
+                .expect(Outcome.TaskStarted.class)
+                .positions()
+                .get(partition)).offset();
     cut = read;
   }
 
@@ -88,7 +92,7 @@ final class FakeWriter {
       }
     });
     openOrigins.clear();
-    List<Advance> advances = List.of(new Advance(partition, cut, read));
+    List<Advance> advances = List.of(new Advance(partition, cut, LogPosition.at(read)));
     cut = read;
     return new CommitAppend(
         task.id(), ++seq, segments, unused, advances, 0, null, successors, flushed);

@@ -74,7 +74,7 @@ final class WriterRacesTest extends RaceSetting {
     CommitAppend slow = writer.prepare();
     FakeWriter successor = takeOver();
     assertThat(successor.readOffset()).isZero();
-    List<Advance> ahead = List.of(new Advance(0, 10, 20));
+    List<Advance> ahead = List.of(new Advance(0, 10, LogPosition.at(20)));
     world.refuses(
         new CommitAppend(
             successor.task.id(), 1, List.of(), List.of(), ahead, 0, null, List.of(), 0),
@@ -146,7 +146,9 @@ final class WriterRacesTest extends RaceSetting {
     assertThat(world.taskOf(1).error()).isNull();
     List<OffsetRange> ranges = List.of(new OffsetRange(0, 900), new OffsetRange(500, 900));
     assertThat(world.submit(new StartTask(world.taskOf(1).id(), World.TOPIC_ID, ranges)))
-        .isEqualTo(new Outcome.TaskStarted(Map.of(1, 500L)));
+        .isInstanceOfSatisfying(
+            Outcome.TaskStarted.class,
+            started -> assertThat(started.positions()).isEqualTo(Map.of(1, LogPosition.at(500))));
     writer.commit();
     assertThat(world.offsets()).isEqualTo(Map.of(0, 10L, 1, 500L));
   }

@@ -72,7 +72,7 @@ class AppenderTest {
   }
 
   @Test
-  void r29BatchWhoseReplyWasLostIsADuplicateWhenSentAgain() {
+  void aBatchWhoseReplyWasLostIsADuplicateWhenSentAgain() {
     rig.meta.network = _ -> Fate.REPLY_LOST;
     assertThat(refused(send("p", 0, row(0, 1)))).isEqualTo(ErrorCode.NO_QUORUM);
     rig.meta.network = _ -> Fate.PROMPT;

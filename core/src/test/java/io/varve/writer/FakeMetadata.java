@@ -27,6 +27,7 @@ final class FakeMetadata implements Metadata {
 
   final List<Command> applied = new ArrayList<>();
   Function<Command, Fate> network = _ -> Fate.PROMPT;
+  long clockAheadMillis;
   Runnable afterEach = () -> {};
 
   private final Catalog catalog = new Catalog();
@@ -38,7 +39,8 @@ final class FakeMetadata implements Metadata {
 
   Outcome apply(Command command) {
     applied.add(command);
-    Outcome outcome = catalog.apply(loop.wallMillis(), List.of(command)).outcomes().getFirst();
+    Outcome outcome =
+        catalog.apply(loop.wallMillis() + clockAheadMillis, List.of(command)).outcomes().getFirst();
     afterEach.run();
     return outcome;
   }

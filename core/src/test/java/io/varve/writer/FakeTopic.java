@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.Loop;
 import io.varve.timeline.Command.OffsetRange;
+import io.varve.timeline.LogPosition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,20 +65,20 @@ final class FakeTopic implements RecordSource {
   }
 
   @Override
-  public CompletableFuture<Fetch> fetch(Topic known, SortedMap<Integer, Long> from) {
+  public CompletableFuture<Fetch> fetch(Topic known, SortedMap<Integer, LogPosition> from) {
     CompletableFuture<Fetch> fetch = new CompletableFuture<>();
     loop.schedule(Duration.ofMillis(100), () -> fetch.complete(read(known, from)));
     return fetch;
   }
 
-  private Fetch read(Topic known, SortedMap<Integer, Long> from) {
+  private Fetch read(Topic known, SortedMap<Integer, LogPosition> from) {
     if (!known.id().equals(topic().id()) || known.ranges().size() != logs.size()) {
       return new TopicChanged();
     }
     Records found = new Records(new ArrayList<>(), new TreeMap<>(), new TreeMap<>());
     for (int partition : from.keySet()) {
       OffsetRange range = range(partition);
-      long offset = from.get(partition);
+      long offset = from.get(partition).offset();
       if (offset < range.earliest() || offset > range.latest()) {
         return new OutOfRange(Map.of(partition, range));
       }
@@ -85,10 +86,12 @@ final class FakeTopic implements RecordSource {
         String value = logs.get(partition).get((int) offset);
         if (value != null) {
           byte[] bytes = value.getBytes(UTF_8);
-          found.records().add(new SourceRecord(partition, offset, bytes, bytes.length));
+          found
+              .records()
+              .add(new SourceRecord(partition, offset, LogPosition.NO_EPOCH, bytes, bytes.length));
         }
       }
-      found.next().put(partition, offset);
+      found.next().put(partition, LogPosition.at(offset));
       found.ends().put(partition, range.latest());
     }
     return found;

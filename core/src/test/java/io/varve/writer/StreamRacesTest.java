@@ -42,7 +42,7 @@ class StreamRacesTest {
   }
 
   @Test
-  void r28ZombieWriterIsNeitherCountedNorCommitted() {
+  void aZombieWriterIsNeitherCountedNorCommitted() {
     rig.produce(0, 0, 10);
     rig.loop.run(200);
     StreamTask zombie = rig.task();
@@ -57,7 +57,7 @@ class StreamRacesTest {
   }
 
   @Test
-  void r29LostReplyIsRetriedWithOneEffect() {
+  void aLostReplyIsRetriedWithOneEffect() {
     delayCommitsOf(rig.tasks.lastKey(), Fate.REPLY_LOST);
     rig.produce(0, 0, 10);
     runCheckingEachStep(2_000);
@@ -73,7 +73,7 @@ class StreamRacesTest {
   }
 
   @Test
-  void r30SuccessorsFileHoldsExactlyTheOffsetsThatItCommits() {
+  void aSuccessorsFileHoldsExactlyTheOffsetsThatItCommits() {
     delayCommitsOf(rig.tasks.lastKey(), Fate.LOST);
     rig.produce(0, 0, 10);
     rig.loop.run(1_100);
@@ -87,7 +87,7 @@ class StreamRacesTest {
   }
 
   @Test
-  void r31SuccessorCommitsFirstWithNoGapOrOverlap() {
+  void aSuccessorCommitsFirstWithNoGapOrOverlap() {
     delayCommitsOf(rig.tasks.lastKey(), new Fate(3_000, true, 2, true));
     rig.produce(0, 0, 10);
     rig.loop.run(1_100);
@@ -102,7 +102,7 @@ class StreamRacesTest {
   /** The cut is at 1,000 ms, the upload ends at 1,005, and the command arrives at 1,007. */
   @ParameterizedTest
   @ValueSource(ints = {999, 1_002, 1_006, 1_008, 1_020})
-  void r32CheckpointOverSeveralHoursCommitsWholeOrNotAtAll(int crashAtMillis) {
+  void aCheckpointOverSeveralHoursCommitsWholeOrNotAtAll(int crashAtMillis) {
     IntStream.range(0, 3).forEach(hour -> rig.produce(0, hour, 4));
     rig.loop.run(200);
     long running = lock(1);
@@ -117,7 +117,7 @@ class StreamRacesTest {
   }
 
   @Test
-  void r32CheckpointWithNoRowsStillAdvances() {
+  void aCheckpointWithNoRowsStillAdvances() {
     rig.topic.add(0, "not a row");
     rig.loop.run(1_000);
     assertThat(rig.progress().committed()).containsEntry(0, 1L);
@@ -126,7 +126,7 @@ class StreamRacesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {50, 5_000})
-  void r33RecreatedTopicIsReportedAndReadWholeAfterAReset(int newLength) {
+  void aRecreatedTopicIsReportedAndReadWholeAfterAReset(int newLength) {
     rig.produce(0, 0, 1_000);
     rig.loop.run(1_000);
     rig.topic.recreate(2);
@@ -140,7 +140,7 @@ class StreamRacesTest {
   }
 
   @Test
-  void r34ExpiredOffsetsStopOnePartitionUntilItIsReset() {
+  void expiredOffsetsStopOnePartitionUntilItIsReset() {
     rig.produce(1, 0, 5);
     IntStream.range(0, 500).forEach(_ -> rig.topic.add(0, WriterRig.row(0, -1)));
     rig.topic.expire(0, 500);
@@ -155,7 +155,7 @@ class StreamRacesTest {
   }
 
   @Test
-  void r35GapsAreCommittedPastAndANewPartitionIsReadFromItsStart() {
+  void gapsAreCommittedPastAndANewPartitionIsReadFromItsStart() {
     rig.produce(0, 0, 3);
     rig.topic.add(0, null);
     rig.loop.run(1_000);
@@ -169,7 +169,7 @@ class StreamRacesTest {
   }
 
   @Test
-  void r40LateDataInEveryHourKeepsCommitsAndPendingSegmentsBounded() {
+  void lateDataInEveryHourKeepsCommitsAndPendingSegmentsBounded() {
     for (int chunk = 0; chunk < 100; chunk++) {
       for (int row = 0; row < 60; row++) {
         rig.produce(row % 2, (chunk * 60L + row) * 7 % 720, 1);
@@ -184,7 +184,7 @@ class StreamRacesTest {
   }
 
   @Test
-  void r40ABucketForEveryRowIsTakenAtABoundedPace() {
+  void aBucketForEveryRowIsTakenAtABoundedPace() {
     IntStream.range(0, 6_000).forEach(hour -> rig.produce(hour % 2, hour, 1));
     rig.loop.run(8_000);
     assertThat(rig.meta.applied(CommitAppend.class))

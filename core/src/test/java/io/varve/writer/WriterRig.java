@@ -3,6 +3,7 @@ package io.varve.writer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.varve.base.VirtualLoop;
 import io.varve.cluster.LiveApi;
 import io.varve.cluster.LiveApi.LivePoll;
 import io.varve.cluster.LiveApi.LiveReply;
@@ -37,6 +38,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Real tasks and the real catalog on virtual time, with one table whose rows have unique ids. */
 final class WriterRig {
@@ -54,6 +56,7 @@ final class WriterRig {
   final TreeMap<Long, StreamTask> tasks = new TreeMap<>();
 
   long memoryBytes = 64 << 20;
+  @Nullable Duration retention;
 
   private final Map<FileRef, RowBatch> decoded = new HashMap<>();
   private long requests;
@@ -82,7 +85,7 @@ final class WriterRig {
         new Command.PutTable(
             request(),
             TABLE,
-            new TableSchema(time, columns, Granularity.HOUR, List.of("id"), List.of(), null)));
+            new TableSchema(time, columns, Granularity.HOUR, List.of("id"), List.of(), retention)));
   }
 
   WriterRig withStream() {

@@ -1,6 +1,7 @@
 package io.varve.bench.meta;
 
 import io.varve.timeline.Command;
+import io.varve.timeline.LogPosition;
 import io.varve.timeline.Outcome;
 import io.varve.timeline.Task;
 import java.time.Duration;
@@ -52,7 +53,9 @@ final class Appends {
           List.of(),
           List.of(
               new Command.Advance(
-                  task.partitions().getFirst(), (number - 1) * rows, number * rows)),
+                  task.partitions().getFirst(),
+                  (number - 1) * rows,
+                  LogPosition.at(number * rows))),
           0,
           null,
           List.of(hour * MetaUser.HOUR),

@@ -7,8 +7,10 @@ import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -79,7 +81,7 @@ class KafkaStreamTest {
 
   @ParameterizedTest
   @ValueSource(ints = {50, 5_000})
-  void r33RecreatedTopicIsReportedAndReadWholeAfterAReset(int newLength) throws Exception {
+  void aRecreatedTopicIsReportedAndReadWholeAfterAReset(int newLength) throws Exception {
     startStream();
     produce(0, 1_000);
     awaitExactRows();
@@ -100,7 +102,7 @@ class KafkaStreamTest {
   }
 
   @Test
-  void r34ExpiredOffsetsAreReportedAndOnlyThatPartitionIsReset() throws Exception {
+  void expiredOffsetsAreReportedAndOnlyThatPartitionIsReset() throws Exception {
     startStream();
     produce(0, 1_000);
     awaitExactRows();
@@ -123,7 +125,33 @@ class KafkaStreamTest {
   }
 
   @Test
-  void r35TransactionsCountOnlyIfCommittedAndANewPartitionIsReadFromItsStart() throws Exception {
+  void aLogThatWasCutBackAndHasGrownAgainIsNoticedByANewTask() throws IOException {
+    Path log = dir.resolve("kafka/data/" + name + "-0/00000000000000000000.log");
+    startStream();
+    produce(0, 100);
+    long keptBytes = Files.size(log);
+    produce(0, 100);
+    awaitExactRows();
+    produce(1, 10);
+    awaitExactRows();
+    varve.send("DELETE", stream(), "").orThrow();
+    kafka.kill();
+    try (FileChannel file = FileChannel.open(log, StandardOpenOption.WRITE)) {
+      file.truncate(keptBytes);
+    }
+    kafka.restart();
+    produce(0, 300);
+    startStream();
+    await(
+        "the report",
+        status -> status.path("error").asString("").contains("cut back to offset 100"));
+    assertThat(ids()).hasSize(210);
+    varve.send("POST", stream() + "/reset", "{\"partitions\": {\"0\": 100}}").orThrow();
+    awaitExactRows();
+  }
+
+  @Test
+  void transactionsCountOnlyIfCommittedAndANewPartitionIsReadFromItsStart() throws Exception {
     startStream();
     try (Producer<String, String> producer = producer(Map.of("transactional.id", name))) {
       producer.initTransactions();

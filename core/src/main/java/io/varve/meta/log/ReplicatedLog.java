@@ -1,6 +1,7 @@
 package io.varve.meta.log;
 
 import io.varve.base.ErrorCode;
+import io.varve.base.Pools;
 import io.varve.base.ThreadLoop;
 import io.varve.base.VarveException;
 import io.varve.rpc.Method;
@@ -11,7 +12,6 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,8 +37,7 @@ public final class ReplicatedLog implements Log, AutoCloseable {
   private final Witness witness;
   private final Peers peers;
   private final ThreadLoop loop = new ThreadLoop("meta-log");
-  private final ExecutorService handlers =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("meta-raft-", 0).daemon().factory());
+  private final ExecutorService handlers = Pools.growing("meta-raft");
 
   private volatile @Nullable Replica replica;
   private volatile @Nullable String problem;

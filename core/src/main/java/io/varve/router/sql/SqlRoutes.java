@@ -1,6 +1,7 @@
 package io.varve.router.sql;
 
 import io.varve.base.ErrorCode;
+import io.varve.base.Pools;
 import io.varve.base.VarveException;
 import io.varve.cluster.Metadata;
 import io.varve.cluster.NodeContext;
@@ -49,7 +50,7 @@ public final class SqlRoutes {
             1,
             TimeUnit.MINUTES,
             new ArrayBlockingQueue<>(MAX_WAITING),
-            Thread.ofPlatform().name("sql-", 0).daemon().factory(),
+            Pools.named("sql"),
             (_, _) -> {
               throw new VarveException(
                   ErrorCode.OVERLOADED, "Too many queries are waiting to be planned");

@@ -1,5 +1,7 @@
 package io.varve.writer.kafka;
 
+import io.varve.base.Pools;
+import io.varve.timeline.LogPosition;
 import io.varve.timeline.StreamSpec;
 import io.varve.writer.RecordSource;
 import io.varve.writer.kafka.KafkaClients.Pace;
@@ -8,17 +10,19 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +53,7 @@ public final class KafkaSource implements RecordSource {
   private final ExecutorService thread;
 
   /** Where the consumer stands, or nothing if a failure has left that in doubt. */
-  private final SortedMap<Integer, Long> positions = new TreeMap<>();
+  private final SortedMap<Integer, LogPosition> positions = new TreeMap<>();
 
   private @Nullable Consumer<byte[], byte[]> consumer;
   private boolean idInDoubt;
@@ -66,8 +70,7 @@ public final class KafkaSource implements RecordSource {
     this.chunkPeriod = chunkPeriod;
     pace = Pace.reading(chunkPeriod);
     watch = new TopicWatch(spec);
-    thread =
-        Executors.newSingleThreadExecutor(Thread.ofPlatform().name(threadName).daemon().factory());
+    thread = Pools.fixed(threadName, 1);
   }
 
   @Override
@@ -76,7 +79,7 @@ public final class KafkaSource implements RecordSource {
   }
 
   @Override
-  public CompletableFuture<Fetch> fetch(Topic topic, SortedMap<Integer, Long> from) {
+  public CompletableFuture<Fetch> fetch(Topic topic, SortedMap<Integer, LogPosition> from) {
     return onThread(() -> probeAgrees(topic) ? read(topic, from) : new TopicChanged());
   }
 
@@ -112,7 +115,7 @@ public final class KafkaSource implements RecordSource {
     return agreed || probe.join();
   }
 
-  private Fetch read(Topic topic, SortedMap<Integer, Long> from) {
+  private Fetch read(Topic topic, SortedMap<Integer, LogPosition> from) {
     if (from.isEmpty()) {
       LockSupport.parkNanos(MAX_IDLE_WAIT.toNanos());
       return new Records(List.of(), Map.of(), Map.of());
@@ -151,14 +154,14 @@ public final class KafkaSource implements RecordSource {
     }
   }
 
-  private Consumer<byte[], byte[]> seek(SortedMap<Integer, Long> from) {
+  private Consumer<byte[], byte[]> seek(SortedMap<Integer, LogPosition> from) {
     if (consumer == null) {
       consumer = KafkaClients.consumer(spec, pace, () -> idInDoubt = true);
     }
     Consumer<byte[], byte[]> open = consumer;
     if (!positions.equals(from)) {
       open.assign(from.keySet().stream().map(this::partition).toList());
-      from.forEach((number, offset) -> open.seek(partition(number), offset));
+      from.forEach((number, position) -> open.seek(partition(number), toKafka(position)));
       positions.clear();
       positions.putAll(from);
     }
@@ -171,6 +174,12 @@ public final class KafkaSource implements RecordSource {
     } catch (OffsetOutOfRangeException lost) {
       positions.clear();
       idInDoubt = true;
+      if (lost instanceof LogTruncationException cut && !cut.divergentOffsets().isEmpty()) {
+        Map<Integer, Long> from = new TreeMap<>();
+        cut.divergentOffsets()
+            .forEach((partition, at) -> from.put(partition.partition(), at.offset()));
+        return new Diverged(from);
+      }
       return new OutOfRange(
           watch.ranges(lost.partitions().stream().map(TopicPartition::partition).toList()).join());
     }
@@ -179,7 +188,7 @@ public final class KafkaSource implements RecordSource {
   /** Takes what one response holds, in small polls, since compression hides how big it is. */
   private Records poll(Consumer<byte[], byte[]> open) {
     List<SourceRecord> records = new ArrayList<>();
-    Map<Integer, Long> next = new TreeMap<>();
+    Map<Integer, LogPosition> next = new TreeMap<>();
     long bytes = 0;
     Duration firstWait = waiting() ? pace.hold() : MAX_IDLE_WAIT;
     ConsumerRecords<byte[], byte[]> polled;
@@ -188,18 +197,37 @@ public final class KafkaSource implements RecordSource {
       for (ConsumerRecord<byte[], byte[]> record : polled) {
         byte[] value = record.value() == null ? EMPTY : record.value();
         int size = Math.max(0, record.serializedValueSize());
-        records.add(new SourceRecord(record.partition(), record.offset(), value, size));
+        int epoch = record.leaderEpoch().orElse(LogPosition.NO_EPOCH);
+        records.add(new SourceRecord(record.partition(), record.offset(), epoch, value, size));
         bytes += value.length;
       }
-      polled.nextOffsets().forEach((partition, at) -> next.put(partition.partition(), at.offset()));
+      polled
+          .nextOffsets()
+          .forEach(
+              (partition, at) -> next.put(partition.partition(), move(partition.partition(), at)));
     } while (polled.count() == KafkaClients.MAX_POLL_RECORDS
         && records.size() < MAX_CHUNK_RECORDS
         && bytes < MAX_CHUNK_BYTES);
-    positions.putAll(next);
     Map<Integer, Long> ends = new TreeMap<>();
-    next.forEach((number, offset) ->
-        open.currentLag(partition(number)).ifPresent(lag -> ends.put(number, offset + lag)));
+    next.forEach((number, position) ->
+        open.currentLag(partition(number))
+            .ifPresent(lag -> ends.put(number, position.offset() + lag)));
     return new Records(records, next, ends);
+  }
+
+  /** The client also lists partitions that have not moved, and then leaves their epoch out. */
+  private LogPosition move(int partition, OffsetAndMetadata to) {
+    return positions.merge(
+        partition,
+        new LogPosition(to.offset(), to.leaderEpoch().orElse(LogPosition.NO_EPOCH)),
+        (before, after) -> before.offset() == after.offset() ? before : after);
+  }
+
+  /** Given an epoch, the client asks the leader whether the log still leads to this offset. */
+  private static OffsetAndMetadata toKafka(LogPosition position) {
+    Optional<Integer> epoch =
+        Optional.of(position.epoch()).filter(known -> known != LogPosition.NO_EPOCH);
+    return new OffsetAndMetadata(position.offset(), epoch, "");
   }
 
   private TopicPartition partition(int number) {
