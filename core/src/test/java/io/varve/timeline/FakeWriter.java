@@ -39,11 +39,8 @@ final class FakeWriter {
             task.id(), Objects.requireNonNull(stream.topicId()), World.ranges(stream.partitions()));
     read =
         Objects.requireNonNull(
-            world
-                .submit(start)
-                .expect(Outcome.TaskStarted.class)
-                .positions()
-                .get(partition)).offset();
+                world.submit(start).expect(Outcome.TaskStarted.class).positions().get(partition))
+            .offset();
     cut = read;
   }
 
