@@ -9,6 +9,6 @@ final class DownCommand implements Runnable {
 
   @Override
   public void run() {
-    System.out.println("Stopped " + LocalCluster.detached(folder.dir).down() + " nodes");
+    System.out.println("Stopped " + Launcher.detached(folder.dir).down() + " nodes");
   }
 }

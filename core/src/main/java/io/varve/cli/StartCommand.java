@@ -13,7 +13,7 @@ final class StartCommand implements Runnable {
 
   @Override
   public void run() {
-    ClusterFile.Member node = LocalCluster.detached(folder.dir).start(name);
+    ClusterFile.Member node = Launcher.detached(folder.dir).start(name);
     System.out.println(name + " is running at " + node.http() + " with pid " + node.pid());
   }
 }

@@ -72,7 +72,7 @@ final class UpCommand implements Runnable {
 
   @Override
   public void run() {
-    var cluster = detach ? LocalCluster.detached(folder.dir) : LocalCluster.attached(folder.dir);
+    var cluster = detach ? Launcher.detached(folder.dir) : Launcher.attached(folder.dir);
     cluster.up(new ClusterSpec(counts, port, host, objects, secrets, settings));
     System.out.println("Varve is up at " + cluster.routerUrl());
     if (!detach) {

@@ -2,6 +2,7 @@ package io.varve.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.varve.base.Digests;
 import io.varve.base.VarveException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,7 +12,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
 
@@ -50,11 +50,11 @@ final class Disk {
   }
 
   static String digest(byte[] bytes) {
-    return hex(sha256().digest(bytes));
+    return hex(Digests.sha256().digest(bytes));
   }
 
   static String digest(Path file, String salt) {
-    MessageDigest sum = sha256();
+    MessageDigest sum = Digests.sha256();
     return at(
         file,
         () -> {
@@ -67,13 +67,5 @@ final class Disk {
 
   private static String hex(byte[] digest) {
     return HexFormat.of().formatHex(digest, 0, DIGEST_BYTES);
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException impossible) {
-      throw new IllegalStateException(impossible);
-    }
   }
 }

@@ -1,5 +1,6 @@
 package io.varve.input;
 
+import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import java.io.ByteArrayInputStream;
@@ -7,7 +8,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.zip.GZIPInputStream;
 
 /** A batch's text: inflated as it is read, cut off at the size limit, and digested on the way. */
@@ -15,7 +15,7 @@ final class BatchStream extends InputStream {
   private static final int INFLATE_BUFFER_BYTES = 64 << 10;
 
   private final InputStream text;
-  private final MessageDigest digest = sha256();
+  private final MessageDigest digest = Digests.sha256();
   private long size;
 
   /** Neither JSON nor CSV can start with gzip's magic number, so no header needs to announce it. */
@@ -23,14 +23,6 @@ final class BatchStream extends InputStream {
     boolean gzip = body.length >= 2 && body[0] == 0x1f && body[1] == (byte) 0x8b;
     InputStream bytes = new ByteArrayInputStream(body);
     text = gzip ? new GZIPInputStream(bytes, INFLATE_BUFFER_BYTES) : bytes;
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException impossible) {
-      throw new IllegalStateException(impossible);
-    }
   }
 
   @Override

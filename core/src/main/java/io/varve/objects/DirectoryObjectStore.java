@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.varve.base.Durable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -158,7 +159,7 @@ public final class DirectoryObjectStore implements ObjectStore {
       Path folder = parentOf(target);
       createDurably(folder);
       boolean created = publish(upload, target, overwrite);
-      sync(folder);
+      Durable.sync(folder);
       return created;
     } catch (IOException e) {
       syncedFolders.clear();
@@ -192,7 +193,7 @@ public final class DirectoryObjectStore implements ObjectStore {
     }
     Files.createDirectories(folder);
     for (Path made = folder; made.startsWith(root); made = parentOf(made)) {
-      sync(parentOf(made));
+      Durable.sync(parentOf(made));
     }
     if (syncedFolders.size() >= MAX_REMEMBERED_FOLDERS) {
       syncedFolders.clear();
@@ -202,12 +203,6 @@ public final class DirectoryObjectStore implements ObjectStore {
 
   private static Path parentOf(Path path) {
     return Objects.requireNonNull(path.getParent());
-  }
-
-  private static void sync(Path folder) throws IOException {
-    try (FileChannel channel = FileChannel.open(folder)) {
-      channel.force(true);
-    }
   }
 
   private <T> T read(String key, long offset, long length, Reader<T> reader) {

@@ -71,7 +71,7 @@ final class ClusterFolderTest {
     folder.prepare(DEFAULTS);
     folder.update(cluster -> cluster.withPid("store-1", ProcessHandle.current().pid()));
 
-    assertThat(LocalCluster.detached(dir).process("store-1")).isEmpty();
+    assertThat(Launcher.detached(dir).process("store-1")).isEmpty();
   }
 
   @Test

@@ -4,7 +4,7 @@ import io.varve.base.Mappers;
 import io.varve.bench.rig.Processes;
 import io.varve.cli.ClusterFile;
 import io.varve.cli.ClusterFile.Member;
-import io.varve.cli.LocalCluster;
+import io.varve.cli.Launcher;
 import io.varve.cluster.MetaAdmin;
 import io.varve.cluster.MetaStatus;
 import io.varve.cluster.NodeConfig;
@@ -33,7 +33,7 @@ final class MetaCluster implements AutoCloseable {
   private static final int PORTS_A_NODE = 2;
 
   private final Path dir;
-  private final LocalCluster processes;
+  private final Launcher processes;
   private final NodeConfig shared;
   private final ObjectStore objects;
   private final Transport transport = new Transport(1);
@@ -52,7 +52,7 @@ final class MetaCluster implements AutoCloseable {
     var file =
         new ClusterFile(dir.toString(), location, HOST, port, null, settings, false, members);
     write(file);
-    processes = LocalCluster.attached(dir);
+    processes = Launcher.attached(dir);
     shared = file.configOf(members.getFirst()).toConfig();
     objects = ObjectStores.open(location);
     admin = new MetaAdmin(shared.metaRpcAddresses(), objects, new NettyRpc(transport, null));

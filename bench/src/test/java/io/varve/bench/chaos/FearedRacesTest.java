@@ -58,7 +58,7 @@ class FearedRacesTest {
     try (LocalCluster cluster =
             LocalCluster.up(dir.resolve("c"), new Shape(1, 1, 2, 1, 1, HOLD_ROWS));
         Crew crew = new Crew()) {
-      Table table = new Table(cluster.client(), "r1");
+      Table table = new Table(cluster.client(), "upgraded");
       table.push(0, 0, 100);
       table.stream(kafka, 1);
       String replace = table.stage(FIRST_HOUR, Table.rows(0, 100, _ -> 0));
@@ -97,13 +97,13 @@ class FearedRacesTest {
   }
 
   @Test
-  void r36_fiftyThousandAbandonedAllocationsVanishAndASlowWriterLosesNothing() {
+  void abandoned_fiftyThousandAbandonedAllocationsVanishAndASlowWriterLosesNothing() {
     int tasks = 56;
     int hours = 900;
     int rows = 100 + tasks * hours;
     try (LocalCluster cluster =
         LocalCluster.up(dir.resolve("c"), new Shape(1, 2, 1, 1, 1, HOLD_ROWS))) {
-      Table table = new Table(cluster.client(), "r36");
+      Table table = new Table(cluster.client(), "abandoned");
       table.push(0, 0, 100);
       String replace = table.stage(FIRST_HOUR, Table.rows(0, 100, _ -> 0));
       table.stream(kafka, tasks);
@@ -127,7 +127,7 @@ class FearedRacesTest {
       table.awaitIds(rows, true);
       table.compact(FIRST_HOUR);
       String sql =
-          "SELECT COUNT(*) AS n, COUNT(DISTINCT id) AS ids FROM r36 WHERE __time < MILLIS_TO_TIMESTAMP("
+          "SELECT COUNT(*) AS n, COUNT(DISTINCT id) AS ids FROM abandoned WHERE __time < MILLIS_TO_TIMESTAMP("
               + HOUR
               + ")";
       Processes.await(
@@ -140,12 +140,12 @@ class FearedRacesTest {
       assertThat(table.segments(FIRST_HOUR, "committed"))
           .allMatch(segment -> segment.path("version").asLong() > version);
       table.awaitIds(rows, true);
-      assertThat(table.varve().timeline("r36", FIRST_HOUR).path("locks")).isEmpty();
+      assertThat(table.varve().timeline("abandoned", FIRST_HOUR).path("locks")).isEmpty();
     }
   }
 
   @Test
-  void r39_aSwitchOf720HoursAndAStuckWriterBlockNobody() {
+  void wide_aSwitchOf720HoursAndAStuckWriterBlockNobody() {
     int producers = 48;
     int hours = 720;
     Interval month = new Interval(0, hours * HOUR);
@@ -154,9 +154,9 @@ class FearedRacesTest {
         rig;
         Crew crew = new Crew()) {
       LocalCluster cluster = rig.startCluster(links);
-      Table table = new Table(cluster.client(), "r39");
+      Table table = new Table(cluster.client(), "wide");
       byte[] history = Table.rows(0, hours, id -> id);
-      table.varve().append("r39", "history", 0, VarveClient.NDJSON, history).orThrow();
+      table.varve().append("wide", "history", 0, VarveClient.NDJSON, history).orThrow();
       table.stream(kafka, producers);
       int streamed = hours + producers;
       table.produce(kafka, producers, hours, streamed, _ -> hours);
@@ -175,7 +175,7 @@ class FearedRacesTest {
               Processes.await(
                   "the stuck batch",
                   PATIENCE,
-                  () -> stuck.append("r39", "stuck", 0, VarveClient.NDJSON, stuckRow).ok()));
+                  () -> stuck.append("wide", "stuck", 0, VarveClient.NDJSON, stuckRow).ok()));
 
       VarveClient writer = new VarveClient(cluster.node("writer-1").http());
       AtomicInteger nextId = new AtomicInteger(streamed + 1);
@@ -191,13 +191,13 @@ class FearedRacesTest {
               int seq = batches.getAndIncrement(producer);
               long commit =
                   writer
-                      .append("r39", "p" + producer, seq, VarveClient.NDJSON, row)
+                      .append("wide", "p" + producer, seq, VarveClient.NDJSON, row)
                       .orThrow()
                       .json()
                       .path("commit")
                       .asLong();
               Map<String, ?> context = Map.of("minCommit", commit, "timeout", 5_000);
-              String sql = "SELECT id FROM r39 WHERE id = " + id;
+              String sql = "SELECT id FROM wide WHERE id = " + id;
               assertThat(Table.idsIn(table.varve().sql(sql, context))).containsExactly(id);
             });
       }

@@ -1,5 +1,6 @@
 package io.varve.meta.log;
 
+import io.varve.base.Durable;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.File;
@@ -52,8 +53,8 @@ final class SnapshotFiles extends SimpleStateMachineStorage {
   /** Opens a snapshot, and syncs it, which Ratis does not do for one that it received. */
   static InputStream open(SingleFileSnapshotInfo snapshot) throws IOException {
     Path path = snapshot.getFile().getPath();
-    sync(path);
-    sync(path.resolveSibling(""));
+    Durable.sync(path);
+    Durable.sync(path.resolveSibling(""));
     return new BufferedInputStream(Files.newInputStream(path), BUFFER_BYTES);
   }
 
@@ -80,18 +81,12 @@ final class SnapshotFiles extends SimpleStateMachineStorage {
     Path path = file.toPath();
     MD5FileUtil.saveMD5File(file, checksum);
     Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
-    sync(path.resolveSibling(""));
+    Durable.sync(path.resolveSibling(""));
     updateLatestSnapshot(
         new SingleFileSnapshotInfo(
             new FileInfo(path, checksum), position.term(), position.index()));
     cleanupOldSnapshots(KEEP_TWO);
     return Files.size(path);
-  }
-
-  private static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
   }
 
   private static final class SyncingStream extends DigestOutputStream {

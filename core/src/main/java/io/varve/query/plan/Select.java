@@ -1,6 +1,5 @@
 package io.varve.query.plan;
 
-import io.varve.schema.ColumnType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +24,5 @@ public record Select(
   /** Whether rows fold into groups. Without keys there is one group, even for no rows. */
   public boolean grouped() {
     return !groupBy.isEmpty() || !aggregates.isEmpty();
-  }
-
-  public List<ColumnType> outputTypes() {
-    return outputs.stream().map(Expr::type).toList();
   }
 }

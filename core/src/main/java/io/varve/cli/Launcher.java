@@ -18,7 +18,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** Starts and stops a cluster of processes on this machine. */
-public final class LocalCluster {
+public final class Launcher {
   private static final Duration START_LIMIT = Duration.ofMinutes(2);
   private static final Duration STOP_GRACE = Duration.ofSeconds(5);
   private static final Duration DYING_LIMIT = Duration.ofSeconds(3);
@@ -31,19 +31,19 @@ public final class LocalCluster {
   /** A child's command line can't be read while it is being replaced, but its handle is sure. */
   private final Map<Long, ProcessHandle> children = new ConcurrentHashMap<>();
 
-  private LocalCluster(Path dir, boolean attached) {
+  private Launcher(Path dir, boolean attached) {
     this.folder = new ClusterFolder(dir);
     this.attached = attached;
   }
 
   /** The nodes that it starts end when this process does, even if it is killed. */
-  public static LocalCluster attached(Path dir) {
-    return new LocalCluster(dir, true);
+  public static Launcher attached(Path dir) {
+    return new Launcher(dir, true);
   }
 
   /** The nodes that it starts outlive this process. */
-  public static LocalCluster detached(Path dir) {
-    return new LocalCluster(dir, false);
+  public static Launcher detached(Path dir) {
+    return new Launcher(dir, false);
   }
 
   /** {@code cluster.json} as it is now. */
