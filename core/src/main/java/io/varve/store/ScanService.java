@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.varve.base.Mappers;
+import io.varve.cluster.LiveCut;
 import io.varve.cluster.QueryLimits;
 import io.varve.cluster.ScanReply;
 import io.varve.cluster.ScanRequest;
@@ -185,6 +186,10 @@ final class ScanService {
 
   private CompletableFuture<ScanReply> scan(
       ScanRequest request, TableImage image, long askedAt, ScanScheduler lanes) {
+    LiveCut cut = request.cut();
+    boolean partial =
+        request.query().live()
+            && (image.partialAt(askedAt) || (cut != null && !image.cut().reaches(cut)));
     Stage stage = compile(request.query().select(), image.schema());
     CompiledSelect select = stage.select();
     int key = image.schema().keyColumn();
@@ -200,10 +205,8 @@ final class ScanService {
                 .thenComposeAsync(_ -> lanes.run(work.pieces(), scan, scans), around.quickScans())
             : lanes.run(work.pieces(), scan, scans);
     return scanned.thenApply(done -> {
-      // Writers may have rows of any group.
-      boolean whole = key >= 0 && select.groupsBy(key) && !request.query().live();
-      byte[] result = encode(done, request.want(), whole);
-      return new ScanReply.Scanned(work.coverage(), false, done.stats(), result);
+      byte[] result = encode(done, request.want(), key >= 0 && select.groupsBy(key));
+      return new ScanReply.Scanned(work.coverage(), partial, done.stats(), result);
     });
   }
 

@@ -71,12 +71,13 @@ final class ScanWork {
   }
 
   private void addTail(TableImage image, ScanRequest request) {
+    ScanRequest.Query query = request.query();
     long originSlots = image.schema().keyColumn() < 0 ? request.slots() : Slots.ALL;
     List<RowBatch> fresh = new ArrayList<>();
     pieces.add(scan -> scan.prefetchBlocks(fresh), null);
     for (TailSlice slice : image.tail()) {
       fresh.add(slice.block().rows());
-      boolean[] visible = slice.visibleTags(false, request.cut(), originSlots);
+      boolean[] visible = slice.visibleTags(query.live(), request.cut(), originSlots);
       pieces.add(new Fresh(slice.block(), visible), null);
     }
   }

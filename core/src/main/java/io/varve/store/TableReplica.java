@@ -84,9 +84,9 @@ final class TableReplica {
     return arrivals.load(added, cold);
   }
 
-  /** Follows no task, since routers ask writers for live rows. */
+  /** Starts to copy the live rows of a snapshot's tasks. */
   void followWriters(TableView table, LongFunction<@Nullable Node> nodeOfSession) {
-    mirrors.follow(List.of(), nodeOfSession);
+    mirrors.follow(table.tasks(), nodeOfSession);
     table.forEachChangedBucket(
         orEmpty(prepared, table),
         (before, after) -> mirrors.exchange(pendingOf(before), pendingOf(after)));
@@ -134,7 +134,7 @@ final class TableReplica {
             shelver.with(changes, table.schema().segmentGranularity()),
             tail.freeze(table.schema(), mirrors.withHoles(commit)),
             mirrors.cut(),
-            mirrors.wholeUntilNanos(List.of(), commit, nextOrigin));
+            mirrors.wholeUntilNanos(table.tasks(), commit, nextOrigin));
     return latest;
   }
 

@@ -1,7 +1,6 @@
 package io.varve.writer;
 
 import io.varve.cluster.LiveChunk;
-import io.varve.query.exec.Scan;
 import io.varve.schema.Slots;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -11,30 +10,12 @@ final class HeldChunk {
   private record SlotsOfRows(int keyColumn, byte[] slots) {}
 
   private final LiveChunk whole;
-  private final int[] runOfRow;
   private volatile @Nullable SlotsOfRows known;
 
   HeldChunk(long seq, long[] origins, BucketedRows rows) {
     int[] totals = new int[origins.length];
     Arrays.setAll(totals, rows::size);
     whole = new LiveChunk(seq, origins, rows.ends(), totals, rows.rows());
-    runOfRow = new int[rows.rows().rows()];
-    for (int run = 0; run < origins.length; run++) {
-      Arrays.fill(runOfRow, whole.start(run), whole.ends()[run], run);
-    }
-  }
-
-  /** Adds the rows of some origins, which are ascending. */
-  void addTo(Scan scan, long[] origins) {
-    boolean[] visible = new boolean[whole.origins().length];
-    boolean any = false;
-    for (int run = 0; run < visible.length; run++) {
-      visible[run] = Arrays.binarySearch(origins, whole.origins()[run]) >= 0;
-      any |= visible[run];
-    }
-    if (any) {
-      scan.add(whole.rows(), runOfRow, visible);
-    }
   }
 
   long seq() {

@@ -86,15 +86,6 @@ final class LiveLog {
     wake(_ -> true);
   }
 
-  record Held(List<HeldChunk> chunks, boolean partial) {}
-
-  /** The chunks at one cut, or none if some that a snapshot needs have been freed. */
-  synchronized Held heldFor(long commit) {
-    return closed || commit < heldFromCommit
-        ? new Held(List.of(), true)
-        : new Held(List.copyOf(chunks), commit < caughtUpAt);
-  }
-
   synchronized long seq() {
     return seq;
   }

@@ -3,9 +3,7 @@ package io.varve.writer;
 import io.varve.base.Loop;
 import io.varve.cluster.LiveApi.LivePoll;
 import io.varve.cluster.LiveApi.LiveReply;
-import io.varve.cluster.ScanReply;
 import io.varve.cluster.WriterApi.TaskProgress;
-import io.varve.cluster.WriterScan;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Command;
 import io.varve.timeline.Command.Advance;
@@ -57,8 +55,7 @@ public final class StreamTask {
   private final OriginPool origins = new OriginPool();
   private final Offsets offsets = new Offsets();
   private final Deque<Records> unpublished = new ArrayDeque<>();
-  private final LiveScans scans = new LiveScans();
-  private volatile TableSchema schema;
+  private TableSchema schema;
   private Generation open = new Generation();
   private @Nullable Generation committing;
   private long allocations;
@@ -118,10 +115,6 @@ public final class StreamTask {
 
   public CompletableFuture<LiveReply> poll(LivePoll poll) {
     return live.poll(poll);
-  }
-
-  public ScanReply scan(WriterScan request) {
-    return scans.scan(request, schema, live, loop);
   }
 
   public TaskProgress progress() {

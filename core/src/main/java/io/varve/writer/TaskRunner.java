@@ -3,9 +3,7 @@ package io.varve.writer;
 import io.varve.base.ThreadLoop;
 import io.varve.cluster.LiveApi.LivePoll;
 import io.varve.cluster.LiveApi.LiveReply;
-import io.varve.cluster.ScanReply;
 import io.varve.cluster.WriterApi.TaskProgress;
-import io.varve.cluster.WriterScan;
 import io.varve.timeline.Command;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.TableView;
@@ -122,10 +120,6 @@ final class TaskRunner implements AutoCloseable {
 
   CompletableFuture<LiveReply> poll(LivePoll poll) {
     return find(poll.task()).core().poll(poll);
-  }
-
-  CompletableFuture<ScanReply> scan(WriterScan request) {
-    return CompletableFuture.completedFuture(find(request.task()).core().scan(request));
   }
 
   /** Ends come from Kafka if it answers, since the task's own are as old as its last fetch. */

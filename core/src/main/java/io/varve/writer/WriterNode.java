@@ -9,7 +9,6 @@ import io.varve.cluster.NodeContext;
 import io.varve.cluster.RoleNode;
 import io.varve.cluster.Session;
 import io.varve.cluster.WriterApi;
-import io.varve.cluster.WriterScan;
 import io.varve.http.Access;
 import io.varve.http.HttpResponse;
 import io.varve.rpc.Empty;
@@ -64,7 +63,6 @@ public final class WriterNode implements RoleNode {
 
   private void serve(NodeContext node) {
     node.rpcServer().serve(LiveApi.POLL, tasks::poll);
-    node.rpcServer().serve(WriterScan.SCAN, tasks::scan);
     node.rpcServer().serve(WriterApi.PROGRESS, tasks::progress);
     node.rpcServer().serve(WriterApi.APPEND, appender::append);
     node.rpcServer().serve(WriterApi.PING, _ -> CompletableFuture.completedFuture(Empty.INSTANCE));

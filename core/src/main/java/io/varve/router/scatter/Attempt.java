@@ -41,6 +41,9 @@ final class Attempt {
   private final Consumer<StoreLink> onSilence;
   private final CompletableFuture<Result> result = new CompletableFuture<>();
 
+  /** A store may regain a writer between giving its cut and being read at it. */
+  private volatile boolean cutFallsShort;
+
   Attempt(Plan plan, List<Leg> legs, boolean sendView, Consumer<StoreLink> onSilence) {
     this.plan = plan;
     this.legs = legs;
@@ -49,12 +52,23 @@ final class Attempt {
   }
 
   /** The future fails only when merging does, which another attempt would not change. */
-  CompletableFuture<Result> run(Limits limits, Executor mergers, Writers writers) {
-    List<CompletableFuture<Scanned>> live = plan.query().live() ? writers.scan(plan) : List.of();
-    if (legs.size() == 1 && live.isEmpty()) {
+  CompletableFuture<Result> run(Limits limits, Executor mergers) {
+    if (legs.size() == 1) {
       ask(Want.ROWS, null, Scanned.class, replies -> finish(replies, rowsOf(replies.getFirst())));
+    } else if (plan.query().live() && !plan.table().tasks().isEmpty()) {
+      // Stores follow writers at their own pace, and only a cut common to all is a prefix.
+      ask(
+          Want.CUT,
+          null,
+          ScanReply.Cut.class,
+          cuts -> {
+            LiveCut cut =
+                cuts.stream().map(ScanReply.Cut::cut).reduce(LiveCut::earliest).orElseThrow();
+            cutFallsShort = cuts.stream().anyMatch(ScanReply.Cut::partial);
+            gather(cut, limits, mergers);
+          });
     } else {
-      ask(Want.PARTIAL, null, Scanned.class, replies -> gather(replies, live, limits, mergers));
+      gather(null, limits, mergers);
     }
     return result;
   }
@@ -65,20 +79,12 @@ final class Attempt {
     }
   }
 
-  private void gather(
-      List<Scanned> committed,
-      List<CompletableFuture<Scanned>> live,
-      Limits limits,
-      Executor mergers) {
-    Runnable merge =
-        () -> {
-          List<Scanned> replies = new ArrayList<>(committed);
-          live.forEach(reply -> replies.add(reply.join()));
-          finish(replies, merge(replies, limits));
-        };
-    var _ =
-        CompletableFuture.allOf(live.toArray(CompletableFuture<?>[]::new))
-            .thenRunAsync(() -> guarded(merge), mergers);
+  private void gather(@Nullable LiveCut cut, Limits limits, Executor mergers) {
+    ask(
+        Want.PARTIAL,
+        cut,
+        Scanned.class,
+        replies -> mergers.execute(() -> guarded(() -> finish(replies, merge(replies, limits)))));
   }
 
   /** Asks every leg, and goes on once all have replied as expected. */
@@ -126,14 +132,12 @@ final class Attempt {
 
   private RowBatch merge(List<Scanned> replies, Limits limits) {
     Scan merged = plan.select().open(plan.query().params(), limits);
-    replies.stream()
-        .filter(reply -> reply.result().length > 0)
-        .forEach(reply -> merged.mergePartial(Unpooled.wrappedBuffer(reply.result())));
+    replies.forEach(reply -> merged.mergePartial(Unpooled.wrappedBuffer(reply.result())));
     return merged.finish();
   }
 
   private void finish(List<Scanned> replies, RowBatch rows) {
-    boolean partial = replies.stream().anyMatch(Scanned::partial);
+    boolean partial = cutFallsShort || replies.stream().anyMatch(Scanned::partial);
     List<String> nodes = legs.stream().map(leg -> leg.store().name).distinct().toList();
     ScanStats stats = replies.stream().map(Scanned::stats).reduce(ScanStats::plus).orElseThrow();
     result.complete(

@@ -22,7 +22,7 @@ final class RunningQuery {
   private static final Duration RETRY = Duration.ofMillis(100);
 
   /** What all of a router's queries share. */
-  record Means(Loop loop, Stores stores, Writers writers, Executor mergers, Runnable onHedge) {}
+  record Means(Loop loop, Stores stores, Executor mergers, Runnable onHedge) {}
 
   private final Means means;
   private final Supplier<Plan> planner;
@@ -103,7 +103,7 @@ final class RunningQuery {
     attempts.add(attempt);
     var _ =
         attempt
-            .run(limits, means.mergers, means.writers)
+            .run(limits, means.mergers)
             .whenComplete((result, failure) -> ended(attempt, result, failure));
     means.stores.watch();
   }

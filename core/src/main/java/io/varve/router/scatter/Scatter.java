@@ -62,9 +62,7 @@ public final class Scatter implements QueryRunner {
     snapshots = new Snapshots(loop, rpc, feed);
     nextId = new AtomicLong(random.nextLong());
     Counter hedges = metrics.counter("varve.query.hedges");
-    means =
-        new RunningQuery.Means(
-            loop, snapshots.stores(), new Writers(rpc), mergers, hedges::increment);
+    means = new RunningQuery.Means(loop, snapshots.stores(), mergers, hedges::increment);
   }
 
   @Override
