@@ -111,9 +111,13 @@ public sealed interface Command {
       long flushed)
       implements Command {}
 
-  /** A pending origin's rows, uploaded. */
+  /** The rows that extend a pending origin's committed prefix, uploaded. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  record Sealed(long origin, StoredSegment data) {}
+  record Sealed(long origin, StoredSegment data, long throughChunk) {
+    public Sealed(long origin, StoredSegment data) {
+      this(origin, data, 0);
+    }
+  }
 
   /** A compare-and-set of one partition's next offset. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
