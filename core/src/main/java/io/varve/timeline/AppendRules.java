@@ -109,7 +109,7 @@ final class AppendRules {
 
     Outcome apply(List<Long> newBuckets, List<Command.Sealed> segments, List<Long> unused) {
       Refusal.limit(
-          allocations.size() + newBuckets.size() - unused.size(),
+          allocations.size() + newBuckets.size() - segments.size() - unused.size(),
           MAX_PENDING_A_TASK,
           "pending segments for one task");
       Outcome outcome = new Outcome.Allocated(state.commit, state.nextId, state.retentionMillis());
@@ -132,7 +132,7 @@ final class AppendRules {
     }
 
     private void seal(Command.Sealed sealed) {
-      Allocation allocation = find(sealed.origin());
+      Allocation allocation = take(sealed.origin());
       buckets.requireIn(allocation.bucket(), sealed.data());
       files.refer(sealed.data().file());
       Bucket bucket = buckets.open(allocation.bucket());
@@ -146,21 +146,16 @@ final class AppendRules {
               sealed.data(),
               state.commit,
               state.commit);
-      buckets.put(bucket.with(pending.committedThrough(sealed.throughChunk())).with(committed));
+      buckets.put(bucket.without(pending.key()).with(committed));
     }
 
     private Allocation take(long origin) {
-      Allocation allocation = find(origin);
-      allocations = allocations.without(origin);
-      return allocation;
-    }
-
-    private Allocation find(long origin) {
       Allocation allocation = allocations.find(origin);
       if (allocation == null) {
         throw Refusal.conflict(
             "Origin " + origin + " is not a pending origin of task " + book.id());
       }
+      allocations = allocations.without(origin);
       return allocation;
     }
   }

@@ -111,13 +111,9 @@ public sealed interface Command {
       long flushed)
       implements Command {}
 
-  /** The rows that extend a pending origin's committed prefix, uploaded. */
+  /** A pending origin's rows, uploaded. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  record Sealed(long origin, StoredSegment data, long throughChunk) {
-    public Sealed(long origin, StoredSegment data) {
-      this(origin, data, 0);
-    }
-  }
+  record Sealed(long origin, StoredSegment data) {}
 
   /** A compare-and-set of one partition's next offset. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)

@@ -16,8 +16,6 @@ import tools.jackson.databind.annotation.JsonDeserialize;
  * @param firstCommit the earliest append commit among its rows; 0 while pending. For a replace's
  *     output it is the position at which the replace cut its input.
  * @param lastCommit likewise the latest
- * @param throughChunk while pending, the owner's last chunk in the committed prefix. Each piece of
- *     that prefix is a committed entry with the same origin, so a lock cuts between two pieces.
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 @JsonDeserialize(using = Packing.EntryReader.class)
@@ -28,23 +26,7 @@ public record Entry(
     long owner,
     @Nullable StoredSegment data,
     long firstCommit,
-    long lastCommit,
-    long throughChunk) {
-  public Entry(
-      long origin,
-      long firstVersion,
-      Source source,
-      long owner,
-      @Nullable StoredSegment data,
-      long firstCommit,
-      long lastCommit) {
-    this(origin, firstVersion, source, owner, data, firstCommit, lastCommit, 0);
-  }
-
-  Entry committedThrough(long chunk) {
-    return new Entry(origin, firstVersion, source, owner, null, 0, 0, chunk);
-  }
-
+    long lastCommit) {
   static final Order<Key, Entry> ORDER =
       new Order<>(
           Entry::key,

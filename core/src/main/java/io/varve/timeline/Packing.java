@@ -85,7 +85,6 @@ final class Packing {
               nextLong(from),
               from.nextToken() == JsonToken.VALUE_NULL ? null : readSegment(from),
               nextLong(from),
-              nextLong(from),
               nextLong(from));
       endArray(from, context);
       return entry;

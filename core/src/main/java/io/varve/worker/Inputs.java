@@ -21,8 +21,8 @@ final class Inputs {
   private static final long MAX_GAP_BYTES = 256 << 10;
 
   private final Workspace workspace;
-  private final Map<Entry.Key, Segment> segments = new ConcurrentHashMap<>();
-  private final Map<Entry.Key, VarveException> damage = new ConcurrentHashMap<>();
+  private final Map<Long, Segment> segments = new ConcurrentHashMap<>();
+  private final Map<Long, VarveException> damage = new ConcurrentHashMap<>();
 
   private Inputs(Workspace workspace) {
     this.workspace = workspace;
@@ -36,12 +36,12 @@ final class Inputs {
 
   /** Why an entry could not be read, or null if it was. */
   @Nullable VarveException damageOf(Entry entry) {
-    return damage.get(entry.key());
+    return damage.get(entry.origin());
   }
 
   /** The entry's segment, or {@code DAMAGED}. */
   Segment get(Entry entry) {
-    Segment segment = segments.get(entry.key());
+    Segment segment = segments.get(entry.origin());
     if (segment == null) {
       throw Objects.requireNonNull(damageOf(entry));
     }
@@ -86,7 +86,7 @@ final class Inputs {
     try {
       Segment segment = Segment.open(bytes);
       segment.verify();
-      segments.put(entry.key(), segment);
+      segments.put(entry.origin(), segment);
     } catch (VarveException failure) {
       blame(entry, failure);
     }
@@ -96,7 +96,7 @@ final class Inputs {
     String message =
         "Origin %d in object %s is unreadable. %s"
             .formatted(entry.origin(), fileOf(entry).key(), cause.getMessage());
-    damage.put(entry.key(), new VarveException(ErrorCode.DAMAGED, message, cause));
+    damage.put(entry.origin(), new VarveException(ErrorCode.DAMAGED, message, cause));
   }
 
   private static FileRef fileOf(Entry entry) {

@@ -124,7 +124,6 @@ final class TableMerges {
     int tasks = table.tasks().size();
     int mergeRows = capacity.packRows(table.schema());
     return bucket.committed().stream()
-        .filter(entry -> bucket.findPending(entry.origin()) == null)
         .filter(
             entry -> team.isSelf(shared ? team.sharerOf(entry, owner, tasks, mergeRows) : owner))
         .filter(entry ->

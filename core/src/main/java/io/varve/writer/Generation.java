@@ -21,11 +21,6 @@ final class Generation {
   private final List<RejectedRecord> rejects = new ArrayList<>();
   private long heapBytes;
   private long rows;
-  private long lastChunk;
-
-  void cutAt(long chunk) {
-    lastChunk = chunk;
-  }
 
   void add(Chunk chunk) {
     if (chunk.rows().rows().rows() > 0) {
@@ -64,7 +59,7 @@ final class Generation {
         RowBatch.concat(batches).byBucket(schema.segmentGranularity()).values();
     List<StoredSegment> stored = SegmentPack.upload(env, SegmentPack.encode(schema, all));
     return IntStream.range(0, stored.size())
-        .mapToObj(run -> new Sealed(origins.get(run), stored.get(run), lastChunk))
+        .mapToObj(run -> new Sealed(origins.get(run), stored.get(run)))
         .toList();
   }
 

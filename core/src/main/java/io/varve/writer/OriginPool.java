@@ -29,10 +29,6 @@ final class OriginPool {
   /** Queries plan every pending origin, so scattered events must not leave spares everywhere. */
   private static final int MAX_SPARES = 48;
 
-  /** An origin commits a growing prefix for this long. Then it is closed, and may be merged. */
-  private static final Duration OPEN_FOR =
-      Duration.ofSeconds(Long.getLong("varve.prefix.seconds", 60));
-
   private static final long NONE = 0;
 
   /**
@@ -49,7 +45,7 @@ final class OriginPool {
     long lastFilled = NONE;
     long rows;
     long busyAtNanos;
-    long openedAtNanos;
+    boolean recurring;
   }
 
   private final SortedMap<Long, Lane> lanes = new TreeMap<>();
@@ -88,11 +84,11 @@ final class OriginPool {
     for (int run = 0; run < origins.length; run++) {
       Lane lane = lane(rows.buckets()[run]);
       if (lane.open == NONE) {
-        lane.openedAtNanos = nowNanos;
+        lane.recurring = lane.lastFilled != NONE;
         lane.open = lane.spares.remove();
         lane.lastFilled = lane.open;
+        openCount++;
       }
-      openCount += lane.rows == 0 ? 1 : 0;
       lane.rows += rows.size(run);
       lane.busyAtNanos = nowNanos;
       origins[run] = lane.open;
@@ -109,22 +105,16 @@ final class OriginPool {
     return openCount;
   }
 
-  /**
-   * Extends the open origins, and closes the old ones. The previous commit's successors must have
-   * been added.
-   */
+  /** Ends the open origins. The previous commit's successors must have been added. */
   Cut cut(long nowNanos) {
     dropIdleLanes(nowNanos);
     List<Long> successors = successors();
     List<Long> filled = new ArrayList<>();
     for (Lane lane : lanes.values()) {
-      if (lane.rows > 0) {
+      if (lane.open != NONE) {
         filled.add(lane.open);
-        lane.rows = 0;
-      }
-      if (lane.open != NONE && nowNanos - lane.openedAtNanos >= OPEN_FOR.toNanos()) {
-        unused.add(lane.open);
         lane.open = NONE;
+        lane.rows = 0;
       }
     }
     openCount = 0;
@@ -143,7 +133,10 @@ final class OriginPool {
     }
   }
 
-  /** A busy bucket keeps a spare, to go on with when its origin is closed. */
+  /**
+   * A busy bucket keeps two spares: one to go on with at the next cut without waiting for that
+   * commit, and one that has reached every router by the time it takes its first row.
+   */
   private List<Long> successors() {
     List<Long> buckets = new ArrayList<>();
     lanes.entrySet().stream()
@@ -151,7 +144,7 @@ final class OriginPool {
         .sorted(Comparator.comparingLong((Map.Entry<Long, Lane> each) -> -each.getValue().rows))
         .forEachOrdered(each -> {
           Lane lane = each.getValue();
-          int wanted = lane.rows >= BUSY_ROWS ? 1 : 0;
+          int wanted = lane.rows >= BUSY_ROWS ? 2 : lane.recurring ? 1 : 0;
           int missing = Math.max(0, wanted - lane.spares.size());
           buckets.addAll(Collections.nCopies(missing, each.getKey()));
         });

@@ -256,7 +256,6 @@ public final class StreamTask {
   private void commit(Committer.Plan plan) {
     Generation generation = plan.generation();
     long lastChunk = live.seq();
-    generation.cutAt(lastChunk);
     long cutAt = loop.nanos();
     committing = generation;
     open = new Generation();
