@@ -192,7 +192,8 @@ final class ScanService {
             && (image.partialAt(askedAt) || (cut != null && !image.cut().reaches(cut)));
     Stage stage = compile(request.query().select(), image.schema());
     CompiledSelect select = stage.select();
-    int key = image.schema().keyColumn();
+    // Hours are divided file by file, so no key restricts a scan, and no group is whole.
+    int key = -1;
     Supplier<Scan> scans = opener(request, askedAt, select, key);
     Scan scan = scans.get();
     var caching =
@@ -205,7 +206,7 @@ final class ScanService {
                 .thenComposeAsync(_ -> lanes.run(work.pieces(), scan, scans), around.quickScans())
             : lanes.run(work.pieces(), scan, scans);
     return scanned.thenApply(done -> {
-      byte[] result = encode(done, request.want(), key >= 0 && select.groupsBy(key));
+      byte[] result = encode(done, request.want(), false);
       return new ScanReply.Scanned(work.coverage(), partial, done.stats(), result);
     });
   }

@@ -1,5 +1,6 @@
 package io.varve.store;
 
+import io.varve.cluster.HourSlots;
 import io.varve.cluster.LiveCut;
 import io.varve.schema.Slots;
 import io.varve.store.FreshOrigin.Visibility;
@@ -32,7 +33,7 @@ record TailSlice(TailBlock block, boolean[] withLive, boolean[] committed) {
   /**
    * The tags that a scan counts.
    *
-   * @param originSlots in a table without a key, the slots of the origins to read
+   * @param originSlots the slots of the hours to read
    */
   boolean[] visibleTags(boolean live, @Nullable LiveCut cut, long originSlots) {
     boolean[] shown = live ? withLive : committed;
@@ -43,8 +44,7 @@ record TailSlice(TailBlock block, boolean[] withLive, boolean[] committed) {
     for (int i = 0; i < visible.length; i++) {
       TailBlock.Tag tag = block.tags().get(i);
       boolean withinCut = cut == null || committed[i] || tag.seq() <= cut.seqOf(tag.origin().task);
-      visible[i] =
-          shown[i] && withinCut && Slots.contains(originSlots, Slots.of(tag.origin().origin));
+      visible[i] = shown[i] && withinCut && Slots.contains(originSlots, HourSlots.of(tag.time()));
     }
     return visible;
   }
