@@ -34,14 +34,17 @@ final class Arrivals {
   private final Loop loop;
   private final SegmentCache cache;
   private final Tail tail;
+  private final Share share;
   private final Consumer<Entry> onMoved;
 
   /** {@code onMoved} is told when an entry has a better place to be read than before. */
-  Arrivals(Surroundings around, SegmentCache cache, Tail tail, Consumer<Entry> onMoved) {
+  Arrivals(
+      Surroundings around, SegmentCache cache, Tail tail, Share share, Consumer<Entry> onMoved) {
     this.around = around;
     this.loop = around.loop();
     this.cache = cache;
     this.tail = tail;
+    this.share = share;
     this.onMoved = onMoved;
   }
 
@@ -104,7 +107,7 @@ final class Arrivals {
 
   private CompletableFuture<?> readIntoTail(List<Entry> pack) {
     return CompletableFuture.supplyAsync(
-            () -> PackReader.read(around.objects(), pack), around.loaders())
+            () -> PackReader.read(around.objects(), pack, share), around.loaders())
         .thenAcceptAsync(batches -> addToTail(pack, batches), loop);
   }
 

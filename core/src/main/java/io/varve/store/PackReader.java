@@ -11,8 +11,8 @@ import java.util.List;
 final class PackReader {
   private PackReader() {}
 
-  /** The rows of each entry. It blocks. */
-  static List<RowBatch> read(ObjectStore objects, List<Entry> entries) {
+  /** A share's rows of each entry. It blocks. */
+  static List<RowBatch> read(ObjectStore objects, List<Entry> entries, Share share) {
     List<FileRef> files = entries.stream().map(entry -> entry.stored().file()).toList();
     long from = files.stream().mapToLong(FileRef::offset).min().orElseThrow();
     long to = files.stream().mapToLong(file -> file.offset() + file.length()).max().orElseThrow();
@@ -20,7 +20,7 @@ final class PackReader {
         DiskCopies.offHeap(objects.get(files.getFirst().key(), from, Math.toIntExact(to - from)));
     return files.stream()
         .map(file -> DiskCopies.verified(file, pack.asSlice(file.offset() - from, file.length())))
-        .map(segment -> segment.toBatch())
+        .map(segment -> share.select(segment.toBatch()))
         .toList();
   }
 }

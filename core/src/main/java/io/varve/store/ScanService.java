@@ -192,8 +192,7 @@ final class ScanService {
             && (image.partialAt(askedAt) || (cut != null && !image.cut().reaches(cut)));
     Stage stage = compile(request.query().select(), image.schema());
     CompiledSelect select = stage.select();
-    // Hours are divided file by file, so no key restricts a scan, and no group is whole.
-    int key = -1;
+    int key = image.schema().keyColumn();
     Supplier<Scan> scans = opener(request, askedAt, select, key);
     Scan scan = scans.get();
     var caching =
@@ -206,7 +205,7 @@ final class ScanService {
                 .thenComposeAsync(_ -> lanes.run(work.pieces(), scan, scans), around.quickScans())
             : lanes.run(work.pieces(), scan, scans);
     return scanned.thenApply(done -> {
-      byte[] result = encode(done, request.want(), false);
+      byte[] result = encode(done, request.want(), key >= 0 && select.groupsBy(key));
       return new ScanReply.Scanned(work.coverage(), partial, done.stats(), result);
     });
   }

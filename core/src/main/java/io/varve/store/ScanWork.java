@@ -4,6 +4,7 @@ import io.varve.cluster.ScanRequest;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Scan;
 import io.varve.query.exec.read.Span;
+import io.varve.schema.Slots;
 import io.varve.segment.RowBatch;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -71,7 +72,7 @@ final class ScanWork {
 
   private void addTail(TableImage image, ScanRequest request) {
     ScanRequest.Query query = request.query();
-    long originSlots = request.slots();
+    long originSlots = image.schema().keyColumn() < 0 ? request.slots() : Slots.ALL;
     List<RowBatch> fresh = new ArrayList<>();
     pieces.add(scan -> scan.prefetchBlocks(fresh), null);
     for (TailSlice slice : image.tail()) {

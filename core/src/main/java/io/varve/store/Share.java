@@ -1,21 +1,44 @@
 package io.varve.store;
 
-import io.varve.cluster.HourSlots;
 import io.varve.schema.Slots;
+import io.varve.segment.RowBatch;
 import io.varve.segment.SegmentSummary;
 import io.varve.timeline.Entry;
+import java.util.stream.IntStream;
 
-/** The hours of a table that a store follows. It holds every row of those. */
+/**
+ * The part of a table that a store follows.
+ *
+ * @param keyColumn gives each row its slot. With -1, a row has the slot of its origin.
+ */
 record Share(int keyColumn, long slots) {
+  /** The slots in which a committed entry may have rows. */
   long slotsOf(Entry entry) {
-    return Slots.only(HourSlots.of(entry.stored().summary().minTime()));
+    return keyColumn < 0 ? Slots.only(Slots.of(entry.origin())) : slotsOf(entry.stored().summary());
   }
 
+  /** Whether a segment may have rows in this share, whatever origin it gets. */
   boolean mayOverlap(SegmentSummary summary) {
-    return Slots.contains(slots, HourSlots.of(summary.minTime()));
+    return (slotsOf(summary) & slots) != 0;
+  }
+
+  private long slotsOf(SegmentSummary summary) {
+    return summary.keyColumn() == keyColumn ? summary.slots() : Slots.ALL;
   }
 
   boolean overlaps(Entry entry) {
-    return mayOverlap(entry.stored().summary());
+    return (slotsOf(entry) & slots) != 0;
+  }
+
+  /** This share's rows, of an entry that it overlaps. */
+  RowBatch select(RowBatch rows) {
+    if (keyColumn < 0 || slots == Slots.ALL) {
+      return rows;
+    }
+    byte[] slotOfRow = rows.slots(keyColumn);
+    return rows.take(
+        IntStream.range(0, rows.rows())
+            .filter(row -> Slots.contains(slots, slotOfRow[row]))
+            .toArray());
   }
 }

@@ -52,7 +52,7 @@ final class TableReplica {
         new Mirrors(
             new TaskMirror.Target(around.loop(), around.rpc(), tail, share, this::noteNews));
     shelver = new Shelver(around.loop(), cache::nextId);
-    arrivals = new Arrivals(around, cache, tail, this::moved);
+    arrivals = new Arrivals(around, cache, tail, share, this::moved);
   }
 
   Share share() {

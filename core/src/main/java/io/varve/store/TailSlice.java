@@ -1,6 +1,5 @@
 package io.varve.store;
 
-import io.varve.cluster.HourSlots;
 import io.varve.cluster.LiveCut;
 import io.varve.schema.Slots;
 import io.varve.store.FreshOrigin.Visibility;
@@ -33,7 +32,7 @@ record TailSlice(TailBlock block, boolean[] withLive, boolean[] committed) {
   /**
    * The tags that a scan counts.
    *
-   * @param originSlots the slots of the hours to read
+   * @param originSlots in a table without a key, the slots of the origins to read
    */
   boolean[] visibleTags(boolean live, @Nullable LiveCut cut, long originSlots) {
     boolean[] shown = live ? withLive : committed;
@@ -44,7 +43,8 @@ record TailSlice(TailBlock block, boolean[] withLive, boolean[] committed) {
     for (int i = 0; i < visible.length; i++) {
       TailBlock.Tag tag = block.tags().get(i);
       boolean withinCut = cut == null || committed[i] || tag.seq() <= cut.seqOf(tag.origin().task);
-      visible[i] = shown[i] && withinCut && Slots.contains(originSlots, HourSlots.of(tag.time()));
+      visible[i] =
+          shown[i] && withinCut && Slots.contains(originSlots, Slots.of(tag.origin().origin));
     }
     return visible;
   }

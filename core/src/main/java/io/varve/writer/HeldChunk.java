@@ -1,6 +1,5 @@
 package io.varve.writer;
 
-import io.varve.cluster.HourSlots;
 import io.varve.cluster.LiveChunk;
 import io.varve.schema.Slots;
 import java.util.Arrays;
@@ -49,20 +48,19 @@ final class HeldChunk {
   private byte[] slotsOfRows(int keyColumn) {
     SlotsOfRows cached = known;
     if (cached == null || cached.keyColumn() != keyColumn) {
-      cached = new SlotsOfRows(keyColumn, slotsOfHours());
+      cached =
+          new SlotsOfRows(
+              keyColumn, keyColumn < 0 ? slotsOfOrigins() : whole.rows().slots(keyColumn));
       known = cached;
     }
     return cached.slots();
   }
 
-  private byte[] slotsOfHours() {
+  private byte[] slotsOfOrigins() {
     byte[] slots = new byte[whole.rows().rows()];
     for (int run = 0; run < whole.ends().length; run++) {
       Arrays.fill(
-          slots,
-          whole.start(run),
-          whole.ends()[run],
-          (byte) HourSlots.of(whole.rows().get(0, whole.start(run))));
+          slots, whole.start(run), whole.ends()[run], (byte) Slots.of(whole.origins()[run]));
     }
     return slots;
   }

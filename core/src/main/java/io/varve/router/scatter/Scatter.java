@@ -8,7 +8,6 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
-import io.varve.cluster.HourSlots;
 import io.varve.cluster.Metadata;
 import io.varve.cluster.QueryLimits;
 import io.varve.cluster.ScanRequest;
@@ -18,7 +17,6 @@ import io.varve.query.exec.Limits;
 import io.varve.query.function.Functions;
 import io.varve.query.plan.Select;
 import io.varve.rpc.Rpc;
-import io.varve.schema.Granularity;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.ReplaceLock;
@@ -183,11 +181,8 @@ public final class Scatter implements QueryRunner {
             options.live() && options.replace() == null,
             options.fastPaths(),
             millisLeft);
-    if (table.schema().segmentGranularity().millis() > Granularity.HOUR.millis()) {
-      throw new VarveException(
-          ErrorCode.UNAVAILABLE, "Placement by hour cannot serve buckets longer than an hour.");
-    }
-    long slots = HourSlots.of(select.compiled.timeRange(scan.params()));
+    int key = table.schema().keyColumn();
+    long slots = key < 0 ? Slots.ALL : select.compiled.slots(scan.params(), key);
     return new Plan(
         snapshot,
         stale,
