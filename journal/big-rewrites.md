@@ -40,5 +40,5 @@ bounded by their stored bytes too.
 ## Sharing a job among workers
 
 We first left this out, since each worker would have had to download nearly all the input. Once large
-buckets were [kept by slot](scaling-out.md), a piece of some slots reads little else. Helpers only upload,
+buckets were [kept by slot](scaling-out.md), a piece of some slots reads little else. Other workers only upload,
 and the lock's holder stages, so the catalog needed no new rule and a piece can be redone at any time.

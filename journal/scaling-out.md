@@ -57,8 +57,8 @@ mapping by hand would need a count of its readers on every scan.
 
 ## A lost request stalled a job
 
-A job's holder first waited five minutes for a helper that still had its session. The simulation dropped one
-message and found the stall. The holder now takes the largest piece itself, and judges helpers by its own time.
+A job's holder first waited five minutes for a worker that still had its session. The simulation dropped one
+message and found the stall. The holder now takes the largest piece itself, and judges the others by its own time.
 
 ## A restarted router refused good queries
 

@@ -42,7 +42,7 @@ replay on later code. No seed showed a committed row lost, doubled or of the wro
 | 2078 | `ONE_FAULT_FAILS_NO_QUERY` | A store woke from a pause to a burst of ad hoc scans, and refused the seventeenth. | Up to 256 wait their turn. |
 | 5527, 6212: 10 of 15,000 | `MISSING_LIVE_ROWS_ARE_MARKED_PARTIAL` | A store that had lost a writer gave a short cut, and heard from the writer before the scan. | The cut carries the mark. |
 | 15, 23: 341 of 12,000, once streams changed | `MISSING_LIVE_ROWS_ARE_MARKED_PARTIAL` | Changing a stream retires its live rows. Stores ignored the task without partitions that stands in until the topic is looked up. | That task marks answers if it inherits. |
-| 346, 1021: 6 of 4,000, once workers shared jobs | `EVERYTHING_RESUMES` | A job waited five minutes for a piece whose helper kept its session but never answered. | The job's worker takes pieces back soon after it is idle. |
+| 346, 1021: 6 of 4,000, once workers shared jobs | `EVERYTHING_RESUMES` | A job waited five minutes for a piece whose worker kept its session but never answered. | The job's worker takes pieces back soon after it is idle. |
 | a script | `QUERIES_END_BY_THEIR_DEADLINE` | A query on a replace's input waited 8 s for metadata, whatever its timeout. | It has a timer. |
 | a script | | Cancelling did nothing while a query waited for `minCommit`. | It ends the wait. |
 

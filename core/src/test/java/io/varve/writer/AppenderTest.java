@@ -47,6 +47,17 @@ class AppenderTest {
   }
 
   @Test
+  void onlyTheFirstAndTheLatestBatchAreComparedAndNoRepeatAddsRows() {
+    for (int seq = 0; seq < 3; seq++) {
+      acknowledged(send("p", seq, row(0, seq)));
+    }
+    assertThat(refused(send("p", 0, row(0, 9)))).isEqualTo(ErrorCode.CONFLICT);
+    assertThat(acknowledged(send("p", 1, row(0, 9))).duplicate()).isTrue();
+    assertThat(refused(send("p", 2, row(0, 9)))).isEqualTo(ErrorCode.CONFLICT);
+    assertThat(rig.committed()).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
   void aBatchCommitsWholeAcrossHoursAndCountsOnce() {
     String rows = row(0, 1) + "\n" + row(9, 2);
     Appended first = acknowledged(send("p", 0, rows));
