@@ -46,6 +46,7 @@ final class ScanService {
   private record Stage(long id, CompiledSelect select) {}
 
   private final Surroundings around;
+  private final Surroundings aside;
   private final SegmentCache cache;
   private final Images images;
   private final ScanScheduler scheduler;
@@ -64,6 +65,7 @@ final class ScanService {
 
   ScanService(Surroundings around, SegmentCache cache, Images images) {
     this.around = around;
+    aside = around.forAdHocImages();
     this.cache = cache;
     this.images = images;
     results = new ResultCache(around.bounds().resultBytes());
@@ -95,7 +97,7 @@ final class ScanService {
     ScanRequest.View view = request.view();
     if (view != null) {
       return adHoc.pass(() ->
-          AdHocImage.of(around.onSideLoop(), cache, request, view)
+          AdHocImage.of(aside, cache, request, view)
               .thenCompose(image -> answerSoon(request, image)));
     }
     TableImage held = heldFor(request);

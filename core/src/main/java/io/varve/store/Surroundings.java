@@ -28,11 +28,11 @@ public record Surroundings(
     int lanes,
     Bounds bounds) {
 
-  Surroundings onSideLoop() {
+  Surroundings forAdHocImages() {
     return new Surroundings(
         sideLoop,
         sideLoop,
-        rpc,
+        new AdHocPolls(rpc),
         objects,
         copies,
         loaders,

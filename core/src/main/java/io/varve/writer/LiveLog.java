@@ -90,11 +90,11 @@ final class LiveLog {
     return seq;
   }
 
-  /** {@code commit} is one at which the origins of all chunks so far had been allocated. */
   synchronized boolean caughtUp() {
     return caughtUpAt != LiveReply.BEHIND;
   }
 
+  /** {@code commit} is one at which the origins of all chunks so far had been allocated. */
   void markCaughtUp(long commit) {
     synchronized (this) {
       if (caughtUpAt != LiveReply.BEHIND) {
