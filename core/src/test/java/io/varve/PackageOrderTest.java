@@ -47,6 +47,11 @@ final class PackageOrderTest {
   }
 
   @Test
+  void subpackagesHaveNoCycles() {
+    slices().matching("io.varve.(**)").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
   void siblingSubpackagesHaveNoCycles() {
     slices().matching("io.varve.(*).(*)..").should().beFreeOfCycles().check(PRODUCT);
   }

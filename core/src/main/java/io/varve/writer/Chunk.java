@@ -5,7 +5,7 @@ import io.varve.input.BatchReader;
 import io.varve.input.JsonRowReader;
 import io.varve.input.TimeWindow;
 import io.varve.schema.TableSchema;
-import io.varve.writer.RecordSource.SourceRecord;
+import io.varve.writer.source.RecordSource.SourceRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -18,6 +18,8 @@ public final class InProcessCluster implements AutoCloseable {
   private static final Map<Role, Integer> COUNTS =
       Map.of(Role.META, 1, Role.WRITER, 1, Role.STORE, 1, Role.ROUTER, 1, Role.WORKER, 2);
 
+  private static final int PORTS_A_FORK = 600;
+
   private final ClusterFile file;
   private final SequencedMap<String, NodeServer> running = new LinkedHashMap<>();
 
@@ -53,7 +55,9 @@ public final class InProcessCluster implements AutoCloseable {
 
   /** The first of a run of free ports, below those that the system hands to clients. */
   static int freePorts(int count) {
-    int first = ThreadLocalRandom.current().nextInt(30_000, 32_700);
+    int fork = Integer.getInteger("varve.test.fork", 1);
+    int from = 30_000 + PORTS_A_FORK * (fork - 1);
+    int first = ThreadLocalRandom.current().nextInt(from, from + PORTS_A_FORK - count);
     for (int port = first; port < first + count; port++) {
       try {
         new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();

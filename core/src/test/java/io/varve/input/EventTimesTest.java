@@ -53,14 +53,25 @@ class EventTimesTest {
           ISO     | 9999-12-31           | 1900 to 2199
           SECONDS | 1799144430456        | 1900 to 2199
           ISO     | 2027-02-30T00:00:00Z | not a valid time
+          MILLIS  | 1e-999999999         | 1900 to 2199
+          """)
+  void refusesTheRest(Format format, String text, String cause) {
+    assertThatThrownBy(() -> new EventTimes(format, TimeWindow.ANY).fromText(text))
+        .hasMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
           MILLIS  | 1799144430           | looks like 2027-01-05T10:20:30Z in seconds
           MILLIS  | 1799144430.456       | in seconds
           MICROS  | 1799144430456        | in millis
           NANOS   | 1799144430           | in seconds
           NANOS   | 1799144430456789     | in micros
-          MILLIS  | 1e-999999999         | 1900 to 2199
           """)
-  void refusesTheRest(Format format, String text, String cause) {
+  void refusesACoarserUnitInAFile(Format format, String text, String cause) {
     assertThatThrownBy(() -> new EventTimes(format, TimeWindow.ANY.checkingUnit()).fromText(text))
         .hasMessageContaining(cause);
   }

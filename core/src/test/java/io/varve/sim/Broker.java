@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.timeline.Command;
 import io.varve.timeline.LogPosition;
-import io.varve.writer.RecordSource;
+import io.varve.writer.source.RecordSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -25,6 +25,7 @@ public final class Processes {
   private static final int FIRST_PORT = 24_000;
 
   private static final int LAST_PORT = 30_000;
+  private static final int PORTS_A_FORK = 1_500;
   private static final int PORT_ATTEMPTS = 100;
 
   private Processes() {}
@@ -84,10 +85,16 @@ public final class Processes {
     }
   }
 
-  /** The first of {@code count} consecutive loopback ports that are free now. */
+  /**
+   * The first of {@code count} consecutive loopback ports that are free now. Test JVMs that run
+   * side by side each keep to their own range, since a killed node's ports only look free.
+   */
   public static int freePorts(int count) {
+    Integer fork = Integer.getInteger("varve.test.fork");
+    int from = FIRST_PORT + (fork == null ? 0 : PORTS_A_FORK * (fork - 1));
+    int to = fork == null ? LAST_PORT : from + PORTS_A_FORK;
     for (int attempt = 0; attempt < PORT_ATTEMPTS; attempt++) {
-      int first = ThreadLocalRandom.current().nextInt(FIRST_PORT, LAST_PORT - count);
+      int first = ThreadLocalRandom.current().nextInt(from, to - count);
       if (IntStream.range(first, first + count).allMatch(Processes::isFree)) {
         return first;
       }

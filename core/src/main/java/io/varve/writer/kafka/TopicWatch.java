@@ -2,7 +2,7 @@ package io.varve.writer.kafka;
 
 import io.varve.timeline.Command.OffsetRange;
 import io.varve.timeline.StreamSpec;
-import io.varve.writer.RecordSource.Topic;
+import io.varve.writer.source.RecordSource.Topic;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;

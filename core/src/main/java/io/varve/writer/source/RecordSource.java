@@ -1,4 +1,4 @@
-package io.varve.writer;
+package io.varve.writer.source;
 
 import io.varve.timeline.Command.OffsetRange;
 import io.varve.timeline.LogPosition;
@@ -21,7 +21,7 @@ public interface RecordSource extends AutoCloseable {
    * @param value its bytes, or only the first of them if it is too long to be a row
    */
   record SourceRecord(int partition, long offset, int epoch, byte[] value, int size) {
-    LogPosition next() {
+    public LogPosition next() {
       return new LogPosition(offset + 1, epoch);
     }
   }
