@@ -16,6 +16,9 @@ answers stayed right, but the cluster did not recover while the load lasted.
 | With 4 or 6 stores, no query was answered at all. | My second fix: the router waited up to 6 s for one slow pair, and the others had dropped that commit after 2 s. A refusal was then retried on stores without the slots. | Keep a commit that is still asked for. Build ad hoc images on their own thread. Never follow a 429 with an ad hoc scan. |
 | With 4 stores on a starved machine, every answer stayed partial for a minute after the rest had recovered. | An ad hoc image gives up on writers after 500 ms, but they still answer its polls, each with all that a task holds. Those queued in front of the stores' own polls. | At most two unanswered first polls for each task and store. |
 
+The last row's cause is inferred. Stores had no live rows at all, but by the time that I profiled a writer it had
+no backlog. The state showed in two of three runs before the fix, and not in the one run after it.
+
 The third row's causes were read from the code and from profiles of other runs, and were fixed together, so I
 don't know which mattered most. My first guess there was that live data had outgrown the soft heap limit. A heap
 histogram of a starved store showed only some 80 MB live.
