@@ -74,6 +74,12 @@ was changed or tried at 480 tasks.
 
 ## Still open
 
+- **A writer's power loss started an outage that fed itself.** Its session ended after 2 s. In the next seconds each
+  store's incoming traffic tripled, to 85 to 100 MB/s, and p50 passed 4 s. Stores' memory went from 3 to 7 GB. After a store was
+  then cut off, one router sent about 90 MB/s instead of 8 and a writer 75 instead of 16, which is the mark of ad hoc
+  scans, so keeping old commits has not closed that path. Our guess, untested, is that the successors' burst of reread rows
+  put the stores' loops behind, and that they spent their time on queries whose clients had given up. The next step is to
+  repeat this one fault with a profiler on a store, and to have routers refuse work before they ship views.
 - **Overload is a cliff.** One step above capacity most queries time out, where refusing the excess would
   serve the rest. It came with the store machines at 2 to 3.5 of their 4 cores, so some single thread
   probably fills first. We did not find which.
