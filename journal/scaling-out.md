@@ -80,6 +80,8 @@ was changed or tried at 480 tasks.
   scans, so keeping old commits has not closed that path. Our guess, untested, is that the successors' burst of reread rows
   put the stores' loops behind, and that they spent their time on queries whose clients had given up. The next step is to
   repeat this one fault with a profiler on a store, and to have routers refuse work before they ship views.
+  Routers have since been made to, and `slow-stores.md` has three more bounds that this run lacked. The run was
+  not repeated, so the fault stays open.
 - **Overload is a cliff.** One step above capacity most queries time out, where refusing the excess would
   serve the rest. It came with the store machines at 2 to 3.5 of their 4 cores, so some single thread
   probably fills first. We did not find which.

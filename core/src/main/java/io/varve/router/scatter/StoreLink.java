@@ -1,6 +1,8 @@
 package io.varve.router.scatter;
 
+import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
+import io.varve.base.VarveException;
 import io.varve.cluster.ScanReply;
 import io.varve.cluster.ScanRequest;
 import io.varve.cluster.StoreApi;
@@ -11,6 +13,7 @@ import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -22,6 +25,9 @@ final class StoreLink {
    * silence, not on one slow reply, spares a busy cluster from running its heavy queries twice.
    */
   private static final Duration SILENCE = Duration.ofMillis(15);
+
+  /** A view may be megabytes, so what the store would refuse is refused before it is encoded. */
+  private static final int MAX_VIEWS = 256;
 
   private static final Duration STUCK = Duration.ofSeconds(1);
   private static final int MAX_HANDICAP = 3;
@@ -44,6 +50,7 @@ final class StoreLink {
   private final Rpc rpc;
   private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
   private final AtomicInteger outstanding = new AtomicInteger();
+  private final Semaphore views = new Semaphore(MAX_VIEWS);
   private volatile Status status = Status.UNKNOWN;
   private volatile Health health = Health.UNREACHABLE;
   private volatile long heardAtNanos;
@@ -109,12 +116,22 @@ final class StoreLink {
   /** {@code onSilence} runs again and again while this call is waiting on a silent store. */
   CompletableFuture<ScanReply> scan(
       ScanRequest request, long deadlineNanos, Consumer<StoreLink> onSilence) {
+    boolean hasView = request.view() != null;
+    if (hasView && !views.tryAcquire()) {
+      return CompletableFuture.failedFuture(
+          new VarveException(
+              ErrorCode.OVERLOADED,
+              name + " is running too many ad hoc scans. Try again shortly."));
+    }
     Duration timeout = Duration.ofNanos(Math.max(1, deadlineNanos - loop.nanos()));
     outstanding.incrementAndGet();
     CompletableFuture<ScanReply> reply = rpc.call(address, StoreApi.SCAN, request, timeout);
     calls.add(new Call(loop.nanos(), reply, onSilence));
     return reply.whenComplete((_, failure) -> {
       outstanding.decrementAndGet();
+      if (hasView) {
+        views.release();
+      }
       if (failure == null) {
         heard();
       }
