@@ -30,16 +30,15 @@ cluster, and its kind says what it excuses. That costs speed: about 15 faults a 
 | A query with a costly regular expression held a shared scan thread for a whole piece of 131,072 rows. After a flood of 4,600 with a 20 s timeout, the store was still scanning 30 s later. | `OverloadTest` | A scan that overruns its stint starts again on other threads. Function calls check the deadline, which counts from arrival. |
 | The first fix was not enough: each query of the flood still took a first stint on the I/O thread. | The same test | While slow scans queue, a select that was slow before goes straight there. |
 | On two slow cores, with no fault, replicas held six elections and both writers lost their leases. Answers were stale for over 5 s. | A short run pinned to two cores of a virtual machine | Leaving the optimizing compiler to stores alone was not enough: both seeds still failed. With a 1 s election timeout and a 4 s writer lease as well, both passed with no needless election. `up` does both on two cores. |
+| Grouping by 64 KB strings ran a store with a 700 MiB heap out of memory instead of failing the query. | `OverloadTest`, after group keys moved into one array that doubles | A scan may hold at most an eighth of the heap, and the strings that functions build count too, and are dropped after each batch. The cause was reasoned from the code, not seen in a heap dump. |
 | `-Xmx` below the computed soft heap limit stopped a node from starting. | The first run | The limit follows the heap in use. |
 
 Not fixed: a worker with a 300 MiB heap, under the least of 512 that `bin/varve up` gives, ran out of
 memory while it replaced two tables' hours of about 780,000 rows. At 512 MiB, two workers handled hours
 of about 1.5 million. The cause was not found.
 
-Not fixed: in one run of `OverloadTest`, the flood ran a store with a 700 MiB heap out of memory. Seven
-more runs did not, one of them on the same commit. We guessed that a backlog starts too many scans at
-once, but widening that window did not bring it back, so we left the code alone. The collector's log
-shows the heap at 93% before a cycle starts, which may be the better lead.
+The memory limit's bug was first blamed on the flood of queries, by misreading the order of the
+failures. Seven runs of the flood alone passed before the whole class was run again.
 
 Not fixed: the saturated start on four cores that [the figures](../docs/chaos.md#figures) mention. There
 was no election, and queries took up to 10 s. The check is stricter than the promise, since it counts

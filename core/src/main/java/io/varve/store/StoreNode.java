@@ -41,7 +41,8 @@ public final class StoreNode implements RoleNode {
         new Surroundings.Bounds(
             config.setting("store.cacheBytes", disk / 10 * 8),
             heap / 8,
-            heap / 2 / (lanes + 1),
+            // An array that doubles takes three times its size for a moment.
+            Math.min(heap / 2 / (lanes + 1), heap / 8),
             config.setting(
                 "store.resultCacheBytes", Math.min(MAX_DEFAULT_RESULT_BYTES, heap / 16)));
     var around =

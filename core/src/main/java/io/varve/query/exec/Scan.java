@@ -46,7 +46,11 @@ public final class Scan {
   Scan(CompiledSelect stage, Bindings bindings, Limits limits, @Nullable Consumer<RowBatch> sink) {
     this.stage = stage;
     this.limits = limits;
-    workspace = new Workspace(bindings, new StringPool(), Scratch.borrow(), limits::checkWanted);
+    StringPool strings = new StringPool();
+    // Functions may build long strings for a whole batch before any of them is kept or dropped.
+    workspace =
+        new Workspace(
+            bindings, strings, Scratch.borrow(), () -> limits.check(strings.bytes(), 0, 0));
     results = new Results(stage, workspace, limits, sink);
   }
 

@@ -2,6 +2,7 @@ package io.varve.query.exec.read;
 
 import io.varve.segment.Block;
 import io.varve.segment.RowRange;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Moves the rows of a block that pass into batches, a zone at a time. Or only counts the work. */
@@ -17,6 +18,7 @@ final class BlockReader {
   private final RowFinder finder;
   private final RowSink sink;
   private final Runnable checkpoint;
+  private final BooleanSupplier checkpointDue;
   private int unchecked;
 
   /** One of several equal shares of every range, so that threads can divide a large block. */
@@ -32,7 +34,8 @@ final class BlockReader {
     }
   }
 
-  BlockReader(RowFinder finder, RowSink sink, Runnable checkpoint) {
+  BlockReader(RowFinder finder, RowSink sink, Runnable checkpoint, BooleanSupplier checkpointDue) {
+    this.checkpointDue = checkpointDue;
     this.finder = finder;
     this.sink = sink;
     this.checkpoint = checkpoint;
@@ -86,7 +89,7 @@ final class BlockReader {
 
   private void worked(int rows) {
     unchecked += rows;
-    if (unchecked >= ROWS_BETWEEN_CHECKS) {
+    if (unchecked >= ROWS_BETWEEN_CHECKS || checkpointDue.getAsBoolean()) {
       unchecked = 0;
       checkpoint.run();
     }

@@ -75,7 +75,9 @@ public final class InputReader {
       all.add(new SlotFilter(keyColumn, slots));
     }
     filters = (1 << all.size()) - 1;
-    reader = new BlockReader(new RowFinder(all, workspace.scratch()), sink, this::checkpoint);
+    reader =
+        new BlockReader(
+            new RowFinder(all, workspace.scratch()), sink, this::checkpoint, this::stringsPiledUp);
     cuts = new TimeCuts(plan.timeUses(), workspace.bindings());
     cover = new SegmentCover(cuts, shape -> sourceOf(shape).reading != null);
     raw = new Source(null, plan.raw());
@@ -229,8 +231,12 @@ public final class InputReader {
     return projections.getLast();
   }
 
+  private boolean stringsPiledUp() {
+    return workspace.strings().bytes() > MAX_PASSING_STRING_BYTES;
+  }
+
   private void checkpoint() {
-    if (workspace.strings().bytes() > MAX_PASSING_STRING_BYTES) {
+    if (stringsPiledUp()) {
       flush();
       workspace.strings().forget();
     }
