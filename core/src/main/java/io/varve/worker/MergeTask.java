@@ -138,8 +138,9 @@ final class MergeTask {
         compactInstead(swapped.get(i));
         faulty.addAll(swapped.get(i));
       }
-      String result = outcome instanceof Outcome.Done ? "committed" : "refused";
-      context.metrics().counter("varve.worker.merges", "result", result).increment();
+      WorkerMetrics metrics = context.metrics();
+      (outcome instanceof Outcome.Done ? metrics.mergesCommitted() : metrics.mergesRefused())
+          .increment();
     }
     return new Result(commit, faulty);
   }

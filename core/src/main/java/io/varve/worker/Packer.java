@@ -45,12 +45,9 @@ final class Packer {
       uploaded.add(
           new StoredSegment(new FileRef(key, offset, segment.bytes().length), segment.summary()));
       offset += segment.bytes().length;
-      context
-          .metrics()
-          .counter("varve.worker.rows.written")
-          .increment((double) segment.summary().rows());
+      context.metrics().rowsWritten().increment((double) segment.summary().rows());
     }
-    context.metrics().counter("varve.worker.bytes.written").increment(waitingBytes);
+    context.metrics().bytesWritten().increment(waitingBytes);
     waiting.clear();
     waitingBytes = 0;
   }

@@ -1,6 +1,5 @@
 package io.varve.worker;
 
-import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.cluster.Metadata;
@@ -33,7 +32,7 @@ public record WorkerContext(
     Lane heavy,
     Path scratch,
     Capacity capacity,
-    MeterRegistry metrics) {
+    WorkerMetrics metrics) {
   private static final Duration RESUBMIT_AFTER = Duration.ofMillis(200);
 
   /** Tells stores of segments that queries will soon need. */

@@ -65,7 +65,7 @@ public final class WorkerNode implements RoleNode {
         lane("rewrite", heavy),
         emptyFolder(config.dataDir().resolve("scratch")),
         capacity,
-        node.metrics());
+        WorkerMetrics.in(node.metrics()));
   }
 
   private void wire(WorkerContext context) {

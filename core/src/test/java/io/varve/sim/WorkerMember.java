@@ -10,6 +10,7 @@ import io.varve.worker.Lane;
 import io.varve.worker.MergeScheduler;
 import io.varve.worker.PartStager;
 import io.varve.worker.WorkerContext;
+import io.varve.worker.WorkerMetrics;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
@@ -39,7 +40,7 @@ final class WorkerMember extends Member {
             new Lane(host.blockingPool(), 2),
             SCRATCH,
             new Capacity(cluster.outputCells, 200, ROOMY_BYTES),
-            metrics);
+            WorkerMetrics.in(metrics));
     PartStager parts = new PartStager(context, ROOMY_BYTES);
     host.serve(
         WorkerApi.PART,

@@ -220,7 +220,7 @@ final class Rig {
               heavy,
               scratch,
               CAPACITY,
-              new SimpleMeterRegistry());
+              WorkerMetrics.in(new SimpleMeterRegistry()));
       merges = new MergeScheduler(context);
       jobs = new JobScheduler(context, Rig.this::askForHelp);
     }

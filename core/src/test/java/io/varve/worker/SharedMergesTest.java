@@ -47,8 +47,7 @@ class SharedMergesTest {
     }
     var written =
         workers.stream()
-            .mapToDouble(
-                each -> each.context.metrics().counter("varve.worker.rows.written").count())
+            .mapToDouble(each -> each.context.metrics().rowsWritten().count())
             .summaryStatistics();
     double appended = SECONDS * WRITERS * ROWS;
     return new Cost(

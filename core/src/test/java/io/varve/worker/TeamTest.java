@@ -35,7 +35,7 @@ class TeamTest {
   }
 
   private static double rowsWritten(Rig.Worker worker) {
-    return worker.context.metrics().counter("varve.worker.rows.written").count();
+    return worker.context.metrics().rowsWritten().count();
   }
 
   @Test

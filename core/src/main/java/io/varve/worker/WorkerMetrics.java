@@ -1,0 +1,16 @@
+package io.varve.worker;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/** A worker's counters. They exist from its start, so that a rate includes the first merge. */
+public record WorkerMetrics(
+    Counter rowsWritten, Counter bytesWritten, Counter mergesCommitted, Counter mergesRefused) {
+  public static WorkerMetrics in(MeterRegistry registry) {
+    return new WorkerMetrics(
+        registry.counter("varve.worker.rows.written"),
+        registry.counter("varve.worker.bytes.written"),
+        registry.counter("varve.worker.merges", "result", "committed"),
+        registry.counter("varve.worker.merges", "result", "refused"));
+  }
+}
