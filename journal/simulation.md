@@ -67,7 +67,8 @@ took 9 s on that machine, and 76 s on two of its cores, also busy.
 ## How many seeds have run
 
 Before workers shared jobs, seeds 0 to 52,999 passed: the first 25,000 at e2b7d8a, and the rest at
-272a393. With shared jobs and the result cache, seeds 0 to 9,999 passed at 895da45.
+272a393. With shared jobs and the result cache, seeds 0 to 9,999 passed at 895da45. Seeds 0 to 99,999
+passed at 49ff39b.
 
 The run of 1,000,000 has not been made, because no machines could be had for it. At 37 ms
 a seed it needs about 11 core-hours. Two JVMs gave the same fingerprint for 300 seeds.

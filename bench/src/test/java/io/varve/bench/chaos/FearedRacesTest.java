@@ -97,7 +97,7 @@ class FearedRacesTest {
   }
 
   @Test
-  void abandoned_fiftyThousandAbandonedAllocationsVanishAndASlowWriterLosesNothing() {
+  void r36_fiftyThousandAbandonedAllocationsVanishAndASlowWriterLosesNothing() {
     int tasks = 56;
     int hours = 900;
     int rows = 100 + tasks * hours;
@@ -145,7 +145,7 @@ class FearedRacesTest {
   }
 
   @Test
-  void wide_aSwitchOf720HoursAndAStuckWriterBlockNobody() {
+  void r39_aSwitchOf720HoursAndAStuckWriterBlockNobody() {
     int producers = 48;
     int hours = 720;
     Interval month = new Interval(0, hours * HOUR);
