@@ -60,7 +60,9 @@ final class FeedFollower {
           if (answer.reply().gap()) {
             String leader = others.replicas().addressOf(answer.replica());
             loop.await(
-                inBackground(() -> others.fetch(leader, outline)), this::resume, this::retry);
+                inBackground(() -> others.fetchToFollow(leader, outline)),
+                this::resume,
+                this::retry);
           } else {
             state.apply(answer.reply(), asked);
             outage.ended(
@@ -119,7 +121,7 @@ final class FeedFollower {
     if (!changes.gap()) {
       return () -> state.apply(changes, 0);
     }
-    Timeline snapshot = others.fetch(best.address(), false);
+    Timeline snapshot = others.fetch(best);
     return () -> state.offer(snapshot);
   }
 
@@ -135,7 +137,7 @@ final class FeedFollower {
     if (!stopped || peer.commit() <= known.commit()) {
       return () -> {};
     }
-    Timeline snapshot = others.fetch(peer.address(), false);
+    Timeline snapshot = others.fetch(peer);
     return () -> state.offer(snapshot);
   }
 

@@ -42,7 +42,7 @@ record LastKnownTimeline(ReplicaAddresses replicas, Rpc rpc, StoredImages backup
     if (replica == null) {
       return null;
     }
-    Timeline found = replica.commit() < 0 ? null : fetch(replica.address(), false);
+    Timeline found = replica.commit() < 0 ? null : fetch(replica);
     if (replica.holding().state() == Holding.State.COMPLETE) {
       return found;
     }
@@ -66,7 +66,7 @@ record LastKnownTimeline(ReplicaAddresses replicas, Rpc rpc, StoredImages backup
 
   private Timeline orNewerPeer(Timeline found) {
     Holder peer = bestPeer(found);
-    return peer.commit() > found.commit() ? fetch(peer.address(), false) : found;
+    return peer.commit() > found.commit() ? fetch(peer) : found;
   }
 
   /** The one that holds the most among the routers, stores and workers that a timeline names. */
@@ -75,7 +75,14 @@ record LastKnownTimeline(ReplicaAddresses replicas, Rpc rpc, StoredImages backup
     return best(ask(peers.map(Node::rpc)));
   }
 
-  Timeline fetch(String address, boolean outline) {
+  Timeline fetch(Holder holder) {
+    String address = holder.address();
+    return Transfers.take(
+        rpc, address, rpc.call(address, MetaApi.CURRENT, Empty.INSTANCE, TIMEOUT).join());
+  }
+
+  /** A timeline that may be far behind, so it is of use only with the leader's later deltas. */
+  Timeline fetchToFollow(String address, boolean outline) {
     return Transfers.take(
         rpc, address, rpc.call(address, MetaApi.SNAPSHOT, outline, TIMEOUT).join());
   }

@@ -72,7 +72,11 @@ public final class MetaApi {
   public static final Method<Empty, Holding> HOLDING =
       new Method<>("meta.holding", Empty.CODEC, Codec.of(Holding.class));
 
-  /** Offers the whole timeline, or with true its outline. Answered as {@link #HOLDING} is. */
+  /** Offers the timeline as it is now. Answered as {@link #HOLDING} is. */
+  public static final Method<Empty, Transfers.Ticket> CURRENT =
+      new Method<>("meta.current", Empty.CODEC, Codec.of(Transfers.Ticket.class));
+
+  /** Offers a timeline, or with true its outline, that may be old but that the feed continues. */
   public static final Method<Boolean, Transfers.Ticket> SNAPSHOT =
       new Method<>("meta.snapshot", BOOLEAN, Codec.of(Transfers.Ticket.class));
 

@@ -75,7 +75,7 @@ public final class MetaClient implements Metadata, AutoCloseable {
     server.serve(
         MetaApi.HOLDING,
         _ -> CompletableFuture.completedFuture(new Holding(feed.commit(), Holding.State.UNKNOWN)));
-    server.serve(MetaApi.SNAPSHOT, _ -> feed.await(0, Duration.ZERO).thenApply(transfers::offer));
+    server.serve(MetaApi.CURRENT, _ -> feed.await(0, Duration.ZERO).thenApply(transfers::offer));
   }
 
   private double stalenessSeconds() {

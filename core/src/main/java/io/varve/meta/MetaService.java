@@ -65,6 +65,7 @@ final class MetaService {
     server.serve(MetaApi.HEARTBEAT, this::heartbeat);
     server.serve(MetaApi.POLL, feed::poll);
     server.serve(MetaApi.SNAPSHOT, outline -> CompletableFuture.completedFuture(snapshot(outline)));
+    server.serve(MetaApi.CURRENT, _ -> CompletableFuture.completedFuture(shared(false)));
     server.serve(MetaApi.STATUS, _ -> CompletableFuture.completedFuture(status()));
     server.serve(MetaApi.HOLDING, _ -> holding());
     serveRead(MetaApi.LATEST_COMMIT, (image, _) -> image.timeline().commit());
@@ -136,17 +137,20 @@ final class MetaService {
     return leases.leaseOf(open).toMillis();
   }
 
-  /** Newcomers share one encoding of the timeline for as long as deltas can follow it. */
-  private synchronized Ticket snapshot(boolean outline) {
+  private Ticket snapshot(boolean outline) {
+    return outline ? transfers.offer(feed.image().timeline().outline()) : shared(true);
+  }
+
+  /**
+   * Askers share one encoding of the timeline while it is current, or they can catch up from it.
+   */
+  private synchronized Ticket shared(boolean followsFeed) {
     Timeline timeline = feed.image().timeline();
-    if (outline) {
-      return transfers.offer(timeline.outline());
-    }
     Ticket shared = sharedSnapshot;
     boolean usable =
         shared != null
             && (shared.commit() == timeline.commit()
-                || (log.reign() != null && feed.continuesFrom(shared.commit())))
+                || (followsFeed && log.reign() != null && feed.continuesFrom(shared.commit())))
             && transfers.renew(shared);
     if (shared == null || !usable) {
       shared = transfers.offer(timeline);

@@ -95,6 +95,15 @@ class RestoreTest extends OnReplicas {
         .isEqualTo(backups.subList(1, 3));
   }
 
+  @Test
+  void anOperatorsCommandSeesTheLatestCommitAndNotTheSnapshotThatNewcomersShare() throws Exception {
+    start(1, BACKUPS_ON_REQUEST);
+    cluster.admin().timeline();
+    producer.push(5);
+
+    assertThat(Producer.filesOf(cluster.admin().timeline())).isEqualTo(producer.acknowledged());
+  }
+
   private long backUp() {
     return cluster.admin().backUp();
   }
