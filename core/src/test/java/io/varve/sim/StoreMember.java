@@ -4,7 +4,7 @@ import io.varve.cluster.LivePace;
 import io.varve.query.exec.MemoryPool;
 import io.varve.store.HeapCopies;
 import io.varve.store.Store;
-import io.varve.store.Surroundings;
+import io.varve.store.env.Surroundings;
 import io.varve.timeline.Node;
 import io.varve.worker.StandIn;
 import java.util.List;

@@ -13,6 +13,8 @@ import io.varve.segment.RowBatch;
 import io.varve.segment.SampleRows;
 import io.varve.segment.Segment;
 import io.varve.segment.SegmentWriter;
+import io.varve.store.cache.DiskCopies;
+import io.varve.store.cache.Stint;
 import io.varve.timeline.FileRef;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -2,6 +2,8 @@ package io.varve.store;
 
 import io.varve.objects.ObjectStore;
 import io.varve.segment.Segment;
+import io.varve.store.cache.DiskCopies;
+import io.varve.store.cache.LocalCopies;
 import io.varve.timeline.FileRef;
 import java.lang.foreign.MemorySegment;
 

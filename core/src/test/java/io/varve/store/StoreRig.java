@@ -38,6 +38,17 @@ import io.varve.segment.RowBatch;
 import io.varve.segment.SampleRows;
 import io.varve.segment.SegmentSummary;
 import io.varve.segment.SegmentWriter;
+import io.varve.store.admission.ScanService;
+import io.varve.store.cache.CachedSegment;
+import io.varve.store.cache.SegmentCache;
+import io.varve.store.env.Surroundings;
+import io.varve.store.image.BucketImage;
+import io.varve.store.image.HeldFile;
+import io.varve.store.image.Images;
+import io.varve.store.image.Shelver;
+import io.varve.store.image.TableImage;
+import io.varve.store.tail.TailBlock;
+import io.varve.store.tail.TailSlice;
 import io.varve.timeline.FileRef;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,13 +66,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A store's scan service over one table that a test edits. Long scans run on several threads. */
-final class StoreRig {
+public final class StoreRig {
   private static final long TABLE = 1;
   private static final long ROOMY = 1 << 30;
   private static final int LANES = 3;
 
   /** The rows, or the error in their place. */
-  record Answer(List<String> rows, @Nullable ErrorCode error, long coverage) {}
+  public record Answer(List<String> rows, @Nullable ErrorCode error, long coverage) {}
 
   private record Stored(HeldFile file, RowBatch rows) {}
 
@@ -115,7 +126,7 @@ final class StoreRig {
   private List<TailSlice> tail = List.of();
   private long commit;
 
-  StoreRig(Random random, long resultBytes) {
+  public StoreRig(Random random, long resultBytes) {
     this.random = random;
     Loop loop = new InlineLoop();
     HeapCopies copies = new HeapCopies(objects);
@@ -144,11 +155,11 @@ final class StoreRig {
     service.export(metrics);
   }
 
-  void append(long hour, int count) {
+  public void append(long hour, int count) {
     append(hour, SampleRows.random(random, count, hour));
   }
 
-  void append(long hour, RowBatch rows) {
+  public void append(long hour, RowBatch rows) {
     EncodedSegment encoded = SegmentWriter.write(schema, rows);
     FileRef ref = new FileRef("data/1-" + commit, 0, encoded.bytes().length);
     objects.put(ref.key(), encoded.bytes());
@@ -162,30 +173,30 @@ final class StoreRig {
   }
 
   /** Shows some of a block's tags as committed rows. {@link #truth} knows nothing of them. */
-  void showFresh(TailBlock block, boolean... tags) {
+  public void showFresh(TailBlock block, boolean... tags) {
     showFresh(List.of(new TailSlice(block, tags, tags)));
   }
 
-  void showFresh(List<TailSlice> slices) {
+  public void showFresh(List<TailSlice> slices) {
     tail = List.copyOf(slices);
     publish(new TreeMap<>());
   }
 
-  TableSchema schema() {
+  public TableSchema schema() {
     return schema;
   }
 
-  void replace(long hour, int count) {
+  public void replace(long hour, int count) {
     buckets.remove(hour);
     append(hour, count);
   }
 
-  void drop(long hour) {
+  public void drop(long hour) {
     buckets.remove(hour);
     publish(hour);
   }
 
-  void addColumn() {
+  public void addColumn() {
     List<Column> columns = new ArrayList<>(schema.columns());
     columns.add(new Column("added" + commit, ColumnType.LONG));
     schema =
@@ -200,7 +211,7 @@ final class StoreRig {
   }
 
   /** Makes some files look as they do when they have made way for others. */
-  void unloadFiles() {
+  public void unloadFiles() {
     for (List<Stored> bucket : buckets.values()) {
       if (random.nextInt(10) == 0) {
         bucket.getFirst().file.copy().segment = null;
@@ -208,7 +219,7 @@ final class StoreRig {
     }
   }
 
-  void pass(Duration time) {
+  public void pass(Duration time) {
     fileTime.run(time.toMillis());
     shelver.promote();
     publish(new TreeMap<>());
@@ -241,7 +252,7 @@ final class StoreRig {
   }
 
   /** The store's answer for some slots, finished as a router would. */
-  Answer ask(String sql, long slots, boolean fastPaths) {
+  public Answer ask(String sql, long slots, boolean fastPaths) {
     PlannedQuery planned = plan(sql);
     boolean alone = slots == Slots.ALL && random.nextBoolean();
     ScanRequest.Want want = alone ? ScanRequest.Want.ROWS : ScanRequest.Want.PARTIAL;
@@ -265,12 +276,12 @@ final class StoreRig {
     return (ScanReply.Scanned) service.scan(new ScanRequest(query, slots, want, null, null)).join();
   }
 
-  long rawRowsReadBy(String sql) {
+  public long rawRowsReadBy(String sql) {
     return scan(plan(sql), Slots.ALL, true, ScanRequest.Want.ROWS).stats().rawRows();
   }
 
   /** One plain scan of the rows that were written, which knows nothing of files or shelves. */
-  Answer truth(String sql, long slots) {
+  public Answer truth(String sql, long slots) {
     PlannedQuery planned = plan(sql);
     CompiledSelect stage = compile(planned);
     Interval window = stage.timeRange(planned.params());
@@ -310,17 +321,17 @@ final class StoreRig {
     return CompiledSelect.compile(select, schema.types(), Functions.LIBRARY);
   }
 
-  long segmentsReadBy(String sql, boolean fastPaths) {
+  public long segmentsReadBy(String sql, boolean fastPaths) {
     long before = count("varve.store.segments.read");
     ask(sql, Slots.ALL, fastPaths);
     return count("varve.store.segments.read") - before;
   }
 
-  long hits() {
+  public long hits() {
     return count("varve.store.results.hits");
   }
 
-  long cachedBytes() {
+  public long cachedBytes() {
     return (long) metrics.get("varve.store.results.bytes").gauge().value();
   }
 

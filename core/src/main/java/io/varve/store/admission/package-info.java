@@ -1,0 +1,2 @@
+/** Decides which requests run, when, and on which thread. */
+package io.varve.store.admission;

@@ -1,0 +1,26 @@
+package io.varve.store.cache;
+
+import io.varve.segment.Segment;
+import io.varve.timeline.FileRef;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A segment's place in the {@link SegmentCache}, whose lock guards the fields that change. */
+public final class CachedSegment {
+  final FileRef file;
+
+  /** Names the file in cached results. No other file or set of this store ever has it. */
+  public final long id;
+
+  int holders;
+  long releasedAtNanos;
+  @Nullable CompletableFuture<Segment> loading;
+
+  /** Set once it is loaded and verified. Scans read it without the lock. */
+  public volatile @Nullable Segment segment;
+
+  public CachedSegment(FileRef file, long id) {
+    this.id = id;
+    this.file = file;
+  }
+}

@@ -1,0 +1,120 @@
+package io.varve.store.cache;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.objects.ObjectStore;
+import io.varve.segment.PageSource;
+import io.varve.timeline.FileRef;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One segment's file. It is opened for each read, as a store has more files than descriptors. */
+final class DiskCopy implements PageSource {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskCopy.class);
+
+  private final ObjectStore objects;
+  private final FileRef file;
+  private final Path path;
+
+  private volatile boolean retired;
+
+  /** The deleted file, for scans that still have the segment. The collector closes it. */
+  private volatile @Nullable FileChannel deleted;
+
+  DiskCopy(ObjectStore objects, FileRef file, Path path) {
+    this.objects = objects;
+    this.file = file;
+    this.path = path;
+  }
+
+  @Override
+  public void read(long position, ByteBuffer into) throws IOException {
+    FileChannel held = deleted;
+    if (held != null) {
+      PageSource.readFully(held, position, into);
+      return;
+    }
+    try (FileChannel channel = FileChannel.open(path)) {
+      PageSource.readFully(channel, position, into);
+    } catch (NoSuchFileException gone) {
+      if (deleted == null) {
+        throw gone;
+      }
+      read(position, into);
+    }
+  }
+
+  void download() {
+    objects.download(file.key(), file.offset(), file.length(), path);
+  }
+
+  @Override
+  public void beforeReplacing() {
+    Stint.beforeBlocking();
+  }
+
+  @Override
+  public void replace() {
+    LOG.warn("The cached copy {} is damaged, and will be fetched again", path);
+    try {
+      Path fresh = Files.createTempFile(path.getParent(), "fresh", null);
+      try {
+        objects.download(file.key(), file.offset(), file.length(), fresh);
+        adopt(fresh);
+      } finally {
+        Files.deleteIfExists(fresh);
+      }
+    } catch (IOException e) {
+      throw cannotCache(e);
+    }
+  }
+
+  VarveException cannotCache(IOException cause) {
+    return new VarveException(ErrorCode.UNAVAILABLE, "Cannot cache " + path + ": " + cause, cause);
+  }
+
+  private synchronized void adopt(Path fresh) throws IOException {
+    if (retired) {
+      deleted = FileChannel.open(fresh);
+    } else {
+      Files.move(fresh, path, StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  /** Deletes the file, which stays readable through this object. */
+  synchronized void retire() {
+    retired = true;
+    try {
+      deleted = FileChannel.open(path);
+    } catch (IOException e) {
+      LOG.debug("A scan that still needs {} will fetch it again", path, e);
+    }
+    delete(path);
+  }
+
+  @Override
+  public boolean retired() {
+    return retired;
+  }
+
+  static void delete(Path path) {
+    try {
+      Files.deleteIfExists(path);
+    } catch (IOException e) {
+      LOG.warn("Cannot delete the cached copy {}: {}", path, e.toString());
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "byte %d of object %s".formatted(file.offset(), file.key());
+  }
+}

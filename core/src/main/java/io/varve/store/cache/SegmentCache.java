@@ -1,0 +1,208 @@
+package io.varve.store.cache;
+
+import io.varve.base.Clock;
+import io.varve.base.VarveException;
+import io.varve.segment.Segment;
+import io.varve.timeline.FileRef;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The segments that a store has open. One stays while something holds it and there is room; past
+ * the capacity, those loaded longest ago make way, and are fetched again when a query needs them.
+ */
+@SuppressWarnings("ReferenceEquality") // These are things, not values.
+public final class SegmentCache {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentCache.class);
+
+  /** Outlasts the snapshots that still name a segment after its last holder has let go. */
+  private static final Duration KEEP_RELEASED = Duration.ofSeconds(8);
+
+  /** Leaves loader threads free for what a query or a commit is waiting for. */
+  private static final int MAX_PRELOADS = 4;
+
+  private final LocalCopies copies;
+  private final Executor loaders;
+  private final Clock clock;
+  private final long capacityBytes;
+
+  private final Map<FileRef, CachedSegment> entries = new HashMap<>();
+  private final SequencedSet<CachedSegment> loaded = new LinkedHashSet<>();
+  private final SequencedSet<CachedSegment> released = new LinkedHashSet<>();
+  private final Deque<CachedSegment> toPreload = new ArrayDeque<>();
+  private final Deque<CachedSegment> toScrub = new ArrayDeque<>();
+  private int preloads;
+  private long loadedBytes;
+  private long lastId;
+
+  public SegmentCache(LocalCopies copies, Executor loaders, Clock clock, long capacityBytes) {
+    this.copies = copies;
+    this.loaders = loaders;
+    this.clock = clock;
+    this.capacityBytes = capacityBytes;
+  }
+
+  public synchronized CachedSegment hold(FileRef file) {
+    CachedSegment entry = entries.computeIfAbsent(file, _ -> new CachedSegment(file, nextId()));
+    entry.holders++;
+    released.remove(entry);
+    return entry;
+  }
+
+  /** A number for a file or a set of files, which is never given again. */
+  public synchronized long nextId() {
+    return ++lastId;
+  }
+
+  public synchronized void release(CachedSegment entry) {
+    if (--entry.holders == 0) {
+      entry.releasedAtNanos = clock.nanos();
+      released.add(entry);
+    }
+  }
+
+  /** Loads a segment now. After a failure, the next call tries again. */
+  public synchronized CompletableFuture<Segment> load(CachedSegment entry) {
+    if (entries.get(entry.file) != entry) {
+      CachedSegment successor = hold(entry.file);
+      release(successor);
+      return load(successor);
+    }
+    CompletableFuture<Segment> loading = entry.loading;
+    if (loading == null || loading.isCompletedExceptionally()) {
+      loading = CompletableFuture.supplyAsync(() -> open(entry), loaders);
+      entry.loading = loading;
+    }
+    return loading;
+  }
+
+  /** Loads a segment in the background, latest request first, while there is room. */
+  public synchronized void preload(CachedSegment entry) {
+    toPreload.push(entry);
+    startPreloads();
+  }
+
+  /** Whether something still holds a segment, and it could be loaded without another making way. */
+  synchronized boolean worthLoading(CachedSegment entry) {
+    boolean fits = loadedBytes + entry.file.length() <= capacityBytes;
+    return entry.holders > 0 && entry.segment == null && fits;
+  }
+
+  public synchronized boolean preloading() {
+    return preloads > 0;
+  }
+
+  public synchronized long loadedBytes() {
+    return loadedBytes;
+  }
+
+  public synchronized int loadedSegments() {
+    return loaded.size();
+  }
+
+  /** Frees segments that nothing has held for a while. It blocks. */
+  public void evictReleased() {
+    long horizon = clock.nanos() - KEEP_RELEASED.toNanos();
+    while (evictOneReleasedBefore(horizon)) {}
+    copies.reclaim();
+  }
+
+  /** Replaces the damaged among the next few copies, before a query has to wait. It blocks. */
+  public void scrub(long bytes) {
+    for (CachedSegment entry : nextToScrub(bytes)) {
+      Segment segment = entry.segment;
+      try {
+        if (segment != null) {
+          segment.verify();
+        }
+      } catch (VarveException damage) {
+        LOG.warn("The cached copy of {} is damaged, and will be fetched again", entry.file);
+        reload(entry);
+      }
+    }
+  }
+
+  private Segment open(CachedSegment entry) {
+    Segment segment = copies.open(entry.file);
+    synchronized (this) {
+      entry.segment = segment;
+      loaded.add(entry);
+      loadedBytes += entry.file.length();
+      while (loadedBytes > capacityBytes && loaded.getFirst() != entry) {
+        unload(loaded.getFirst());
+      }
+    }
+    return segment;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A query that needs it tries again, and reports.
+  private void startPreloads() {
+    while (preloads < MAX_PRELOADS && !toPreload.isEmpty()) {
+      CachedSegment entry = toPreload.pop();
+      if (worthLoading(entry)) {
+        preloads++;
+        load(entry).whenCompleteAsync((_, failure) -> preloaded(entry, failure), loaders);
+      }
+    }
+  }
+
+  private synchronized void preloaded(CachedSegment entry, @Nullable Throwable failure) {
+    if (failure != null && entry.holders > 0) {
+      LOG.warn("Cannot load {}: {}", entry.file, VarveException.of(failure).getMessage());
+    }
+    preloads--;
+    startPreloads();
+  }
+
+  private synchronized boolean evictOneReleasedBefore(long horizon) {
+    if (released.isEmpty() || released.getFirst().releasedAtNanos > horizon) {
+      return false;
+    }
+    CachedSegment entry = released.removeFirst();
+    if (entry.loading != null && !entry.loading.isDone()) {
+      entry.releasedAtNanos = clock.nanos();
+      released.add(entry);
+    } else {
+      unload(entry);
+      entries.remove(entry.file);
+    }
+    return true;
+  }
+
+  private synchronized List<CachedSegment> nextToScrub(long bytes) {
+    if (toScrub.isEmpty()) {
+      toScrub.addAll(loaded);
+    }
+    List<CachedSegment> next = new ArrayList<>();
+    for (long left = bytes; left > 0 && !toScrub.isEmpty(); left -= next.getLast().file.length()) {
+      next.add(toScrub.pop());
+    }
+    return next;
+  }
+
+  private synchronized void reload(CachedSegment entry) {
+    unload(entry);
+    preload(entry);
+  }
+
+  private void unload(CachedSegment entry) {
+    if (loaded.remove(entry)) {
+      loadedBytes -= entry.file.length();
+      entry.segment = null;
+      entry.loading = null;
+      copies.remove(entry.file);
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.varve.store.cache;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** Lets some requests run at once and some more wait their turn, and refuses the rest. */
+public final class Turnstile {
+  private final int maxRunning;
+  private final int maxWaiting;
+  private final Executor starter;
+  private final Deque<CompletableFuture<Boolean>> waiting = new ArrayDeque<>();
+  private int running;
+
+  /** {@code starter} starts those that had to wait. */
+  public Turnstile(int maxRunning, int maxWaiting, Executor starter) {
+    this.maxRunning = maxRunning;
+    this.maxWaiting = maxWaiting;
+    this.starter = starter;
+  }
+
+  public synchronized int running() {
+    return running;
+  }
+
+  public synchronized boolean hasQueue() {
+    return !waiting.isEmpty();
+  }
+
+  /** Throws {@code OVERLOADED} if the request can neither run nor wait. */
+  public <T> CompletableFuture<T> pass(Supplier<CompletableFuture<T>> request) {
+    return enter().thenCompose(_ -> request.get()).whenComplete((_, _) -> leave());
+  }
+
+  private synchronized CompletableFuture<Boolean> enter() {
+    if (running < maxRunning) {
+      running++;
+      return CompletableFuture.completedFuture(true);
+    }
+    if (waiting.size() >= maxWaiting) {
+      throw new VarveException(
+          ErrorCode.OVERLOADED, "A store is running too many queries. Try again shortly.");
+    }
+    waiting.add(new CompletableFuture<>());
+    return waiting.getLast();
+  }
+
+  private synchronized void leave() {
+    CompletableFuture<Boolean> next = waiting.poll();
+    if (next == null) {
+      running--;
+    } else {
+      starter.execute(() -> next.complete(true));
+    }
+  }
+}

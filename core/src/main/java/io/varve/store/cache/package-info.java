@@ -1,0 +1,2 @@
+/** Local copies of committed segments, checked before they are read. */
+package io.varve.store.cache;

@@ -1,0 +1,70 @@
+package io.varve.store.image;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/** Files of neighbouring buckets, in the order of those, under a name that stands for them all. */
+public final class FileSet {
+  /** Passing over this many files costs about as much as looking a slot up. */
+  private static final int FEW_FILES = 256;
+
+  /** No other set or file of this store ever has it. */
+  public final long id;
+
+  private final HeldFile[] files;
+
+  /** Beside the files, so that a query on one key passes over the others' without a load. */
+  private final long[] slots;
+
+  /** For each slot that was asked for alone, the ranks of the files that have it. */
+  private final Map<Long, int[]> ranksBySlot = new ConcurrentHashMap<>(0);
+
+  FileSet(long id, List<HeldFile> files) {
+    this.id = id;
+    this.files = files.toArray(HeldFile[]::new);
+    slots = files.stream().mapToLong(HeldFile::slots).toArray();
+  }
+
+  public int size() {
+    return files.length;
+  }
+
+  /** How many files lie in the buckets before the one that starts at this time. */
+  public int rank(long bucketStart) {
+    int low = 0;
+    int high = files.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (files[middle].minTime() < bucketStart) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Adds to {@code out} the files between two ranks that have rows in the wanted slots. */
+  public void collect(int from, int to, long wanted, List<HeldFile> out) {
+    if (to - from > FEW_FILES && Long.bitCount(wanted) == 1) {
+      int[] ranks = ranksBySlot.computeIfAbsent(wanted, this::ranksWith);
+      int found = Arrays.binarySearch(ranks, from);
+      for (int at = found < 0 ? -found - 1 : found; at < ranks.length && ranks[at] < to; at++) {
+        out.add(files[ranks[at]]);
+      }
+      return;
+    }
+    for (int i = from; i < to; i++) {
+      if ((slots[i] & wanted) != 0) {
+        out.add(files[i]);
+      }
+    }
+  }
+
+  private int[] ranksWith(long slot) {
+    return IntStream.range(0, slots.length).filter(rank -> (slots[rank] & slot) != 0).toArray();
+  }
+}

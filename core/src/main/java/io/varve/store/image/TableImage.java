@@ -1,0 +1,26 @@
+package io.varve.store.image;
+
+import io.varve.cluster.BucketArray;
+import io.varve.cluster.LiveCut;
+import io.varve.schema.TableSchema;
+import io.varve.store.tail.TailSlice;
+import java.util.List;
+
+/**
+ * All that a scan needs of one table at one commit. It never changes, so scans take no lock.
+ *
+ * @param cut how far each task's live rows reach
+ * @param wholeUntilNanos after this time, live rows may be missing
+ */
+public record TableImage(
+    TableSchema schema,
+    long slots,
+    BucketArray<Shelf> shelves,
+    List<TailSlice> tail,
+    LiveCut cut,
+    long wholeUntilNanos) {
+
+  public boolean partialAt(long nanos) {
+    return nanos > wholeUntilNanos;
+  }
+}

@@ -1,0 +1,136 @@
+package io.varve.store.replica;
+
+import io.varve.cluster.LiveCut;
+import io.varve.timeline.Entry;
+import io.varve.timeline.Node;
+import io.varve.timeline.Task;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The mirrors of all a table's tasks. */
+@SuppressWarnings("ReferenceEquality") // What a snapshot did not change is the same object.
+final class Mirrors {
+  private final TaskMirror.Target target;
+  private final TreeMap<Long, TaskMirror> byTask = new TreeMap<>();
+  private List<Task> followed = List.of();
+
+  Mirrors(TaskMirror.Target target) {
+    this.target = target;
+  }
+
+  /** Starts on the tasks that a new snapshot brings. */
+  void follow(List<Task> tasks, LongFunction<@Nullable Node> nodeOfSession) {
+    if (tasks == followed) {
+      return;
+    }
+    for (Task task : tasks) {
+      if (!reads(task) || byTask.containsKey(task.id())) {
+        continue;
+      }
+      TaskMirror mirror = new TaskMirror(target, task.id());
+      byTask.put(task.id(), mirror);
+      if (task.inherits()) {
+        mirror.expectRows();
+      }
+      Node writer = nodeOfSession.apply(task.session());
+      if (writer != null) {
+        mirror.start(writer.rpc());
+      }
+    }
+    followed = tasks;
+  }
+
+  /** Stops on the tasks that neither a published snapshot nor the latest one has. */
+  void retain(List<Task> published) {
+    if (byTask.size() > followed.size() || published != followed) {
+      Set<Long> kept = new HashSet<>();
+      published.forEach(task -> kept.add(task.id()));
+      followed.forEach(task -> kept.add(task.id()));
+      byTask.entrySet().removeIf(mirror -> stopUnless(kept, mirror));
+    }
+  }
+
+  void stop() {
+    byTask.values().forEach(TaskMirror::stop);
+  }
+
+  /** Notes that a bucket's pending entries have changed. */
+  void exchange(List<Entry> before, List<Entry> after) {
+    if (before != after) {
+      before.forEach(entry -> withOwner(entry, TaskMirror::remove));
+      after.forEach(entry -> withOwner(entry, mirror -> mirror.add(entry.origin())));
+    }
+  }
+
+  private void withOwner(Entry pending, Consumer<TaskMirror> step) {
+    TaskMirror mirror = byTask.get(pending.owner());
+    if (mirror != null) {
+      step.accept(mirror);
+    }
+  }
+
+  /** A task's mirror, if an answer of its writer should be on its way. */
+  @Nullable TaskMirror expecting(long task) {
+    TaskMirror mirror = byTask.get(task);
+    return mirror != null && mirror.answerComing() ? mirror : null;
+  }
+
+  /** The tasks whose writers had freed some of a snapshot's live rows before they were copied. */
+  LongSet withHoles(long commit) {
+    LongSet tasks = new LongArraySet();
+    byTask.forEach((task, mirror) -> {
+      if (!mirror.covers(commit)) {
+        tasks.add(task.longValue());
+      }
+    });
+    return tasks;
+  }
+
+  boolean firstAnswerDueSince(long nanos) {
+    return byTask.values().stream().anyMatch(mirror -> mirror.firstAnswerDueSince(nanos));
+  }
+
+  LiveCut cut() {
+    return new LiveCut(
+        byTask.keySet().stream().mapToLong(Long::longValue).toArray(),
+        byTask.values().stream().mapToLong(TaskMirror::seq).toArray());
+  }
+
+  /** The time until which answers at a commit hold the live rows of all its tasks. */
+  long wholeUntilNanos(List<Task> tasks, long commit, long nextOrigin) {
+    long until = Long.MAX_VALUE;
+    for (Task task : tasks) {
+      if (reads(task)) {
+        TaskMirror mirror = byTask.get(task.id());
+        until =
+            Math.min(
+                until,
+                mirror == null ? Long.MIN_VALUE : mirror.wholeUntilNanos(commit, nextOrigin));
+      } else if (task.inherits()) {
+        // A changed stream looks its topic up again, and until then nobody rereads its live rows.
+        return Long.MIN_VALUE;
+      }
+    }
+    return until;
+  }
+
+  private static boolean stopUnless(Set<Long> kept, Map.Entry<Long, TaskMirror> mirror) {
+    boolean unwanted = !kept.contains(mirror.getKey());
+    if (unwanted) {
+      mirror.getValue().stop();
+    }
+    return unwanted;
+  }
+
+  private static boolean reads(Task task) {
+    return !task.partitions().isEmpty();
+  }
+}

@@ -1,0 +1,43 @@
+package io.varve.store.replica;
+
+import io.varve.store.cache.BulkLoads;
+import io.varve.store.cache.CachedSegment;
+import io.varve.store.cache.SegmentCache;
+import io.varve.timeline.Entry;
+import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.Timeline;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Keeps the output of running replaces loaded, so that a new version is warm when it commits. */
+@SuppressWarnings("ReferenceEquality") // What a snapshot did not change is the same object.
+final class StagedFiles {
+  private final SegmentCache cache;
+  private final BulkLoads inTurn;
+  private List<ReplaceLock> locks = List.of();
+  private List<CachedSegment> held = List.of();
+
+  StagedFiles(SegmentCache cache, BulkLoads inTurn) {
+    this.inTurn = inTurn;
+    this.cache = cache;
+  }
+
+  void follow(Timeline timeline, long slots) {
+    if (timeline.locks() == locks) {
+      return;
+    }
+    locks = timeline.locks();
+    List<CachedSegment> next = new ArrayList<>();
+    for (ReplaceLock lock : locks) {
+      Share share = new Share(lock.schema().keyColumn(), slots);
+      lock.staged().stream()
+          .flatMap(bucket -> bucket.committed().stream())
+          .map(Entry::stored)
+          .filter(segment -> share.mayOverlap(segment.summary()))
+          .forEach(segment -> next.add(cache.hold(segment.file())));
+    }
+    next.stream().filter(file -> file.segment == null).forEach(inTurn::preload);
+    held.forEach(cache::release);
+    held = next;
+  }
+}

@@ -1,0 +1,241 @@
+package io.varve.store.replica;
+
+import io.varve.base.Loop;
+import io.varve.cluster.LiveApi;
+import io.varve.cluster.LiveApi.LivePoll;
+import io.varve.cluster.LiveApi.LiveReply;
+import io.varve.cluster.LivePace;
+import io.varve.rpc.Rpc;
+import io.varve.store.tail.Tail;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies one task's live rows into a tail, and knows how far that copy can be trusted.
+ *
+ * <p>A task without pending origins has no rows to miss, so its mirror rests until the timeline
+ * shows one. Otherwise an idle cluster would spend its time on a poll for each store and task.
+ */
+final class TaskMirror {
+  private static final Duration RETRY = Duration.ofMillis(50);
+
+  /** What the mirrors of one table share. {@code onHeard} runs after each answer of a writer. */
+  record Target(
+      Loop loop,
+      Rpc rpc,
+      LivePace pace,
+      Tail tail,
+      Share share,
+      BooleanSupplier scansQueue,
+      Runnable onHeard) {}
+
+  /** {@code afterPolls} had been sent when it began. */
+  private record Wait(BooleanSupplier over, long afterPolls, CompletableFuture<Void> ended) {}
+
+  private static final long NOT_WOKEN = Long.MAX_VALUE;
+
+  private final Target target;
+  private final long task;
+  private @Nullable String address;
+  private long seq = LiveApi.FROM_START;
+  private long heldFromCommit;
+  private long caughtUpAt = LiveReply.BEHIND;
+  private long heardAtNanos;
+  private boolean mayHaveRows;
+  private boolean stopped;
+  private int pendingOrigins;
+  private boolean hadOriginsSinceAsked;
+  private boolean resting;
+  private boolean heldBack;
+  private final List<Wait> waits = new ArrayList<>();
+  private long polls;
+  private long askedAtNanos;
+  private boolean asking;
+  private boolean failing;
+
+  /** The origin that ended a rest, until the writer has answered. */
+  private long wokenBy = NOT_WOKEN;
+
+  TaskMirror(Target target, long task) {
+    this.target = target;
+    this.task = task;
+  }
+
+  void start(String writerAddress) {
+    if (address == null) {
+      address = writerAddress;
+      poll();
+    }
+  }
+
+  void stop() {
+    stopped = true;
+    endWaits(_ -> true);
+  }
+
+  /** Whether an answer of the writer should be on its way. */
+  boolean answerComing() {
+    return asking && !failing && !stopped && target.loop.nanos() - answerDueNanos() < 0;
+  }
+
+  /**
+   * While {@link #answerComing}, waits for chunks that the writer has already published. It ends
+   * when they have come, or when it is clear that they will not come soon.
+   */
+  CompletableFuture<Void> await(BooleanSupplier haveCome) {
+    Wait wait = new Wait(haveCome, polls, new CompletableFuture<>());
+    waits.add(wait);
+    if (waits.size() == 1) {
+      watchPoll();
+    }
+    return wait.ended;
+  }
+
+  private long answerDueNanos() {
+    return askedAtNanos + target.pace.overdue().toNanos();
+  }
+
+  private void watchPoll() {
+    long watched = polls;
+    target.loop.schedule(
+        Duration.ofNanos(answerDueNanos() - target.loop.nanos()),
+        () -> endWaits(_ -> polls == watched));
+  }
+
+  private void endWaits(Predicate<Wait> over) {
+    if (!waits.isEmpty()) {
+      List<Wait> ending = waits.stream().filter(over).toList();
+      waits.removeAll(ending);
+      ending.forEach(wait -> wait.ended.complete(null));
+    }
+  }
+
+  /** Notes that there are rows to miss: the task has a pending segment, or its predecessor had. */
+  void expectRows() {
+    if (!heard() && !mayHaveRows) {
+      mayHaveRows = true;
+      heardAtNanos = target.loop.nanos();
+    }
+  }
+
+  /** Notes a pending origin that a snapshot brings, perhaps again. Each ends in {@link #remove}. */
+  void add(long origin) {
+    pendingOrigins++;
+    hadOriginsSinceAsked = true;
+    expectRows();
+    if (resting && wokenBy == NOT_WOKEN) {
+      wokenBy = origin;
+      heardAtNanos = target.loop.nanos();
+      poll();
+    }
+  }
+
+  void remove() {
+    pendingOrigins--;
+  }
+
+  /** Whether it began to expect rows after the given time, and has no answer yet. */
+  boolean firstAnswerDueSince(long nanos) {
+    return (heard() ? wokenBy != NOT_WOKEN : mayHaveRows) && heardAtNanos > nanos;
+  }
+
+  /** Whether the writer still had all of a snapshot's pending origins when it was asked. */
+  boolean covers(long commit) {
+    return commit >= heldFromCommit;
+  }
+
+  long seq() {
+    return Math.max(0, seq);
+  }
+
+  /** The time until which answers at a commit are known to hold this task's live rows. */
+  long wholeUntilNanos(long commit, long nextOrigin) {
+    if (!heard()) {
+      return mayHaveRows ? Long.MIN_VALUE : Long.MAX_VALUE;
+    }
+    if (commit < caughtUpAt || !covers(commit) || wokenBy < nextOrigin) {
+      return Long.MIN_VALUE;
+    }
+    return resting ? Long.MAX_VALUE : heardAtNanos + target.pace.silence().toNanos();
+  }
+
+  private boolean heard() {
+    return seq != LiveApi.FROM_START;
+  }
+
+  private void poll() {
+    if (stopped || address == null) {
+      return;
+    }
+    Loop loop = target.loop;
+    boolean resumes = heldBack;
+    heldBack = target.tail.full() || (resumes && !target.tail.resumptions.tryAcquire());
+    if (heldBack) {
+      loop.schedule(RETRY, this::poll);
+      return;
+    }
+    polls++;
+    asking = true;
+    askedAtNanos = loop.nanos();
+    hadOriginsSinceAsked = pendingOrigins > 0;
+    LivePoll poll = new LivePoll(task, seq, target.share.keyColumn(), target.share.slots(), need());
+    if (!waits.isEmpty()) {
+      watchPoll();
+    }
+    int permits = resumes ? 1 : 0;
+    loop.await(
+        target.rpc.call(address, LiveApi.POLL, poll, target.pace.pollTimeout()),
+        reply -> {
+          target.tail.resumptions.release(permits);
+          receive(reply);
+        },
+        _ -> {
+          target.tail.resumptions.release(permits);
+          asking = false;
+          failing = true;
+          endWaits(_ -> true);
+          loop.schedule(RETRY, this::poll);
+        });
+  }
+
+  private LiveApi.Need need() {
+    // A snapshot waits for the answer that ends a rest, and the writer may have no row for a while.
+    if (wokenBy != NOT_WOKEN) {
+      return LiveApi.Need.ANSWER;
+    }
+    if (target.tail.strained()) {
+      return LiveApi.Need.RESPITE;
+    }
+    return target.scansQueue.getAsBoolean() ? LiveApi.Need.NO_RUSH : LiveApi.Need.MORE;
+  }
+
+  private void receive(LiveReply reply) {
+    asking = false;
+    failing = false;
+    if (stopped) {
+      return;
+    }
+    if (reply.gap()) {
+      heldFromCommit = reply.heldFromCommit();
+    }
+    reply.chunks().forEach(chunk -> target.tail.addChunk(task, chunk));
+    seq = reply.seq();
+    caughtUpAt = reply.caughtUpAt();
+    // A slow answer may have waited in a buffer while this process was paused.
+    long now = target.loop.nanos();
+    heardAtNanos = now - askedAtNanos < target.pace.silence().toNanos() ? now : askedAtNanos;
+    wokenBy = NOT_WOKEN;
+    resting = !hadOriginsSinceAsked && reply.chunks().isEmpty() && caughtUpAt != LiveReply.BEHIND;
+    long answered = polls;
+    target.onHeard.run();
+    if (!resting) {
+      poll();
+    }
+    endWaits(wait -> !asking || wait.afterPolls < answered || wait.over.getAsBoolean());
+  }
+}

@@ -1,0 +1,141 @@
+package io.varve.store.scan;
+
+import io.varve.cluster.ScanRequest;
+import io.varve.query.exec.CompiledSelect;
+import io.varve.query.exec.Scan;
+import io.varve.query.exec.read.Span;
+import io.varve.schema.Slots;
+import io.varve.segment.RolledBatch;
+import io.varve.segment.RowBatch;
+import io.varve.store.cache.SegmentCache;
+import io.varve.store.image.HeldFile;
+import io.varve.store.image.TableImage;
+import io.varve.store.tail.TailSlice;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What one request must read of an image, as pieces that can be scanned in any order. */
+final class ScanWork {
+  /** Something to add to a scan exactly once. */
+  interface Piece {
+    void addTo(Scan scan);
+  }
+
+  /**
+   * How a request uses the result cache.
+   *
+   * @param question null if it must not
+   * @param scans opens more scans like the request's own; null if it may only use what is cached
+   */
+  record Caching(
+      ResultCache cache,
+      Slivers slivers,
+      ResultCache.@Nullable Question question,
+      @Nullable Supplier<Scan> scans) {}
+
+  private final Pieces pieces;
+  private final long coverage;
+
+  /** {@code scan} only estimates here. */
+  ScanWork(
+      TableImage image, ScanRequest request, CompiledSelect select, Scan scan, Caching caching) {
+    ScanRequest.Query query = request.query();
+    pieces = new Pieces(scan, request.slots());
+    WindowFiles files =
+        new WindowFiles(
+            image.shelves(),
+            image.schema().segmentGranularity(),
+            select.timeRange(query.params()),
+            request.slots());
+    coverage = files.coverage();
+    Reuse reuse =
+        caching.question == null
+            ? null
+            : new Reuse(
+                caching.cache, caching.slivers, caching.question, caching.scans, files, pieces);
+    if (reuse == null) {
+      addUncached(files.all(), select);
+    } else {
+      reuse.addAll();
+    }
+    caching.cache.countRead(pieces.segments());
+    addTail(image, request, request.want() == ScanRequest.Want.PARTIAL ? reuse : null);
+  }
+
+  private void addUncached(List<HeldFile> files, CompiledSelect select) {
+    if (!select.select().grouped()) {
+      // A LIMIT on rows in order of time skips the most this way.
+      files.sort(Comparator.comparingLong(HeldFile::minTime));
+    }
+    for (HeldFile file : select.prefersNewestFirst() ? files.reversed() : files) {
+      pieces.read(file, Span.ALL, null);
+    }
+  }
+
+  /**
+   * A query on many stores reads every fresh row, so its total cost is the rate of queries times
+   * that of events. Only such a query is given {@code reuse}.
+   */
+  private void addTail(TableImage image, ScanRequest request, @Nullable Reuse reuse) {
+    ScanRequest.Query query = request.query();
+    long originSlots = image.schema().keyColumn() < 0 ? request.slots() : Slots.ALL;
+    List<RowBatch> plain = new ArrayList<>();
+    List<RolledBatch> rolled = new ArrayList<>();
+    List<FreshRead> reusable = new ArrayList<>();
+    pieces.add(scan -> scan.prefetchBlocks(plain), null);
+    pieces.add(scan -> scan.prefetch(rolled), null);
+    for (TailSlice slice : image.tail()) {
+      boolean[] visible = slice.visibleTags(query.live(), request.cut(), originSlots);
+      if (!showsAny(visible)) {
+        continue;
+      }
+      FreshRead read = new FreshRead(slice.block(), visible);
+      if (reuse == null) {
+        RolledBatch withRollups = slice.block().rolled();
+        if (withRollups != null) {
+          rolled.add(withRollups);
+        } else {
+          plain.add(slice.block().rows());
+        }
+        pieces.add(read, null);
+      } else {
+        reusable.add(read);
+      }
+    }
+    if (reuse != null) {
+      reuse.addFresh(reusable);
+    }
+  }
+
+  /** A store that is ahead of the cut has whole blocks that lie beyond it. */
+  private static boolean showsAny(boolean[] visible) {
+    for (boolean shown : visible) {
+      if (shown) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  long coverage() {
+    return coverage;
+  }
+
+  /** The pieces, which are all of them once nothing {@link #needsFetch}. */
+  Pieces pieces() {
+    return pieces;
+  }
+
+  boolean needsFetch() {
+    return pieces.needsFetch();
+  }
+
+  /** Fetches the segments that were not loaded, and adds them to the pieces. */
+  CompletableFuture<?> fetch(SegmentCache cache) {
+    return pieces.fetch(cache);
+  }
+}

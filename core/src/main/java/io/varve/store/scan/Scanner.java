@@ -1,0 +1,202 @@
+package io.varve.store.scan;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.varve.base.Mappers;
+import io.varve.cluster.LiveCut;
+import io.varve.cluster.QueryLimits;
+import io.varve.cluster.ScanReply;
+import io.varve.cluster.ScanRequest;
+import io.varve.query.exec.CompiledSelect;
+import io.varve.query.exec.Limits;
+import io.varve.query.exec.QueryMemory;
+import io.varve.query.exec.Scan;
+import io.varve.query.exec.kernel.Vocabulary;
+import io.varve.query.function.Functions;
+import io.varve.query.plan.Params;
+import io.varve.query.plan.Select;
+import io.varve.schema.Column;
+import io.varve.schema.TableSchema;
+import io.varve.store.cache.SegmentCache;
+import io.varve.store.cache.Stint;
+import io.varve.store.env.Surroundings;
+import io.varve.store.image.TableImage;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Scans one image for one request, and encodes the reply. */
+public final class Scanner {
+  private static final int MAX_CANCELLED = 4_096;
+
+  private record Shape(ByteBuffer select, List<Column> input) {}
+
+  /** The id stands for the shape in the keys of cached results. */
+  private record Stage(long id, CompiledSelect select) {}
+
+  private final Surroundings around;
+  private final SegmentCache cache;
+  private final ResultCache results;
+  private final Slivers slivers;
+  private final Vocabularies vocabularies;
+  private final AtomicLong stageIds = new AtomicLong();
+  private final Cache<Shape, Stage> compiled =
+      Caffeine.newBuilder().maximumSize(4_096).executor(Runnable::run).build();
+  private final Cache<Long, Boolean> cancelled =
+      Caffeine.newBuilder().maximumSize(MAX_CANCELLED).executor(Runnable::run).build();
+
+  public Scanner(Surroundings around, SegmentCache cache, ResultCache results) {
+    this.around = around;
+    this.cache = cache;
+    this.results = results;
+    slivers = new Slivers(around.loop(), around.bounds().resultBytes());
+    vocabularies = new Vocabularies(around.loop(), around.bounds().resultBytes() / 2);
+  }
+
+  public void export(MeterRegistry metrics) {
+    results.export(metrics);
+    Gauge.builder("varve.store.slivers.bytes", slivers::bytes).register(metrics);
+  }
+
+  public void cancel(long query) {
+    cancelled.put(query, true);
+  }
+
+  /** Starts on this thread, and goes on in {@code lanes}. */
+  public CompletableFuture<ScanReply> scan(
+      ScanRequest request, TableImage image, long askedAt, int shape, ScanScheduler lanes) {
+    QueryMemory memory = around.bounds().allScans().open();
+    return CompletableFuture.completedFuture(memory)
+        .thenCompose(_ -> scan(request, image, askedAt, shape, lanes, memory))
+        .whenComplete((_, _) -> memory.close());
+  }
+
+  private CompletableFuture<ScanReply> scan(
+      ScanRequest request,
+      TableImage image,
+      long askedAt,
+      int shape,
+      ScanScheduler lanes,
+      QueryMemory memory) {
+    LiveCut cut = request.cut();
+    boolean partial =
+        request.query().live()
+            && (image.partialAt(askedAt) || (cut != null && !image.cut().reaches(cut)));
+    Stage stage = compile(request.query().select(), image.schema());
+    CompiledSelect select = stage.select();
+    int key = image.schema().keyColumn();
+    boolean reuses = mayReuse(request, select);
+    Vocabulary words =
+        reuses && select.wordColumn() >= 0
+            ? vocabularies.of(request.query().table(), select.wordColumn())
+            : null;
+    Supplier<Scan> scans = opener(request, limits(request, askedAt, memory), select, key, words);
+    Scan scan = scans.get();
+    var caching =
+        new ScanWork.Caching(
+            results,
+            slivers,
+            reuses ? question(request, stage, key, words) : null,
+            results.mayRecord(lanes.running()) ? scans : null);
+    ScanWork work = new ScanWork(image, request, select, scan, caching);
+    CompletableFuture<Scan> scanned =
+        work.needsFetch()
+            ? work.fetch(cache)
+                .thenComposeAsync(
+                    _ -> lanes.run(shape, work.pieces(), scan, scans), around.quickScans())
+            : lanes.run(shape, work.pieces(), scan, scans);
+    return scanned.thenApply(done -> {
+      byte[] result = encode(done, request.want(), key >= 0 && select.groupsBy(key));
+      return new ScanReply.Scanned(work.coverage(), partial, done.stats(), result);
+    });
+  }
+
+  /** An ad hoc image's sets of files are never seen again. */
+  private boolean mayReuse(ScanRequest request, CompiledSelect select) {
+    return results.enabled()
+        && request.query().fastPaths()
+        && select.select().grouped()
+        && request.view() == null;
+  }
+
+  /** What decides a request's partial results besides its files and window. */
+  private static ResultCache.Question question(
+      ScanRequest request, Stage stage, int keyColumn, @Nullable Vocabulary words) {
+    ScanRequest.Query query = request.query();
+    ByteBuf out = Unpooled.buffer(64);
+    out.writeLong(stage.id()).writeLong(query.table()).writeLong(request.slots());
+    out.writeInt(restrictedColumn(request, keyColumn)).writeLong(words == null ? 0 : words.id());
+    stage.select().paramsBesidesWindow(query.params()).write(out);
+    return new ResultCache.Question(ByteBufUtil.getBytes(out));
+  }
+
+  /** The column by which other stores take their share of the rows, or -1. */
+  private static int restrictedColumn(ScanRequest request, int keyColumn) {
+    return request.want() == ScanRequest.Want.PARTIAL ? keyColumn : -1;
+  }
+
+  private Limits limits(ScanRequest request, long askedAt, QueryMemory memory) {
+    ScanRequest.Query query = request.query();
+    Limits limits =
+        QueryLimits.of(
+            around.loop(),
+            Duration.ofMillis(query.timeoutMillis()).minusNanos(around.loop().nanos() - askedAt),
+            around.bounds().scanBytes(),
+            memory,
+            () -> {
+              Stint.check();
+              return cancelled.asMap().containsKey(query.id());
+            },
+            query.fastPaths());
+    limits.checkWanted();
+    return limits;
+  }
+
+  private static Supplier<Scan> opener(
+      ScanRequest request,
+      Limits limits,
+      CompiledSelect select,
+      int keyColumn,
+      @Nullable Vocabulary words) {
+    Params params = request.query().params();
+    return () -> {
+      Scan scan = words == null ? select.open(params, limits) : select.open(params, limits, words);
+      scan.restrictTo(restrictedColumn(request, keyColumn), request.slots());
+      return scan;
+    };
+  }
+
+  private Stage compile(byte[] select, TableSchema schema) {
+    return compiled.get(
+        new Shape(ByteBuffer.wrap(select), schema.columns()),
+        _ ->
+            new Stage(
+                stageIds.incrementAndGet(),
+                CompiledSelect.compile(
+                    Mappers.BINARY.readValue(select, Select.class),
+                    schema.types(),
+                    Functions.LIBRARY)));
+  }
+
+  private static byte[] encode(Scan scan, ScanRequest.Want want, boolean groupedByKey) {
+    ByteBuf out = Unpooled.buffer(1_024);
+    if (want == ScanRequest.Want.ROWS) {
+      scan.finish().write(out);
+    } else if (groupedByKey) {
+      // No other store has rows of these groups, so a top-N need not send them all.
+      scan.writeWholeGroups(out);
+    } else {
+      scan.writePartial(out);
+    }
+    return ByteBufUtil.getBytes(out);
+  }
+}

@@ -1,0 +1,112 @@
+package io.varve.store.scan;
+
+import io.varve.base.Interval;
+import io.varve.cluster.BucketArray;
+import io.varve.schema.Granularity;
+import io.varve.store.image.FileSet;
+import io.varve.store.image.HeldFile;
+import io.varve.store.image.Shelf;
+import io.varve.store.image.Shelver;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The files that may hold rows of some slots in a window of time. Each is listed once. */
+final class WindowFiles {
+  /** Beyond every stored time, and far enough from the ends of a long to be rounded. */
+  private static final long FAR = 3L << 61;
+
+  /** Fewer files are as quick to read as to look up. */
+  private static final int MIN_RUN_FILES = 4;
+
+  /** The files between two ranks of a lasting set, whose buckets lie wholly inside the window. */
+  record Run(FileSet set, int from, int to, boolean bulk, Interval buckets) {}
+
+  final Interval window;
+  final Granularity bucket;
+  final List<Run> runs = new ArrayList<>();
+
+  /** The files that are in no run. */
+  final List<HeldFile> singles = new ArrayList<>();
+
+  private final long slots;
+  private final Interval touched;
+  private final Interval enclosed;
+  private long coverage;
+
+  WindowFiles(BucketArray<Shelf> shelves, Granularity bucket, Interval times, long slots) {
+    this.bucket = bucket;
+    this.slots = slots;
+    window = new Interval(Math.clamp(times.start(), -FAR, FAR), Math.clamp(times.end(), -FAR, FAR));
+    touched = new Interval(bucket.floor(window.start()), ceiling(window.end(), bucket));
+    enclosed = inward(window, bucket);
+    if (window.start() < window.end()) {
+      long first = Shelver.spanOf(window.start(), bucket).start();
+      shelves.overlapping(new Interval(first, window.end()), bucket).forEach(this::add);
+      singles.removeIf(file -> file.maxTime() < window.start() || file.minTime() >= window.end());
+    }
+  }
+
+  /** An interval with each end moved inward to a grid. They may cross. */
+  static Interval inward(Interval interval, Granularity grid) {
+    return new Interval(ceiling(interval.start(), grid), grid.floor(interval.end()));
+  }
+
+  private static long ceiling(long time, Granularity grid) {
+    return grid.floor(time + grid.millis() - 1);
+  }
+
+  /** The sum of the coverages of the buckets that the window touches. */
+  long coverage() {
+    return coverage;
+  }
+
+  List<HeldFile> filesOf(Run run) {
+    List<HeldFile> files = new ArrayList<>(Shelf.BUCKETS);
+    run.set.collect(run.from, run.to, slots, files);
+    return files;
+  }
+
+  List<HeldFile> all() {
+    List<HeldFile> files = new ArrayList<>(singles);
+    runs.forEach(run -> run.set.collect(run.from, run.to, slots, files));
+    return files;
+  }
+
+  private void add(Shelf shelf) {
+    coverage += shelf.coverage(touched);
+    addLasting(shelf, true);
+    addLasting(shelf, false);
+    FileSet loose = shelf.loose();
+    addSingles(loose, rank(shelf, loose, touched.start()), rank(shelf, loose, touched.end()));
+  }
+
+  private void addLasting(Shelf shelf, boolean bulk) {
+    FileSet set = bulk ? shelf.bulk() : shelf.extra();
+    int first = rank(shelf, set, touched.start());
+    int from = rank(shelf, set, enclosed.start());
+    int to = rank(shelf, set, enclosed.end());
+    int end = rank(shelf, set, touched.end());
+    if (to - from < MIN_RUN_FILES) {
+      addSingles(set, first, end);
+    } else {
+      addSingles(set, first, from);
+      Interval span = shelf.span();
+      Interval buckets =
+          new Interval(
+              Math.max(span.start(), enclosed.start()), Math.min(span.end(), enclosed.end()));
+      runs.add(new Run(set, from, to, bulk, buckets));
+      addSingles(set, to, end);
+    }
+  }
+
+  private void addSingles(FileSet set, int from, int to) {
+    set.collect(from, to, slots, singles);
+  }
+
+  private static int rank(Shelf shelf, FileSet set, long bucketStart) {
+    if (bucketStart <= shelf.span().start()) {
+      return 0;
+    }
+    return bucketStart >= shelf.span().end() ? set.size() : set.rank(bucketStart);
+  }
+}

@@ -1,0 +1,163 @@
+package io.varve.store.tail;
+
+import io.varve.base.Loop;
+import io.varve.schema.TableSchema;
+import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a tail's rows in few sorted blocks.
+ *
+ * <p>The loop does small merges itself, and hands large ones to other threads. Until one is done,
+ * its inputs stand in for it, sorted or not, so nothing waits for a merge.
+ */
+public final class TailBlocks {
+  private static final Logger LOG = LoggerFactory.getLogger(TailBlocks.class);
+
+  /** Blocks of like size are merged when there are this many. */
+  private static final int FAN_IN = 4;
+
+  /** Blocks up to this size all count as alike. */
+  private static final int SMALL_ROWS = 1_280;
+
+  /** Blocks that may be merged with each other. */
+  private record Tier(long bucket, boolean leaving, int level) {
+    /** Blocks that are about to leave are merged only if they pile up. */
+    int fanIn() {
+      return leaving ? 2 * FAN_IN : FAN_IN;
+    }
+  }
+
+  private final Loop loop;
+  private final Executor sorters;
+  private final int loopSortRows;
+  private final Runnable onMerged;
+  private final List<TailBlock> arrived = new ArrayList<>();
+  private final List<TailBlock> idle = new ArrayList<>();
+  private final List<TailBlock> merging = new ArrayList<>();
+  private long bytes;
+
+  /** {@code onMerged} is told when {@link #tidy} would give better blocks than it last did. */
+  public TailBlocks(Loop loop, Executor sorters, int loopSortRows, Runnable onMerged) {
+    this.loop = loop;
+    this.sorters = sorters;
+    this.loopSortRows = loopSortRows;
+    this.onMerged = onMerged;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** The rows that wait for a thread to merge them, or have one. */
+  long rowsMerging() {
+    return rowsOf(merging);
+  }
+
+  void add(TailBlock block) {
+    if (block.size() > 0) {
+      arrived.add(block);
+      bytes += block.bytes();
+    }
+  }
+
+  /** Starts the merges that are due, and gives blocks that hold every kept row once. */
+  List<TailBlock> tidy(TableSchema schema) {
+    mergeInGroups(arrived, schema);
+    arrived.clear();
+    List<TailBlock> candidates = List.copyOf(idle);
+    idle.clear();
+    mergeAlike(candidates, schema);
+    List<TailBlock> all = new ArrayList<>(idle);
+    all.addAll(merging);
+    bytes = all.stream().mapToLong(TailBlock::bytes).sum();
+    return all;
+  }
+
+  /**
+   * Merges blocks of like size. Dropped rows are freed once they are most of a block, or at once if
+   * they keep its rollups from answering and no other worker is about to take more of it.
+   */
+  private void mergeAlike(List<TailBlock> blocks, TableSchema schema) {
+    Map<Tier, List<TailBlock>> tiers = new LinkedHashMap<>();
+    for (TailBlock block : blocks) {
+      int kept = block.keptRows();
+      if (kept == 0) {
+        continue;
+      }
+      boolean wantsRollups = kept < block.size() && block.rolled() != null && !block.leaving();
+      if (wantsRollups || kept * 2 < block.size()) {
+        merge(List.of(block), schema);
+      } else if (kept >= TailBlock.FINAL_ROWS) {
+        idle.add(block);
+      } else {
+        Tier tier = new Tier(block.bucket(), block.leaving(), level(kept));
+        tiers.computeIfAbsent(tier, _ -> new ArrayList<>()).add(block);
+      }
+    }
+    tiers.forEach((tier, alike) -> {
+      if (alike.size() < tier.fanIn()) {
+        idle.addAll(alike);
+      } else {
+        mergeInGroups(alike, schema);
+      }
+    });
+  }
+
+  /**
+   * A block is copied when one of its origins leaves, and older images keep the older copies. So
+   * even a backlog of millions of rows must become small blocks.
+   */
+  private void mergeInGroups(List<TailBlock> parts, TableSchema schema) {
+    for (int from = 0, to = 0, rows = 0; to < parts.size(); ) {
+      rows += parts.get(to++).size();
+      if (rows >= FAN_IN * TailBlock.FINAL_ROWS || to == parts.size()) {
+        merge(List.copyOf(parts.subList(from, to)), schema);
+        from = to;
+        rows = 0;
+      }
+    }
+  }
+
+  private void merge(List<TailBlock> parts, TableSchema schema) {
+    if (rowsOf(parts) < loopSortRows) {
+      idle.addAll(TailBlock.merge(parts, schema));
+      return;
+    }
+    merging.addAll(parts);
+    loop.await(
+        CompletableFuture.supplyAsync(() -> TailBlock.merge(parts, schema), sorters),
+        merged -> replace(parts, merged),
+        failure -> {
+          LOG.error("Cannot sort fresh rows, so queries will read them as they are", failure);
+          replace(parts, parts);
+        });
+  }
+
+  private void replace(List<TailBlock> parts, List<TailBlock> merged) {
+    Set<TailBlock> done = new ReferenceOpenHashSet<>(parts);
+    merging.removeIf(done::contains);
+    idle.addAll(merged);
+    onMerged.run();
+  }
+
+  private static long rowsOf(List<TailBlock> blocks) {
+    return blocks.stream().mapToLong(TailBlock::size).sum();
+  }
+
+  private static int level(int rows) {
+    int level = 0;
+    for (int bound = SMALL_ROWS; rows > bound; bound *= FAN_IN) {
+      level++;
+    }
+    return level;
+  }
+}

@@ -1,0 +1,2 @@
+/** Fresh rows in memory: live ones, and committed ones that no merge has taken. */
+package io.varve.store.tail;

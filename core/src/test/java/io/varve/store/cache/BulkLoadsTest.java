@@ -1,0 +1,69 @@
+package io.varve.store.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.base.Clock;
+import io.varve.segment.Segment;
+import io.varve.timeline.FileRef;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+final class BulkLoadsTest {
+  private final List<String> fetched = new ArrayList<>();
+  private final Deque<Runnable> loaders = new ArrayDeque<>();
+  private final LocalCopies failing =
+      new LocalCopies() {
+        @Override
+        public Segment open(FileRef file) {
+          fetched.add(file.key());
+          throw new IllegalStateException("a load that fails must end its turn too");
+        }
+
+        @Override
+        public void remove(FileRef file) {}
+      };
+  private final SegmentCache cache =
+      new SegmentCache(failing, loaders::add, Clock.SYSTEM, Long.MAX_VALUE);
+  private final BulkLoads loads = new BulkLoads(cache, 1, Runnable::run);
+
+  @Test
+  void largeFilesTakeTurnsAndSmallOnesPassThem() {
+    CachedSegment second = large("second");
+    loads.preload(large("first"));
+    loads.preload(second);
+    CompletableFuture<?> askedAgain = loads.load(second);
+    loads.preload(cache.hold(new FileRef("small", 0, 100)));
+
+    assertThat(loaders).hasSize(2);
+    runLoaders();
+
+    assertThat(fetched).containsExactly("first", "small", "second");
+    assertThat(askedAgain).isCompleted();
+  }
+
+  @Test
+  void aFileThatIsLetGoWhileItWaitsIsNotFetched() {
+    CachedSegment abandoned = large("abandoned");
+    loads.preload(large("first"));
+    loads.preload(abandoned);
+    cache.release(abandoned);
+
+    runLoaders();
+
+    assertThat(fetched).containsExactly("first");
+  }
+
+  private CachedSegment large(String key) {
+    return cache.hold(new FileRef(key, 0, BulkLoads.LARGE_BYTES));
+  }
+
+  private void runLoaders() {
+    while (!loaders.isEmpty()) {
+      loaders.remove().run();
+    }
+  }
+}

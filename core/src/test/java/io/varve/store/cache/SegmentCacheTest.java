@@ -1,0 +1,193 @@
+package io.varve.store.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.base.VirtualLoop;
+import io.varve.objects.MemoryObjectStore;
+import io.varve.segment.PagePool;
+import io.varve.segment.RowBatch;
+import io.varve.segment.SampleRows;
+import io.varve.segment.Segment;
+import io.varve.segment.SegmentWriter;
+import io.varve.timeline.FileRef;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class SegmentCacheTest {
+  /** Enough for a segment to be kept as a file. */
+  private static final int ROWS = 10_000;
+
+  private static final long ROOMY = Long.MAX_VALUE;
+
+  private final VirtualLoop loop = new VirtualLoop();
+  private final List<String> downloads = new ArrayList<>();
+  private final MemoryObjectStore objects =
+      new MemoryObjectStore() {
+        @Override
+        public void download(String key, long offset, long length, Path target) {
+          downloads.add(key);
+          super.download(key, offset, length, target);
+        }
+      };
+  private final Path folder;
+
+  SegmentCacheTest(@TempDir Path folder) {
+    this.folder = folder;
+  }
+
+  @Test
+  void aCopyThatIsDamagedWhileLoadedIsFoundAndFetchedAgain() throws IOException {
+    SegmentCache cache = start(ROOMY);
+    CachedSegment entry = cache.hold(upload("data/1-1"));
+    List<String> rows = SampleRows.bag(load(cache, entry).toBatch());
+
+    flipAByte(cachedFiles().getFirst());
+    cache.scrub(ROOMY);
+    loop.run(1);
+
+    assertThat(downloads).containsExactly("data/1-1", "data/1-1");
+    assertThat(SampleRows.bag(load(cache, entry).toBatch())).isEqualTo(rows);
+  }
+
+  @Test
+  void aRestartKeepsWholeCopiesAndFetchesDamagedOnes() throws IOException {
+    List<FileRef> files = List.of(upload("data/1-1"), upload("data/1-2"), upload("data/1-3"));
+    loadAll(start(ROOMY), files);
+    flipAByte(cachedFiles().get(1));
+    Files.write(cachedFiles().get(2), new byte[0]);
+    downloads.clear();
+
+    loadAll(start(ROOMY), files);
+
+    assertThat(downloads).containsExactly("data/1-2", "data/1-3");
+  }
+
+  @Test
+  void copiesThatARestartDoesNotAskForAreRemoved() throws IOException {
+    FileRef kept = upload("data/1-1");
+    loadAll(start(ROOMY), List.of(kept, upload("data/1-2")));
+
+    DiskCopies restarted = new DiskCopies(objects, folder, new PagePool(Long.MAX_VALUE));
+    restarted.open(kept);
+    restarted.removeLeftovers();
+
+    assertThat(cachedFiles()).singleElement().asString().contains("1-1");
+  }
+
+  @Test
+  void aDamagedObjectIsNamedAndNeverCached() throws IOException {
+    FileRef file = upload("data/1-1");
+    byte[] whole = objects.get(file.key());
+    byte[] damaged = whole.clone();
+    damaged[damaged.length / 2] ^= 1;
+    objects.put(file.key(), damaged);
+    SegmentCache cache = start(ROOMY);
+
+    assertThatThrownBy(() -> load(cache, cache.hold(file)))
+        .cause()
+        .isInstanceOfSatisfying(
+            VarveException.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.DAMAGED))
+        .hasMessageContaining("data/1-1");
+    assertThat(cachedFiles()).isEmpty();
+
+    objects.put(file.key(), whole);
+    assertThat(load(cache, cache.hold(file)).rows()).isEqualTo(ROWS);
+  }
+
+  @Test
+  void pastItsCapacityTheOldestMakesWayYetStaysReadable() throws IOException {
+    List<FileRef> files = List.of(upload("data/1-1"), upload("data/1-2"), upload("data/1-3"));
+    long capacity = files.getFirst().length() * 5 / 2;
+    SegmentCache cache = start(capacity);
+    Segment inUse = load(cache, cache.hold(files.getFirst()));
+
+    loadAll(cache, files);
+
+    assertThat(cache.loadedBytes()).isLessThanOrEqualTo(capacity);
+    assertThat(cachedFiles()).hasSize(2).noneMatch(path -> path.toString().contains("1-1@"));
+    assertThat(inUse.toBatch().rows()).isEqualTo(ROWS);
+    loadAll(cache, files.subList(0, 1));
+    assertThat(downloads).containsExactly("data/1-1", "data/1-2", "data/1-3", "data/1-1");
+  }
+
+  @Test
+  void preloadingStopsAtTheCapacity() {
+    FileRef first = upload("data/1-1");
+    SegmentCache cache = start(first.length() * 3 / 2);
+    loadAll(cache, List.of(first));
+
+    cache.preload(cache.hold(upload("data/1-2")));
+    loop.run(1);
+
+    assertThat(downloads).containsExactly("data/1-1");
+  }
+
+  @Test
+  void aReleasedSegmentOutlastsRecentSnapshotsAndThenGoes() throws IOException {
+    SegmentCache cache = start(ROOMY);
+    CachedSegment entry = cache.hold(upload("data/1-1"));
+    load(cache, entry);
+    cache.release(entry);
+
+    loop.run(3_000);
+    cache.evictReleased();
+    assertThat(cachedFiles()).hasSize(1);
+
+    loop.run(60_000);
+    cache.evictReleased();
+    assertThat(cachedFiles()).isEmpty();
+    assertThat(load(cache, entry).rows()).as("for a query on an old image").isEqualTo(ROWS);
+  }
+
+  private SegmentCache start(long capacity) {
+    return new SegmentCache(
+        new DiskCopies(objects, folder, new PagePool(Long.MAX_VALUE)), loop, loop, capacity);
+  }
+
+  private FileRef upload(String key) {
+    RowBatch rows = SampleRows.random(new Random(key.hashCode()), ROWS, 0);
+    byte[] bytes = SegmentWriter.write(SampleRows.schema(List.of("key")), rows).bytes();
+    objects.put(key, bytes);
+    return new FileRef(key, 0, bytes.length);
+  }
+
+  private Segment load(SegmentCache cache, CachedSegment entry) {
+    CompletableFuture<Segment> segment = cache.load(entry);
+    loop.run(1);
+    return segment.join();
+  }
+
+  private void loadAll(SegmentCache cache, List<FileRef> files) {
+    files.forEach(file -> assertThat(load(cache, cache.hold(file)).rows()).isEqualTo(ROWS));
+  }
+
+  private List<Path> cachedFiles() throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.sorted().toList();
+    }
+  }
+
+  /** In place, as a stray write would. */
+  private static void flipAByte(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int middle = bytes.length / 2;
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      channel.write(ByteBuffer.wrap(new byte[] {(byte) ~bytes[middle]}), middle);
+    }
+  }
+}

@@ -1,0 +1,308 @@
+package io.varve.store.scan;
+
+import static io.varve.segment.SampleRows.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.schema.Slots;
+import io.varve.segment.RowBatch;
+import io.varve.segment.SampleRows;
+import io.varve.store.StoreRig;
+import io.varve.store.StoreRig.Answer;
+import io.varve.store.image.Shelver;
+import io.varve.store.tail.FreshOrigin;
+import io.varve.store.tail.TailBlock;
+import io.varve.store.tail.TailSlice;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A store with a result cache must answer as a plain scan does. {@code -Dseeds=N} runs more. */
+final class ResultCacheTest {
+  /** New York's clocks change on the second day. */
+  private static final long START = Instant.parse("2026-10-31T00:00:00Z").toEpochMilli();
+
+  private static final int HOURS = 150;
+  private static final long END = START + HOURS * HOUR;
+  private static final long ROOMY = 256 << 20;
+  private static final int LARGE = 420_000;
+
+  /** $A and $B are times, and $K is a small number. */
+  private static final List<String> SHAPES =
+      List.of(
+          "COUNT(*), SUM(amount), MIN(__time), MAX(__time) FROM t WHERE __time >= $A AND __time < $B",
+          "COUNT(*), SUM(amount) FROM t WHERE __time > $A AND __time <= $B AND \"key\" = $K",
+          "TIME_FLOOR(__time, 'P1D', NULL, 'America/New_York'), SUM(amount), COUNT(*) FROM t"
+              + " WHERE __time >= $A AND \"key\" = $K GROUP BY 1",
+          "TIME_FLOOR(__time, 'PT1H', NULL, 'Asia/Kolkata'), COUNT(amount) FROM t"
+              + " WHERE __time BETWEEN $A AND $B GROUP BY 1",
+          "\"key\", SUM(amount) FROM t WHERE __time >= $A GROUP BY 1"
+              + " HAVING COUNT(*) > $K ORDER BY 2 DESC LIMIT 5",
+          "text, COUNT(DISTINCT \"key\"), MAX(text) FROM t WHERE $A <= __time AND flag GROUP BY 1",
+          "text, \"key\", SUM(amount) FROM t WHERE __time >= $A AND __time < $B GROUP BY 1, 2",
+          "text, COUNT(*) FROM t WHERE __time >= $A AND \"key\" = $K GROUP BY 1 ORDER BY 2 LIMIT 4",
+          "COUNT(*) FILTER (WHERE __time < $B), SUM(amount + $K) FROM t WHERE __time >= $A",
+          "__time >= $B, COUNT(*) FROM t WHERE __time >= $A GROUP BY 1",
+          "COUNT(*) FROM t WHERE __time < $A OR __time >= $B",
+          "COUNT(*) FROM t WHERE TIME_FLOOR(__time, 'PT6H') >= $A AND __time < $B",
+          "flag, SUM(wide) FROM t WHERE __time >= $A AND __time < $B AND \"key\" = $K GROUP BY 1",
+          "SUM(amount / (\"key\" - 190 - $K)) FROM t WHERE __time >= $A AND __time < $B",
+          "amount, COUNT(*) FROM t WHERE __time >= $A AND __time < $B GROUP BY 1 ORDER BY 2 DESC LIMIT 9",
+          "__time, amount FROM t WHERE __time >= $A AND __time < $B ORDER BY 1 DESC LIMIT 3");
+
+  private final Random random = new Random(0);
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 6));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void cachedAnswersEqualPlainOnesWhileTheTableChanges(int seed) {
+    random.setSeed(seed);
+    // In the small cache, results are evicted, and some outgrow it while they are made.
+    StoreRig store = history(seed % 3 == 2 ? 400_000 : ROOMY);
+    long[] times = random.longs(4, START - HOUR, END + HOUR).toArray();
+    if (seed % 2 == 1) {
+      store.append(Math.floorDiv(times[0], HOUR) * HOUR, LARGE);
+    }
+    for (int round = 0; round < 60; round++) {
+      change(store, times);
+      String shape = SHAPES.get(random.nextInt(SHAPES.size()));
+      long slots = random.nextInt(4) == 0 ? random.nextLong() : Slots.ALL;
+      String sql = fill(shape, times);
+      for (int repeat = 0; repeat < 8; repeat++) {
+        sql = random.nextInt(3) == 0 ? fill(shape, times) : sql;
+        slots = random.nextInt(8) == 0 ? Slots.ALL : slots;
+        Answer answer = store.ask(sql, slots, true);
+        assertThat(answer).as("seed %d: %s", seed, sql).isEqualTo(store.truth(sql, slots));
+        if (random.nextInt(4) == 0) {
+          change(store, times);
+        }
+      }
+    }
+    assertThat(store.hits()).isGreaterThan(100);
+  }
+
+  @Test
+  void aRepeatedQuestionReadsOnlyTheFileThatItsStartCuts() {
+    StoreRig store = history(ROOMY);
+    store.ask(since(START + 3 * HOUR + 1_000), Slots.ALL, true);
+    store.ask(since(START + 3 * HOUR + 2_000), Slots.ALL, true);
+
+    assertThat(store.segmentsReadBy(since(START + 3 * HOUR + 3_000), true)).isLessThanOrEqualTo(1);
+    assertThat(store.segmentsReadBy(since(START + 3 * HOUR + 3_000), false)).isEqualTo(HOURS - 3);
+  }
+
+  @Test
+  void windowsThatEndInOneMinuteDifferIfOnlyOneCutsAFile() {
+    StoreRig store = history(ROOMY);
+    store.append(START, 5_000);
+    store.append(START + 9 * HOUR, 5_000);
+    // All the starts round up to one minute, and all the ends down to one.
+    String uncut = since(START + 1) + before(START + 10 * HOUR - 1);
+    String lateStart = since(START + 30_000) + before(START + 10 * HOUR - 1);
+    String earlyEnd = since(START + 1) + before(START + 10 * HOUR - 30_000);
+
+    for (String sql : List.of(uncut, uncut, lateStart, uncut, uncut, earlyEnd)) {
+      assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(store.truth(sql, Slots.ALL));
+    }
+  }
+
+  @Test
+  void aWindowThatSlidesThroughADenseHourIsReadFromSlivers() {
+    StoreRig store = new StoreRig(random, ROOMY);
+    store.append(START, 3 * LARGE);
+    store.append(START, 20_000);
+    for (long from = START + 58_000; from < START + 125_000; from += random.nextInt(3_000)) {
+      long to = from + (random.nextBoolean() ? 5 * 60_000 : random.nextInt(70_000));
+      String sql =
+          "SELECT \"key\", TIME_FLOOR(__time, 'PT10S'), COUNT(*), SUM(amount), MAX(text) FROM t"
+              + " WHERE __time >= MILLIS_TO_TIMESTAMP(%d)%s GROUP BY 1, 2"
+                  .formatted(from, before(to));
+      long slots = random.nextBoolean() ? Slots.ALL : Slots.ALL >>> 32;
+      assertThat(store.ask(sql, slots, true)).as(sql).isEqualTo(store.ask(sql, slots, false));
+    }
+
+    LongStream.of(1, 2, 3).forEach(second -> store.rawRowsReadBy(since(START + second * 1_000)));
+    long inMinute = (3 * LARGE + 20_000) / 60;
+    assertThat(store.rawRowsReadBy(since(START + 30_001))).isLessThan(inMinute * 6 / 10);
+  }
+
+  @Test
+  void aBusyKeysRaggedMinuteIsCachedInSteps() {
+    StoreRig store = new StoreRig(random, ROOMY);
+    RowBatch rows = SampleRows.random(random, LARGE, START);
+    Arrays.setAll(rows.column(0).values(), _ -> START + random.nextInt(90_000));
+    store.append(START, rows);
+    for (long from = START + 1; from < START + 70_000; from += random.nextInt(1_500)) {
+      String sql = since(from).replace("COUNT(*)", "SUM(amount)") + " AND \"key\" = -4";
+      assertThat(store.ask(sql, Slots.ALL, true)).as(sql).isEqualTo(store.truth(sql, Slots.ALL));
+    }
+    assertThat(store.hits()).isGreaterThan(20);
+  }
+
+  @Test
+  void resultsOfFreshRowsFollowWhichChunksShowAndWhereTheWindowEnds() {
+    StoreRig store = new StoreRig(random, ROOMY);
+    FreshOrigin origin = new FreshOrigin(7, 1);
+    List<TailBlock.Tag> chunks =
+        List.of(
+            new TailBlock.Tag(origin, 1, 3_000, START), new TailBlock.Tag(origin, 2, 3_000, START));
+    TailBlock arrived = TailBlock.ofRuns(SampleRows.random(random, 6_000, START), chunks);
+    TailBlock block = TailBlock.merge(List.of(arrived), store.schema()).getFirst();
+    String sum = since(START).replace("COUNT(*)", "SUM(amount)");
+    Set<Answer> different = new HashSet<>();
+
+    for (int shown = 1; shown <= 3; shown++) {
+      store.showFresh(block, (shown & 1) != 0, (shown & 2) != 0);
+      for (String sql : List.of(sum, sum + before(START + HOUR / 2))) {
+        Answer plain = store.ask(sql, Slots.ALL >>> 1, false);
+        different.add(plain);
+        for (int repeat = 0; repeat < 4; repeat++) {
+          assertThat(store.ask(sql, Slots.ALL >>> 1, true)).isEqualTo(plain);
+        }
+      }
+    }
+
+    assertThat(different).hasSize(6);
+    assertThat(store.hits()).isGreaterThanOrEqualTo(6);
+  }
+
+  @Test
+  void freshBlocksAreCachedInRunsOfWhichAChangeSpoilsOnlyOne() {
+    StoreRig store = new StoreRig(random, ROOMY);
+    boolean[] shown = {true};
+    List<TailSlice> tail = new ArrayList<>();
+    for (int origin = 1; origin <= 60; origin++) {
+      var chunk = new TailBlock.Tag(new FreshOrigin(origin, 1), 1, 4_100, START);
+      TailBlock arrived = TailBlock.ofRuns(SampleRows.random(random, 4_100, START), List.of(chunk));
+      TailBlock block = TailBlock.merge(List.of(arrived), store.schema()).getFirst();
+      tail.add(new TailSlice(block, shown, shown));
+    }
+    String sum = since(START).replace("COUNT(*)", "SUM(amount)");
+    long runs = 0;
+
+    for (int round = 0; round < 5; round++) {
+      store.showFresh(tail);
+      Answer plain = store.ask(sum, Slots.ALL >>> 1, false);
+      long[] hits = new long[3];
+      for (int repeat = 0; repeat < hits.length; repeat++) {
+        long before = store.hits();
+        assertThat(store.ask(sum, Slots.ALL >>> 1, true)).isEqualTo(plain);
+        hits[repeat] = store.hits() - before;
+      }
+      assertThat(hits[0]).isGreaterThanOrEqualTo(runs - 2);
+      runs = hits[2];
+      assertThat(runs).isBetween(3L, 12L);
+      tail.remove(random.nextInt(tail.size()));
+      Collections.shuffle(tail, random);
+    }
+  }
+
+  @Test
+  void lateRowsLeaveTheResultsOfOldFilesInUse() {
+    StoreRig store = history(ROOMY);
+    store.ask(since(START), Slots.ALL, true);
+
+    store.append(START + 70 * HOUR, 3);
+    assertThat(store.segmentsReadBy(since(START), true)).isEqualTo(1);
+    store.pass(Shelver.QUIET);
+    assertThat(store.segmentsReadBy(since(START), true)).isEqualTo(1);
+  }
+
+  @Test
+  void aWindowThatWasOfUseIsRecordedAgainAtItsFirstMiss() {
+    StoreRig store = history(ROOMY);
+    IntStream.range(0, 3).forEach(_ -> store.ask(since(START), Slots.ALL, true));
+
+    store.append(START + 70 * HOUR, 3);
+    assertThat(store.segmentsReadBy(since(START), true)).isEqualTo(1);
+    assertThat(store.segmentsReadBy(since(START), true)).isZero();
+  }
+
+  @Test
+  void aCacheOfNoBytesIsOffAndASmallOneKeepsItsBound() {
+    StoreRig off = history(0);
+    StoreRig small = history(50_000);
+    for (int hour = 0; hour < 2 * HOURS; hour++) {
+      String sql = since(START + hour % HOURS * HOUR) + " AND amount > " + hour / 3;
+      for (StoreRig store : List.of(off, small)) {
+        assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(store.truth(sql, Slots.ALL));
+      }
+    }
+    assertThat(off.hits()).isZero();
+    assertThat(small.cachedBytes()).isBetween(25_000L, 50_000L);
+  }
+
+  @Test
+  void aScanThatFillsItsVocabularyStartsAgainWithout() {
+    StoreRig store = history(4_000);
+    String sql = "SELECT text, SUM(amount) FROM t GROUP BY 1";
+    for (int repeat = 0; repeat < 3; repeat++) {
+      assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(store.truth(sql, Slots.ALL));
+    }
+  }
+
+  private static String since(long time) {
+    return "SELECT COUNT(*) FROM t WHERE __time >= MILLIS_TO_TIMESTAMP(" + time + ")";
+  }
+
+  private static String before(long time) {
+    return " AND __time < MILLIS_TO_TIMESTAMP(" + time + ")";
+  }
+
+  private StoreRig history(long cacheBytes) {
+    StoreRig store = new StoreRig(random, cacheBytes);
+    for (int hour = 0; hour < HOURS; hour++) {
+      store.append(START + hour * HOUR, 100);
+    }
+    store.pass(Shelver.QUIET);
+    return store;
+  }
+
+  private void change(StoreRig store, long[] times) {
+    long near = random.nextBoolean() ? times[random.nextInt(4)] : random.nextLong(START, END);
+    long hour = Math.floorDiv(near, HOUR) * HOUR;
+    switch (random.nextInt(12)) {
+      case 0, 1, 2, 3 -> store.append(hour, random.nextBoolean() ? 3 : 100);
+      case 4 -> store.replace(hour, 100);
+      case 5 -> store.drop(hour);
+      case 6 -> store.addColumn();
+      case 7 -> store.unloadFiles();
+      case 8 -> store.pass(Duration.ofMinutes(2));
+      default -> store.pass(Duration.ofSeconds(3));
+    }
+  }
+
+  /** Ends are drawn near a few times, so that different windows often share cached results. */
+  private String fill(String shape, long[] times) {
+    long one = near(times[random.nextInt(2)]);
+    long other = near(times[random.nextInt(4)]);
+    return "SELECT "
+        + shape
+            .replace("$A", "MILLIS_TO_TIMESTAMP(" + Math.min(one, other) + ")")
+            .replace("$B", "MILLIS_TO_TIMESTAMP(" + Math.max(one, other) + ")")
+            .replace("$K", Integer.toString(random.nextInt(3)));
+  }
+
+  private long near(long time) {
+    long minute = Math.floorDiv(time, 60_000) * 60_000;
+    return switch (random.nextInt(5)) {
+      case 0 -> Math.floorDiv(time, HOUR) * HOUR + random.nextInt(-1, 2);
+      case 1 -> minute + random.nextInt(-1, 2);
+      case 2 -> time + random.nextLong(-HOUR, HOUR);
+      default -> minute + random.nextInt(60_000);
+    };
+  }
+}
