@@ -162,7 +162,7 @@ public final class DiskCopies implements LocalCopies {
   }
 
   /** Kernels compile best when every segment that they meet is native memory. */
-  static MemorySegment offHeap(byte[] bytes) {
+  public static MemorySegment offHeap(byte[] bytes) {
     return Arena.ofAuto().allocate(bytes.length, Long.BYTES).copyFrom(MemorySegment.ofArray(bytes));
   }
 

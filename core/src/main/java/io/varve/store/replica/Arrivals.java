@@ -4,7 +4,6 @@ import io.varve.base.Futures;
 import io.varve.base.Loop;
 import io.varve.segment.RowBatch;
 import io.varve.store.cache.CachedSegment;
-import io.varve.store.cache.PackReader;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.env.Surroundings;
 import io.varve.store.tail.Tail;

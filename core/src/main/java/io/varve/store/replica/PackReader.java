@@ -1,19 +1,19 @@
-package io.varve.store.cache;
+package io.varve.store.replica;
 
 import io.varve.objects.ObjectStore;
 import io.varve.segment.RowBatch;
-import io.varve.store.replica.Share;
+import io.varve.store.cache.DiskCopies;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 
 /** Reads small segments of one object with one request. */
-public final class PackReader {
+final class PackReader {
   private PackReader() {}
 
   /** A share's rows of each entry. It blocks. */
-  public static List<RowBatch> read(ObjectStore objects, List<Entry> entries, Share share) {
+  static List<RowBatch> read(ObjectStore objects, List<Entry> entries, Share share) {
     List<FileRef> files = entries.stream().map(entry -> entry.stored().file()).toList();
     long from = files.stream().mapToLong(FileRef::offset).min().orElseThrow();
     long to = files.stream().mapToLong(file -> file.offset() + file.length()).max().orElseThrow();
