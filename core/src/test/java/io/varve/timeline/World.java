@@ -74,6 +74,7 @@ final class World {
   BiConsumer<Command, Catalog.Applied> observer = (_, _) -> {};
 
   private final Map<FileRef, List<Long>> contents = new HashMap<>();
+  private final List<FrozenRules.Sent> log = FrozenRules.newLog();
   private long counter;
 
   World() {
@@ -128,6 +129,7 @@ final class World {
   }
 
   Outcome submit(Command command) {
+    log.add(new FrozenRules.Sent(wall, command));
     Catalog.Applied applied = catalog.apply(wall, List.of(overTheWire(command, Command.class)));
     follower = follower.apply(overTheWire(applied.delta(), Delta.class));
     assertThat(follower).as("the follower after %s", command).isEqualTo(applied.timeline());
@@ -169,6 +171,7 @@ final class World {
     List<Tick> tick = List.of(new Tick());
     for (long left = time.toMillis(); left > 0; left -= Catalog.MAX_CLOCK_STEP_MILLIS) {
       wall += Math.min(left, Catalog.MAX_CLOCK_STEP_MILLIS);
+      log.add(new FrozenRules.Sent(wall, tick.getFirst()));
       Catalog.Applied applied = catalog.apply(wall, tick);
       follower = follower.apply(applied.delta());
       observer.accept(tick.getFirst(), applied);
