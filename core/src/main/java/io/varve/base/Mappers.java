@@ -15,8 +15,12 @@ public final class Mappers {
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
           .build();
 
+  /** A record's component that an earlier release did not write reads as null, 0 or false. */
   public static final ObjectMapper BINARY =
-      SmileMapper.builder().disable(SmileWriteFeature.ENCODE_BINARY_AS_7BIT).build();
+      SmileMapper.builder()
+          .disable(SmileWriteFeature.ENCODE_BINARY_AS_7BIT)
+          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .build();
 
   private Mappers() {}
 }

@@ -16,12 +16,14 @@ final class CatalogMachine implements Machine {
   private final StoredImages beginnings;
   private final Feed feed;
   private final Proposer proposer;
+  private final Agreement agreement;
   private Catalog catalog = new Catalog();
 
-  CatalogMachine(StoredImages beginnings, Feed feed, Proposer proposer) {
+  CatalogMachine(StoredImages beginnings, Feed feed, Proposer proposer, Agreement agreement) {
     this.beginnings = beginnings;
     this.feed = feed;
     this.proposer = proposer;
+    this.agreement = agreement;
   }
 
   @Override
@@ -45,12 +47,16 @@ final class CatalogMachine implements Machine {
       return new Change(catalog.image().timeline().commit(), () -> {});
     }
     LogEntry entry = LogEntry.decode(bytes);
+    if (entry == null) {
+      throw new IllegalStateException(agreement.refuseLaterRules(catalog.timeline().commit()));
+    }
     List<Command> commands = entry.commands().stream().map(CatalogMachine::decode).toList();
     if (commands.isEmpty()) {
       return new Change(
           catalog.image().timeline().commit(), () -> proposer.answer(entry.token(), List.of()));
     }
-    Catalog.Applied applied = catalog.apply(entry.wallMillis(), commands);
+    CatalogImage before = catalog.image();
+    Catalog.Applied applied = catalog.apply(entry.rules(), entry.wallMillis(), commands);
     CatalogImage image = catalog.image();
     List<Outcome> outcomes = applied.outcomes();
     return new Change(
@@ -58,6 +64,7 @@ final class CatalogMachine implements Machine {
         () -> {
           feed.publish(image, applied.delta());
           proposer.answer(entry.token(), outcomes);
+          agreement.applied(before, image);
         });
   }
 

@@ -43,6 +43,7 @@ final class Feed {
   private final Channel outlines = new Channel();
   private volatile @Nullable CatalogImage image;
   private Timeline outline = Timeline.EMPTY;
+  private volatile boolean withdrawn;
 
   Feed(Log log, Loop loop) {
     this.log = log;
@@ -52,8 +53,9 @@ final class Feed {
   /** The acknowledged catalog, or {@code NO_QUORUM} if this replica has none yet. */
   CatalogImage image() {
     CatalogImage current = image;
-    if (current == null) {
-      throw new VarveException(ErrorCode.NO_QUORUM, "the replica is still loading");
+    if (current == null || withdrawn) {
+      throw new VarveException(
+          ErrorCode.NO_QUORUM, "the replica " + (withdrawn ? "has stopped" : "is still loading"));
     }
     return current;
   }
@@ -61,7 +63,12 @@ final class Feed {
   /** The acknowledged commit, or -1. */
   long commit() {
     CatalogImage current = image;
-    return current == null ? -1 : current.timeline().commit();
+    return current == null || withdrawn ? -1 : current.timeline().commit();
+  }
+
+  /** Tells nobody any more of a catalog that may be wrong. */
+  void withdraw() {
+    withdrawn = true;
   }
 
   synchronized void reset(CatalogImage loaded) {
@@ -131,7 +138,7 @@ final class Feed {
 
   private Changes changes(Poll poll, long confirmedNanos) {
     Span span = span(poll);
-    if (span.deltas() == null) {
+    if (span.deltas() == null || withdrawn) {
       return Changes.GAP;
     }
     List<byte[]> encoded = new ArrayList<>();

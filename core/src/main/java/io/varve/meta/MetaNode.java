@@ -17,6 +17,7 @@ import io.varve.meta.log.Witness;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 
 /** One metadata replica, put together. */
 public final class MetaNode implements RoleNode {
@@ -24,9 +25,12 @@ public final class MetaNode implements RoleNode {
   private final ThreadLoop polls = new ThreadLoop("meta-feed");
   private final ThreadLoop backing = new ThreadLoop("meta-backup");
   private final ThreadLoop reaping = new ThreadLoop("meta-reaper");
+  private final ThreadLoop digesting = new ThreadLoop("meta-digest");
+  private final ReplicaAddresses replicas;
   private final ReplicatedLog log;
 
   private MetaNode(NodeContext node, ReplicaAddresses replicas) {
+    this.replicas = replicas;
     NodeConfig config = node.config();
     LogSettings settings =
         new LogSettings(
@@ -75,12 +79,32 @@ public final class MetaNode implements RoleNode {
     measure(node.metrics(), feed, backups, reaper);
     new Vitals(log, feed).export(node.metrics());
     log.start(
-        new CatalogMachine(StoredImages.beginnings(node.objects()), feed, proposer),
+        new CatalogMachine(
+            StoredImages.beginnings(node.objects()), feed, proposer, agree(node, feed)),
         node.rpcServer());
     new Timekeeper(log, feed, proposer, leases, commands).start();
     backing.execute(Rehearsal::run);
     backups.start();
     reaper.start();
+  }
+
+  private Agreement agree(NodeContext node, Feed feed) {
+    NodeConfig config = node.config();
+    Agreement agreement =
+        new Agreement(
+            replicas.names().stream().filter(name -> !name.equals(config.name())).toList(),
+            replicas::call,
+            Duration.ofSeconds(positive(config, "meta.digestSeconds", 30)),
+            digesting,
+            why -> {
+              feed.withdraw();
+              log.stop(why);
+            });
+    node.rpcServer()
+        .serve(
+            Agreement.DIGEST,
+            commit -> CompletableFuture.completedFuture(agreement.digestAt(commit)));
+    return agreement;
   }
 
   private static long positive(NodeConfig config, String key, long fallback) {
@@ -114,6 +138,6 @@ public final class MetaNode implements RoleNode {
   public void close() {
     List.of(backing, reaping).forEach(ThreadLoop::close);
     log.close();
-    List.of(commands, polls).forEach(ThreadLoop::close);
+    List.of(commands, polls, digesting).forEach(ThreadLoop::close);
   }
 }

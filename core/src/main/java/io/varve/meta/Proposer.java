@@ -8,6 +8,7 @@ import io.varve.cluster.MetaApi;
 import io.varve.meta.log.Log;
 import io.varve.timeline.Command;
 import io.varve.timeline.Outcome;
+import io.varve.timeline.Rules;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -160,7 +161,7 @@ final class Proposer {
     List<byte[]> commands = batch.proposals().stream().map(Proposal::command).toList();
     inFlight.put(token, batch);
     loop.await(
-        log.append(new LogEntry(token, loop.wallMillis(), commands).encode()),
+        log.append(new LogEntry(Rules.CURRENT, token, loop.wallMillis(), commands).encode()),
         _ -> {},
         _ -> {
           inFlight.remove(token);

@@ -70,9 +70,15 @@ public final class Catalog {
     return image.timeline();
   }
 
-  /** Applies one log entry: commands, and the leader's calendar time when it wrote them. */
+  /** Applies a log entry of this release. */
   public Applied apply(long wallMillis, List<? extends Command> commands) {
+    return apply(Rules.CURRENT, wallMillis, commands);
+  }
+
+  /** Applies one log entry: commands, and the leader's rules and calendar time as it wrote them. */
+  public Applied apply(Rules rules, long wallMillis, List<? extends Command> commands) {
     Timeline before = timeline();
+    state.rules = rules;
     advanceClock(wallMillis);
     List<Outcome> outcomes = new ArrayList<>(commands.size());
     for (Command command : commands) {

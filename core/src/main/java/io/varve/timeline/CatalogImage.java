@@ -47,6 +47,16 @@ public final class CatalogImage {
     return new Catalog(this).reincarnate(commitFloor);
   }
 
+  /** A checksum of the whole state, for replicas to compare. It costs as much as a snapshot. */
+  public long digest() {
+    return Snapshots.digest(thaw());
+  }
+
+  /** The lease clock, which reads the same on every replica at one commit. */
+  public long leaseClockMillis() {
+    return state.now;
+  }
+
   public Timeline timeline() {
     return timeline;
   }

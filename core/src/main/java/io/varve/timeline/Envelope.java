@@ -31,7 +31,7 @@ import tools.jackson.core.exc.JacksonIOException;
  * </pre>
  */
 final class Envelope {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   /**
    * The CRC-32C of any bytes that end in their own. It lets the parser read ahead into the trailer.
@@ -67,9 +67,9 @@ final class Envelope {
       throw damaged("it is not the expected kind of file", null);
     }
     int version = header.getInt();
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw damaged(
-          "its format version is " + version + ", and this release reads " + VERSION, null);
+          "its format version is " + version + ", and this release reads 1 to " + VERSION, null);
     }
     T value;
     try (JsonParser parser =

@@ -5,10 +5,17 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.SerializationFeature;
 
-/** Writes and reads a {@link State}. One method lists the fields for both directions. */
+/**
+ * Writes, reads and digests a {@link State}. One method lists the fields for all three. New fields
+ * go at its end, and those that an earlier release did not write keep their initial values.
+ */
 final class Snapshots {
   private static final int MAGIC = 0x56564341; // "VVCA"
 
@@ -37,6 +44,28 @@ final class Snapshots {
     return Envelope.read(in, MAGIC, parser -> transfer(new State(), new Reading(parser)));
   }
 
+  /** The same for equal states, however each came about. */
+  static long digest(State state) {
+    // How a pinned timeline is written depends on which objects it shares. Its commit says it all.
+    state.pinned =
+        Index.of(state.pinned.order(), state.pinned.stream().map(Snapshots::emptied).toList());
+    CRC32C checksum = new CRC32C();
+    try (JsonGenerator generator =
+        Mappers.BINARY
+            .writer(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+            .createGenerator(new CheckedOutputStream(OutputStream.nullOutputStream(), checksum))) {
+      generator.writeStartArray();
+      transfer(state, new Writing(generator));
+      generator.writeEndArray();
+    }
+    return checksum.getValue();
+  }
+
+  private static Timeline emptied(Timeline pinned) {
+    return new Timeline(
+        pinned.commit(), pinned.nextOrigin(), List.of(), List.of(), List.of(), List.of());
+  }
+
   private static State transfer(State state, Channel channel) {
     state.commit = channel.number(state.commit);
     state.nextId = channel.number(state.nextId);
@@ -59,6 +88,8 @@ final class Snapshots {
     state.endedLocks = channel.value(state.endedLocks, Memory.class);
     transferPinned(state, channel);
     transferFiles(state.files, channel);
+    // Format version 1 ends here.
+    state.rules = channel.value(state.rules, Rules.class);
     return state;
   }
 
@@ -101,15 +132,20 @@ final class Snapshots {
   private record Reading(JsonParser parser) implements Channel {
     @Override
     public <T> T value(T value, Class<T> type) {
-      parser.nextToken();
-      return parser.readValueAs(type);
+      return advance() ? parser.readValueAs(type) : value;
     }
 
     @Override
     public <T> List<T> list(List<T> values, Class<T> type) {
-      parser.nextToken();
-      return parser.readValueAs(
-          Mappers.BINARY.getTypeFactory().constructCollectionType(List.class, type));
+      return advance()
+          ? parser.readValueAs(
+              Mappers.BINARY.getTypeFactory().constructCollectionType(List.class, type))
+          : values;
+    }
+
+    /** Moves to the next field, if the file has one. */
+    private boolean advance() {
+      return !parser.streamReadContext().inRoot() && parser.nextToken() != JsonToken.END_ARRAY;
     }
   }
 }

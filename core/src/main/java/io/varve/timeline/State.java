@@ -2,16 +2,23 @@ package io.varve.timeline;
 
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The whole state of the catalog. Every field holds an immutable value, so a copy is a snapshot.
  * {@link Snapshots} lists the fields too.
  */
 final class State {
+  private static final Logger LOG = LoggerFactory.getLogger(State.class);
+
   /** At 5,000 commands a second this is 13 s, which outlasts a client's retries. */
   private static final int REMEMBERED_REQUESTS = 65_536;
 
   private static final int REMEMBERED_ENDINGS = 4_096;
+
+  /** The rules of the latest log entry. */
+  Rules rules = Rules.V1;
 
   long commit;
 
@@ -61,6 +68,7 @@ final class State {
   }
 
   private void become(State other) {
+    rules = other.rules;
     commit = other.commit;
     nextId = other.nextId;
     restoredAt = other.restoredAt;
@@ -95,7 +103,11 @@ final class State {
     } catch (RuntimeException bug) {
       // Every replica fails alike, and would fail again on replaying its log.
       become(before);
-      return new Outcome.Refused(Outcome.Reason.BUG, "The catalog failed: " + bug);
+      LOG.error("The catalog failed at commit {}", commit, bug);
+      // The outcome is part of the state, and an exception's message depends on the compiler.
+      return new Outcome.Refused(
+          Outcome.Reason.BUG,
+          "The catalog failed: " + (rules.since(Rules.V2) ? bug.getClass().getName() : bug));
     }
   }
 

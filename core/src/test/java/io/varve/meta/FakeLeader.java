@@ -6,7 +6,11 @@ import io.varve.meta.log.Log;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.timeline.Command;
 import io.varve.timeline.Outcome;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -18,8 +22,14 @@ final class FakeLeader implements Log {
   final VirtualLoop loop = new VirtualLoop();
   final Feed feed = new Feed(this, loop);
   final Proposer proposer = new Proposer(this, loop, Proposer.ENTRY_EVERY, new SplittableRandom(1));
-  private final CatalogMachine machine =
-      new CatalogMachine(StoredImages.beginnings(new MemoryObjectStore()), feed, proposer);
+  final List<String> stops = new ArrayList<>();
+  final CatalogMachine machine =
+      new CatalogMachine(
+          StoredImages.beginnings(new MemoryObjectStore()),
+          feed,
+          proposer,
+          new Agreement(
+              List.of(), AgreementTest.peers(Map.of()), Duration.ofMinutes(1), loop, stops::add));
   private final Queue<Runnable> unrevealed = new ArrayDeque<>();
 
   @Nullable Reign reign = new Reign(0, 1);

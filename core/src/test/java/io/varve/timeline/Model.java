@@ -305,6 +305,7 @@ final class Model {
         .as("replicas write the same snapshot")
         .isEqualTo(World.bytes(world.catalog.image()));
     twin = new Catalog(World.image(snapshot));
+    assertThat(twin.image().digest()).isEqualTo(world.catalog.image().digest());
     laggard = laggard.apply(World.overTheWire(Delta.between(laggard, world.follower), Delta.class));
     assertThat(laggard).as("one delta spans many commits").isEqualTo(twin.timeline());
   }

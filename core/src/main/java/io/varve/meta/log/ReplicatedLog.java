@@ -41,6 +41,7 @@ public final class ReplicatedLog implements Log, AutoCloseable {
 
   private volatile @Nullable Replica replica;
   private volatile @Nullable String problem;
+  private volatile @Nullable String stoppedFor;
   private long openAfterNanos = loop.nanos();
   private boolean closed;
 
@@ -90,6 +91,11 @@ public final class ReplicatedLog implements Log, AutoCloseable {
       return CompletableFuture.failedFuture(
           new VarveException(ErrorCode.NO_QUORUM, String.valueOf(e.getMessage()), e));
     }
+  }
+
+  /** Takes this replica out of the log until its process ends. Any thread may call it. */
+  public void stop(String why) {
+    stoppedFor = why;
   }
 
   /** Whether this replica leads or hears from a leader. */
@@ -146,7 +152,12 @@ public final class ReplicatedLog implements Log, AutoCloseable {
         return;
       }
       Replica open = replica;
-      if (open != null) {
+      if (stoppedFor != null) {
+        report(stoppedFor);
+        if (open != null) {
+          shut(open);
+        }
+      } else if (open != null) {
         report(supervise(open));
       } else if (loop.nanos() - openAfterNanos >= 0) {
         openAfterNanos = loop.nanos() + REOPEN_AFTER.toNanos();
@@ -183,7 +194,9 @@ public final class ReplicatedLog implements Log, AutoCloseable {
       opened.start();
     } catch (IOException | RuntimeException e) {
       opened.close();
-      return giveUpFolder(mark, VarveException.of(e).getMessage());
+      return stoppedFor != null
+          ? stoppedFor
+          : giveUpFolder(mark, VarveException.of(e).getMessage());
     }
     if (!opened.members().equals(settings.replicas())) {
       String members = opened.members().toString();
