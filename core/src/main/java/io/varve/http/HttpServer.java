@@ -101,7 +101,8 @@ public final class HttpServer implements AutoCloseable {
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
-    channel.pipeline().addLast(new HttpServerCodec(LIMITS), connection);
+    // A connection stops reading while requests wait, so pipelining needs no limit of its own.
+    channel.pipeline().addLast(new HttpServerCodec(LIMITS, Integer.MAX_VALUE), connection);
   }
 
   private void count(int status) {

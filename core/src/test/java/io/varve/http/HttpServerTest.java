@@ -87,14 +87,14 @@ final class HttpServerTest {
   @Test
   void pipelinedRequestsAreAnsweredInOrder() throws IOException {
     client.head("POST /hold", 0);
-    for (int i = 0; i < 100; i++) {
+    for (int i = 0; i < 1000; i++) {
       client.head(i % 2 == 0 ? "GET /things/" + i : "GET /nothing", 0);
     }
     held.join();
     release.complete(HttpResponse.text(200, "first"));
 
     assertThat(client.reply().body()).isEqualTo("first");
-    for (int i = 0; i < 100; i += 2) {
+    for (int i = 0; i < 1000; i += 2) {
       assertThat(client.reply().body()).isEqualTo(i + " null");
       assertThat(client.reply().status()).isEqualTo(404);
     }

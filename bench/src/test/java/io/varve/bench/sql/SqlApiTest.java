@@ -8,6 +8,7 @@ import io.varve.base.Mappers;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient.Reply;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,61 @@ class SqlApiTest extends OnEventsCluster {
     assertThat(client.send("POST", "/v1/sql", "text/plain", "SELECT 1 AS a".getBytes(UTF_8)).body())
         .isEqualTo("[{\"a\":1}]\n");
     assertThat(client.sql("SELECT 1", Map.of("live", "maybe")).status()).isEqualTo(400);
+  }
+
+  @Test
+  void refusesAMisspelledSettingAndIgnoresDruidsOwn() {
+    for (String key :
+        List.of(
+            "sqlTimezone", "timeZone", "sql_time_zone", "Live", "lvie", "mincomit", "timeoutMs")) {
+      Reply reply = client.sql("SELECT 1", Map.of(key, "1"));
+      assertThat(reply.status()).as(key).isEqualTo(400);
+      assertThat(reply.body()).contains(key, "did you mean");
+    }
+    for (String key : List.of("lane", "priority", "queryId", "useCache", "sqlStringifyArrays")) {
+      assertThat(client.sql("SELECT 1", Map.of(key, "1")).status()).as(key).isEqualTo(200);
+    }
+    assertThat(client.send("POST", "/v1/sql", "{\"query\": \"SELECT 1\", \"live\": false}").body())
+        .contains("belongs inside");
+  }
+
+  @Test
+  void refusesAWriteWithASettingThatItDoesNotHonour() {
+    String body =
+        "{\"query\": \"REPLACE INTO events OVERWRITE ALL SELECT * FROM events WHERE FALSE\"%s}";
+    for (Reply reply :
+        List.of(
+            client.send(
+                "POST", "/v1/sql/task", body.formatted(", \"context\": {\"preview\": true}")),
+            client.send("POST", "/druid/v2/sql/task", body.formatted(", \"preview\": true")),
+            client.send("POST", "/v1/sql/task?preview=true", body.formatted("")))) {
+      assertThat(reply.status()).isEqualTo(400);
+      assertThat(reply.body()).contains("does not honour", "preview");
+    }
+  }
+
+  @Test
+  void anOuterLimitCutsTheRowsOfOneRequestOnly() {
+    String sql = "SELECT id FROM events ORDER BY id LIMIT 5";
+    assertThat(client.sql(sql, Map.of("sqlOuterLimit", 2)).json()).hasSize(2);
+    assertThat(client.sql(sql, Map.of("sqlOuterLimit", 9)).json()).hasSize(5);
+    assertThat(client.sql(sql, Map.of()).json()).hasSize(5);
+  }
+
+  @Test
+  void takesSqlAsAFormWhetherOrNotItIsEncoded() {
+    for (String form :
+        List.of(
+            "SELECT 1+2 AS a",
+            "SELECT+1%2B2+AS+a",
+            "query=SELECT%203%20a",
+            " {\"query\": \"SELECT 3 a\"}")) {
+      Reply reply =
+          client.send(
+              "POST", "/druid/v2/sql", "application/x-www-form-urlencoded", form.getBytes(UTF_8));
+      assertThat(reply.body()).as(form).isEqualTo("[{\"a\":3}]\n");
+      assertThat(reply.headers().firstValue("X-Druid-SQL-Query-Id")).isPresent();
+    }
   }
 
   /** A commit that never comes keeps a query waiting, whether or not its plan is cached. */

@@ -24,6 +24,22 @@ record BoundQuery(Source source, List<Column> input, List<Select> stages, List<S
     }
   }
 
+  BoundQuery limitedTo(long rows) {
+    List<Select> all = new ArrayList<>(stages);
+    Select last = all.removeLast();
+    all.add(
+        new Select(
+            last.filter(),
+            last.groupBy(),
+            last.aggregates(),
+            last.having(),
+            last.outputs(),
+            last.order(),
+            last.offset(),
+            Math.min(last.limit(), rows)));
+    return new BoundQuery(source, input, all, names);
+  }
+
   /**
    * This query as a subquery. One that only filters and computes columns dissolves into the outer
    * one, so that stores aggregate its rows instead of sending them all to the router.

@@ -46,13 +46,13 @@ public final class SqlPlanner {
     }
   }
 
-  private record Variant(Parsed shape, String zone, List<Value> pinned) {
+  private record Variant(Parsed shape, String zone, @Nullable Long outerLimit, List<Value> pinned) {
     static Variant of(Parsed shape, Lexed query) {
       List<Value> pinned = new ArrayList<>();
       for (int slot : shape.pinnedSlots) {
         pinned.add(query.slots.get(slot));
       }
-      return new Variant(shape, query.query.zone(), pinned);
+      return new Variant(shape, query.query.zone(), query.query.outerLimit(), pinned);
     }
 
     int weight() {
@@ -81,7 +81,12 @@ public final class SqlPlanner {
     }
     Binding binding = Binding.of(query);
     BoundQuery bound = new QueryBinder(binding, schemas).bind(parsed.statement.query());
-    Template template = Template.of(bound, binding, parsed.statement.explain());
+    Long outerLimit = query.query.outerLimit();
+    Template template =
+        Template.of(
+            outerLimit == null ? bound : bound.limitedTo(outerLimit),
+            binding,
+            parsed.statement.explain());
     parsed.pinnedSlots = List.copyOf(template.assumptions().pinned().keySet());
     templates.put(Variant.of(parsed, query), template);
     return template.fill(query);

@@ -47,8 +47,9 @@ final class JdbcConnections {
     if (connections.estimatedSize() >= MAX_CONNECTIONS) {
       throw tooMany(MAX_CONNECTIONS + " JDBC connections are open on this router");
     }
+    ContextKeys.checkQuery(properties.keySet());
     Map<String, String> settings = new HashMap<>(properties);
-    settings.keySet().retainAll(QueryContext.KEYS);
+    settings.keySet().retainAll(ContextKeys.OF_QUERY);
     connections.put(id, new Connection(new QueryContext(settings), ConcurrentHashMap.newKeySet()));
   }
 

@@ -152,7 +152,12 @@ final class JdbcMeta extends MetaImpl {
   }
 
   private static SqlQuery query(String sql, List<Value> parameters, QueryContext context) {
-    return new SqlQuery(sql, parameters, context.zone(), context.now(System.currentTimeMillis()));
+    return new SqlQuery(
+        sql,
+        parameters,
+        context.zone(),
+        context.now(System.currentTimeMillis()),
+        context.outerLimit());
   }
 
   /**

@@ -8,27 +8,20 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A query's settings. Keys that only Druid knows are ignored. Any value may be given as a string,
- * which is all that JDBC's properties can be.
+ * A query's settings. Any value may be given as a string, which is all that JDBC's properties can
+ * be.
  */
 record QueryContext(Map<String, ? extends @Nullable Object> values) {
-  static final Set<String> KEYS =
-      Set.of(
-          "sqlTimeZone",
-          "sqlCurrentTimestamp",
-          "timeout",
-          "minCommit",
-          "live",
-          "replace",
-          "fastPaths");
-
   private static final long DEFAULT_TIMEOUT_MILLIS = 60_000;
   private static final long MAX_TIMEOUT_MILLIS = 3_600_000;
+
+  /** What can be sent back in a header. */
+  private static final Pattern QUERY_ID = Pattern.compile("[!-~][ -~]{0,254}");
 
   String zone() {
     return Objects.requireNonNullElse(text("sqlTimeZone"), SqlQuery.DEFAULT_ZONE);
@@ -39,11 +32,27 @@ record QueryContext(Map<String, ? extends @Nullable Object> values) {
     return fixed == null ? wallMillis : Times.parseOrFail(fixed, Times.zone(zone()));
   }
 
+  @Nullable String queryId() {
+    String id = text("sqlQueryId");
+    if (id != null && !QUERY_ID.matcher(id).matches()) {
+      throw VarveException.badInput("A sqlQueryId must be 1 to 255 printable ASCII characters");
+    }
+    return id;
+  }
+
+  long minCommit() {
+    return number("minCommit", 0);
+  }
+
+  @Nullable Long outerLimit() {
+    return text("sqlOuterLimit") == null ? null : number("sqlOuterLimit", 0);
+  }
+
   /** Druid reads a timeout of 0 as none, so here it is the longest. */
   QueryOptions options(CompletableFuture<?> cancellation) {
     long timeout = number("timeout", DEFAULT_TIMEOUT_MILLIS);
     return new QueryOptions(
-        number("minCommit", 0),
+        minCommit(),
         flag("live"),
         text("replace") == null ? null : number("replace", 0),
         Duration.ofMillis(

@@ -10,18 +10,17 @@ import io.varve.query.sql.SqlQuery;
 import io.varve.router.scatter.QueryOptions;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Runs and cancels queries over HTTP. */
 final class QueryEndpoint {
   /** A bigger result is written in the pool, lest it hold up an I/O thread's other requests. */
   private static final int MAX_INLINE_CELLS = 4096;
 
-  /** What can be sent back in a header. */
-  private static final Pattern QUERY_ID = Pattern.compile("[!-~][ -~]{0,254}");
+  static final String QUERY_ID_HEADER = "X-Druid-SQL-Query-Id";
 
   private final SqlService service;
   private final QueryMetrics metrics;
@@ -34,8 +33,7 @@ final class QueryEndpoint {
     this.pool = pool;
   }
 
-  private record Call(
-      SqlQuery query, ResultWriter.Layout layout, @Nullable String id, long startNanos) {}
+  private record Call(SqlQuery query, ResultWriter.Layout layout, String id, long startNanos) {}
 
   CompletableFuture<HttpResponse> query(HttpRequest http, ErrorStyle errors) {
     long start = System.nanoTime();
@@ -58,17 +56,24 @@ final class QueryEndpoint {
   }
 
   private CompletableFuture<HttpResponse> answer(HttpRequest http, long start) {
-    SqlRequest request = SqlRequest.of(http);
+    SqlRequest request = SqlRequest.ofQuery(http);
     QueryContext context = request.queryContext();
+    String givenId = context.queryId();
     Call call =
         new Call(
             request.toQuery(System.currentTimeMillis()),
             request.layout(),
-            context.text("sqlQueryId"),
+            givenId == null ? newQueryId() : givenId,
             start);
-    return call.id() == null
+    return givenId == null
         ? execute(call, context.options(http.abandoned()))
-        : executeNamed(call, context, call.id(), http.abandoned());
+        : executeNamed(call, context, givenId, http.abandoned());
+  }
+
+  /** Nobody can cancel by this id, so it need not be secret, and a secure one would take a lock. */
+  static String newQueryId() {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    return new UUID(random.nextLong(), random.nextLong()).toString();
   }
 
   private CompletableFuture<HttpResponse> execute(Call call, QueryOptions options) {
@@ -83,9 +88,7 @@ final class QueryEndpoint {
 
   private CompletableFuture<HttpResponse> executeNamed(
       Call call, QueryContext context, String id, CompletableFuture<Void> abandoned) {
-    if (!QUERY_ID.matcher(id).matches()) {
-      throw VarveException.badInput("A sqlQueryId must be 1 to 255 printable ASCII characters");
-    }
+
     CompletableFuture<Void> cancellation = abandoned.copy();
     return running.track(id, cancellation, execute(call, context.options(cancellation)));
   }
@@ -102,9 +105,7 @@ final class QueryEndpoint {
     if (call.layout().names()) {
       headers.put("X-Druid-SQL-Header-Included", "yes");
     }
-    if (call.id() != null) {
-      headers.put("X-Druid-SQL-Query-Id", call.id());
-    }
+    headers.put(QUERY_ID_HEADER, call.id());
     HttpResponse response =
         new HttpResponse(
             200,

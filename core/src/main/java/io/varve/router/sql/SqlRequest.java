@@ -2,6 +2,7 @@ package io.varve.router.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.varve.base.VarveException;
 import io.varve.http.HttpRequest;
@@ -11,14 +12,20 @@ import io.varve.query.sql.SqlQuery;
 import io.varve.query.sql.SqlTypes;
 import io.varve.schema.ColumnType;
 import java.math.BigDecimal;
+import java.net.URLDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The body of Druid's SQL API. Clients add fields of their own, which are ignored. */
-@JsonIgnoreProperties(ignoreUnknown = true)
+/**
+ * The body of Druid's SQL API.
+ *
+ * @param others the fields that a client added of its own
+ */
 record SqlRequest(
     @Nullable String query,
     @Nullable List<@Nullable Parameter> parameters,
@@ -27,7 +34,8 @@ record SqlRequest(
     @Nullable Boolean typesHeader,
     @Nullable Boolean sqlTypesHeader,
     @Nullable Map<String, @Nullable Object> context,
-    @Nullable String requestId) {
+    @Nullable String requestId,
+    @JsonAnySetter Map<String, @Nullable Object> others) {
 
   /** {@code type} is an SQL type. */
   @JsonIgnoreProperties(ignoreUnknown = true)
@@ -72,16 +80,50 @@ record SqlRequest(
     }
   }
 
-  /** JSON, or with the type {@code text/plain} the SQL by itself. */
-  static SqlRequest of(HttpRequest request) {
-    byte[] body = request.body();
-    boolean bare =
-        body.length > 0
-            && body[0] != '{'
-            && String.valueOf(request.header("content-type")).startsWith("text/plain");
-    return bare
-        ? new SqlRequest(new String(body, UTF_8), null, null, null, null, null, null, null)
-        : request.json(SqlRequest.class);
+  static SqlRequest ofQuery(HttpRequest http) {
+    SqlRequest request = of(http);
+    ContextKeys.checkQuery(request.queryContext().values().keySet());
+    ContextKeys.checkQueryFields(request.others.keySet());
+    return request;
+  }
+
+  static SqlRequest ofWrite(HttpRequest http) {
+    SqlRequest request = of(http);
+    ContextKeys.checkWrite(request.queryContext().values().keySet());
+    Set<String> strays = new TreeSet<>(request.others.keySet());
+    strays.addAll(http.queryParameters().keySet());
+    if (!strays.isEmpty()) {
+      throw VarveException.badInput(
+          "A write does not honour " + strays + ": its settings go in the body's \"context\"");
+    }
+    return request;
+  }
+
+  /** JSON, or the SQL by itself as plain text or as a form. */
+  private static SqlRequest of(HttpRequest request) {
+    String type = String.valueOf(request.header("content-type"));
+    boolean form = type.startsWith("application/x-www-form-urlencoded");
+    String text =
+        form || type.startsWith("text/plain") ? new String(request.body(), UTF_8).strip() : "";
+    return text.isEmpty() || text.startsWith("{")
+        ? request.json(SqlRequest.class)
+        : new SqlRequest(
+            form ? formValue(text) : text, null, null, null, null, null, null, null, Map.of());
+  }
+
+  /**
+   * {@code curl -d} calls its body a form without encoding it, and decoding that would turn {@code
+   * a+b} into {@code a b}. An encoded body holds no white space.
+   */
+  private static String formValue(String body) {
+    String value = body.startsWith("query=") ? body.substring("query=".length()) : body;
+    try {
+      return value.chars().anyMatch(Character::isWhitespace)
+          ? value
+          : URLDecoder.decode(value, UTF_8);
+    } catch (IllegalArgumentException e) {
+      throw VarveException.badInput("The form is not URL-encoded: send the SQL as text/plain");
+    }
   }
 
   QueryContext queryContext() {
@@ -100,7 +142,7 @@ record SqlRequest(
         values.add(parameter == null ? Value.nullOf(ColumnType.STRING) : parameter.toValue(zone));
       }
     }
-    return new SqlQuery(query, values, zone, settings.now(now));
+    return new SqlQuery(query, values, zone, settings.now(now), settings.outerLimit());
   }
 
   ResultWriter.Layout layout() {

@@ -41,6 +41,7 @@ public final class SqlRoutes {
     routes.add("DELETE", "/v1/sql/{id}", Access.READ, queries::cancel);
     routes.add("DELETE", "/druid/v2/sql/{id}", Access.READ, queries::cancel);
     routes.add("POST", "/v1/sql/task", Access.WRITE, tasks::submit);
+    routes.add("POST", "/druid/v2/sql/task", Access.WRITE, tasks::submit);
     routes.add(
         "POST", "/druid/v2/sql/avatica", Access.READ, new JdbcEndpoint(service, metrics)::handle);
   }

@@ -1,5 +1,6 @@
 package io.varve.router.sql;
 
+import io.varve.base.VarveException;
 import io.varve.cluster.Metadata;
 import io.varve.cluster.TimelineFeed;
 import io.varve.http.HttpRequest;
@@ -12,6 +13,8 @@ import io.varve.timeline.JobSpec;
 import io.varve.timeline.Outcome;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -20,10 +23,14 @@ import org.jspecify.annotations.Nullable;
 /** Checks a REPLACE statement against the current tables, and queues it as a job. */
 record TaskEndpoint(Metadata metadata, TimelineFeed feed, Executor pool) {
 
-  private record Submitted(long job) {}
+  /** Druid's clients read {@code taskId}. */
+  private record Submitted(long job, String taskId) {}
 
   CompletableFuture<HttpResponse> submit(HttpRequest http) {
-    SqlRequest request = SqlRequest.of(http);
+    SqlRequest request = SqlRequest.ofWrite(http);
+    long minCommit = request.queryContext().minCommit();
+    String queryId =
+        Objects.requireNonNullElseGet(request.queryContext().queryId(), QueryEndpoint::newQueryId);
     SqlQuery query = request.toQuery(System.currentTimeMillis());
     String requestId =
         request.requestId() != null
@@ -31,12 +38,29 @@ record TaskEndpoint(Metadata metadata, TimelineFeed feed, Executor pool) {
             : request.queryContext().text("requestId");
     return metadata
         .latest(feed)
-        .thenApplyAsync(timeline -> job(query, requestId, timeline), pool)
+        .thenApplyAsync(timeline -> job(query, requestId, reaching(minCommit, timeline)), pool)
         .thenCompose(job ->
             metadata.submit(
                 new Command.SubmitJob(ThreadLocalRandom.current().nextLong(), job),
                 Outcome.Done.class))
-        .thenApply(done -> HttpResponse.json(new Submitted(done.commit())));
+        .thenApply(done -> submitted(done.commit(), queryId));
+  }
+
+  private static HttpResponse submitted(long job, String queryId) {
+    HttpResponse json = HttpResponse.json(new Submitted(job, Long.toString(job)));
+    return new HttpResponse(
+        json.status(),
+        json.contentType(),
+        Map.of(QueryEndpoint.QUERY_ID_HEADER, queryId),
+        json.body());
+  }
+
+  /** A job reads the latest commit, so it has none to wait for. */
+  private static Timeline reaching(long minCommit, Timeline latest) {
+    if (minCommit > latest.commit()) {
+      throw VarveException.badInput("The minCommit " + minCommit + " has not been made");
+    }
+    return latest;
   }
 
   private static JobSpec job(SqlQuery query, @Nullable String requestId, Timeline timeline) {
