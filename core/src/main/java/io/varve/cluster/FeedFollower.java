@@ -28,11 +28,9 @@ final class FeedFollower {
   private final Loop loop;
   private final Executor blocking;
   private final FeedState state;
+  private final FeedRelay relay;
   private final Outage outage;
   private boolean lookingAround;
-
-  /** The highest commit among peers at the last look. */
-  private volatile long peersCommit = -1;
 
   /**
    * @param outline whether to follow only {@link Timeline#outline}
@@ -46,6 +44,12 @@ final class FeedFollower {
     this.blocking = blocking;
     this.outage = new Outage(loop);
     this.state = new FeedState(loop, _ -> hurry());
+    this.relay =
+        new FeedRelay(loop, others.rpc(), state, peer -> inBackground(() -> others.fetch(peer)));
+  }
+
+  FeedRelay relay() {
+    return relay;
   }
 
   FeedState state() {
@@ -65,7 +69,7 @@ final class FeedFollower {
                 this::resume,
                 this::retry);
           } else {
-            state.apply(answer.reply(), asked);
+            relay.apply(answer.reply(), asked);
             outage.ended(
                 seconds -> LOG.info("Following the metadata leader again, after {} s", seconds));
             poll();
@@ -104,6 +108,9 @@ final class FeedFollower {
       Timeline known = state.current();
       loop.await(inBackground(() -> lookAround(known)), this::finishLooking, this::failLooking);
     }
+    if (!outline) {
+      relay.follow();
+    }
     loop.schedule(RETRY, this::poll);
   }
 
@@ -116,30 +123,14 @@ final class FeedFollower {
     LastKnownTimeline.Holder best = others.bestReplica();
     long after = known.commit();
     if (best == null || best.commit() <= after) {
-      return lookAtPeers(known);
+      return () -> {};
     }
     Poll poll = new Poll(after, false, PollMode.UNCONFIRMED);
     Changes changes = others.rpc().call(best.address(), MetaApi.POLL, poll, WAIT_FOR_LEADER).join();
     if (!changes.gap()) {
-      return () -> state.apply(changes, 0);
+      return () -> relay.apply(changes, 0);
     }
-    Timeline snapshot = others.fetch(best);
-    return () -> state.offer(snapshot);
-  }
-
-  /**
-   * A leader's last commit may have reached only some nodes, and a store serves a router quickly
-   * only at the same commit. A peer gives its whole timeline, so one that is still moving on, as
-   * when only this node is cut off, is not followed.
-   */
-  private Runnable lookAtPeers(Timeline known) {
-    LastKnownTimeline.Holder peer = others.bestPeer(known);
-    boolean stopped = peer.commit() == peersCommit;
-    peersCommit = peer.commit();
-    if (!stopped || peer.commit() <= known.commit()) {
-      return () -> {};
-    }
-    Timeline snapshot = others.fetch(peer);
+    Timeline snapshot = others.fetch(best.address());
     return () -> state.offer(snapshot);
   }
 

@@ -42,7 +42,7 @@ record LastKnownTimeline(ReplicaAddresses replicas, Rpc rpc, StoredImages backup
     if (replica == null) {
       return null;
     }
-    Timeline found = replica.commit() < 0 ? null : fetch(replica);
+    Timeline found = replica.commit() < 0 ? null : fetch(replica.address());
     if (replica.holding().state() == Holding.State.COMPLETE) {
       return found;
     }
@@ -66,17 +66,16 @@ record LastKnownTimeline(ReplicaAddresses replicas, Rpc rpc, StoredImages backup
 
   private Timeline orNewerPeer(Timeline found) {
     Holder peer = bestPeer(found);
-    return peer.commit() > found.commit() ? fetch(peer) : found;
+    return peer.commit() > found.commit() ? fetch(peer.address()) : found;
   }
 
   /** The one that holds the most among the routers, stores and workers that a timeline names. */
-  Holder bestPeer(Timeline known) {
+  private Holder bestPeer(Timeline known) {
     Stream<Node> peers = known.nodes().stream().filter(node -> !node.role().equals(Node.WRITER));
     return best(ask(peers.map(Node::rpc)));
   }
 
-  Timeline fetch(Holder holder) {
-    String address = holder.address();
+  Timeline fetch(String address) {
     return Transfers.take(
         rpc, address, rpc.call(address, MetaApi.CURRENT, Empty.INSTANCE, TIMEOUT).join());
   }

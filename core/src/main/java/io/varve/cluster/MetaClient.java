@@ -68,7 +68,7 @@ public final class MetaClient implements Metadata, AutoCloseable {
     return client;
   }
 
-  /** Lets a node that starts without quorum take our timeline. */
+  /** Lets a node that cannot reach a leader take our timeline. */
   private void shareTimeline(RpcServer server) {
     FeedState feed = follower.state();
     Transfers transfers = new Transfers(server);
@@ -76,6 +76,7 @@ public final class MetaClient implements Metadata, AutoCloseable {
         MetaApi.HOLDING,
         _ -> CompletableFuture.completedFuture(new Holding(feed.commit(), Holding.State.UNKNOWN)));
     server.serve(MetaApi.CURRENT, _ -> feed.await(0, Duration.ZERO).thenApply(transfers::offer));
+    server.serve(FeedRelay.POLL, follower.relay()::serve);
   }
 
   private double stalenessSeconds() {

@@ -32,7 +32,7 @@ public final class RouterNode implements RoleNode {
             mergers,
             RandomGenerator.getDefault(),
             node.metrics());
-    IngestRoutes.register(node, meta, queries::observe);
+    IngestRoutes.register(node, meta, queries::awaitVisible);
     ApiRoutes.install(node, meta, queries);
     ConsoleRoutes.install(node.routes(), meta.feed());
     SqlRoutes.install(node, queries, meta.feed(), meta.metadata());

@@ -7,10 +7,15 @@ import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.Rig;
 import io.varve.bench.rig.Switchboard;
+import io.varve.bench.rig.VarveClient;
+import io.varve.bench.rig.VarveClient.Reply;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +56,38 @@ class LastCommitTest {
           Duration.ofSeconds(30),
           () -> watch.gauge(behind, COMMIT) == watch.gauge(ahead, COMMIT));
       table.awaitIds(10, true);
+    }
+  }
+
+  @Test
+  void aRouterThatIsCutOffAcknowledgesOnlyWritesThatItsQueriesSee(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
+    Rig rig = new Rig(dir, true, null, new PrintWriter(Writer.nullWriter()));
+    try (Switchboard links = rig.switchboard(new LocalCluster.Shape(1, 1, 1, 1, 0));
+        rig) {
+      LocalCluster cluster = rig.startCluster(links);
+      Table table = new Table(cluster.client(), "t");
+      IntFunction<Reply> push =
+          seq ->
+              table
+                  .varve()
+                  .append("t", "p", seq, VarveClient.NDJSON, Table.rows(seq, seq + 1, _ -> 0));
+      links.cut("meta-1", "router-1", Switchboard.Cut.BOTH_WAYS);
+
+      for (int seq = 0; seq < 5; seq++) {
+        push.apply(seq).orThrow();
+        assertThat(Table.idsIn(table.varve().sql("SELECT id FROM t", Map.of()))).hasSize(seq + 1);
+      }
+      assertThat(table.varve().sql("SELECT id FROM t", Map.of()).stale()).isTrue();
+
+      links.cut("store-1", "router-1", Switchboard.Cut.BOTH_WAYS);
+      Reply unseen = push.apply(5);
+      assertThat(unseen.status()).isEqualTo(503);
+      assertThat(unseen.body()).contains("cannot see it yet");
+
+      links.heal(true);
+      Processes.await("the batch", Table.PATIENCE, () -> push.apply(5).ok());
+      table.awaitIds(6, true);
     }
   }
 }

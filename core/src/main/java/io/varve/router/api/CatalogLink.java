@@ -41,7 +41,7 @@ record CatalogLink(Metadata metadata, TimelineFeed feed, QueryRunner queries) {
   }
 
   CompletableFuture<Long> observe(long commit) {
-    return queries.observe(commit).thenApply(_ -> commit);
+    return queries.awaitVisible(commit).thenApply(_ -> commit);
   }
 
   CompletableFuture<Timeline> latest() {

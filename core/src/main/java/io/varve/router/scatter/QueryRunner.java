@@ -23,4 +23,10 @@ public interface QueryRunner {
 
   /** Ends when this router's queries see a commit, or after a bounded wait. It never fails. */
   CompletableFuture<Void> observe(long commit);
+
+  /**
+   * Ends when this router's queries see a write, and only then may the write be acknowledged. It
+   * fails with {@code UNAVAILABLE} if that takes too long.
+   */
+  CompletableFuture<Void> awaitVisible(long commit);
 }

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Plans each query on one snapshot, and runs it on stores. */
 public final class Scatter implements QueryRunner {
   private static final Duration OBSERVE_WAIT = Duration.ofSeconds(2);
+  private static final Duration WRITE_WAIT = Duration.ofSeconds(8);
   private static final Duration FIRST_SNAPSHOT_WAIT = Duration.ofSeconds(8);
   private static final long MERGE_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
@@ -108,6 +109,22 @@ public final class Scatter implements QueryRunner {
   @Override
   public CompletableFuture<Void> observe(long commit) {
     return snapshots.await(commit, OBSERVE_WAIT).handle((_, _) -> null);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitVisible(long commit) {
+    return snapshots
+        .await(commit, WRITE_WAIT)
+        .handle((_, _) -> {
+          Timeline serving = serving();
+          if (serving == null || serving.commit() < commit) {
+            throw new VarveException(
+                ErrorCode.UNAVAILABLE,
+                "That was committed as commit %d, but this router's queries cannot see it yet. It may be cut off from the rest of the cluster."
+                    .formatted(commit));
+          }
+          return null;
+        });
   }
 
   private static CompletableFuture<Snapshot> unlessCancelled(
