@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.varve.base.Mappers;
 import io.varve.bench.load.DruidTarget;
 import io.varve.bench.load.Load;
+import io.varve.bench.load.ReplaceSchedule;
 import io.varve.bench.load.Sender;
 import io.varve.bench.load.Target;
 import io.varve.bench.load.VarveTarget;
@@ -13,18 +14,23 @@ import io.varve.bench.report.Report;
 import io.varve.bench.report.ReportText;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Rig;
+import io.varve.bench.workload.Bursts;
 import io.varve.bench.workload.Events;
 import io.varve.bench.workload.Layout;
+import io.varve.bench.workload.Mixes;
 import io.varve.bench.workload.Workload;
+import io.varve.bench.workload.Workloads;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,17 +49,9 @@ import picocli.CommandLine.Spec;
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the spec.
 final class BenchCommand implements Callable<Integer> {
-  enum Variant {
-    STANDARD,
-    PUSH,
-    FAULTS,
-    SCATTERED,
-    DENSE,
-    SOAK
-  }
 
   /** The ladder that {@code --ladder} climbs when it is given no rates. */
-  static final String LADDER = "3000,6000,10000,15000,20000,30000,40000,50000";
+  static final String LADDER = "3000,6000,10000,15000,20000,30000,45000,60000,75000,90000";
 
   static final String PORT_HELP =
       "Kafka takes this port and the next, and the cluster those from 10 above. Default: free ones.";
@@ -65,16 +63,16 @@ final class BenchCommand implements Callable<Integer> {
 
   @Mixin DataOptions data = new DataOptions();
 
-  @Option(names = "--events", description = "Events a second. Default: 300000; soak 50000.")
+  @Option(names = "--events", description = "Events a second. Default: 300000, or the variant's.")
   @Nullable Integer eventRate;
 
   @Option(names = "--queries", description = "Queries a second.")
   int queryRate = 1_500;
 
-  @Option(names = "--warmup", description = "Seconds of load before timing.")
-  int warmupSeconds = 60;
+  @Option(names = "--warmup", description = "Seconds of load before timing. Default: 60; bare 180.")
+  @Nullable Integer warmupSeconds;
 
-  @Option(names = "--duration", description = "Seconds timed. Default: 300; soak 4500.")
+  @Option(names = "--duration", description = "Seconds timed. Default: 300, or the variant's.")
   @Nullable Integer timedSeconds;
 
   @Option(
@@ -91,7 +89,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--step", description = "Seconds timed at each rate of the ladder.")
   int stepSeconds = 30;
 
-  @Option(names = "--replace-every", description = "Seconds. Default: 30; soak 600.")
+  @Option(names = "--replace-every", description = "Seconds. Default: 30; burst 15; soak 600.")
   @Nullable Integer replaceSeconds;
 
   @Option(names = "--dense-rows", description = "Extra rows in the dense variant's hour.")
@@ -100,13 +98,24 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--filled",
       description = "Minutes for which events have arrived before the run, loaded as history.")
-  int filledMinutes;
+  @Nullable Integer filledMinutes;
+
+  @Option(
+      names = "--change-mix",
+      negatable = true,
+      description = "Then warm up and time other queries on clicks. Default: for bare.")
+  @Nullable Boolean changeMix;
+
+  @Mixin SurgeOptions surges = new SurgeOptions();
+
+  @Option(names = "--push", description = "Push the events over HTTP, in any variant.")
+  boolean push;
 
   @Option(names = "--partitions", description = "Kafka partitions, and tasks that read them.")
   int partitions = 48;
 
-  @Option(names = "--producers", description = "Producers of the push variant.")
-  int producers = 96;
+  @Option(names = "--producers", description = "Producers that push. Default: 96; spread 50.")
+  @Nullable Integer producers;
 
   @Option(names = "--meta", description = "Metadata replicas.")
   int meta = 3;
@@ -114,8 +123,10 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--writers", description = "Writer processes.")
   int writers = 48;
 
-  @Option(names = "--stores", description = "Store processes.")
-  int stores = 2;
+  @Option(
+      names = "--stores",
+      description = "Store processes. Default: 2; full, deep and bare 1; sharded 16.")
+  @Nullable Integer stores;
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")
   Map<String, String> nodeSettings = new LinkedHashMap<>();
@@ -165,21 +176,22 @@ final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     if (sender != null || senders != 0) {
-      if (broker == null || variant == Variant.PUSH || senders < 0) {
-        throw new IllegalArgumentException("senders need --broker, and cannot push");
+      if (broker == null || pushes() || senders < 0 || variant.tables() > 1) {
+        throw new IllegalArgumentException("senders need --broker and one table, and cannot push");
       } else if (sender != null) {
         Sender.serve(broker, workload(), sender);
         return 0;
       }
     }
-    Events events = new Events(workload(), layout(), data.seed);
-    Benchmark.Schedule schedule = schedule(events.layout());
+    List<Events> tables = tables();
+    Benchmark.Schedule schedule = schedule(tables.getFirst());
+
     PrintWriter out = spec.commandLine().getOut();
     out.println("seed " + data.seed);
     Report report;
     try (Rig rig = new Rig(data.dir, data.keep, port, out)) {
       rig.keepLogs(true);
-      report = run(rig, events, schedule, out);
+      report = run(rig, tables, schedule, out);
       rig.keepLogs(!report.counts());
     }
     if (json != null) {
@@ -190,24 +202,28 @@ final class BenchCommand implements Callable<Integer> {
     return report.wrong() == 0 ? 0 : 1;
   }
 
-  private Report run(Rig rig, Events events, Benchmark.Schedule schedule, PrintWriter out) {
-    boolean push = variant == Variant.PUSH;
-    String kafka = push ? null : broker != null ? broker : rig.startKafka();
-    Target target = target(rig, events);
-    Benchmark benchmark = new Benchmark(rig, events, schedule, out);
-    Duration replaceEvery = seconds(replaceSeconds, 30, 600);
-    Load.Plan plan =
-        new Load.Plan(
-            target,
-            kafka,
-            push ? 0 : partitions,
-            replaceEvery,
-            false,
-            data.seed,
-            benchmark::workerCpuSeconds,
-            senders);
+  private Report run(Rig rig, List<Events> tables, Benchmark.Schedule schedule, PrintWriter out) {
+    String kafka = pushes() ? null : broker != null ? broker : rig.startKafka();
+    if (startsCluster()) {
+      rig.startCluster(shape());
+    }
+    Benchmark benchmark = new Benchmark(rig, tables, schedule, out);
+    ReplaceSchedule replaces = variant.replaces(replaceEvery(), warmup());
+    List<Load.Plan> plans = new ArrayList<>();
+    for (Events events : tables) {
+      int nth = plans.size();
+      plans.add(
+          new Load.Plan(
+              target(rig, events),
+              kafka,
+              pushes() ? 0 : events.layout().lanes(),
+              replaces.delayed(replaces.every().multipliedBy(nth).dividedBy(2L * tables.size())),
+              data.seed + nth,
+              benchmark::workerCpuSeconds,
+              senders));
+    }
     return benchmark.run(
-        plan, settings(events.layout(), replaceEvery), Duration.ofSeconds(windowSeconds));
+        plans, settings(tables.getFirst().layout()), Duration.ofSeconds(windowSeconds));
   }
 
   private Target target(Rig rig, Events events) {
@@ -217,7 +233,6 @@ final class BenchCommand implements Callable<Integer> {
     } else if (!urls.isEmpty()) {
       return new VarveTarget(events, urls, urls);
     }
-    rig.startCluster(shape());
     return new VarveTarget(events, rig.addresses("router"), rig.addresses("writer"));
   }
 
@@ -227,68 +242,132 @@ final class BenchCommand implements Callable<Integer> {
 
   private LocalCluster.Shape shape() {
     int routerCount = requireNonNullElse(routers, variant == Variant.FAULTS ? 2 : 1);
-    return new LocalCluster.Shape(meta, writers, stores, routerCount, workers, nodeSettings);
+    return new LocalCluster.Shape(
+        meta,
+        writers,
+        requireNonNullElse(stores, variant.stores()),
+        routerCount,
+        workers,
+        nodeSettings);
+  }
+
+  private boolean pushes() {
+    return push || variant.pushes();
+  }
+
+  private boolean changesMix() {
+    return requireNonNullElse(
+        changeMix, variant == Variant.BARE && data.workload == Workloads.CLICKS);
   }
 
   private Workload workload() {
     // Druid indexes and prunes by strings alone.
-    Workload workload = data.workload.create(druid == null ? "long" : "string");
-    workload = variant == Variant.SCATTERED ? workload.scattered() : workload;
+    Workload workload = variant.adapt(data.workload.create(druid == null ? "long" : "string"));
+    if (variant == Variant.BARE) {
+      workload = workload.declaring(List.of());
+    } else if (changesMix()) {
+      workload =
+          workload.declaring(
+              Stream.concat(
+                      workload.projections().stream(),
+                      Mixes.changed(workload).projections().stream())
+                  .toList());
+    }
     return table == null ? workload : workload.named(table);
   }
 
-  private Layout layout() {
-    boolean soak = variant == Variant.SOAK;
-    return data.layout(
-        variant == Variant.DENSE ? denseRows : 0,
-        requireNonNullElse(eventRate, soak ? 50_000 : 300_000),
-        variant == Variant.PUSH ? producers : partitions,
-        soak ? 2 : variant == Variant.PUSH ? 10 : 20,
-        filledMinutes);
+  /** Shards share the load equally. A neighbour's table comes on top, at a quarter of the size. */
+  private List<Events> tables() {
+    Workload workload = workload();
+    Layout whole = layout();
+    List<Events> tables = new ArrayList<>();
+    for (int nth = 0; nth < variant.tables(); nth++) {
+      boolean quarter = variant == Variant.SHARDED || nth > 0;
+      tables.add(
+          new Events(
+              nth == 0 ? workload : workload.named(workload.table() + (nth + 1)),
+              quarter ? whole.dividedBy(Variant.SHARDED.tables()) : whole,
+              data.seed + nth));
+    }
+    return tables;
   }
 
-  private Benchmark.Schedule schedule(Layout layout) {
+  private Layout layout() {
+    return data.layout(
+        variant == Variant.DENSE ? denseRows : 0,
+        requireNonNullElse(eventRate, variant.eventsPerSecond()),
+        pushes() ? requireNonNullElse(producers, variant.producers()) : partitions,
+        variant == Variant.SOAK ? 2 : pushes() ? 10 : 20,
+        requireNonNullElse(filledMinutes, variant.filledMinutes()),
+        variant == Variant.BURST ? surges.bursts(warmup(), timed()) : Bursts.NONE);
+  }
+
+  private Benchmark.Schedule schedule(Events events) {
+    Layout layout = events.layout();
+    boolean floods =
+        (variant == Variant.OVERLOAD
+                && !surges.excesses.equals(List.of(SurgeOptions.Excess.QUERIES)))
+            || (variant == Variant.NEIGHBOURS
+                && surges.neighbours.contains(SurgeOptions.Neighbour.TABLE));
     if (variant == Variant.FAULTS && !startsCluster()) {
       throw new IllegalArgumentException("the faults variant needs a cluster of its own");
-    } else if (variant == Variant.PUSH && druid != null) {
+    } else if ((pushes() || floods) && druid != null) {
       throw new IllegalArgumentException("Druid takes no pushed batches");
-    } else if (filledMinutes > 0 && druid != null) {
-      throw new IllegalArgumentException("--filled is not for Druid");
+    } else if ((layout.filledMinutes() > 0 || variant.tables() > 1) && druid != null) {
+      throw new IllegalArgumentException("filled minutes and several tables are not for Druid");
+    } else if (floods) {
+      Surges.requireRoomForFiller(events.workload());
     }
     var schedule =
         new Benchmark.Schedule(
+            variant,
             queryRate,
-            Duration.ofSeconds(warmupSeconds),
-            seconds(timedSeconds, 300, 4_500),
+            warmup(),
+            timed(),
+            changesMix() ? Mixes.changed(events.workload()) : null,
+            surges,
             ladder,
             everyStep,
-            Duration.ofSeconds(stepSeconds),
-            variant == Variant.FAULTS);
-    if (layout.historyRows() + schedule.longest().toSeconds() * layout.eventsPerSecond()
-        > Integer.MAX_VALUE) {
+            Duration.ofSeconds(stepSeconds));
+    if (!layout.fits(schedule.longest())) {
       throw new IllegalArgumentException(
           "a run holds under 2^31 rows: lower --events or --duration");
     }
+    // Refused before anything is started.
+    var _ = replaceEvery();
     return schedule;
   }
 
-  private Duration seconds(@Nullable Integer given, int usual, int soak) {
-    int seconds = requireNonNullElse(given, variant == Variant.SOAK ? soak : usual);
+  private Duration warmup() {
+    return Duration.ofSeconds(requireNonNullElse(warmupSeconds, variant.warmupSeconds()));
+  }
+
+  private Duration timed() {
+    return seconds(timedSeconds, variant.timedSeconds());
+  }
+
+  private Duration replaceEvery() {
+    return seconds(replaceSeconds, variant.replaceSeconds());
+  }
+
+  private static Duration seconds(@Nullable Integer given, int usual) {
+    int seconds = requireNonNullElse(given, usual);
     if (seconds <= 0) {
       throw new IllegalArgumentException("--duration and --replace-every must be above 0");
     }
     return Duration.ofSeconds(seconds);
   }
 
-  private Map<String, Object> settings(Layout layout, Duration replaceEvery) {
+  private Map<String, Object> settings(Layout layout) {
     Map<String, Object> settings = new LinkedHashMap<>();
+
     settings.put("run", (data.workload + " " + variant).toLowerCase(Locale.ROOT));
     settings.put("seed", data.seed);
     settings.put("cores", Runtime.getRuntime().availableProcessors());
     settings.put("cluster", startsCluster() ? shape() : druid == null ? urls : "Druid at " + druid);
     settings.put("data", layout);
-    settings.put("warmupSeconds", warmupSeconds);
-    settings.put("replaceEverySeconds", replaceEvery.toSeconds());
+    settings.put("warmupSeconds", warmup().toSeconds());
+    settings.put("replaceEverySeconds", replaceEvery().toSeconds());
     return settings;
   }
 }

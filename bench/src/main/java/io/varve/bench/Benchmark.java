@@ -4,9 +4,9 @@ import io.varve.bench.check.Checker;
 import io.varve.bench.check.Receipt;
 import io.varve.bench.load.Crew;
 import io.varve.bench.load.Load;
+import io.varve.bench.load.RunClock;
 import io.varve.bench.load.Span;
-import io.varve.bench.load.Target;
-import io.varve.bench.report.CacheUse;
+import io.varve.bench.report.DiskWatch;
 import io.varve.bench.report.Latency;
 import io.varve.bench.report.MergeCpu;
 import io.varve.bench.report.Observations;
@@ -15,19 +15,25 @@ import io.varve.bench.report.Reporter;
 import io.varve.bench.report.Resources;
 import io.varve.bench.report.Resources.Usage;
 import io.varve.bench.report.Resources.Watched;
+import io.varve.bench.report.StoreCounts;
 import io.varve.bench.report.Verdict;
 import io.varve.bench.report.Windows;
 import io.varve.bench.rig.Rig;
 import io.varve.bench.workload.Events;
+import io.varve.bench.workload.Layout;
+import io.varve.bench.workload.QueryMix;
+import io.varve.bench.workload.Workload;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** One run from history to report: warm-up, the timed part, the ladder, and the checks. */
+/** One run from history to report: warm-up, the timed part, what follows it, and the checks. */
 final class Benchmark {
   /** At each step of the ladder, connections and queues settle for this long before timing. */
   private static final Duration LEAD_IN = Duration.ofSeconds(2);
@@ -37,15 +43,21 @@ final class Benchmark {
   /** Room for the replaces that are running at the end, during which events go on. */
   private static final Duration WIND_DOWN = Duration.ofMinutes(3);
 
-  /** The query rates of a run, and how long each lasts. */
+  /**
+   * The query rates of a run, and how long each lasts.
+   *
+   * @param secondMix the queries to warm up and time once more after the timed part, if any
+   */
   record Schedule(
+      Variant variant,
       int rate,
       Duration warmup,
       Duration timed,
+      @Nullable Workload secondMix,
+      SurgeOptions surges,
       List<Integer> ladder,
       boolean everyStep,
-      Duration step,
-      boolean faults) {
+      Duration step) {
     Schedule {
       if (rate <= 0 || ladder.stream().anyMatch(higher -> higher <= 0)) {
         throw new IllegalArgumentException("query rates must be above 0");
@@ -54,30 +66,38 @@ final class Benchmark {
       }
     }
 
+    /** Roughly how many answers the run keeps. */
     long queries() {
       long climbed = ladder.stream().mapToLong(Integer::longValue).sum();
-      return rate * warmup.plus(timed).toSeconds() + climbed * step.plus(LEAD_IN).toSeconds();
+      return rate * steady().toSeconds()
+          + surges.queryCapacity * surges.length(variant).toSeconds() / 2
+          + climbed * step.plus(LEAD_IN).toSeconds();
     }
 
     Duration longest() {
-      return warmup
-          .plus(timed)
+      return steady()
+          .plus(surges.length(variant))
           .plus(step.plus(LEAD_IN).multipliedBy(ladder.size()))
           .plus(WIND_DOWN);
+    }
+
+    private Duration steady() {
+      return warmup.plus(timed).multipliedBy(secondMix == null ? 1 : 2);
     }
   }
 
   private final Rig rig;
-  private final Events events;
+  private final List<Events> tables;
   private final Schedule schedule;
   private final PrintWriter out;
   private final Resources resources = new Resources(this::processes);
   private final MergeCpu mergeCpu = new MergeCpu();
   private final Observations seen = new Observations();
+  private List<Load> loads = List.of();
 
-  Benchmark(Rig rig, Events events, Schedule schedule, PrintWriter out) {
+  Benchmark(Rig rig, List<Events> tables, Schedule schedule, PrintWriter out) {
     this.rig = rig;
-    this.events = events;
+    this.tables = tables;
     this.schedule = schedule;
     this.out = out;
   }
@@ -88,72 +108,166 @@ final class Benchmark {
     return resources.cpuSeconds("worker") - mergeCpu.seconds(workers);
   }
 
-  Report run(Load.Plan plan, Map<String, Object> settings, Duration window) {
-    long start = System.nanoTime();
-    plan.target().loadHistory();
-    double loadSeconds = (System.nanoTime() - start) / 1e9;
-    out.printf("loaded %d rows of history in %.1f s%n", events.layout().historyRows(), loadSeconds);
-    int ownEvents = plan.senders() == 0 ? events.layout().eventsPerSecond() : 0;
-    try (var heap = new HeapReserve(schedule.queries(), ownEvents);
-        Load load = Load.start(events, plan)) {
-      load.queries().setRate(schedule.rate());
-      progress("warm-up", load, load.runFor(schedule.warmup()));
-      runTimed(load, plan.target());
-      climb(load);
-      heap.release();
-      long ended = System.nanoTime();
-      Checker checker = load.finish(() -> out.println("the load has ended; checking its answers"));
-      out.printf("wound down and checked in %.1f s%n", (System.nanoTime() - ended) / 1e9);
+  /** Runs each table by its plan. */
+  Report run(List<Load.Plan> plans, Map<String, Object> settings, Duration window) {
+    try (DiskWatch disk = new DiskWatch(rig)) {
+      loadHistory(plans, disk);
+      List<Checker> checkers = drive(plans);
+      seen.disk = disk.finish(storage());
       if (window.isPositive()) {
-        Windows.print(load, window, out);
+        Windows.print(loads, window, out);
       }
-      return new Reporter(load, checker, seen).report(settings, plan.tasks());
+      return new Reporter(loads, checkers, seen)
+          .report(settings, plans.stream().mapToInt(Load.Plan::tasks).min().orElseThrow());
+    } finally {
+      loads.forEach(Load::close);
     }
   }
 
-  private void runTimed(Load load, Target target) {
+  private void loadHistory(List<Load.Plan> plans, DiskWatch disk) {
+    long start = System.nanoTime();
+    plans.forEach(plan -> plan.target().loadHistory());
+    long rows = tables.stream().mapToLong(events -> events.layout().historyRows()).sum();
+    seen.history = new Report.History(rows, (System.nanoTime() - start) / 1e9);
+    out.printf(
+        "loaded %d rows of history in %.1f s; %s%n", rows, seen.history.seconds(), disk.now());
+  }
+
+  private List<Checker> drive(List<Load.Plan> plans) {
+    int peakEvents =
+        tables.stream().mapToInt(events -> events.layout().peakEventsPerSecond()).sum();
+    try (var _ =
+        new HeapReserve(schedule.queries(), plans.getFirst().senders() == 0 ? peakEvents : 0)) {
+      loads = Load.start(tables, plans);
+      setRate(schedule.rate());
+      progress("warm-up", runFor(schedule.warmup()));
+      runTimed();
+      changeMix();
+      surge();
+      climb();
+    }
+    long ended = System.nanoTime();
+    AtomicLong answered = new AtomicLong();
+    loads.forEach(Load::stopTurns);
+    List<Checker> checkers =
+        loads.stream()
+            .map(load ->
+                load.finish(() -> {
+                  if (answered.compareAndSet(0, System.nanoTime())) {
+                    out.printf(
+                        "the load has ended after %.1f s more; checking its answers%n",
+                        (answered.get() - ended) / 1e9);
+                  }
+                }))
+            .toList();
+    out.printf("checked in %.1f s%n", (System.nanoTime() - answered.get()) / 1e9);
+    return checkers;
+  }
+
+  private void runTimed() {
     try (Crew crew = new Crew()) {
-      crew.start("sizes", () -> watchSizes(crew, load, target));
-      if (schedule.faults()) {
-        var faults = new Faults(rig.cluster().orElseThrow(), load.clock(), seen.faults);
-        faults.start(crew, schedule.timed());
+      crew.start("sizes", () -> watchSizes(crew));
+      if (schedule.variant() == Variant.FAULTS) {
+        new Faults(rig.cluster().orElseThrow(), clock(), seen.faults).start(crew, schedule.timed());
+      } else if (schedule.variant() == Variant.BURST) {
+        crew.start("bursts", surges()::followBursts);
       }
-      Span span = measure(load, schedule.rate(), schedule.timed());
+      Observations.Stretch timed = measure(schedule.rate(), schedule.timed());
+      seen.stretches.add(timed);
       crew.finish();
-      noteSizes(load, target);
-      load.queries().drain();
-      progress("timed", load, span);
+      noteSizes();
+      drain();
+      progress("timed", timed.span());
     }
   }
 
-  private void climb(Load load) {
+  /** The ladder, if there is one, climbs with the first mix again. */
+  private void changeMix() {
+    Workload second = schedule.secondMix();
+    if (second == null) {
+      return;
+    }
+    Layout layout = tables.getFirst().layout();
+    loads.forEach(load -> load.queries().setMix(new QueryMix(second, layout)));
+    setRate(schedule.rate());
+    progress("second warm-up", runFor(schedule.warmup()));
+    Observations.Stretch timed = measure(schedule.rate(), schedule.timed());
+    seen.secondMix = timed;
+    drain();
+    progress("second mix", timed.span());
+    loads.forEach(
+        load -> load.queries().setMix(new QueryMix(tables.getFirst().workload(), layout)));
+  }
+
+  private void surge() {
+    if (schedule.surges().length(schedule.variant()).isZero()) {
+      return;
+    }
+    setRate(schedule.rate());
+    if (schedule.variant() == Variant.OVERLOAD) {
+      surges().overload();
+    } else {
+      surges().neighbours();
+    }
+    drain();
+    seen.surges.forEach(surge -> progress(surge.name(), surge.span()));
+  }
+
+  private Surges surges() {
+    return new Surges(loads, schedule.rate(), schedule.surges(), seen.surges);
+  }
+
+  private void climb() {
     for (int rate : schedule.ladder()) {
-      load.queries().setRate(rate);
-      load.runFor(LEAD_IN);
-      Span span = measure(load, rate, schedule.step());
-      load.queries().drain();
-      double p99 = progress(rate + " queries/s", load, span).p99();
+      loads.forEach(load -> load.ledger().readAnswers());
+      setRate(rate);
+      runFor(LEAD_IN);
+      Observations.Stretch step = measure(rate, schedule.step());
+      seen.stretches.add(step);
+      drain();
+      double p99 = progress(rate + " queries/s", step.span()).p99();
       if (p99 >= Verdict.CAPACITY_P99_MILLIS && !schedule.everyStep()) {
         return;
       }
     }
   }
 
-  private Span measure(Load load, int rate, Duration duration) {
-    List<URI> stores = rig.cluster().isPresent() ? rig.addresses("store") : List.of();
-    Map<URI, CacheUse> cachesBefore = CacheUse.sample(stores);
-    Map<String, Usage> before = resources.sample();
-    Span span = load.runFor(duration);
-    Map<String, Usage> used = Resources.between(before, resources.sample());
-    seen.stretches.add(
-        new Observations.Stretch(
-            rate, span, used, CacheUse.between(cachesBefore, CacheUse.sample(stores))));
+  /** Shards share the queries. A neighbour's table gets none until it floods. */
+  private void setRate(int perSecond) {
+    List<Load> asked = schedule.variant() == Variant.NEIGHBOURS ? loads.subList(0, 1) : loads;
+    asked.forEach(load -> load.queries().setRate((double) perSecond / asked.size()));
+  }
+
+  private void drain() {
+    setRate(0);
+    loads.forEach(load -> load.queries().drain());
+  }
+
+  private Span runFor(Duration duration) {
+    Span span = loads.getFirst().runFor(duration);
+    loads.forEach(Load::check);
     return span;
   }
 
-  private Latency progress(String phase, Load load, Span span) {
+  private RunClock clock() {
+    return loads.getFirst().clock();
+  }
+
+  private Observations.Stretch measure(int rate, Duration duration) {
+    StoreCounts storesBefore = StoreCounts.sample(rig);
+    Map<String, Usage> before = resources.sample();
+    Span span = runFor(duration);
+    Map<String, Usage> used = Resources.between(before, resources.sample());
+    StoreCounts stores = StoreCounts.sample(rig).since(storesBefore);
+    return new Observations.Stretch(rate, span, used, stores);
+  }
+
+  private Latency progress(String phase, Span span) {
     List<Receipt> due =
-        load.ledger().receipts().stream().filter(receipt -> span.contains(receipt.due())).toList();
+        loads.stream()
+            .flatMap(load -> load.ledger().receipts().stream())
+            .filter(receipt -> span.contains(receipt.due()))
+            .toList();
     Latency latency = Latency.of(due.stream());
     out.printf(
         "%s: p50 %.2f ms, p99 %.2f ms; of %d queries %d refused, %d failed%n",
@@ -166,22 +280,27 @@ final class Benchmark {
     return latency;
   }
 
-  private void watchSizes(Crew crew, Load load, Target target) {
+  private void watchSizes(Crew crew) {
     while (crew.rest(SIZES_GAP)) {
-      noteSizes(load, target);
+      noteSizes();
     }
   }
 
-  private void noteSizes(Load load, Target target) {
-    long now = load.clock().now();
-    List<JsonNode> segments = target.segments(events.span(now));
+  private void noteSizes() {
+    long memory = Resources.ofCluster(resources.sample()).memoryMiB();
+    seen.sizes.add(new Observations.Sizes(clock().now(), memory, storage()));
+  }
+
+  private Report.Storage storage() {
+    List<JsonNode> segments =
+        loads.stream()
+            .flatMap(
+                load -> load.target().segments(load.ledger().events().span(clock().now())).stream())
+            .toList();
     long rows = segments.stream().mapToLong(segment -> segment.path("rows").asLong(0)).sum();
     long bytes = segments.stream().mapToLong(segment -> segment.path("bytes").asLong(0)).sum();
-    long memory = Resources.ofCluster(resources.sample()).memoryMiB();
-    var storage =
-        new Report.Storage(
-            segments.size(), rows, (double) bytes / Math.max(1, rows), rig.objectBytes() >> 20);
-    seen.sizes.add(new Observations.Sizes(now, memory, storage));
+    return new Report.Storage(
+        segments.size(), rows, (double) bytes / Math.max(1, rows), rig.objectBytes() >> 20);
   }
 
   private List<Watched> processes() {

@@ -1,5 +1,6 @@
 package io.varve.bench;
 
+import io.varve.bench.workload.Bursts;
 import io.varve.bench.workload.Grain;
 import io.varve.bench.workload.Layout;
 import io.varve.bench.workload.Workloads;
@@ -35,7 +36,12 @@ final class DataOptions {
 
   /** This history, ending at the present hour. */
   Layout layout(
-      int denseRows, int eventsPerSecond, int lanes, int probesPerLane, int filledMinutes) {
+      int denseRows,
+      int eventsPerSecond,
+      int lanes,
+      int probesPerLane,
+      int filledMinutes,
+      Bursts bursts) {
     long hour = Grain.HOUR.floor(Instant.now().toEpochMilli());
     return new Layout(
         hour,
@@ -45,6 +51,7 @@ final class DataOptions {
         eventsPerSecond,
         lanes,
         probesPerLane,
-        filledMinutes);
+        filledMinutes,
+        bursts);
   }
 }

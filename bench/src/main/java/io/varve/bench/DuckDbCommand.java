@@ -5,6 +5,7 @@ import io.varve.bench.duckdb.OpenLoop;
 import io.varve.bench.report.Latency;
 import io.varve.bench.report.Verdict;
 import io.varve.bench.rig.Rig;
+import io.varve.bench.workload.Bursts;
 import io.varve.bench.workload.Events;
 import io.varve.bench.workload.Layout;
 import io.varve.bench.workload.QueryMix;
@@ -59,7 +60,7 @@ final class DuckDbCommand implements Callable<Integer> {
     if (stepSeconds <= 0 || liveSeconds < 0 || ladder.stream().anyMatch(rate -> rate <= 0)) {
       throw new IllegalArgumentException("--step, --duration and query rates must be above 0");
     }
-    Layout layout = data.layout(0, eventRate, 48, 20, 0);
+    Layout layout = data.layout(0, eventRate, 48, 20, 0, Bursts.NONE);
     Events events = new Events(data.workload.create(), layout, data.seed);
     long frozenAt = Duration.ofSeconds(liveSeconds).toNanos();
     PrintWriter out = spec.commandLine().getOut();

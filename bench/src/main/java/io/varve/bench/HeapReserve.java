@@ -35,14 +35,10 @@ final class HeapReserve implements AutoCloseable {
   }
 
   /** Lets the heap grow again, for the checks. */
-  void release() {
-    crew.finish();
-    aimFor(Runtime.getRuntime().maxMemory());
-  }
-
   @Override
   public void close() {
-    release();
+    crew.finish();
+    aimFor(Runtime.getRuntime().maxMemory());
   }
 
   private static void touch(long bytes) {

@@ -17,6 +17,7 @@ public final class Checker {
   /** Checks every probe answer and every dashboard answer. */
   public void checkAnswers() {
     probes.run();
+    ledger.filler().check(ledger.findings());
     new AnswerCheck(ledger, floors).run();
   }
 
@@ -31,6 +32,11 @@ public final class Checker {
 
   /** The delay from event to visible, as seen by the probe queries due at the accepted times. */
   public Visibility visibility(LongPredicate times) {
-    return probes.visibility(times);
+    return addVisibility(times, new Visibility());
+  }
+
+  /** Adds those delays to a tally of several tables, and returns it. */
+  public Visibility addVisibility(LongPredicate times, Visibility tally) {
+    return probes.visibility(times, tally);
   }
 }

@@ -26,6 +26,10 @@ public final class Ledger {
   /** How soon an acknowledged event must be visible. */
   public static final Duration VISIBLE_WITHIN = Duration.ofSeconds(5);
 
+  /** One heap holds the ledgers of all tables. */
+  private static final AtomicLong ROOM_FOR_UNREAD =
+      new AtomicLong(Runtime.getRuntime().maxMemory() / 4);
+
   /** A probe query, of one probe key over some hours, and its answer. */
   record Probed(int key, Interval hours, Receipt receipt, List<Fingerprint> rows) {}
 
@@ -41,9 +45,9 @@ public final class Ledger {
   private final Queue<Backfill> backfills = new ConcurrentLinkedQueue<>();
   private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
   private final Queue<Unread> unread = new ConcurrentLinkedQueue<>();
-  private final AtomicLong roomForUnread = new AtomicLong(Runtime.getRuntime().maxMemory() / 4);
   private final Queue<Probed> probed = new ConcurrentLinkedQueue<>();
   private final Findings findings = new Findings();
+  private final Filler filler = new Filler();
 
   public Ledger(Events events) {
     this.events = events;
@@ -64,6 +68,10 @@ public final class Ledger {
 
   public Findings findings() {
     return findings;
+  }
+
+  public Filler filler() {
+    return filler;
   }
 
   /** Call before sending any event below {@code limit}. */
@@ -116,8 +124,11 @@ public final class Ledger {
    * false, and records nothing, once such answers have filled a quarter of the heap.
    */
   public boolean addUnread(Query query, Receipt receipt, byte[] body) {
-    return roomForUnread.addAndGet(-body.length) >= 0
-        && unread.add(new Unread(query, receipt, body));
+    if (ROOM_FOR_UNREAD.get() < body.length) {
+      return false;
+    }
+    ROOM_FOR_UNREAD.addAndGet(-body.length);
+    return unread.add(new Unread(query, receipt, body));
   }
 
   /** Records a dashboard's answer. The body of a failed query is not looked at. */
@@ -141,12 +152,17 @@ public final class Ledger {
     }
   }
 
-  /** Every dashboard answer. Those still unread are read first, on all cores. */
+  /** Every dashboard answer. Those still unread are read first. */
   public synchronized List<Answer> answers() {
+    readAnswers();
+    return new ArrayList<>(answers);
+  }
+
+  /** Reads the unread answers on all cores, which makes room for more. */
+  public synchronized void readAnswers() {
     IntStream.range(0, Runtime.getRuntime().availableProcessors())
         .parallel()
         .forEach(_ -> readAll());
-    return new ArrayList<>(answers);
   }
 
   /** How every dashboard query went. This reads no answer. */
@@ -186,6 +202,7 @@ public final class Ledger {
   private void readAll() {
     for (Unread next; (next = unread.poll()) != null; ) {
       add(next.query(), next.receipt(), next.body());
+      ROOM_FOR_UNREAD.addAndGet(next.body().length);
     }
   }
 

@@ -74,8 +74,7 @@ final class ProbeCheck {
   }
 
   /** The delays seen by the probe queries that were due at the accepted times. */
-  Visibility visibility(LongPredicate times) {
-    Visibility visibility = new Visibility();
+  Visibility visibility(LongPredicate times, Visibility visibility) {
     for (Probed probed : ledger.probed()) {
       if (!probed.receipt().failed() && times.test(probed.receipt().due())) {
         Map<Place, Long> counts = new HashMap<>();

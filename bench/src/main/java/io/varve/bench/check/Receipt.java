@@ -20,6 +20,9 @@ public record Receipt(
     boolean partial,
     int rowsSent) {
 
+  /** How the error starts when the client gave up waiting. */
+  public static final String NO_ANSWER = "no answer";
+
   public boolean failed() {
     return error != null;
   }
@@ -27,5 +30,10 @@ public record Receipt(
   /** Whether it failed because the target said that it was too busy. */
   public boolean refused() {
     return error != null && error.startsWith("429 ");
+  }
+
+  /** Whether the client or the target gave up waiting. */
+  public boolean timedOut() {
+    return error != null && (error.startsWith("504 ") || error.startsWith(NO_ANSWER));
   }
 }

@@ -76,6 +76,7 @@ final class TotalsCheck {
     Findings findings = ledger.findings();
     try {
       Totals[] expected = expected();
+      expected[slot(events.layout().currentHour())].count += ledger.filler().rows();
       for (Fingerprint row : Fingerprint.parse(body)) {
         Totals totals = span.contains(row.hour()) ? expected[slot(row.hour())] : new Totals();
         if (!totals.allows(row) || row.count() == 0) {

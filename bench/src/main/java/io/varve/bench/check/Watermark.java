@@ -27,6 +27,11 @@ public final class Watermark {
     return indexes.getInt(found >= 0 ? found : -found - 2);
   }
 
+  /** How far it moved between two times. */
+  public int during(long start, long end) {
+    return at(end) - at(start);
+  }
+
   public synchronized int latest() {
     return indexes.topInt();
   }

@@ -1,10 +1,10 @@
 package io.varve.bench.load;
 
-import io.varve.bench.workload.Query;
+import io.varve.bench.check.Receipt;
 
-/** A dashboard query on its way. One I/O thread owns it. */
-final class Call {
-  final Query query;
+/** A request on its way. One I/O thread owns it. */
+final class Call<T> {
+  final T subject;
   final long due;
   long sent;
   int attempts;
@@ -12,9 +12,13 @@ final class Call {
   /** The router's latest commit when this was sent, which its answer must not fall behind. */
   Router.Seen seen = Router.Seen.NOTHING;
 
-  Call(Query query, long due) {
-    this.query = query;
+  Call(T subject, long due) {
+    this.subject = subject;
     this.due = due;
     this.sent = due;
+  }
+
+  Receipt failed(String why, long now) {
+    return new Receipt(due, sent, now, why, -1, false, false, 0);
   }
 }

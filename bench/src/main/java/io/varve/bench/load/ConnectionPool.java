@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -23,9 +24,9 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One I/O thread's connections to one router, each with at most one query in flight. */
+/** One I/O thread's connections to one node, each with at most one request in flight. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
-final class ConnectionPool {
+final class ConnectionPool<T> {
   /** Calls beyond this wait here, and the wait counts in their latency. */
   private static final int MAX_CONNECTIONS = 512;
 
@@ -39,31 +40,32 @@ final class ConnectionPool {
   private static final Duration SHUNNED_FOR = Duration.ofMillis(200);
 
   /** What the pool's owner does at each turn in a call's life. */
-  interface Owner {
-    FullHttpRequest request(Call call, Router router);
+  interface Owner<T> {
+    FullHttpRequest request(Call<T> call, Router router);
 
-    void answered(Call call, Router router, FullHttpResponse response);
+    void answered(Call<T> call, Router router, FullHttpResponse response);
 
-    void broke(Call call, String why);
+    void broke(Call<T> call, String why);
 
-    void timedOut(Call call);
+    void timedOut(Call<T> call);
   }
 
   private final Router router;
-  private final Owner owner;
+  private final Owner<T> owner;
   private final RunClock clock;
   private final Bootstrap bootstrap;
   private final Deque<Connection> idle = new ArrayDeque<>();
   private final Set<Connection> busy = new HashSet<>();
-  private final Deque<Call> waiting = new ArrayDeque<>();
+  private final Deque<Call<T>> waiting = new ArrayDeque<>();
   private int ready = MIN_READY_CONNECTIONS;
+  private int maxConnections = MAX_CONNECTIONS;
   private int connecting;
   private long shunnedUntil;
 
   /** From a broken connection to the next answer, when a 503 means that it is starting again. */
   private boolean suspect;
 
-  ConnectionPool(Router router, Owner owner, RunClock clock, EventLoop loop) {
+  ConnectionPool(Router router, Owner<T> owner, RunClock clock, EventLoop loop) {
     this.router = router;
     this.owner = owner;
     this.clock = clock;
@@ -95,14 +97,19 @@ final class ConnectionPool {
     ready = Math.max(MIN_READY_CONNECTIONS, (int) (callsPerSecond * READY_SECONDS));
   }
 
-  void send(Call call) {
+  /** From now on no call waits for another's connection. */
+  void liftLimit() {
+    maxConnections = Integer.MAX_VALUE;
+  }
+
+  void send(Call<T> call) {
     Connection connection = idle.pollLast();
     if (connection != null) {
       connection.write(call);
       return;
     }
     waiting.add(call);
-    if (busy.size() + connecting < MAX_CONNECTIONS) {
+    if (busy.size() + connecting < maxConnections) {
       connect();
     }
   }
@@ -113,7 +120,7 @@ final class ConnectionPool {
       owner.timedOut(waiting.removeFirst());
     }
     List.copyOf(busy).forEach(connection -> connection.abandonIfDueBefore(cutoff));
-    int wanted = Math.min(MAX_CONNECTIONS, ready + waiting.size());
+    int wanted = Math.min(maxConnections, ready + waiting.size());
     for (int open = idle.size() + busy.size() + connecting; open < wanted; open++) {
       connect();
     }
@@ -127,7 +134,7 @@ final class ConnectionPool {
           connecting--;
           if (!attempt.isSuccess()) {
             shun();
-            List<Call> stranded = List.copyOf(waiting);
+            List<Call<T>> stranded = List.copyOf(waiting);
             waiting.clear();
             stranded.forEach(call -> owner.broke(call, "cannot connect"));
           }
@@ -142,7 +149,7 @@ final class ConnectionPool {
 
   private final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
     private final Channel channel;
-    private @Nullable Call call;
+    private @Nullable Call<T> call;
 
     Connection(Channel channel) {
       this.channel = channel;
@@ -155,7 +162,7 @@ final class ConnectionPool {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
-      Call answered = release();
+      Call<T> answered = release();
       if (answered == null) {
         return;
       }
@@ -166,12 +173,16 @@ final class ConnectionPool {
         suspect = false;
         owner.answered(answered, router, response);
       }
-      takeNext();
+      if (HttpUtil.isKeepAlive(response)) {
+        takeNext();
+      } else {
+        channel.close();
+      }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      Call lost = release();
+      Call<T> lost = release();
       if (idle.remove(this) || lost != null) {
         shun();
       }
@@ -185,14 +196,14 @@ final class ConnectionPool {
       channel.close();
     }
 
-    void write(Call next) {
+    void write(Call<T> next) {
       call = next;
       busy.add(this);
       channel.writeAndFlush(owner.request(next, router), channel.voidPromise());
     }
 
     void abandonIfDueBefore(long cutoff) {
-      Call current = call;
+      Call<T> current = call;
       if (current != null && current.due < cutoff) {
         release();
         channel.close();
@@ -200,15 +211,15 @@ final class ConnectionPool {
       }
     }
 
-    private @Nullable Call release() {
-      Call released = call;
+    private @Nullable Call<T> release() {
+      Call<T> released = call;
       call = null;
       busy.remove(this);
       return released;
     }
 
     private void takeNext() {
-      Call next = waiting.poll();
+      Call<T> next = waiting.poll();
       if (next == null) {
         idle.addLast(this);
       } else {

@@ -54,6 +54,11 @@ public final class Crew implements AutoCloseable {
     }
   }
 
+  /** Tells each thread to end after the step that it is in. */
+  public void stop() {
+    stopping.countDown();
+  }
+
   /** Lets each thread end the step that it is in, waits for all, and throws if one failed. */
   public void finish() {
     stopping.countDown();

@@ -16,7 +16,7 @@ record LaneShare(int first, int of) {
   static int threads(Layout layout, int processes) {
     return Math.min(
         Math.ceilDiv(layout.lanes(), processes),
-        Math.ceilDiv(layout.eventsPerSecond(), processes * EVENTS_PER_THREAD));
+        Math.ceilDiv(layout.peakEventsPerSecond(), processes * EVENTS_PER_THREAD));
   }
 
   void forEach(Events events, int from, int limit, Sink sink) {

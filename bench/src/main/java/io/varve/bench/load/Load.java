@@ -3,15 +3,19 @@ package io.varve.bench.load;
 import io.varve.bench.check.Checker;
 import io.varve.bench.check.Ledger;
 import io.varve.bench.rig.KafkaBroker;
+import io.varve.bench.rig.Processes;
 import io.varve.bench.workload.Dimension;
 import io.varve.bench.workload.Events;
+import io.varve.bench.workload.QueryMix;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class Load implements AutoCloseable {
   private static final Duration SAMPLE_GAP = Duration.ofMillis(10);
   private static final Duration CHECK_GAP = Duration.ofMillis(200);
+  private static final Duration CLIENT_GAP = Duration.ofMillis(10);
 
   /** How long the final totals wait for the last events, if no more are being committed. */
   private static final Duration STALL_LIMIT = Duration.ofSeconds(60);
@@ -41,19 +46,17 @@ public final class Load implements AutoCloseable {
    *
    * @param broker the Kafka broker to send events through, or null to push them over HTTP
    * @param tasks how many tasks read the topic
-   * @param backfillCurrentHour whether backfills reach into the hour being written
    * @param senders how many {@link Sender}s produce the events, or 0 for this process to
    */
   public record Plan(
       Target target,
       @Nullable String broker,
       int tasks,
-      Duration replaceEvery,
-      boolean backfillCurrentHour,
+      ReplaceSchedule replaces,
       long seed,
       DoubleSupplier workerCpuSeconds,
       int senders) {
-    /** A plan whose events all come from this process. */
+    /** A plan with the usual replaces, whose events all come from this process. */
     public Plan(
         Target target,
         @Nullable String broker,
@@ -62,13 +65,25 @@ public final class Load implements AutoCloseable {
         boolean backfillCurrentHour,
         long seed,
         DoubleSupplier workerCpuSeconds) {
-      this(target, broker, tasks, replaceEvery, backfillCurrentHour, seed, workerCpuSeconds, 0);
+      this(
+          target,
+          broker,
+          tasks,
+          ReplaceSchedule.every(
+              replaceEvery,
+              backfillCurrentHour
+                  ? ReplaceSchedule.Reach.UP_TO_CURRENT
+                  : ReplaceSchedule.Reach.RECENT),
+          seed,
+          workerCpuSeconds,
+          0);
     }
   }
 
   private final Ledger ledger;
   private final RunClock clock;
   private final Queue<Span> pushWaits = new ConcurrentLinkedQueue<>();
+  private final SplittableRandom spare;
   private final Target target;
   private final Feed feed;
   private final EventPump pump;
@@ -78,13 +93,15 @@ public final class Load implements AutoCloseable {
   private final Crew crew = new Crew();
   private final Crew sampler = new Crew();
 
-  private Load(Events events, Plan plan, String topic) {
-    SplittableRandom random = new SplittableRandom(plan.seed()).split();
+  private Load(Events events, Plan plan, String topic, Supplier<RunClock> start) {
+    SplittableRandom seeded = new SplittableRandom(plan.seed());
+    SplittableRandom random = seeded.split();
+    spare = seeded.split();
     target = plan.target();
     String broker = plan.broker();
     ledger = new Ledger(events);
     Outlet kafka = broker == null ? null : outlet(events, plan, broker, topic);
-    clock = new RunClock();
+    clock = start.get();
     feed =
         kafka == null
             ? new PushFeed(ledger, clock, target.appenders(), pushWaits)
@@ -100,12 +117,32 @@ public final class Load implements AutoCloseable {
 
   /** Starts the clock, on a target that has its history. A Kafka feed gets a fresh topic. */
   public static Load start(Events events, Plan plan) {
+    return new Load(events, plan, topic(events, plan), RunClock::new);
+  }
+
+  /** Starts a load for each of several tables, on one clock. */
+  public static List<Load> start(List<Events> events, List<Plan> plans) {
+    List<String> topics =
+        IntStream.range(0, plans.size()).mapToObj(i -> topic(events.get(i), plans.get(i))).toList();
+    List<Load> loads = new ArrayList<>();
+    Supplier<RunClock> shared = () -> loads.isEmpty() ? new RunClock() : loads.getFirst().clock;
+    for (int i = 0; i < plans.size(); i++) {
+      loads.add(new Load(events.get(i), plans.get(i), topics.get(i), shared));
+    }
+    return loads;
+  }
+
+  private static String topic(Events events, Plan plan) {
     String topic = events.workload().table() + "-" + Long.toHexString(System.nanoTime());
     if (plan.broker() != null) {
       KafkaBroker.createTopic(plan.broker(), topic, events.layout().lanes());
       plan.target().readTopic(plan.broker(), topic, plan.tasks());
     }
-    return new Load(events, plan, topic);
+    return topic;
+  }
+
+  public Target target() {
+    return target;
   }
 
   public Ledger ledger() {
@@ -118,6 +155,27 @@ public final class Load implements AutoCloseable {
 
   public QueryDriver queries() {
     return queries;
+  }
+
+  /**
+   * More dashboards, on threads and connections of their own, which the caller drains and closes.
+   */
+  public QueryDriver moreQueries() {
+    return new QueryDriver(ledger, clock, target, spare.split());
+  }
+
+  /** Starts a client that asks one query after another, until the crew stops. */
+  public void startClient(Crew its, QueryMix mix) {
+    SplittableRandom own = spare.split();
+    its.repeat(
+        "client",
+        CLIENT_GAP,
+        () -> prober.ask(mix.draw(own, ledger.events().layout().clock(clock.now()))));
+  }
+
+  /** Pushes so many rows of filler a second during the span. */
+  public EventFlood flood(long rowsPerSecond, Span span) {
+    return new EventFlood(ledger, clock, target, prober, rowsPerSecond, span);
   }
 
   public List<Turn> turns() {
@@ -136,10 +194,20 @@ public final class Load implements AutoCloseable {
       if (!clock.sleepUntil(Math.min(span.end(), clock.now() + CHECK_GAP.toNanos()))) {
         throw new IllegalStateException("interrupted");
       }
-      crew.check();
-      pump.check();
+      check();
     }
     return span;
+  }
+
+  /** Throws if a part of the load has failed. */
+  public void check() {
+    crew.check();
+    pump.check();
+  }
+
+  /** Starts no more replaces or probes, and does not wait for those that are running. */
+  public void stopTurns() {
+    crew.stop();
   }
 
   /**
@@ -157,6 +225,9 @@ public final class Load implements AutoCloseable {
     pump.finish(ledger::sent);
     IntStream.range(0, ledger.events().layout().lanes())
         .forEach(lane -> ledger.acknowledge(lane, ledger.sent(), clock.now()));
+    if (!ledger.filler().pushes().isEmpty()) {
+      Processes.await("a count of the flood", STALL_LIMIT, CHECK_GAP, prober::countFiller);
+    }
     awaitCommitted();
     for (int key = 0; key < Dimension.PROBE_KEYS; key++) {
       prober.probe(key, ledger.events().span(clock.now()));
@@ -213,7 +284,7 @@ public final class Load implements AutoCloseable {
     long most = -1;
     long deadline = clock.now() + STALL_LIMIT.toNanos();
     while (most < ledger.sent() && clock.now() < deadline && clock.sleep(CHECK_GAP)) {
-      long rows = prober.committedRows();
+      long rows = prober.committedRows() - ledger.filler().rows();
       if (rows > most) {
         most = rows;
         deadline = clock.now() + STALL_LIMIT.toNanos();

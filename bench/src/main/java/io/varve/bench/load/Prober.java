@@ -10,6 +10,7 @@ import io.varve.bench.rig.VarveClient.Reply;
 import io.varve.bench.workload.Dimension;
 import io.varve.bench.workload.Events;
 import io.varve.bench.workload.Layout;
+import io.varve.bench.workload.Query;
 import io.varve.bench.workload.Sql;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -60,6 +61,23 @@ final class Prober {
     int key = events.probeKey(nthKey);
     Asked asked = ask(quick, Sql.probes(events.workload(), key, hours), Map.of());
     ledger.addProbes(key, hours, asked.receipt(), asked.body());
+  }
+
+  /** Counts the batches of filler, and returns whether the target answered. */
+  boolean countFiller() {
+    Asked asked = ask(quick, Sql.filler(events.workload(), events.probeKey(0)), Map.of());
+    if (!asked.receipt().failed()) {
+      ledger
+          .filler()
+          .counted(asked.receipt(), Mappers.JSON.readTree(asked.body()).path(0).path("n").asLong());
+    }
+    return !asked.receipt().failed();
+  }
+
+  /** Asks a dashboard's query, and waits for its answer. */
+  void ask(Query query) {
+    Asked asked = ask(quick, query.sql(events.workload()), Map.of());
+    ledger.add(query, asked.receipt(), asked.body());
   }
 
   /** How many rows are committed, or -1 if the target does not say just now. */

@@ -1,16 +1,12 @@
 package io.varve.bench.load;
 
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.varve.base.Mappers;
-import io.varve.base.TimeSlices;
 import io.varve.bench.check.Ledger;
+import io.varve.bench.check.Receipt;
 import io.varve.bench.rig.Processes;
-import io.varve.transport.Transport;
+import io.varve.bench.workload.QueryMix;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -25,8 +21,10 @@ public final class QueryDriver implements AutoCloseable {
   /** After this a query has failed. A failed query counts as taking this long. */
   public static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  private static final int MAX_THREADS = 4;
-  private static final int CORES_PER_THREAD = 6;
+  static final String TIMED_OUT = Receipt.NO_ANSWER + " in " + TIMEOUT.toSeconds() + " s";
+
+  private static final int MAX_THREADS = 6;
+  private static final int CORES_PER_THREAD = 4;
 
   private final EventLoopGroup group;
   private final ExecutorService recorder;
@@ -38,11 +36,8 @@ public final class QueryDriver implements AutoCloseable {
     int cores = Runtime.getRuntime().availableProcessors();
     int wanted = Math.max(cores / CORES_PER_THREAD, Math.min(cores / 2, target.routers().size()));
     int threads = Math.clamp(wanted, 1, MAX_THREADS);
-    group =
-        new MultiThreadIoEventLoopGroup(
-            threads,
-            TimeSlices.of(Transport.QUICK_SLICE, new DefaultThreadFactory("queries", true)),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    group = Http.threads("queries", threads);
+
     recorder = Executors.newFixedThreadPool(threads, new DefaultThreadFactory("answers", true));
     var shared =
         new QueryLoop.Shared(
@@ -60,6 +55,15 @@ public final class QueryDriver implements AutoCloseable {
 
   public void setRate(double perSecond) {
     loops.forEach(loop -> loop.setRate(perSecond / loops.size()));
+  }
+
+  public void setMix(QueryMix mix) {
+    loops.forEach(loop -> loop.setMix(mix));
+  }
+
+  /** From now on a query that finds no connection free always opens one. */
+  public void liftConnectionLimit() {
+    loops.forEach(QueryLoop::liftConnectionLimit);
   }
 
   /** Stops asking, and returns once every query so far is in the ledger. */

@@ -1,6 +1,5 @@
 package io.varve.bench.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -8,19 +7,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpVersion;
 import io.varve.bench.check.Flaw;
 import io.varve.bench.check.Ledger;
 import io.varve.bench.check.Receipt;
-import io.varve.bench.rig.VarveClient;
 import io.varve.bench.workload.Events;
+import io.varve.bench.workload.Query;
 import io.varve.bench.workload.QueryMix;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -32,9 +27,15 @@ import java.util.concurrent.atomic.AtomicInteger;
  * such schedules add up to one, so no query crosses threads before its answer has been timed.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Timers end with their loop.
-final class QueryLoop implements ConnectionPool.Owner {
-  private static final int TEND_MILLIS = 50;
-  private static final int MAX_ERROR_BYTES = 300;
+final class QueryLoop implements ConnectionPool.Owner<Query> {
+  static final int TEND_MILLIS = 50;
+  private static final byte[] NO_BODY = {};
+
+  /**
+   * A loop that is behind reads answers after so many queries, or it would open a connection for
+   * each.
+   */
+  private static final int MAX_SENDS_AT_ONCE = 32;
 
   /** What all loops share. */
   record Shared(
@@ -50,8 +51,8 @@ final class QueryLoop implements ConnectionPool.Owner {
   private final RunClock clock;
   private final EventLoop loop;
   private final SplittableRandom random;
-  private final QueryMix mix;
-  private final List<ConnectionPool> pools;
+  private final List<ConnectionPool<Query>> pools;
+  private QueryMix mix;
   private int schedule;
   private int turn;
 
@@ -63,7 +64,7 @@ final class QueryLoop implements ConnectionPool.Owner {
     this.random = random;
     this.mix = new QueryMix(events.workload(), events.layout());
     this.pools =
-        shared.routers().stream().map(to -> new ConnectionPool(to, this, clock, loop)).toList();
+        shared.routers().stream().map(to -> new ConnectionPool<>(to, this, clock, loop)).toList();
     loop.scheduleAtFixedRate(this::tend, 0, TEND_MILLIS, MILLISECONDS);
   }
 
@@ -81,14 +82,23 @@ final class QueryLoop implements ConnectionPool.Owner {
         .syncUninterruptibly();
   }
 
+  void setMix(QueryMix other) {
+    loop.execute(() -> mix = other);
+  }
+
+  void liftConnectionLimit() {
+    loop.execute(() -> pools.forEach(ConnectionPool::liftLimit));
+  }
+
   private void tick(int itsSchedule, long firstDue, double meanGap) {
     if (itsSchedule != schedule) {
       return;
     }
     long due = firstDue;
-    for (long now = clock.now(); due <= now; due += gap(meanGap)) {
+    long now = clock.now();
+    for (int sent = 0; due <= now && sent < MAX_SENDS_AT_ONCE; sent++, due += gap(meanGap)) {
       shared.unrecorded().incrementAndGet();
-      dispatch(new Call(mix.draw(random, events.layout().clock(due)), due));
+      dispatch(new Call<>(mix.draw(random, events.layout().clock(due)), due));
     }
     long next = due;
     loop.schedule(() -> tick(itsSchedule, next, meanGap), next - clock.now(), NANOSECONDS);
@@ -99,11 +109,11 @@ final class QueryLoop implements ConnectionPool.Owner {
   }
 
   /** Picks the router with the fewest queries out, as a load balancer would. */
-  private void dispatch(Call call) {
+  private void dispatch(Call<Query> call) {
     turn = (turn + 1) % pools.size();
-    ConnectionPool best = pools.get(turn);
+    ConnectionPool<Query> best = pools.get(turn);
     for (int i = 1; i < pools.size(); i++) {
-      ConnectionPool other = pools.get((turn + i) % pools.size());
+      ConnectionPool<Query> other = pools.get((turn + i) % pools.size());
       best = other.load() < best.load() ? other : best;
     }
     call.attempts++;
@@ -116,37 +126,31 @@ final class QueryLoop implements ConnectionPool.Owner {
   }
 
   @Override
-  public FullHttpRequest request(Call call, Router router) {
+  public FullHttpRequest request(Call<Query> call, Router router) {
     String json =
         "{\"query\":\""
-            + call.query.sql(events.workload())
+            + call.subject.sql(events.workload())
             + "\",\"context\":"
             + shared.contextJson()
             + "}";
     ByteBuf body = ByteBufUtil.writeAscii(ByteBufAllocator.DEFAULT, json);
-    var request =
-        new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/druid/v2/sql", body);
-    request
-        .headers()
-        .add(HttpHeaderNames.HOST, router.address().getAuthority())
-        .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
-        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
-    VarveClient.AUTHORIZATION.ifPresent(
-        token -> request.headers().add(HttpHeaderNames.AUTHORIZATION, token));
+    var request = Http.post(router, "/druid/v2/sql", HttpHeaderValues.APPLICATION_JSON, body);
+
     call.seen = router.seen();
     call.sent = clock.now();
     return request;
   }
 
   @Override
-  public void answered(Call call, Router router, FullHttpResponse response) {
+  public void answered(Call<Query> call, Router router, FullHttpResponse response) {
     long done = clock.now();
-    byte[] body = ByteBufUtil.getBytes(response.content());
-    int status = response.status().code();
-    if (status != 200 || response.decoderResult().isFailure()) {
-      fail(call, status + " " + new String(body, 0, Math.min(body.length, MAX_ERROR_BYTES), UTF_8));
+    String error = Http.error(response);
+    if (error != null) {
+      fail(call, error);
       return;
     }
+    byte[] body = ByteBufUtil.getBytes(response.content());
+
     HttpHeaders headers = response.headers();
     long commit = Long.parseLong(headers.get("X-Varve-Commit", "-1"));
     boolean stale = headers.contains("X-Varve-Stale");
@@ -164,7 +168,7 @@ final class QueryLoop implements ConnectionPool.Owner {
   }
 
   @Override
-  public void broke(Call call, String why) {
+  public void broke(Call<Query> call, String why) {
     if (call.attempts < pools.size()) {
       dispatch(call);
     } else {
@@ -173,24 +177,23 @@ final class QueryLoop implements ConnectionPool.Owner {
   }
 
   @Override
-  public void timedOut(Call call) {
-    fail(call, "no answer in " + QueryDriver.TIMEOUT.toSeconds() + " s");
+  public void timedOut(Call<Query> call) {
+    fail(call, QueryDriver.TIMED_OUT);
   }
 
-  private void fail(Call call, String why) {
-    record(
-        call, new Receipt(call.due, call.sent, clock.now(), why, -1, false, false, 0), new byte[0]);
+  private void fail(Call<Query> call, String why) {
+    record(call, call.failed(why, clock.now()), NO_BODY);
   }
 
-  private void record(Call call, Receipt receipt, byte[] body) {
-    if (shared.ledger().addUnread(call.query, receipt, body)) {
+  private void record(Call<Query> call, Receipt receipt, byte[] body) {
+    if (shared.ledger().addUnread(call.subject, receipt, body)) {
       shared.unrecorded().decrementAndGet();
       return;
     }
     shared
         .recorder()
         .execute(() -> {
-          shared.ledger().add(call.query, receipt, body);
+          shared.ledger().add(call.subject, receipt, body);
           shared.unrecorded().decrementAndGet();
         });
   }

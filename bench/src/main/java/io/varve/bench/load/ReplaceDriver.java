@@ -20,6 +20,8 @@ import tools.jackson.databind.JsonNode;
 /** Starts a replace at each turn, and tells the ledger exactly which events a backfill rewrote. */
 final class ReplaceDriver {
   private static final int MAX_BACKFILL_HOURS = 3;
+  private static final int MIN_WIDE_HOURS = 24;
+  private static final int MAX_WIDE_HOURS = 96;
 
   /** How long a system that names no commits may take to serve a finished backfill. */
   private static final Duration HANDOFF = Duration.ofSeconds(60);
@@ -42,13 +44,17 @@ final class ReplaceDriver {
     this.random = random;
   }
 
-  /** Takes turns until the crew stops. The first is half a gap in. */
+  /** Takes turns until the crew stops. */
   void run(Crew crew) {
-    long gap = plan.replaceEvery().toNanos();
-    for (int turn = 0; crew.rest(Duration.ofNanos(gap / 2 + turn * gap - clock.now())); turn++) {
-      Turn.Kind kind = Turn.Kind.values()[turn % Turn.Kind.values().length];
+    ReplaceSchedule schedule = plan.replaces();
+    for (int turn = 0;
+        crew.rest(
+            schedule.first().plus(schedule.every().multipliedBy(turn)).minusNanos(clock.now()));
+        turn++) {
+      Turn.Kind kind = schedule.kinds().get(turn % schedule.kinds().size());
+
       Interval hours = hours(kind);
-      int generation = turn;
+      int generation = turn + 1;
       if (running.stream().anyMatch(hours::overlaps)) {
         turns.add(new Turn(kind, hours, new Span(clock.now(), clock.now()), null, 0));
       } else {
@@ -64,8 +70,14 @@ final class ReplaceDriver {
 
   private Interval hours(Turn.Kind kind) {
     long current = Grain.HOUR.floor(layout.clock(clock.now()));
-    if (kind == Turn.Kind.COMPACT_CURRENT) {
+    ReplaceSchedule.Reach reach = plan.replaces().reach();
+    if (kind == Turn.Kind.COMPACT_CURRENT || reach == ReplaceSchedule.Reach.CURRENT) {
       return new Interval(current, current + HOUR);
+    } else if (reach == ReplaceSchedule.Reach.WIDE) {
+      int count =
+          Math.min(layout.historyHours(), random.nextInt(MIN_WIDE_HOURS, MAX_WIDE_HOURS + 1));
+      long start = layout.historyStart() + random.nextInt(layout.historyHours() - count + 1) * HOUR;
+      return new Interval(start, start + count * HOUR);
     } else if (layout.denseRows() > 0) {
       return layout.denseHour();
     } else if (kind == Turn.Kind.COMPACT_OLD) {
@@ -74,7 +86,8 @@ final class ReplaceDriver {
     }
     int count = 1 + random.nextInt(MAX_BACKFILL_HOURS);
     long end = current - random.nextInt(Events.RECENT_HOURS - count) * HOUR;
-    return new Interval(end - count * HOUR, plan.backfillCurrentHour() ? current + HOUR : end);
+    return new Interval(
+        end - count * HOUR, reach == ReplaceSchedule.Reach.UP_TO_CURRENT ? current + HOUR : end);
   }
 
   private void replace(Turn.Kind kind, Interval hours, int generation) {

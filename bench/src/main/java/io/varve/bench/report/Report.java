@@ -31,8 +31,83 @@ public record Report(
     Storage storage,
     List<Moment> trend,
     List<Fault> faults,
+    History history,
+    Disk disk,
+    Balance balance,
+    Steadiness steadiness,
+    List<Surge> surges,
+    @Nullable Phase secondMix,
+    Map<String, Latency> secondMixByQuery,
     List<Phase> ladder,
     int capacity) {
+  /** The load of history, until all of it could be queried. */
+  public record History(long rows, double seconds) {}
+
+  /**
+   * Bytes on disk for each row that the table has at the end.
+   *
+   * @param segments the visible ones, which is the settled size
+   * @param objects all of object storage at the end
+   * @param stores the disks of all stores at the end
+   */
+  public record Disk(
+      double segments, double objects, double stores, double peakObjects, double peakStores) {}
+
+  /**
+   * The busiest store over the mean, or 0 if they do not say.
+   *
+   * @param freshBytesPerEvent what all stores together received
+   */
+  public record Balance(
+      int stores, double cpu, double cachedBytes, double freshBytes, double freshBytesPerEvent) {}
+
+  /**
+   * The p99 of windows of 5 s.
+   *
+   * @param each of every window of the whole run
+   * @param worstNearLiveRewrite from the start of a rewrite of the live hour until 5 s after its
+   *     end
+   */
+  public record Steadiness(
+      List<Double> each, double median, double worst, double worstNearLiveRewrite) {}
+
+  /**
+   * A surge of load. Rates are a second, and a share of capacity is 0 where none was multiplied.
+   *
+   * @param usualP99 of the same kinds of query in the timed part, between surges
+   * @param others the queries that were not watched: a neighbour's flood
+   * @param events those that were acknowledged, the stream's included
+   * @param recoverySeconds until every later second was normal, or -1 if the last was not
+   */
+  public record Surge(
+      String name,
+      Traffic queries,
+      double usualP99,
+      Traffic others,
+      Traffic pushes,
+      long events,
+      double queryShare,
+      double eventShare,
+      double visibleMax,
+      int recoverySeconds) {}
+
+  /**
+   * Requests in a surge.
+   *
+   * @param sent a second, which is under the plan if the generator fell behind
+   * @param served answers that arrived each second
+   * @param answers the latency of those that were answered
+   * @param refusals the time to a 429
+   * @param failed in any way but a refusal or a time-out
+   */
+  public record Traffic(
+      long sent,
+      long served,
+      Latency answers,
+      Latency refusals,
+      Latency sendLag,
+      long timedOut,
+      long failed) {}
 
   /**
    * A stretch at one query rate.

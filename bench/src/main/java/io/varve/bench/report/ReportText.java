@@ -3,10 +3,12 @@ package io.varve.bench.report;
 import static java.util.stream.Collectors.joining;
 
 import com.google.errorprone.annotations.FormatMethod;
+import io.varve.bench.check.Filler;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A report for people. Details come first, so that the end of the output holds the essentials. */
@@ -40,18 +42,39 @@ public final class ReportText {
     report.faults().forEach(this::fault);
     report.ladder().forEach(this::step);
     table("in dense hour", report.inDenseHour());
+    table("second mix", report.secondMixByQuery());
+    line(
+        "p99 of each 5 s: %s",
+        report.steadiness().each().stream().map(p99 -> format("%.0f", p99)).collect(joining(" ")));
+    cache(report.timed().cache());
+    report.surges().forEach(this::surgeDetails);
+    if (!hasRoomForQueries()) {
+      table("ms", report.byQuery());
+    }
+  }
+
+  /** Otherwise the summary would pass 2,000 characters. */
+  private boolean hasRoomForQueries() {
+    return report.surges().isEmpty();
   }
 
   private void essentials() {
     Report.Phase timed = report.timed();
     line("%n== %s, seed %s ==", report.settings().get("run"), report.settings().get("seed"));
-    table("ms", report.byQuery());
+    header("ms");
+    if (hasRoomForQueries()) {
+      report.byQuery().forEach(this::row);
+    }
     row("all", timed.latency());
     row("near replace", report.aroundReplaces());
     row("send lag", timed.sendLag());
     if (report.pushWait().count() > 0) {
       row("push ack", report.pushWait());
     }
+    Report.Steadiness steadiness = report.steadiness();
+    line(
+        "p99 of 5 s: median %.1f, worst %.1f, at live rewrites %.1f",
+        steadiness.median(), steadiness.worst(), steadiness.worstNearLiveRewrite());
     line(
         "events %d/s; visible ms p50 %.0f p99 %.0f, oldest missing %.0f; committed ms max %.0f",
         timed.eventsPerSecond(),
@@ -60,13 +83,11 @@ public final class ReportText {
         timed.visibleMax(),
         report.commitDelay().max());
     replaces();
-    Report.Storage storage = report.storage();
-    line(
-        "%d rows, %d segments, %.1f bytes a row, objects %d MiB",
-        storage.rows(), storage.segments(), storage.bytesPerRow(), storage.objectMiB());
+    sizes();
     line("CPU s/MiB: %s", usage(timed));
     cluster(timed);
-    cache(timed.cache());
+    secondMix();
+    surges();
     ladder();
     line("checked %d, wrong %d; %s", report.checked(), report.wrong(), marks(timed));
     line(
@@ -74,6 +95,114 @@ public final class ReportText {
         report.counts() ? "yes" : "no: " + String.join("; ", report.faultsOfRun()));
     line("capacity_qps %d%s", report.capacity(), report.ladder().isEmpty() ? " (no ladder)" : "");
     line("p99_ms %.3f at %d queries/s", timed.latency().p99(), timed.rate());
+  }
+
+  private void sizes() {
+    Report.History history = report.history();
+    line(
+        "%d rows in %d segments; history loaded at %.2f M rows/s",
+        report.storage().rows(),
+        report.storage().segments(),
+        history.rows() / history.seconds() / 1e6);
+    Report.Disk disk = report.disk();
+    if (disk.stores() == 0) {
+      line("bytes a row: segments %.1f", disk.segments());
+      return;
+    }
+    line(
+        "bytes a row: segments %.1f; objects %.1f, peak %.1f (%.2fx); stores %.1f, peak %.1f (%.2fx)",
+        disk.segments(),
+        disk.objects(),
+        disk.peakObjects(),
+        disk.peakObjects() / disk.segments(),
+        disk.stores(),
+        disk.peakStores(),
+        disk.peakStores() / disk.stores());
+    Report.Balance balance = report.balance();
+    if (balance.stores() > 2) {
+      line(
+          "busiest of %d stores / mean: CPU %.2f, cached %.2f, fresh %.2f (%.0f bytes an event in all)",
+          balance.stores(),
+          balance.cpu(),
+          balance.cachedBytes(),
+          balance.freshBytes(),
+          balance.freshBytesPerEvent());
+    }
+  }
+
+  private void secondMix() {
+    Report.Phase second = report.secondMix();
+    if (second != null) {
+      line(
+          "second mix: p50 %.2f p99 %.2f ms, %d failed, %.2f ms CPU a query",
+          second.latency().p50(),
+          second.latency().p99(),
+          second.failed(),
+          cpuMillisPerQuery(second));
+    }
+  }
+
+  private void surges() {
+    if (!report.surges().isEmpty()) {
+      line(
+          "surge        served cap%%    p99    429s   p99 t/out  fail events/s cap%% visible recover");
+    }
+    for (Report.Surge surge : report.surges()) {
+      Report.Traffic queries = surge.queries();
+      line(
+          "%-12s %6d %4s %6.1f %7d %5.0f %5d %5d %8d %4s %7.0f %s",
+          surge.name(),
+          queries.served(),
+          percent(surge.queryShare()),
+          queries.answers().p99(),
+          queries.refusals().count(),
+          queries.refusals().p99(),
+          queries.timedOut(),
+          queries.failed(),
+          surge.events(),
+          percent(surge.eventShare()),
+          surge.visibleMax(),
+          surge.recoverySeconds() < 0 ? "never" : surge.recoverySeconds() + " s");
+    }
+  }
+
+  private static String percent(double share) {
+    return share == 0 ? "-" : format("%.0f", 100 * share);
+  }
+
+  private void surgeDetails(Report.Surge surge) {
+    traffic(
+        format("%s, queries (usual p99 %.1f ms)", surge.name(), surge.usualP99()), surge.queries());
+    traffic(surge.name() + ", other queries", surge.others());
+    traffic(surge.name() + ", pushes of " + Filler.BATCH_ROWS + " rows", surge.pushes());
+  }
+
+  private void traffic(String name, Report.Traffic its) {
+    if (its.sent() + its.answers().count() > 0) {
+      line(
+          "%s: sent %d/s (lag p99 %.0f ms), served %d/s, p50 %.1f p99 %.1f ms; refused %d, p50 %.1f p99 %.1f ms; timed out %d, failed %d",
+          name,
+          its.sent(),
+          its.sendLag().p99(),
+          its.served(),
+          its.answers().p50(),
+          its.answers().p99(),
+          its.refusals().count(),
+          its.refusals().p50(),
+          its.refusals().p99(),
+          its.timedOut(),
+          its.failed());
+    }
+  }
+
+  /** Of routers and stores, with what they spend on fresh rows. */
+  private static double cpuMillisPerQuery(Report.Phase phase) {
+    double seconds =
+        Stream.of("router", "store")
+            .mapToDouble(
+                role -> phase.usage().getOrDefault(role, Resources.Usage.NONE).cpuSeconds())
+            .sum();
+    return 1e3 * seconds / Math.max(1, phase.latency().count());
   }
 
   private static String outcome(Report.Replace turn) {
@@ -141,8 +270,10 @@ public final class ReportText {
 
   private void step(Report.Phase step) {
     line(
-        "step %d q/s: p50 %.2f p99 %.2f p99.9 %.1f ms, %s, visible p99 %.0f ms, events %d/s; %s",
+        "step %d q/s: served %d, send lag p99 %.1f, p50 %.2f p99 %.2f p99.9 %.1f ms, %s, visible p99 %.0f ms, events %d/s; %s",
         step.rate(),
+        step.servedPerSecond(),
+        step.sendLag().p99(),
         step.latency().p50(),
         step.latency().p99(),
         step.latency().p999(),
@@ -157,8 +288,8 @@ public final class ReportText {
     Resources.Usage used = Resources.ofCluster(phase.usage());
     if (used.processes() > 0) {
       line(
-          "cluster: %.1f cores, %.1f GiB",
-          used.cpuSeconds() / phase.seconds(), used.memoryMiB() / 1024.0);
+          "cluster: %.1f cores, %.1f GiB, %.2f ms CPU a query",
+          used.cpuSeconds() / phase.seconds(), used.memoryMiB() / 1024.0, cpuMillisPerQuery(phase));
     }
   }
 
@@ -170,21 +301,18 @@ public final class ReportText {
     }
   }
 
+  /** Each step's rate and p99, and what went wrong at it. */
   private void ladder() {
     if (!report.ladder().isEmpty()) {
-      line("ladder served    p50     p99 lag p99 refused failed");
+      line("ladder p99: %s", report.ladder().stream().map(ReportText::rung).collect(joining(", ")));
     }
-    for (Report.Phase step : report.ladder()) {
-      line(
-          "%6d %6d %6.1f %7.1f %7.1f %7d %6d",
-          step.rate(),
-          step.servedPerSecond(),
-          step.latency().p50(),
-          step.latency().p99(),
-          step.sendLag().p99(),
-          step.refused(),
-          step.failed() - step.refused());
-    }
+  }
+
+  private static String rung(Report.Phase step) {
+    String rung = format("%d %.1f", step.rate(), step.latency().p99());
+    return step.latency().p99() < Verdict.CAPACITY_P99_MILLIS
+        ? rung
+        : format("%s (served %d, lag %.0f)", rung, step.servedPerSecond(), step.sendLag().p99());
   }
 
   private static String marks(Report.Phase phase) {
@@ -206,14 +334,18 @@ public final class ReportText {
 
   private void table(String title, Map<String, Latency> rows) {
     if (!rows.isEmpty()) {
-      line("%-13s %8s %7s %7s %7s %7s", title, "count", "p50", "p99", "p99.9", "max");
+      header(title);
       rows.forEach(this::row);
     }
   }
 
+  private void header(String title) {
+    line("%-13s %7s %6s %7s %6s %5s", title, "count", "p50", "p99", "p99.9", "max");
+  }
+
   private void row(String name, Latency its) {
     line(
-        "%-13s %8d %7.2f %7.2f %7.1f %7.0f",
+        "%-13s %7d %6.2f %7.2f %6.1f %5.0f",
         name, its.count(), its.p50(), its.p99(), its.p999(), its.max());
   }
 

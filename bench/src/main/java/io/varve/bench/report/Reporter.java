@@ -14,7 +14,6 @@ import io.varve.bench.load.Target.Rewritten;
 import io.varve.bench.load.Turn;
 import io.varve.bench.report.Observations.Stretch;
 import io.varve.bench.workload.Layout;
-import io.varve.bench.workload.QueryShape;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,7 +22,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -33,21 +34,30 @@ public final class Reporter {
   private static final long COMMIT_SAMPLE_GAP = Duration.ofMillis(50).toNanos();
   private static final int ERROR_PREFIX = 160;
 
-  private final Load load;
-  private final Ledger ledger;
+  private final List<Load> loads;
+  private final List<Ledger> ledgers;
   private final Layout layout;
-  private final Checker checker;
+  private final List<Checker> checkers;
   private final Observations seen;
   private final List<Answer> answers;
+  private final List<Receipt> receipts;
+  private final List<Turn> turns;
   private final Span timed;
 
-  public Reporter(Load load, Checker checker, Observations seen) {
-    this.load = load;
-    this.ledger = load.ledger();
-    this.layout = ledger.events().layout();
-    this.checker = checker;
+  /** The loads share a clock, and each has its checker. */
+  public Reporter(List<Load> loads, List<Checker> checkers, Observations seen) {
+    this.loads = loads;
+    this.ledgers = loads.stream().map(Load::ledger).toList();
+    this.layout = ledgers.getFirst().events().layout();
+    this.checkers = checkers;
     this.seen = seen;
-    this.answers = ledger.answers();
+    this.answers = ofAll(Ledger::answers).toList();
+    this.receipts = answers.stream().map(Answer::receipt).toList();
+    this.turns =
+        loads.stream()
+            .flatMap(load -> load.turns().stream())
+            .sorted(Comparator.comparingLong(turn -> turn.span().start()))
+            .toList();
     this.timed = seen.stretches.getFirst().span();
   }
 
@@ -58,36 +68,47 @@ public final class Reporter {
    */
   public Report report(Map<String, Object> settings, int tasks) {
     List<Report.Phase> phases = seen.stretches.stream().map(this::phase).toList();
-    List<Report.Replace> replaces =
-        load.turns().stream()
-            .sorted(Comparator.comparingLong(turn -> turn.span().start()))
-            .map(Reporter::replace)
-            .toList();
+    List<Report.Replace> replaces = turns.stream().map(Reporter::replace).toList();
     Latency commitDelay = commitDelay();
-    int wrong = ledger.findings().wrong().size();
-    Verdict verdict = new Verdict(layout.eventsPerSecond(), tasks, !seen.faults.isEmpty());
+    int wrong = (int) ofAll(ledger -> ledger.findings().wrong()).count();
+    int eventsPerSecond =
+        ledgers.stream().mapToInt(ledger -> ledger.events().layout().eventsPerSecond()).sum();
+    Verdict verdict = new Verdict(eventsPerSecond, tasks, !seen.faults.isEmpty());
+    Stretch second = seen.secondMix;
+
     return new Report(
         settings,
         verdict.faultsOfRun(wrong, phases.getFirst(), commitDelay, replaces),
         (int) allReceipts().filter(receipt -> !receipt.failed()).count(),
         wrong,
-        ledger.findings().examples(),
+        ofAll(ledger -> ledger.findings().examples()).toList(),
         phases.getFirst(),
-        byQuery(_ -> true),
+        byQuery(timed, _ -> true),
         layout.denseRows() == 0
             ? Map.of()
-            : byQuery(answer -> layout.denseHour().contains(answer.query().from())),
+            : byQuery(timed, answer -> layout.denseHour().contains(answer.query().from())),
         aroundReplaces(),
         errors(),
         commitDelay,
         Latency.ofNanos(
-            load.pushWaits().stream()
+            loads.stream()
+                .flatMap(load -> load.pushWaits().stream())
                 .filter(w -> timed.contains(w.start()))
                 .mapToLong(Span::nanos)),
         replaces,
         seen.sizes.getLast().storage(),
         trend(),
         seen.faults.stream().map(this::fault).toList(),
+        seen.history,
+        seen.disk,
+        seen.stretches
+            .getFirst()
+            .stores()
+            .balance(phases.getFirst().eventsPerSecond() * timed.seconds()),
+        Windows.steadiness(receipts, timed, liveRewrites()),
+        seen.surges.stream().map(this::surge).toList(),
+        second == null ? null : phase(second),
+        second == null ? Map.of() : byQuery(second.span(), _ -> true),
         phases.subList(1, phases.size()),
         wrong > 0 ? 0 : verdict.capacity(phases));
   }
@@ -95,11 +116,14 @@ public final class Reporter {
   private Report.Phase phase(Stretch stretch) {
     Span span = stretch.span();
     List<Receipt> all = allReceipts().filter(receipt -> span.contains(receipt.due())).toList();
-    Visibility visibility = checker.visibility(span::contains);
-    int events = ledger.acknowledged().at(span.end()) - ledger.acknowledged().at(span.start());
+    Visibility visibility = visibility(span);
+    long events =
+        ledgers.stream()
+            .mapToLong(ledger -> ledger.acknowledged().during(span.start(), span.end()))
+            .sum();
+
     long served =
-        answers.stream()
-            .map(Answer::receipt)
+        receipts.stream()
             .filter(receipt -> !receipt.failed() && span.contains(receipt.done()))
             .count();
     return new Report.Phase(
@@ -112,30 +136,60 @@ public final class Reporter {
         receipts(span).filter(Receipt::refused).count(),
         all.stream().filter(Receipt::stale).count(),
         all.stream().filter(Receipt::partial).count(),
-        ledger.findings().late().stream().filter(receipt -> span.contains(receipt.due())).count(),
+        ofAll(ledger -> ledger.findings().late())
+            .filter(receipt -> span.contains(receipt.due()))
+            .count(),
         Math.round(events / span.seconds()),
         visibility.percentileMillis(50),
         visibility.percentileMillis(99),
         visibility.maxMillis(),
         stretch.usage(),
-        stretch.cache());
+        stretch.stores().cache());
   }
 
-  private Map<String, Latency> byQuery(Predicate<Answer> wanted) {
-    Map<String, List<Answer>> byName =
-        answers.stream()
-            .filter(answer -> timed.contains(answer.receipt().due()) && wanted.test(answer))
-            .collect(groupingBy(answer -> answer.query().shape().name()));
+  private Visibility visibility(Span span) {
+    Visibility visibility = new Visibility();
+    checkers.forEach(checker -> checker.addVisibility(span::contains, visibility));
+    return visibility;
+  }
+
+  private Report.Surge surge(Observations.Surge surge) {
+    double visibleMax = visibility(new Span(surge.span().start(), surge.calmEnd())).maxMillis();
+    return new SurgeFigures(loads, surge).of(this::isUsual, visibleMax);
+  }
+
+  private boolean isUsual(long time) {
+    return timed.contains(time)
+        && seen.surges.stream().noneMatch(surge -> surge.span().contains(time));
+  }
+
+  private List<Span> liveRewrites() {
+    return turns.stream()
+        .filter(turn ->
+            turn.result() != null && turn.hours().contains(layout.clock(turn.span().start())))
+        .map(Turn::span)
+        .toList();
+  }
+
+  /** The commonest query first. */
+  private Map<String, Latency> byQuery(Span span, Predicate<Answer> wanted) {
     Map<String, Latency> latencies = new LinkedHashMap<>();
-    for (QueryShape shape : ledger.events().workload().queries()) {
-      List<Answer> its = byName.getOrDefault(shape.name(), List.of());
-      latencies.put(shape.name(), Latency.of(its.stream().map(Answer::receipt)));
-    }
+    answers.stream()
+        .filter(answer -> span.contains(answer.receipt().due()) && wanted.test(answer))
+        .collect(
+            groupingBy(answer -> answer.query().shape().name(), TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .sorted(Comparator.comparingDouble(its -> -its.getFirst().query().shape().share()))
+        .forEach(its ->
+            latencies.put(
+                its.getFirst().query().shape().name(),
+                Latency.of(its.stream().map(Answer::receipt))));
     return latencies;
   }
 
   private Latency aroundReplaces() {
-    long[] commits = load.turns().stream().flatMapToLong(this::firstShown).toArray();
+    long[] commits = turns.stream().flatMapToLong(this::firstShown).toArray();
     return Latency.of(
         receipts(timed)
             .filter(r ->
@@ -158,22 +212,29 @@ public final class Reporter {
 
   /** From an event's acknowledgement until a poll showed it, and all before it, as committed. */
   private Latency commitDelay() {
-    long end = load.clock().now();
-    return Latency.ofNanos(
-        LongStream.iterate(timed.start(), timed::contains, time -> time + COMMIT_SAMPLE_GAP)
-            .map(time -> {
-              long committed = ledger.committed().passed(ledger.acknowledged().at(time) - 1);
-              return Math.clamp(committed, time, end) - time;
-            }));
+    return Latency.ofNanos(ledgers.stream().flatMapToLong(this::commitDelays));
+  }
+
+  private LongStream commitDelays(Ledger ledger) {
+    long end = loads.getFirst().clock().now();
+    return LongStream.iterate(timed.start(), timed::contains, time -> time + COMMIT_SAMPLE_GAP)
+        .map(time -> {
+          long committed = ledger.committed().passed(ledger.acknowledged().at(time) - 1);
+          return Math.clamp(committed, time, end) - time;
+        });
   }
 
   /** Over the whole run, with numbers left out so that like errors are counted together. */
   private Map<String, Long> errors() {
-    return allReceipts()
+    Map<String, Long> errors = new TreeMap<>();
+    Stream.concat(allReceipts(), ofAll(ledger -> ledger.filler().pushes()))
         .filter(Receipt::failed)
-        .map(receipt -> String.valueOf(receipt.error()).replaceAll("\\d{4,}", "N"))
-        .map(error -> error.substring(0, Math.min(error.length(), ERROR_PREFIX)))
-        .collect(groupingBy(error -> error, TreeMap::new, counting()));
+        .collect(groupingBy(receipt -> String.valueOf(receipt.error()), counting()))
+        .forEach((error, count) -> {
+          String like = error.replaceAll("\\d{4,}", "N");
+          errors.merge(like.substring(0, Math.min(like.length(), ERROR_PREFIX)), count, Long::sum);
+        });
+    return errors;
   }
 
   private List<Report.Moment> trend() {
@@ -195,12 +256,14 @@ public final class Reporter {
   private Report.Fault fault(Observations.Injected fault) {
     long at = fault.span().start();
     // An event that was due a little later cannot have been read before the fault.
-    long read = ledger.read().passed(layout.dueBy(at + COMMIT_SAMPLE_GAP));
+    long read = ledgers.getFirst().read().passed(layout.dueBy(at + COMMIT_SAMPLE_GAP));
     return new Report.Fault(
         fault.action(),
         fault.node(),
         at / 1e9,
-        phase(new Stretch(seen.stretches.getFirst().rate(), fault.span(), Map.of(), CacheUse.NONE)),
+        phase(
+            new Stretch(
+                seen.stretches.getFirst().rate(), fault.span(), Map.of(), StoreCounts.NONE)),
         fault.commitGapNanos() / 1_000_000,
         read == Long.MAX_VALUE ? -1 : (read - at) / 1_000_000);
   }
@@ -223,10 +286,14 @@ public final class Reporter {
   }
 
   private Stream<Receipt> receipts(Span span) {
-    return answers.stream().map(Answer::receipt).filter(receipt -> span.contains(receipt.due()));
+    return receipts.stream().filter(receipt -> span.contains(receipt.due()));
   }
 
   private Stream<Receipt> allReceipts() {
-    return Stream.concat(answers.stream().map(Answer::receipt), ledger.probeReceipts().stream());
+    return Stream.concat(receipts.stream(), ofAll(Ledger::probeReceipts));
+  }
+
+  private <T> Stream<T> ofAll(Function<Ledger, List<T>> part) {
+    return ledgers.stream().flatMap(ledger -> part.apply(ledger).stream());
   }
 }

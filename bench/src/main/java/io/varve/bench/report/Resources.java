@@ -3,10 +3,10 @@ package io.varve.bench.report;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -55,10 +55,7 @@ public final class Resources {
   public synchronized Map<String, Usage> sample() {
     Map<String, Usage> byRole = new TreeMap<>();
     for (Watched process : processes.get()) {
-      ProcessHandle.of(process.pid())
-          .flatMap(handle -> handle.info().totalCpuDuration())
-          .map(Duration::toMillis)
-          .ifPresent(millis -> cpuSeconds.put(process, millis / 1e3));
+      cpuSecondsOf(process.pid()).ifPresent(seconds -> cpuSeconds.put(process, seconds));
       byRole.merge(process.role(), memory(process.pid()), Usage::plus);
     }
     cpuSeconds.forEach((process, seconds) ->
@@ -83,6 +80,12 @@ public final class Resources {
         .filter(role -> !NOT_THE_CLUSTER.contains(role.getKey()))
         .map(Map.Entry::getValue)
         .reduce(Usage.NONE, Usage::plus);
+  }
+
+  static Optional<Double> cpuSecondsOf(long pid) {
+    return ProcessHandle.of(pid)
+        .flatMap(handle -> handle.info().totalCpuDuration())
+        .map(used -> used.toMillis() / 1e3);
   }
 
   private static Usage memory(long pid) {

@@ -1,29 +1,62 @@
 package io.varve.bench.report;
 
-import io.varve.bench.check.Answer;
 import io.varve.bench.check.Receipt;
 import io.varve.bench.load.Load;
+import io.varve.bench.load.Span;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** A run's latency by the time of day, to lay beside faults that were made from outside. */
+/** A run's latency in windows of time. */
 public final class Windows {
+  private static final long STEADY = Duration.ofSeconds(5).toNanos();
+
   private Windows() {}
 
-  /** Prints a line for the queries that were due in each window. */
-  public static void print(Load load, Duration window, PrintWriter out) {
-    Instant start = Instant.now().minusNanos(load.clock().now());
-    load.ledger().answers().stream()
-        .map(Answer::receipt)
-        .collect(
-            Collectors.groupingBy(
-                receipt -> receipt.due() / window.toNanos(), TreeMap::new, Collectors.toList()))
-        .forEach((index, receipts) -> print(start.plus(window.multipliedBy(index)), receipts, out));
+  /** Prints a line for each window by the time of day, to lay beside faults made from outside. */
+  public static void print(List<Load> loads, Duration window, PrintWriter out) {
+    Instant start = Instant.now().minusNanos(loads.getFirst().clock().now());
+    byWindow(loads.stream().flatMap(load -> load.ledger().receipts().stream()), 0, window.toNanos())
+        .forEach((from, receipts) -> print(start.plusNanos(from), receipts, out));
+  }
+
+  static Report.Steadiness steadiness(List<Receipt> receipts, Span timed, List<Span> liveRewrites) {
+    TreeMap<Long, Double> p99 = new TreeMap<>();
+    byWindow(receipts.stream(), timed.start(), STEADY)
+        .forEach((from, its) -> p99.put(from, Latency.of(its.stream()).p99()));
+    Map<Long, Double> inTimed = p99.subMap(timed.start(), timed.end());
+    List<Double> sorted = inTimed.values().stream().sorted().toList();
+    double near =
+        inTimed.entrySet().stream()
+            .filter(window ->
+                liveRewrites.stream()
+                    .anyMatch(rewrite ->
+                        rewrite.start() < window.getKey() + STEADY
+                            && window.getKey() < rewrite.end() + STEADY))
+            .mapToDouble(Map.Entry::getValue)
+            .max()
+            .orElse(0);
+    return new Report.Steadiness(
+        List.copyOf(p99.values()),
+        sorted.isEmpty() ? 0 : sorted.get(sorted.size() / 2),
+        sorted.isEmpty() ? 0 : sorted.getLast(),
+        near);
+  }
+
+  /** By the start of the window that they were due in. One window starts at {@code origin}. */
+  private static Map<Long, List<Receipt>> byWindow(
+      Stream<Receipt> receipts, long origin, long nanos) {
+    return receipts.collect(
+        Collectors.groupingBy(
+            receipt -> receipt.due() - Math.floorMod(receipt.due() - origin, nanos),
+            TreeMap::new,
+            Collectors.toList()));
   }
 
   private static void print(Instant from, List<Receipt> receipts, PrintWriter out) {

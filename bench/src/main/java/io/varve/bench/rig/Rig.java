@@ -104,8 +104,20 @@ public final class Rig implements AutoCloseable {
 
   /** The size of the cluster's object storage, or 0 without a cluster. */
   public long objectBytes() {
+    return cluster().map(own -> bytesUnder(own.objects())).orElse(0L);
+  }
+
+  /** What the stores keep on their disks together, or 0 without a cluster. */
+  public long storeBytes() {
+    return cluster().stream()
+        .flatMap(own -> own.nodes("store").stream())
+        .mapToLong(store -> bytesUnder(store.dataDir()))
+        .sum();
+  }
+
+  private static long bytesUnder(Path root) {
     AtomicLong total = new AtomicLong();
-    cluster().ifPresent(own -> walk(own.objects(), (_, size) -> total.addAndGet(size)));
+    walk(root, (_, size) -> total.addAndGet(size));
     return total.get();
   }
 

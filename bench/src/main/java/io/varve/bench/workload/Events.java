@@ -178,10 +178,16 @@ public final class Events {
       return now + (long) (mean * Math.log1p(-unit(age) * reach));
     } else if (kind < lateness.lateShare() + lateness.oldShare()) {
       return oldTime(now, age);
-    } else if (kind < lateness.lateShare() + lateness.oldShare() + lateness.scatteredShare()) {
+    } else if (kind < lateness.lateShare() + lateness.oldShare() + scatteredShare(index)) {
       return layout.historyStart() + below(age, layout.historyHours() * HOUR);
     }
     return now - below(age, lateness.onTime().toMillis());
+  }
+
+  private double scatteredShare(int index) {
+    Lateness lateness = workload.lateness();
+    double weight = lateness.unevenLanes() ? 0.25 + 1.5 * (lane(index) + 0.5) / layout.lanes() : 1;
+    return weight * lateness.scatteredShare();
   }
 
   /** A time in one of the older hours that are drawn for this minute. */

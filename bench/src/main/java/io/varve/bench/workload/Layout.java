@@ -21,8 +21,8 @@ public record Layout(
     int eventsPerSecond,
     int lanes,
     int probesPerLane,
-    int filledMinutes) {
-
+    int filledMinutes,
+    Bursts bursts) {
   public static final long HOUR = Grain.HOUR.millis();
 
   private static final Duration CLOCK_START = Duration.ofMinutes(20);
@@ -45,7 +45,7 @@ public record Layout(
         "history must be under 2^31 rows");
   }
 
-  /** With no minutes filled. */
+  /** With no minutes filled, and no bursts. */
   public Layout(
       long currentHour,
       int historyHours,
@@ -62,7 +62,8 @@ public record Layout(
         eventsPerSecond,
         lanes,
         probesPerLane,
-        0);
+        0,
+        Bursts.NONE);
   }
 
   /** The index of the first live event. */
@@ -90,17 +91,42 @@ public record Layout(
 
   /** How many events, history included, are due this long after the first live event. */
   public int dueBy(long nanos) {
-    return Math.toIntExact(historyRows() + nanos / 1_000 * eventsPerSecond / 1_000_000);
+    return Math.toIntExact(
+        historyRows() + bursts.toSteady(nanos) / 1_000 * eventsPerSecond / 1_000_000);
   }
 
   /** When an event is due, in nanoseconds after the first live one. Filled rows come before. */
   public long dueAt(int index) {
-    return (index - historyRows()) * 1_000_000_000L / eventsPerSecond;
+    return bursts.fromSteady((index - historyRows()) * 1_000_000_000L / eventsPerSecond);
+  }
+
+  /** Whether every event of a run this long has an index. */
+  public boolean fits(Duration run) {
+    return historyRows() + bursts.toSteady(run.toNanos()) / 1e9 * eventsPerSecond
+        < Integer.MAX_VALUE;
+  }
+
+  public int peakEventsPerSecond() {
+    return eventsPerSecond * bursts.factor();
   }
 
   private static void require(boolean condition, String message) {
     if (!condition) {
       throw new IllegalArgumentException(message);
     }
+  }
+
+  /** One of so many tables that share these events and lanes equally. */
+  public Layout dividedBy(int tables) {
+    return new Layout(
+        currentHour,
+        historyHours,
+        rowsPerHour / tables,
+        denseRows / tables,
+        eventsPerSecond / tables,
+        lanes / tables,
+        probesPerLane,
+        filledMinutes,
+        bursts);
   }
 }

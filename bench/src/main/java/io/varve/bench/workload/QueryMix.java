@@ -18,11 +18,27 @@ public final class QueryMix {
   private final List<QueryShape> shapes;
   private final Distribution shares;
   private final Layout layout;
+  private final int onlyKey;
 
   public QueryMix(Workload workload, Layout layout) {
-    this.shapes = workload.queries();
+    this(workload.queries(), layout, -1);
+  }
+
+  private QueryMix(List<QueryShape> shapes, Layout layout, int onlyKey) {
+    this.shapes = shapes;
     this.shares = Distribution.weighted(shapes.stream().mapToDouble(QueryShape::share).toArray());
     this.layout = layout;
+    this.onlyKey = onlyKey;
+  }
+
+  /** The dashboards of the key with this code, and no others. */
+  public static QueryMix ofKey(Workload workload, Layout layout, int key) {
+    return new QueryMix(
+        workload.queries().stream()
+            .filter(shape -> shape.drawn().contains(workload.key()))
+            .toList(),
+        layout,
+        key);
   }
 
   /** A query asked when the event clock shows {@code now}. */
@@ -30,13 +46,16 @@ public final class QueryMix {
     QueryShape shape = shapes.get(shares.draw(random.nextLong()));
     int[] values = new int[shape.drawn().size()];
     for (int i = 0; i < values.length; i++) {
-      values[i] = shape.drawn().get(i).draw(random.nextLong(), values[0]);
+      values[i] =
+          i == 0 && onlyKey >= 0
+              ? onlyKey
+              : shape.drawn().get(i).draw(random.nextLong(), values[0]);
     }
     boolean zoned = shape.bucket() == Grain.DAY && values.length > 0;
     ZoneId zone = ZONES.get(zoned ? values[0] % ZONES.size() : 0);
 
     QueryShape.Window window = shape.window();
-    long length = window.length().toMillis();
+    long length = window.drawMillis(random);
     long from = now - length;
     if (window.past()) {
       from -= random.nextLong(Math.max(1, from - layout.historyStart()));

@@ -3,6 +3,7 @@ package io.varve.bench.workload;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,14 +26,30 @@ public record QueryShape(
     int top) {
 
   /**
-   * The time that a query covers.
+   * The time that a query covers. Its length is log-uniform from {@code shortest} to {@code
+   * length}.
    *
    * @param alignment the boundary that two windows in three start on
    * @param past whether it lies anywhere in history, instead of ending now
    */
-  public record Window(Duration length, Grain alignment, boolean past) {
+  public record Window(Duration shortest, Duration length, Grain alignment, boolean past) {
     public static Window last(Duration length, Grain alignment) {
-      return new Window(length, alignment, false);
+      return last(length, length, alignment);
+    }
+
+    public static Window last(Duration shortest, Duration longest, Grain alignment) {
+      return new Window(shortest, longest, alignment, false);
+    }
+
+    public static Window past(Duration length, Grain alignment) {
+      return new Window(length, length, alignment, true);
+    }
+
+    long drawMillis(RandomGenerator random) {
+      double ratio = (double) length.toMillis() / shortest.toMillis();
+      return ratio == 1
+          ? length.toMillis()
+          : (long) (shortest.toMillis() * Math.pow(ratio, random.nextDouble()));
     }
   }
 
@@ -41,6 +58,10 @@ public record QueryShape(
 
   public static QueryShape of(String name, double share, Window window) {
     return new QueryShape(name, share, window, List.of(), null, null, List.of(), 0);
+  }
+
+  public QueryShape over(Window other) {
+    return new QueryShape(name, share, other, drawn, fixed, bucket, groups, top);
   }
 
   public QueryShape forOne(Dimension... dimensions) {

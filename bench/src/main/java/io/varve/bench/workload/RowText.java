@@ -63,15 +63,36 @@ public final class RowText {
   private final byte[] end;
 
   private RowText(Events events, boolean json) {
+    this(events, json, events::time, events::id, events::measure, "");
+  }
+
+  private RowText(
+      Events events,
+      boolean json,
+      IntToLongFunction time,
+      IntToLongFunction id,
+      IntToLongFunction measure,
+      String keyPrefix) {
     this.json = json;
     Workload workload = events.workload();
-    addNumber(workload.columns().time(), events::time);
-    addNumber(workload.columns().id(), events::id);
-    workload.dimensions().forEach(dimension -> addDimension(dimension, events.codes(dimension)));
+    addNumber(workload.columns().time(), time);
+    addNumber(workload.columns().id(), id);
+    for (Dimension dimension : workload.dimensions()) {
+      addDimension(
+          dimension, dimension.equals(workload.key()) ? keyPrefix : "", events.codes(dimension));
+    }
     addNumber(workload.columns().source(), events::source);
-    addNumber(workload.measure().name(), events::measure);
+    addNumber(workload.measure().name(), measure);
     addNumber(workload.columns().generation(), _ -> 0);
     end = (json ? "}\n" : "\n").getBytes(UTF_8);
+  }
+
+  /**
+   * CSV of filler: events that change no dashboard, since their keys have a minus sign and their
+   * ids and measures are 0. Their times are in the five seconds before {@code now}.
+   */
+  public static RowText filler(Events events, long now) {
+    return new RowText(events, false, index -> now - index % 5_000, _ -> 0, _ -> 0, "-");
   }
 
   public static RowText json(Events events) {
@@ -92,13 +113,16 @@ public final class RowText {
 
   /** A whole file of the events from {@code first} up to {@code limit}; CSV gets its header. */
   public byte[] batch(int first, int limit) {
+    return batch(IntStream.range(first, limit));
+  }
+
+  /** The same, of the events with these indexes. */
+  public byte[] batch(IntStream indexes) {
     Buffer out = new Buffer();
     if (!json) {
       out.put((String.join(",", names) + "\n").getBytes(UTF_8));
     }
-    for (int index = first; index < limit; index++) {
-      write(index, out);
-    }
+    indexes.forEach(index -> write(index, out));
     return out.take();
   }
 
@@ -110,8 +134,8 @@ public final class RowText {
     });
   }
 
-  private void addDimension(Dimension dimension, IntUnaryOperator codes) {
-    String lead = lead(dimension.name());
+  private void addDimension(Dimension dimension, String prefix, IntUnaryOperator codes) {
+    String lead = lead(dimension.name()) + prefix;
     byte[][] texts =
         IntStream.range(0, dimension.size())
             .mapToObj(code -> (lead + spell(dimension, code)).getBytes(UTF_8))

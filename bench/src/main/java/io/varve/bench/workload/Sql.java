@@ -44,6 +44,14 @@ public final class Sql {
     return fingerprints(workload, "0") + " GROUP BY 1";
   }
 
+  /** How many rows of filler have the key with this code. */
+  public static String filler(Workload workload, int key) {
+    Dimension dimension = workload.key();
+    String quote = dimension.isString() ? "'" : "";
+    return "SELECT COUNT(*) AS n FROM %s WHERE %s = %s"
+        .formatted(workload.table(), dimension.name(), quote + "-" + dimension.text(key) + quote);
+  }
+
   static String during(long from, long to) {
     return "__time >= MILLIS_TO_TIMESTAMP("
         + from

@@ -53,9 +53,25 @@ public record Workload(
         name, columns, dimensions, measure, lateness, clustered, projections, queries);
   }
 
-  public Workload scattered() {
+  public Workload with(Lateness other) {
     return new Workload(
-        table, columns, dimensions, measure, lateness.scattered(), clustered, projections, queries);
+        table, columns, dimensions, measure, other, clustered, projections, queries);
+  }
+
+  public Workload declaring(List<Rollup> others) {
+    return new Workload(table, columns, dimensions, measure, lateness, clustered, others, queries);
+  }
+
+  public Workload asking(List<QueryShape> others) {
+    return new Workload(
+        table, columns, dimensions, measure, lateness, clustered, projections, others);
+  }
+
+  public Dimension dimension(String name) {
+    return dimensions.stream()
+        .filter(dimension -> dimension.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException(table + " has no column " + name));
   }
 
   /** The type of each column but the time, in the order that rows are written. */

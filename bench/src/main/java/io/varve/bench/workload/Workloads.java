@@ -74,7 +74,7 @@ public enum Workloads {
             QueryShape.of("places", 10, last(ofDays(7), HOUR))
                 .forOne(advertiser, campaign)
                 .by(country, device),
-            QueryShape.of("past-day", 4, new Window(ofDays(1), DAY, true))
+            QueryShape.of("past-day", 4, Window.past(ofDays(1), DAY))
                 .forOne(advertiser)
                 .where(fraud, "is_fraud = 0", code -> code == 0),
             QueryShape.of("advertisers", 4, hour).by(advertiser).top(20),

@@ -1,0 +1,173 @@
+package io.varve.bench;
+
+import io.varve.bench.SurgeOptions.Excess;
+import io.varve.bench.SurgeOptions.Neighbour;
+import io.varve.bench.load.Crew;
+import io.varve.bench.load.EventFlood;
+import io.varve.bench.load.Load;
+import io.varve.bench.load.QueryDriver;
+import io.varve.bench.load.Span;
+import io.varve.bench.report.Observations.Surge;
+import io.varve.bench.workload.Bursts;
+import io.varve.bench.workload.Dimension;
+import io.varve.bench.workload.Events;
+import io.varve.bench.workload.Mixes;
+import io.varve.bench.workload.Query;
+import io.varve.bench.workload.QueryMix;
+import io.varve.bench.workload.QueryShape;
+import io.varve.bench.workload.Workload;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+
+/** Raises the load for a while, and notes each time for the report. */
+final class Surges {
+  private static final int BURST_QUERY_FACTOR = 5;
+  private static final int HEAVY_CLIENTS = 12;
+
+  /** For a flood to make its batches and open its first connections. */
+  private static final Duration PREPARATION = Duration.ofSeconds(1);
+
+  /** The busiest key, as far as the workloads have one. */
+  private static final int FLOODING_KEY = 0;
+
+  private final List<Load> loads;
+  private final Load load;
+  private final Events events;
+  private final int rate;
+  private final SurgeOptions options;
+  private final List<Surge> seen;
+
+  /** The first load is the one that is watched, and {@code rate} its usual queries a second. */
+  Surges(List<Load> loads, int rate, SurgeOptions options, List<Surge> seen) {
+    this.loads = loads;
+    this.load = loads.getFirst();
+    this.events = load.ledger().events();
+    this.rate = rate;
+    this.options = options;
+    this.seen = seen;
+  }
+
+  /** Filler changes no answer only if it can neither be counted nor reach a top list. */
+  static void requireRoomForFiller(Workload workload) {
+    for (QueryShape shape : workload.queries()) {
+      if (shape.top() == 0 && !shape.drawn().contains(workload.key())) {
+        throw new IllegalArgumentException(
+            "a flood of events would change the answers of " + shape.name());
+      }
+    }
+  }
+
+  /** Multiplies the queries whenever the events burst. */
+  void followBursts() {
+    Bursts bursts = events.layout().bursts();
+    for (int n = 0; n < bursts.count() && load.clock().sleepUntil(bursts.start(n)); n++) {
+      Span span = new Span(bursts.start(n), bursts.start(n) + bursts.length());
+      load.queries().setRate(BURST_QUERY_FACTOR * rate);
+      load.clock().sleepUntil(span.end());
+      load.queries().setRate(rate);
+      long calmEnd = span.end() + (bursts.period() - bursts.length()) / 2;
+      seen.add(new Surge("burst " + (n + 1), span, calmEnd, 0, 0, _ -> true));
+    }
+  }
+
+  void overload() {
+    load.queries().liftConnectionLimit();
+    for (Excess excess : options.excesses) {
+      options.times.forEach(times -> overload(excess, times));
+    }
+  }
+
+  private void overload(Excess excess, double times) {
+    int queryCapacity = excess == Excess.EVENTS ? 0 : options.queryCapacity;
+    int eventCapacity = excess == Excess.QUERIES ? 0 : options.eventCapacity;
+    long extraEvents = (long) (times * eventCapacity) - events.layout().eventsPerSecond();
+    Span span = next(Variant.OVERLOAD);
+    try (EventFlood _ = extraEvents > 0 ? load.flood(extraEvents, span) : null) {
+      runUntil(span.start());
+      load.queries().setRate(Math.max(rate, times * queryCapacity));
+      runUntil(span.end());
+      load.queries().setRate(rate);
+      String name = excess + " x" + BigDecimal.valueOf(times).stripTrailingZeros().toPlainString();
+      seen.add(
+          new Surge(
+              name.toLowerCase(Locale.ROOT),
+              span,
+              calm(),
+              queryCapacity,
+              eventCapacity,
+              _ -> true));
+    }
+  }
+
+  void neighbours() {
+    Dimension key = events.workload().key();
+    Predicate<Query> othersLight =
+        query -> query.shape().drawn().contains(key) && query.values()[0] != FLOODING_KEY;
+    for (Neighbour neighbour : options.neighbours) {
+      Span span = next(Variant.NEIGHBOURS);
+      long calmEnd =
+          switch (neighbour) {
+            case KEY ->
+                floodQueries(
+                    load, QueryMix.ofKey(events.workload(), events.layout(), FLOODING_KEY), span);
+            case TABLE -> floodTable(loads.getLast(), span);
+            case HEAVY -> runHeavyClients(span);
+          };
+      seen.add(
+          new Surge(neighbour.name().toLowerCase(Locale.ROOT), span, calmEnd, 0, 0, othersLight));
+    }
+  }
+
+  private long floodQueries(Load on, QueryMix mix, Span span) {
+    try (QueryDriver flood = on.moreQueries()) {
+      flood.liftConnectionLimit();
+      flood.setMix(mix);
+      runUntil(span.start());
+      flood.setRate(options.times.getFirst() * options.queryCapacity);
+      runUntil(span.end());
+      flood.setRate(0);
+      long calmEnd = calm();
+      flood.drain();
+      return calmEnd;
+    }
+  }
+
+  private long floodTable(Load other, Span span) {
+    Events its = other.ledger().events();
+    try (EventFlood _ =
+        other.flood((long) (options.times.getFirst() * options.eventCapacity), span)) {
+      return floodQueries(other, new QueryMix(its.workload(), its.layout()), span);
+    }
+  }
+
+  private long runHeavyClients(Span span) {
+    runUntil(span.start());
+    try (Crew clients = new Crew()) {
+      for (int i = 0; i < HEAVY_CLIENTS; i++) {
+        load.startClient(clients, new QueryMix(Mixes.heavy(events.workload()), events.layout()));
+      }
+      runUntil(span.end());
+      clients.finish();
+    }
+    return calm();
+  }
+
+  private Span next(Variant variant) {
+    long start = load.clock().now() + PREPARATION.toNanos();
+    return new Span(start, start + options.surge(variant).toNanos());
+  }
+
+  private long calm() {
+    long end = load.clock().now() + options.calm().toNanos();
+    runUntil(end);
+    return end;
+  }
+
+  private void runUntil(long time) {
+    load.runFor(Duration.ofNanos(time - load.clock().now()));
+    loads.forEach(Load::check);
+  }
+}

@@ -1,0 +1,65 @@
+package io.varve.bench.workload;
+
+import static io.varve.bench.workload.Grain.DAY;
+import static io.varve.bench.workload.Grain.HOUR;
+import static io.varve.bench.workload.Grain.MINUTE;
+import static io.varve.bench.workload.QueryShape.Window.last;
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+
+import io.varve.bench.workload.Workload.Rollup;
+import java.util.List;
+
+/** Other queries that the variants ask of a workload's table. */
+public final class Mixes {
+  private Mixes() {}
+
+  /** The same queries over windows that start seconds or minutes ago. */
+  public static Workload recent(Workload workload) {
+    var window = last(ofSeconds(5), ofMinutes(15), MINUTE);
+    return workload.asking(workload.queries().stream().map(shape -> shape.over(window)).toList());
+  }
+
+  /** A report on all keys that no projection covers, and whose window seldom repeats. */
+  public static Workload heavy(Workload workload) {
+    List<Dimension> dimensions = workload.dimensions();
+    var window = last(ofDays(3), ofDays(7), MINUTE);
+    return workload.asking(
+        List.of(
+            QueryShape.of("heavy", 1, window).by(dimensions.get(2), dimensions.get(3)).top(10)));
+  }
+
+  /** Other dashboards on clicks, with the projections that an expert would declare for them. */
+  public static Workload changed(Workload clicks) {
+    Dimension advertiser = clicks.key();
+    Dimension campaign = clicks.dimension("campaign_id");
+    Dimension publisher = clicks.dimension("publisher");
+    Dimension country = clicks.dimension("country");
+    Dimension device = clicks.dimension("device");
+    return clicks
+        .declaring(
+            List.of(
+                Rollup.of(MINUTE, advertiser, campaign, device),
+                Rollup.of(HOUR, advertiser, country),
+                Rollup.of(MINUTE, publisher)))
+        .asking(
+            List.of(
+                QueryShape.of("pacing", 30, last(ofHours(1), MINUTE))
+                    .forOne(advertiser, campaign)
+                    .by(MINUTE),
+                QueryShape.of("devices", 25, last(ofHours(12), HOUR))
+                    .forOne(advertiser)
+                    .by(HOUR)
+                    .by(device),
+                QueryShape.of("countries", 25, last(ofDays(3), HOUR))
+                    .forOne(advertiser)
+                    .by(country)
+                    .top(10),
+                QueryShape.of("market", 10, last(ofDays(14), DAY))
+                    .forOne(advertiser, country)
+                    .by(DAY),
+                QueryShape.of("site", 10, last(ofHours(3), HOUR)).forOne(publisher).by(HOUR)));
+  }
+}
