@@ -4,6 +4,8 @@ import io.varve.base.VarveException;
 import io.varve.client.Backfill;
 import io.varve.router.api.Intervals;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,11 +32,26 @@ final class BackfillCommand implements Runnable {
   @Option(names = "--overwrite", description = "With --interval: discard the rows that are there.")
   boolean overwrite;
 
+  @Option(names = "--allow-empty", description = "Accept files that hold no rows.")
+  boolean allowEmpty;
+
+  @Option(
+      names = "--allow-null",
+      paramLabel = "COLUMN",
+      split = ",",
+      description = "Accept files that leave these columns null, though they have values now.")
+  Set<String> allowNull = new HashSet<>();
+
   @Override
   public void run() {
     var backfill =
         new Backfill(
-            router.api(), upload.table, upload.files, upload.parallel(), RouterOptions.output());
+            router.api(),
+            upload.table,
+            upload.files,
+            new Backfill.Allowed(allowEmpty, allowNull),
+            upload.parallel(),
+            RouterOptions.output());
     if (lockFile != null && interval == null && !overwrite) {
       backfill.underLock(lockFile);
     } else if (lockFile == null && interval != null) {

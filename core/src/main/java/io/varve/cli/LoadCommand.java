@@ -1,6 +1,7 @@
 package io.varve.cli;
 
 import io.varve.client.Load;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -8,7 +9,9 @@ import picocli.CommandLine.Option;
 @Command(
     name = "load",
     description = "Appends files to a table. Running it again adds only what is missing.")
-final class LoadCommand implements Runnable {
+final class LoadCommand implements Callable<Integer> {
+  private static final int NOT_LOADED = 3;
+
   @Mixin final RouterOptions router = new RouterOptions();
   @Mixin final UploadOptions upload = new UploadOptions();
 
@@ -22,12 +25,12 @@ final class LoadCommand implements Runnable {
   String label = "";
 
   @Override
-  public void run() {
+  public Integer call() {
     Load load = new Load(router.api(), upload.table, upload.parallel(), RouterOptions.output());
     if (check) {
       load.check(upload.files);
-    } else {
-      load.run(upload.files, label);
+      return 0;
     }
+    return load.run(upload.files, label) ? 0 : NOT_LOADED;
   }
 }

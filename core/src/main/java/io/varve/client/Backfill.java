@@ -9,12 +9,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Replaces an interval's rows with those of files, all at once. */
-public record Backfill(Api api, String table, List<Path> files, int parallel, Output output) {
+public record Backfill(
+    Api api, String table, List<Path> files, Allowed allowed, int parallel, Output output) {
   private static final Duration LEASE = Duration.ofMinutes(5);
+
+  /** The losses that the user has asked for: files with no rows, and columns that become null. */
+  public record Allowed(boolean emptyFiles, Set<String> nullColumns) {}
 
   /** Replaces exactly the rows of the export that wrote this lock file. */
   public void underLock(Path lockFile) {
@@ -29,7 +34,7 @@ public record Backfill(Api api, String table, List<Path> files, int parallel, Ou
         log.restart(lock.toString());
       }
       if (lock.isHeld(api)) {
-        requireRows(lock, batches);
+
         replace(lock, batches, log);
       } else {
         explainEnd(lock, batches, log);
@@ -66,7 +71,6 @@ public record Backfill(Api api, String table, List<Path> files, int parallel, Ou
   private FileBatches checked(Interval interval) {
     FileBatches batches = new FileBatches(api.schema(table), TimeWindow.replacing(interval));
     var _ = batches.check(FileBatches.realPaths(files), parallel, output);
-    batches.warnOfGaps(output);
     return batches;
   }
 
@@ -75,13 +79,30 @@ public record Backfill(Api api, String table, List<Path> files, int parallel, Ou
   }
 
   /** An empty file is more often a fix that failed than a wish to delete everything. */
-  private void requireRows(Lock lock, FileBatches batches) {
-    if (!batches.sawRows() && hiddenBy(lock) > 0) {
+  private void requireRows(FileBatches batches) {
+    if (!allowed.emptyFiles() && !batches.emptyFiles().isEmpty()) {
       throw VarveException.badInput(
-          "The files hold no rows. To empty the interval, run 'varve unlock "
-              + lock.id()
-              + "' and then backfill with --interval and --overwrite");
+          batches.emptyFiles().iterator().next()
+              + " holds no rows, so nothing was replaced. If that is meant, give --allow-empty");
     }
+  }
+
+  /** So is a column that has values now, and would lose them. */
+  private void requireColumns(Lock lock, FileBatches batches) {
+    TableQueries hidden = new TableQueries(api, table, lock.context());
+    batches
+        .gaps()
+        .forEach((column, gap) -> {
+          long values =
+              allowed.nullColumns().contains(column.name())
+                  ? 0
+                  : hidden.countValues(column, Filter.of(lock.interval()));
+          if (values > 0) {
+            throw VarveException.badInput(
+                "Nothing was replaced: %s, which has a value in %s now. Check the names in the file, or to make it null give --allow-null %s"
+                    .formatted(gap, Output.rows(values), column.name()));
+          }
+        });
   }
 
   private void requireConsent(Lock lock, boolean overwrite) {
@@ -97,6 +118,11 @@ public record Backfill(Api api, String table, List<Path> files, int parallel, Ou
 
   private void replace(Lock lock, FileBatches batches, SentLog log) {
     long hidden = hiddenBy(lock);
+    if (hidden > 0) {
+      requireRows(batches);
+      requireColumns(lock, batches);
+    }
+    batches.warnOfGaps(output);
     LongAdder rows = new LongAdder();
     int parts;
     try (var progress = new Progress(output, "Uploading", FileBatches.size(files));

@@ -3,20 +3,22 @@ package io.varve.client;
 import io.varve.base.VarveException;
 import io.varve.input.RowFile;
 import io.varve.input.TimeWindow;
+import io.varve.schema.Column;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import io.varve.segment.RowBatch;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 
 /** Cuts files into the batches that are sent, the same way every time. */
 final class FileBatches {
@@ -29,6 +31,7 @@ final class FileBatches {
   private final TableSchema schema;
   private final TimeWindow window;
   private final Set<Integer> filledColumns = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Path> unnamedColumns = new ConcurrentHashMap<>();
   private final Set<Path> emptyFiles = new ConcurrentSkipListSet<>();
 
   FileBatches(TableSchema schema, TimeWindow window) {
@@ -63,18 +66,22 @@ final class FileBatches {
     long size = size(List.of(file));
     double[] lastShare = {0};
     emptyFiles.add(file);
-    RowFile.read(
-        file,
-        schema,
-        window,
-        (piece, share) -> {
-          emptyFiles.remove(file);
-          noteFilledColumns(piece);
-          List<RowBatch> parts = withFewBuckets(piece);
-          double bytes = (share - lastShare[0]) * size / parts.size();
-          lastShare[0] = share;
-          parts.forEach(part -> batches.accept(new Batch(part, bytes)));
-        });
+    Set<Integer> unnamed =
+        RowFile.read(
+            file,
+            schema,
+            window,
+            (piece, share) -> {
+              emptyFiles.remove(file);
+              noteFilledColumns(piece);
+              List<RowBatch> parts = withFewBuckets(piece);
+              double bytes = (share - lastShare[0]) * size / parts.size();
+              lastShare[0] = share;
+              parts.forEach(part -> batches.accept(new Batch(part, bytes)));
+            });
+    if (!emptyFiles.contains(file)) {
+      unnamed.forEach(column -> unnamedColumns.putIfAbsent(column, file));
+    }
   }
 
   /** Reads the files without sending them, and counts their rows. */
@@ -119,23 +126,35 @@ final class FileBatches {
     }
   }
 
-  boolean sawRows() {
-    return !filledColumns.isEmpty();
+  Set<Path> emptyFiles() {
+    return emptyFiles;
   }
 
-  /** Unknown fields are ignored, so a misspelled name shows only as a column with no values. */
+  /**
+   * The columns that a file does not name or that no row fills, each with a sentence that says so.
+   * Unknown fields are ignored, so this is how a misspelled name shows.
+   */
+  Map<Column, String> gaps() {
+    Map<Column, String> gaps = new LinkedHashMap<>();
+    for (int index = 1; index < schema.columns().size() && !filledColumns.isEmpty(); index++) {
+      Column column = schema.columns().get(index);
+      Path lacking = unnamedColumns.get(index);
+      if (lacking != null) {
+        gaps.put(column, lacking + " has no column " + column.name());
+      } else if (!filledColumns.contains(index)) {
+        gaps.put(column, "no row has a value for " + column.name());
+      }
+    }
+    return gaps;
+  }
+
   void warnOfGaps(Output output) {
     emptyFiles.forEach(file -> output.note("Warning: " + file + " holds no rows."));
-    List<String> names = schema.fieldNames();
-    List<String> empty =
-        IntStream.range(0, names.size())
-            .filter(column -> !filledColumns.contains(column))
-            .mapToObj(names::get)
-            .toList();
-    if (!empty.isEmpty() && sawRows()) {
+    List<String> names = gaps().keySet().stream().map(Column::name).toList();
+    if (!names.isEmpty()) {
       output.note(
-          "Warning: no row has a value for "
-              + String.join(", ", empty)
+          "Warning: no row of one or more files has a value for "
+              + String.join(", ", names)
               + ". Check the names in the file.");
     }
   }

@@ -1,6 +1,7 @@
 package io.varve.client;
 
 import io.varve.base.ErrorCode;
+import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.client.FileBatches.Batch;
 import java.nio.file.Path;
@@ -38,6 +39,9 @@ final class FileLoad {
       LongAdder added,
       LongAdder present) {}
 
+  /** A file's rows, the times that they span, and whether an earlier run had sent any. */
+  record Loaded(Path file, long rows, Interval times, boolean skipped) {}
+
   private record Numbered(int index, Batch batch, byte[] body) {}
 
   private final Job job;
@@ -48,6 +52,10 @@ final class FileLoad {
   private String producer = "";
   private int count;
   private int resumedAt;
+  private long rows;
+  private long earliest = Long.MAX_VALUE;
+  private long latest = Long.MIN_VALUE;
+  private volatile boolean skipped;
 
   private FileLoad(Job job, SentLog log, InFlight<Boolean> sending) {
     this.job = job;
@@ -55,15 +63,14 @@ final class FileLoad {
     this.sending = sending;
   }
 
-  static Path run(Job job, Path file) {
+  static Loaded run(Job job, Path file) {
     try (SentLog log = SentLog.open(Disk.stateFile("load", job.table(), file, job.label()));
         var sending = new InFlight<Boolean>(LANES, _ -> {})) {
-      new FileLoad(job, log, sending).load(file);
+      return new FileLoad(job, log, sending).load(file);
     }
-    return file;
   }
 
-  private void load(Path file) {
+  private Loaded load(Path file) {
     if (!resume(file)) {
       producer = "load-" + Disk.digest(file, job.label());
       log.restart(producer + " " + Instant.now());
@@ -74,6 +81,8 @@ final class FileLoad {
       throw changed();
     }
     sending.finish();
+    return new Loaded(
+        file, rows, rows == 0 ? Interval.ALL : new Interval(earliest, latest + 1), skipped);
   }
 
   /** Whether this table holds any of an earlier attempt. */
@@ -113,12 +122,15 @@ final class FileLoad {
   /** Nothing is sent until every batch that an earlier run may have sent has proved unchanged. */
   private void offer(Batch batch) {
     var next = new Numbered(count++, batch, job.batches().body(batch));
+    rows += batch.rows().rows();
+    earliest = Math.min(earliest, batch.rows().min(0));
+    latest = Math.max(latest, batch.rows().max(0));
     sending.makeRoom();
     if (!log.admit(next.index(), next.body())) {
       throw changed();
     }
     if (next.index() / LANES < nextSeqs[next.index() % LANES]) {
-      count(batch, job.present());
+      count(batch, true);
     } else {
       held.add(next);
     }
@@ -137,17 +149,18 @@ final class FileLoad {
     try {
       Json answer =
           job.api().postCsv(path(next.index() % LANES, next.index() / LANES), next.body());
-      count(
-          next.batch(),
-          answer.get("duplicate").text().equals("true") ? job.present() : job.added());
+      count(next.batch(), answer.get("duplicate").text().equals("true"));
       return true;
     } finally {
       job.requests().release();
     }
   }
 
-  private void count(Batch batch, LongAdder rows) {
-    rows.add(batch.rows().rows());
+  private void count(Batch batch, boolean present) {
+    if (present) {
+      skipped = true;
+    }
+    (present ? job.present() : job.added()).add(batch.rows().rows());
     job.progress().advance(batch.fileBytes(), batch.rows().rows());
   }
 

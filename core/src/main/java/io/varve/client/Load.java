@@ -4,7 +4,9 @@ import io.varve.base.VarveException;
 import io.varve.input.TimeWindow;
 import io.varve.schema.TableSchema;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -32,13 +34,18 @@ public final class Load {
         "The files hold " + Output.rows(rows) + " that fit " + table + ". Nothing was loaded.");
   }
 
-  /** Loads what earlier runs under the same label have not. */
-  public void run(List<Path> files, String label) {
+  /**
+   * Loads what earlier runs under the same label have not.
+   *
+   * @return false if that was nothing, or if the table no longer has rows that were skipped
+   */
+  public boolean run(List<Path> files, String label) {
     List<Path> real = FileBatches.realPaths(files);
+    List<FileLoad.Loaded> loaded = new ArrayList<>();
     LongAdder added = new LongAdder();
     LongAdder present = new LongAdder();
     try (var progress = new Progress(output, "Loading", FileBatches.size(real));
-        var loading = new InFlight<Path>(parallel, _ -> {})) {
+        var loading = new InFlight<FileLoad.Loaded>(parallel, loaded::add)) {
       var job =
           new FileLoad.Job(
               api, table, label, batches, new Semaphore(parallel), progress, added, present);
@@ -63,5 +70,24 @@ public final class Load {
             + (present.sum() == 0
                 ? ""
                 : ", and skipped " + Output.rows(present.sum()) + " loaded before"));
+    List<FileLoad.Loaded> gone = loaded.stream().filter(this::isGone).toList();
+    gone.forEach(each ->
+        output.note(
+            each.file() + " was loaded before, but " + table + " no longer has all its rows."));
+    if (added.sum() > 0 && gone.isEmpty()) {
+      return true;
+    }
+    output.note(
+        (added.sum() == 0 ? "Nothing was loaded." : "The skipped rows were not loaded.")
+            + (present.sum() == 0
+                ? ""
+                : " To add all of a file's rows once more, give --as with a new name."));
+    return false;
+  }
+
+  /** A replace may have removed what an earlier run added. Other rows can hide that. */
+  private boolean isGone(FileLoad.Loaded file) {
+    return file.skipped()
+        && new TableQueries(api, table, Map.of()).count(Filter.of(file.times())) < file.rows();
   }
 }

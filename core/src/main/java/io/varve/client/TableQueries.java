@@ -30,6 +30,10 @@ record TableQueries(Api api, String table, Map<String, Object> context) {
     return select("COUNT(*)", filter, "").at(0).at(0).number();
   }
 
+  long countValues(Column column, Filter filter) {
+    return select("COUNT(" + quoted(column.name()) + ")", filter, "").at(0).at(0).number();
+  }
+
   Json select(String items, Filter filter, String tail) {
     return run(items, filter, tail).json();
   }

@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads CSV cells straight into columns, without making a string of each. */
@@ -27,6 +28,9 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
   private CsvRowReader(RowAssembler row, CsvHeader header) {
     this.row = row;
     this.header = header;
+    IntStream.of(header.columns())
+        .filter(column -> column != CsvHeader.UNKNOWN)
+        .forEach(row::claim);
   }
 
   static void read(InputStream input, RowAssembler row) throws IOException {

@@ -52,7 +52,9 @@ final class EventTimes {
   }
 
   long fromInstant(Instant time) {
-    long millis = time.toEpochMilli();
+    long millis =
+        Math.clamp(time.getEpochSecond(), PLAUSIBLE.start(), PLAUSIBLE.end()) * 1_000
+            + time.getNano() / 1_000_000;
     if (!PLAUSIBLE.contains(millis)) {
       throw BadValue.about(time.toString(), "is not in the years 1900 to 2199");
     }

@@ -1,9 +1,12 @@
 package io.varve.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.varve.schema.ColumnType;
 import io.varve.schema.TableSchema;
 import io.varve.segment.RowBatch;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -11,13 +14,23 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.core.sym.PropertyNameMatcher;
 import tools.jackson.core.util.Named;
 
 /** Collects rows from JSON objects, one object at a time. It belongs to one thread. */
 public final class JsonRowReader {
   private static final JsonFactory JSON =
-      JsonFactory.builder().disable(TokenStreamFactory.Feature.CHARSET_DETECTION).build();
+      JsonFactory.builder()
+          .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+          // So that NaN is refused with its column, and passes in a field that is ignored.
+          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .build();
+
+  /** Advice that only a programmer could follow. */
+  private static final Pattern PARSER_ADVICE = Pattern.compile("(: | \\()((?!: | \\().)*Feature.*");
+
+  private static final Pattern COMMENT = Pattern.compile("\\x{feff}?\\s*(#|//|/\\*)");
   private static final int BYTE_ORDER_MARK_BYTES = 3;
 
   private final RowAssembler row;
@@ -129,6 +142,9 @@ public final class JsonRowReader {
 
   private void readNumber(JsonParser parser, JsonToken token, int column) {
     ColumnType type = row.type(column);
+    if (parser.isNaN()) {
+      throw Numbers.notFinite(parser.getString());
+    }
     if (type != ColumnType.STRING
         && token == JsonToken.VALUE_NUMBER_INT
         && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
@@ -147,6 +163,9 @@ public final class JsonRowReader {
     if (length >= 2 && (bytes[offset] & 0xfe) == 0xfe) {
       return "the text is not UTF-8: save it as UTF-8";
     }
+    if (COMMENT.matcher(new String(bytes, offset, length, UTF_8)).lookingAt()) {
+      return "it is a comment, which JSON does not allow: remove it";
+    }
     if (malformed.getOriginalMessage().startsWith("Unexpected end-of-input")) {
       return "the JSON object is cut short: write each one whole, on one line";
     }
@@ -154,6 +173,9 @@ public final class JsonRowReader {
         malformed.getLocation() == null
             ? ""
             : " at column " + malformed.getLocation().getColumnNr();
-    return "malformed JSON" + where + ": " + malformed.getOriginalMessage();
+    return "malformed JSON"
+        + where
+        + ": "
+        + PARSER_ADVICE.matcher(malformed.getOriginalMessage()).replaceFirst("");
   }
 }

@@ -41,7 +41,8 @@ final class NdjsonReader {
     byte[] bytes = buffer;
     int start = 0;
     for (int end = 0; end < filled; end++) {
-      if (bytes[end] == '\n') {
+      if (bytes[end] == '\n'
+          || (bytes[end] == '\r' && end + 1 < filled && bytes[end + 1] != '\n')) {
         readLine(start, end);
         line++;
         start = end + 1;

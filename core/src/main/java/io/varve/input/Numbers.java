@@ -65,6 +65,10 @@ final class Numbers {
     return BigDecimal.valueOf(value);
   }
 
+  static BadValue notFinite(String text) {
+    return BadValue.about(text, "is not a finite number: make it null");
+  }
+
   static double toDouble(String text) {
     requireDecimal(text);
     return finite(text);

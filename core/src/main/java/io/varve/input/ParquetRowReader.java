@@ -20,6 +20,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -142,28 +143,22 @@ final class ParquetRowReader {
       case String text -> setText(column, text);
       case Integer number when unsigned -> row.setInteger(column, Integer.toUnsignedLong(number));
       case Double number -> row.setDouble(column, number);
-      case Float number -> row.setDouble(column, widened(column, number));
-      case BigDecimal number when row.type(column) == ColumnType.LONG ->
-          row.setDecimal(column, number);
-      case BigDecimal number -> setText(column, number.toPlainString());
+      case Float number -> row.setFloat(column, number);
+      case BigDecimal number -> row.setExact(column, number);
       case Number number -> row.setInteger(column, number.longValue());
       case LocalDate date when row.type(column) == ColumnType.STRING ->
           setText(column, date.toString());
       case LocalDate date -> row.setInstant(column, date.atStartOfDay().toInstant(ZoneOffset.UTC));
+      case LocalDateTime time when row.type(column) == ColumnType.STRING ->
+          setText(column, DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time));
       case LocalDateTime time -> row.setInstant(column, time.toInstant(ZoneOffset.UTC));
       case Instant time -> row.setInstant(column, time);
-      case Boolean _, UUID _, LocalTime _ -> setText(column, value.toString());
+      case LocalTime time -> setText(column, DateTimeFormatter.ISO_LOCAL_TIME.format(time));
+      case Boolean _, UUID _ -> setText(column, value.toString());
       case byte[] bytes -> setText(column, utf8(bytes));
       default ->
           throw new BadValue("a list, a map, a struct or an interval does not fit in a column");
     }
-  }
-
-  /** In a double column, 0.1 as a float stays 0.1. */
-  private double widened(int column, float number) {
-    return row.type(column) == ColumnType.LONG
-        ? number
-        : Double.parseDouble(Float.toString(number));
   }
 
   private void setText(int column, String text) {

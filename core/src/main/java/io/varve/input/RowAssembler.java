@@ -140,13 +140,37 @@ final class RowAssembler {
 
   void setDouble(int column, double value) {
     if (!Double.isFinite(value)) {
-      throw BadValue.about(Double.toString(value), "is not a finite number: make it null");
+      throw Numbers.notFinite(Double.toString(value));
     }
     switch (types[column]) {
       case DOUBLE -> builder.putDouble(column, value);
       case LONG, TIMESTAMP -> setDecimal(column, Numbers.unrounded(value));
-      case BOOLEAN, STRING -> parse(column, Double.toString(value));
+      case BOOLEAN, STRING ->
+          parse(column, Numbers.unrounded(value).stripTrailingZeros().toPlainString());
     }
+  }
+
+  /** A float counts as the decimal that it is printed as, so 0.1 stays 0.1. */
+  void setFloat(int column, float value) {
+    if (types[column] != ColumnType.DOUBLE && Float.isFinite(value) && Math.abs(value) >= 0x1p24f) {
+      throw BadValue.about(
+          Float.toString(value), "may have lost digits as a float: save it as an integer");
+    }
+    setDouble(column, Double.parseDouble(Float.toString(value)));
+  }
+
+  /** A typed decimal, which keeps its scale in a string column. */
+  void setExact(int column, BigDecimal value) {
+    switch (types[column]) {
+      case LONG, TIMESTAMP -> setDecimal(column, value);
+      case BOOLEAN -> parse(column, value.stripTrailingZeros().toPlainString());
+      case DOUBLE, STRING -> parse(column, value.toPlainString());
+    }
+  }
+
+  /** Whether any row or header so far has named the column, even for a null. */
+  boolean wasNamed(int column) {
+    return claimedBy[column] != 0;
   }
 
   /** Retention and a replace's interval restrict the row's own time alone. */

@@ -13,8 +13,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Set;
 import java.util.function.DoubleSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 
 /**
@@ -23,10 +26,13 @@ import java.util.zip.GZIPInputStream;
  */
 public final class RowFile {
   private static final int BUFFER_BYTES = 64 << 10;
-  private static final int PEEK_BYTES = 1 << 10;
+  private static final int PEEK_BYTES = 4 << 10;
   private static final String GZIP = "\u001f\u008b";
+
+  /** Comments above the first object are an error that the NDJSON reader explains. */
   private static final Pattern JSON =
-      Pattern.compile("(\u00ef\u00bb\u00bf|\u00ff\u00fe)?\\s*(\\{|\\[\\s*\\{)");
+      Pattern.compile(
+          "(\u00ef\u00bb\u00bf|\u00ff\u00fe)?\\s*+((#|//|/\\*).*+\\s*+)*+(\\{|\\[\\s*\\{)");
 
   /** Zip (which an Excel workbook is), Zstandard, bzip2 and xz. */
   private static final Pattern OTHER_ARCHIVE =
@@ -55,10 +61,19 @@ public final class RowFile {
             });
   }
 
-  /** Reads the whole file, or throws an error that starts with its name. */
-  public static void read(Path file, TableSchema schema, TimeWindow window, Pieces pieces) {
+  /**
+   * Reads the whole file, or throws an error that starts with its name.
+   *
+   * @return the table's columns that the file never names
+   */
+  public static Set<Integer> read(Path file, TableSchema schema, TimeWindow window, Pieces pieces) {
     try (FileChannel channel = FileChannel.open(file)) {
-      new RowFile(file, schema, window, pieces).read(channel);
+      RowFile reader = new RowFile(file, schema, window, pieces);
+      reader.read(channel);
+      return IntStream.range(0, schema.columns().size())
+          .filter(column -> !reader.row.wasNamed(column))
+          .boxed()
+          .collect(Collectors.toSet());
     } catch (IOException e) {
       throw VarveException.badInput(file + ": it is unreadable, damaged or cut short: " + e);
     } catch (VarveException e) {

@@ -8,10 +8,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NdjsonTest {
   @Test
@@ -46,6 +51,9 @@ class NdjsonTest {
           {"ts":1,"user_id":true}                | is not a number
           {"ts":1,"price":1e999}                 | does not fit in a double
           {"ts":1,"price":"NaN"}                 | is not a number
+          {"ts":1,"price":NaN}                   | column 'price': 'NaN' is not a finite number: make it null
+          {"ts":1,"name":-Infinity}              | column 'name': '-Infinity' is not a finite number
+          // from the ad server                  | it is a comment
           {"ts":1,"ok":2}                        | is not a boolean
           {"ts":1,"name":["a"]}                  | column 'name': an object or an array
           {"ts":1,"name":"\\ud800"}              | half of a Unicode surrogate pair
@@ -104,5 +112,27 @@ class NdjsonTest {
     assertThatThrownBy(() -> Inputs.read(bomb, InputFormat.CSV))
         .isInstanceOfSatisfying(
             VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_LARGE));
+  }
+
+  @Test
+  void aCarriageReturnAloneEndsALine() {
+    assertThat(json("{\"ts\":1}\r".repeat(20_000))).hasSize(20_000);
+    assertThatThrownBy(() -> json("{\"ts\":1}\r{\"ts\":2}\r\n{}\r")).hasMessageContaining("line 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"+1", "01", ".5", "1.", "1 /* one */", "'a'", "1,", "0x1f", "nan", "\"\t\""})
+  void noMessageNamesAFeatureOfTheParser(String value) {
+    assertThatThrownBy(() -> json("{\"ts\":1,\"price\":" + value + "}"))
+        .message()
+        .doesNotContain("Feature", "ALLOW_", "enabl");
+  }
+
+  @Test
+  void aFileThatStartsWithACommentIsNotTakenForCsv(@TempDir Path dir) throws IOException {
+    Path file = Files.writeString(dir.resolve("rows"), "# exported today\n{\"ts\":1}\n");
+    assertThatThrownBy(() -> RowFile.read(file, Inputs.SCHEMA, TimeWindow.ANY, (_, _) -> {}))
+        .hasMessageContaining("line 1: it is a comment");
   }
 }

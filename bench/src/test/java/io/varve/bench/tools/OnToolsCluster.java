@@ -40,7 +40,11 @@ abstract class OnToolsCluster {
     }
 
     String failed() {
-      assertThat(exit).as(out + err).isEqualTo(1);
+      return exited(1);
+    }
+
+    String exited(int status) {
+      assertThat(exit).as(out + err).isEqualTo(status);
       assertThat(err).doesNotContain("\tat ");
       return err;
     }

@@ -46,7 +46,7 @@ final class RerunsTest extends OnToolsCluster {
     edit(file, ",5,2\n", ",5,1\n");
     assertThat(varve("load", "killed", "killed.csv").succeeded()).contains("skipped");
     Processes.deleteTree(dir.resolve("state"));
-    assertThat(varve("load", "killed", "killed.csv").succeeded()).startsWith("Loaded 0 rows");
+    assertThat(varve("load", "killed", "killed.csv").exited(3)).contains("Nothing was loaded");
 
     assertThat(row(TOTALS + "killed")).isEqualTo(totalsOf(MANY));
   }
@@ -76,7 +76,7 @@ final class RerunsTest extends OnToolsCluster {
 
     varve("load", "again", "again.csv").succeeded();
     varve("load", "again", "again.csv", "--as=twice").succeeded();
-    varve("load", "again", "again.csv", "--as=twice").succeeded();
+    varve("load", "again", "again.csv", "--as=twice").exited(3);
 
     assertThat(row("SELECT COUNT(*) FROM again")).isEqualTo("40");
   }
@@ -157,5 +157,38 @@ final class RerunsTest extends OnToolsCluster {
         .succeeded();
     assertThat(varve("backfill", "guarded", "ten.csv", "--lock=given-up.csv.lock").failed())
         .contains("given up", "again");
+  }
+
+  @Test
+  void aBackfillLosesAColumnOrAllRowsOnlyWhenAskedAndALoadSaysWhatItSkipped() throws Exception {
+    createTable("lossy", "millis");
+    ids("lossy.csv", 10);
+    varve("load", "lossy", "lossy.csv").succeeded();
+    varve("export", "lossy", "fix.csv", "--lock", "--interval", INTERVAL).succeeded();
+    edit(dir.resolve("fix.csv"), "price", "cost");
+    Files.writeString(dir.resolve("none.csv"), "ts,id,price\n");
+
+    assertThat(varve("backfill", "lossy", "fix.csv", "--lock=fix.csv.lock").failed())
+        .contains("fix.csv has no column price", "10 rows", "--allow-null price");
+    assertThat(varve("backfill", "lossy", "lossy.csv", "fix.csv", "--lock=fix.csv.lock").failed())
+        .contains("fix.csv has no column price");
+    assertThat(varve("backfill", "lossy", "lossy.csv", "none.csv", "--lock=fix.csv.lock").failed())
+        .contains("none.csv holds no rows");
+    assertThat(row(TOTALS + "lossy")).isEqualTo(totalsOf(10));
+    varve("backfill", "lossy", "fix.csv", "--lock=fix.csv.lock", "--allow-null=price").succeeded();
+    assertThat(row("SELECT COUNT(*), COUNT(price) FROM lossy")).isEqualTo("10,0");
+    assertThat(
+            varve("backfill", "lossy", "none.csv", "--interval", INTERVAL, "--overwrite").failed())
+        .contains("--allow-empty");
+    varve("backfill", "lossy", "none.csv", "--interval", INTERVAL, "--overwrite", "--allow-empty")
+        .succeeded();
+
+    assertThat(varve("load", "lossy", "lossy.csv").exited(3))
+        .contains("Nothing was loaded", "no longer has", "--as");
+    ids("new.csv", 2);
+    assertThat(varve("load", "lossy", "lossy.csv", "new.csv").exited(3))
+        .contains("lossy.csv was loaded before");
+    varve("load", "lossy", "lossy.csv", "--as=again").succeeded();
+    assertThat(row("SELECT COUNT(*) FROM lossy")).isEqualTo("12");
   }
 }

@@ -162,26 +162,32 @@ final class FetchedLog implements AutoCloseable {
       return;
     }
     input.skip(Math.max(0, input.readVarLong()));
-    int size = Math.toIntExact(Math.max(0, input.readVarLong()));
-    byte[] value = input.read(keptOf(size));
+    int size = Math.toIntExact(input.readVarLong());
+    if (size < 0) {
+      harvest.passTombstone(length);
+    } else {
+      harvest.add(
+          new SourceRecord(partition, offset, batchEpoch, input.read(keptOf(size)), size), length);
+    }
     input.skip(end - input.position());
-    harvest.add(new SourceRecord(partition, offset, batchEpoch, value, size), length);
     passTo(offset + 1);
   }
 
   private void readOldRecord(Record record, Harvest harvest) {
     record.ensureValid();
-    if (record.offset() >= next) {
-      int size = Math.max(0, record.valueSize());
-      byte[] value = new byte[keptOf(size)];
-      if (size > 0) {
-        record.value().get(value);
-      }
-      harvest.add(
-          new SourceRecord(partition, record.offset(), batchEpoch, value, size),
-          record.sizeInBytes());
-      passTo(record.offset() + 1);
+    if (record.offset() < next) {
+      return;
     }
+    if (record.hasValue()) {
+      byte[] value = new byte[keptOf(record.valueSize())];
+      record.value().get(value);
+      harvest.add(
+          new SourceRecord(partition, record.offset(), batchEpoch, value, record.valueSize()),
+          record.sizeInBytes());
+    } else {
+      harvest.passTombstone(record.sizeInBytes());
+    }
+    passTo(record.offset() + 1);
   }
 
   private static int keptOf(int size) {

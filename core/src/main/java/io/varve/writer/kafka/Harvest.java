@@ -20,6 +20,11 @@ final class Harvest {
     bytes += inflatedBytes;
   }
 
+  /** A record with no value tells a compacted topic to forget a key. It is no row, and no error. */
+  void passTombstone(int inflatedBytes) {
+    bytes += inflatedBytes;
+  }
+
   boolean isFull() {
     return bytes >= MAX_BYTES || records.size() >= MAX_RECORDS;
   }

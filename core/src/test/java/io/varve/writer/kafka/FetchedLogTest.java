@@ -56,15 +56,17 @@ class FetchedLogTest {
             MemoryRecords.withRecords(magic, 20_005, codec, randomRecords(random, magic, 50)));
     List<String> expected = new ArrayList<>();
     for (Record record : log.records()) {
-      expected.add(
-          record.offset() + (record.hasValue() ? UTF_8.decode(record.value()).toString() : ""));
+      // A tombstone is passed over.
+      if (record.hasValue() && record.offset() >= 7) {
+        expected.add(record.offset() + UTF_8.decode(record.value()).toString());
+      }
     }
     try (FetchedLog fetched = open(log, 7, List.of())) {
       assertThat(
               readAll(fetched).stream()
                   .map(each -> each.offset() + new String(each.value(), UTF_8))
                   .toList())
-          .isEqualTo(expected.subList(7, expected.size()));
+          .isEqualTo(expected);
       assertThat(fetched.position().offset()).isEqualTo(20_055);
     }
   }

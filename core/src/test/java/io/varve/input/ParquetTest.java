@@ -1,0 +1,120 @@
+package io.varve.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.base.VarveException;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Granularity;
+import io.varve.schema.TableSchema;
+import io.varve.segment.RowBatch;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Every Parquet type, as DuckDB writes it, into every column type. */
+class ParquetTest {
+  private static final String REFUSED = "-";
+
+  @TempDir Path dir;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          42::DOUBLE                                   | 42 | 42.0 | 42 | - | 42
+          12345678::DOUBLE                             | 12345678 | 1.2345678E7 | 12345678 | - | 12345678
+          1::DOUBLE                                    | 1 | 1.0 | 1 | true | 1
+          0::DOUBLE                                    | 0 | 0.0 | 0 | false | 0
+          0.00001::DOUBLE                              | - | 1.0E-5 | 0.00001 | - | 0
+          9007199254740993::DOUBLE                     | - | 9.007199254740992E15 | - | - | -
+          'nan'::DOUBLE                                | - | - | - | - | -
+          NULL::DOUBLE                                 | null | null | null | null | null
+          0.1::FLOAT                                   | - | 0.1 | 0.1 | - | 0
+          12345678::FLOAT                              | 12345678 | 1.2345678E7 | 12345678 | - | 12345678
+          123456789::FLOAT                             | - | 1.2345679E8 | - | - | -
+          (-7)::TINYINT                                | -7 | -7.0 | -7 | - | -7
+          255::UTINYINT                                | 255 | 255.0 | 255 | - | 255
+          65535::USMALLINT                             | 65535 | 65535.0 | 65535 | - | 65535
+          4000000000::UINTEGER                         | 4000000000 | 4.0E9 | 4000000000 | - | 4000000000
+          9007199254740993::BIGINT                     | 9007199254740993 | 9.007199254740992E15 | 9007199254740993 | - | -
+          18446744073709551615::UBIGINT                | - | 1.8446744073709552E19 | 18446744073709551615 | - | -
+          12.5::DECIMAL(4, 2)                          | - | 12.5 | 12.50 | - | 12
+          1::DECIMAL(18, 3)                            | 1 | 1.0 | 1.000 | true | 1
+          (-42)::DECIMAL(38, 0)                        | -42 | -42.0 | -42 | - | -42
+          true                                         | - | - | true | true | -
+          '007'                                        | 7 | 7.0 | 007 | - | 7
+          'Zoë'                                        | - | - | Zoë | - | -
+          'ab'::BLOB                                   | - | - | ab | - | -
+          unhex('ff')                                  | - | - | - | - | -
+          'a'::ENUM('a')                               | - | - | a | - | -
+          '00000000-0000-0000-0000-00000000002a'::UUID | - | - | 00000000-0000-0000-0000-00000000002a | - | -
+          DATE '1970-01-02'                            | - | - | 1970-01-02 | - | 86400000
+          TIME '10:00:00'                              | - | - | 10:00:00 | - | -
+          TIMESTAMP '1970-01-01 00:01:00'              | - | - | 1970-01-01T00:01:00 | - | 60000
+          TIMESTAMP_MS '1969-12-31 23:59:59.999'       | - | - | 1969-12-31T23:59:59.999 | - | -1
+          TIMESTAMP_NS '1970-01-01 00:00:00.0019'      | - | - | 1970-01-01T00:00:00.0019 | - | 1
+          TIMESTAMPTZ '1970-01-01 01:00:01+01'         | - | - | 1970-01-01T00:00:01Z | - | 1000
+          INTERVAL 1 DAY                               | - | - | - | - | -
+          [1]                                          | - | - | - | - | -
+          {'a': 1}                                     | - | - | - | - | -
+          """)
+  void aValueIsKeptOrRefusedByItsColumnsName(
+      String value,
+      String asLong,
+      String asDouble,
+      String asString,
+      String asBoolean,
+      String asTime)
+      throws SQLException {
+    Path file = write("SELECT 5 AS ts, " + value + " AS v");
+
+    assertThat(
+            Stream.of(
+                    ColumnType.LONG,
+                    ColumnType.DOUBLE,
+                    ColumnType.STRING,
+                    ColumnType.BOOLEAN,
+                    ColumnType.TIMESTAMP)
+                .map(type -> read(file, type)))
+        .containsExactly(asLong, asDouble, asString, asBoolean, asTime);
+  }
+
+  private Path write(String query) throws SQLException {
+    Path file = dir.resolve("rows.parquet");
+    try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = duck.createStatement()) {
+      statement.execute("COPY (" + query + ") TO '" + file + "'");
+    }
+    return file;
+  }
+
+  private static String read(Path file, ColumnType type) {
+    TableSchema schema =
+        new TableSchema(
+            Inputs.SCHEMA.time(),
+            List.of(Column.TIME, new Column("v", type)),
+            Granularity.HOUR,
+            List.of(),
+            List.of(),
+            null);
+    List<RowBatch> pieces = new ArrayList<>();
+    try {
+      var _ = RowFile.read(file, schema, TimeWindow.ANY, (piece, _) -> pieces.add(piece));
+      return String.valueOf(pieces.getFirst().value(1, 0));
+    } catch (VarveException refusal) {
+      assertThat(refusal).hasMessageContaining("column 'v'");
+      return REFUSED;
+    }
+  }
+}
