@@ -1,5 +1,6 @@
 package io.varve.cli;
 
+import io.varve.cluster.Identity;
 import io.varve.cluster.MetaAdmin;
 import io.varve.cluster.NodeConfig;
 import io.varve.cluster.Role;
@@ -7,7 +8,11 @@ import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStores;
 import io.varve.rpc.NettyRpc;
 import io.varve.transport.Transport;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,15 +35,33 @@ final class MetaTarget {
   int connect(Work work) {
     NodeFile file = nodeFile();
     NodeConfig node = file.toConfig();
-    ObjectStore objects = ObjectStores.open(node.objects());
+    ObjectStore objects = ObjectStores.openExisting(node.objects());
+    UUID cluster = Identity.storedIn(objects);
     try (Transport transport = new Transport(1);
         MetaAdmin metadata =
             new MetaAdmin(
                 node.metaRpcAddresses(),
                 objects,
-                new NettyRpc(transport, file.loadSecrets().clusterKey()))) {
+                new NettyRpc(transport, file.loadSecrets().clusterKey(), () -> cluster))) {
       return work.run(node, objects, metadata);
     }
+  }
+
+  /** The replicas of a local cluster whose folders are missing or empty. */
+  Set<String> emptiedReplicas() {
+    if (config != null) {
+      return Set.of();
+    }
+    return new ClusterFolder(folder.dir)
+        .read().nodes(Role.META).stream()
+            .filter(replica -> isEmpty(Path.of(replica.dataDir())))
+            .map(ClusterFile.Member::name)
+            .collect(Collectors.toSet());
+  }
+
+  private static boolean isEmpty(Path dir) {
+    String[] names = dir.toFile().list();
+    return names == null ? Files.notExists(dir) : names.length == 0;
   }
 
   private NodeFile nodeFile() {

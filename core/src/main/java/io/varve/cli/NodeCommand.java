@@ -69,7 +69,7 @@ final class NodeCommand implements Callable<Integer> {
   @Nullable Map<String, String> settings;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     NodeFile node = merged();
     JvmFlags flags = JvmFlags.alone(node.toConfig().role(), Machine.current());
     List<String> command = NodeProcess.command(node, flags, false);

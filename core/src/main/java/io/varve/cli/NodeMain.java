@@ -1,5 +1,6 @@
 package io.varve.cli;
 
+import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
 import io.varve.cluster.NodeConfig;
@@ -29,7 +30,7 @@ public final class NodeMain {
   private NodeMain() {}
 
   /** Takes a {@link NodeFile} as JSON. */
-  public static void main(String[] args) throws InterruptedException {
+  public static void main(String[] args) {
     if (Boolean.getBoolean(ATTACHED)) {
       Thread.ofPlatform().daemon().name("launcher-watch").start(NodeMain::endWithLauncher);
     }
@@ -43,7 +44,7 @@ public final class NodeMain {
   }
 
   /** Runs the node until the process ends. */
-  static void run(NodeFile file) throws InterruptedException {
+  static void run(NodeFile file) {
     Thread.setDefaultUncaughtExceptionHandler(NodeMain::die);
     Thread.startVirtualThread(SoftHeapLimit::followLiveData);
     Thread.startVirtualThread(OldGenerationLimit::followLiveData);
@@ -52,7 +53,7 @@ public final class NodeMain {
     NodeServer node = NodeServer.start(config, secrets, new WarmUp(secrets)::startRole);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
     LOG.info("{} is listening on {}", config.name(), config.httpAddress());
-    Thread.currentThread().join();
+    throw new VarveException(ErrorCode.CONFLICT, node.awaitRefusal());
   }
 
   /** Starts the role that the context's configuration names. */

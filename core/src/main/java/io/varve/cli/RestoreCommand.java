@@ -1,50 +1,75 @@
 package io.varve.cli;
 
-import io.varve.base.ErrorCode;
-import io.varve.base.VarveException;
-import io.varve.cluster.MetaAdmin;
+import io.varve.base.Clock;
+import io.varve.cluster.StoredImages;
+import io.varve.meta.log.Witness;
 import io.varve.meta.recovery.Restore;
+import io.varve.meta.recovery.RestoreGuard;
+import io.varve.meta.recovery.RestoreReport;
+import io.varve.objects.ObjectStores;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "restore",
-    description = "Puts metadata back to its latest backup, and reports what that loses.")
+    description = "Puts metadata back to a backup, and reports what that loses.")
 final class RestoreCommand implements Callable<Integer> {
   @Mixin final MetaTarget target = new MetaTarget();
 
-  @Option(names = "--dry-run", description = "Only report.")
+  @Option(names = "--dry-run", description = "Only report, and list the backups.")
   boolean dryRun;
 
-  @Option(names = "--force", description = "Even if a running replica has lost nothing.")
+  @Option(
+      names = "--backup",
+      paramLabel = "COMMIT",
+      description = "The backup to use (default: the newest that can be read).")
+  @Nullable Long backup;
+
+  @Option(
+      names = "--to",
+      paramLabel = "LOCATION",
+      description = "Make a new cluster in this empty object storage, and leave the old one alone.")
+  @Nullable String to;
+
+  @Option(names = "--force", description = "Even if a replica may have lost nothing.")
   boolean force;
 
   @Override
   public Integer call() {
     return target.connect((_, objects, metadata) -> {
-      Restore restore = new Restore(objects);
+      Restore restore = new Restore(objects, backup);
       if (dryRun) {
-        restore.preview().lines().forEach(System.out::println);
-        System.out.println("Nothing was changed.");
+        StoredImages.backups(objects)
+            .list()
+            .forEach(kept ->
+                System.out.printf(
+                    "Kept: the backup of commit %d, stored at %s%n", kept.number(), kept.taken()));
+        print(restore.preview(), "Nothing was changed.");
+      } else if (to != null) {
+        String location = ClusterFile.absolute(to);
+        print(
+            restore.copyTo(ObjectStores.open(location)),
+            "That is the state of the copy, and the old cluster is unchanged. Start new nodes, on empty folders, with --objects "
+                + location);
       } else {
-        refuseIfNeedless(metadata);
-        restore.run().lines().forEach(System.out::println);
-        System.out.println(
+        if (!force) {
+          new RestoreGuard(
+                  new Witness(objects, Clock.SYSTEM), metadata.replicas(), target.emptiedReplicas())
+              .check();
+        }
+        print(
+            restore.run(),
             "Restored. Replicas go on from here by themselves; start any that are down.");
       }
       return 0;
     });
   }
 
-  private void refuseIfNeedless(MetaAdmin metadata) {
-    if (!force && (metadata.status().quorum() || metadata.hasIntactReplica())) {
-      throw new VarveException(
-          ErrorCode.CONFLICT,
-          "A running replica holds every acknowledged commit, or is still loading. Start a majority"
-              + " of the replicas, on empty disks if need be, and nothing is lost. To go back to"
-              + " the backup all the same, add --force.");
-    }
+  private static void print(RestoreReport report, String ending) {
+    report.lines().forEach(System.out::println);
+    System.out.println(ending);
   }
 }

@@ -3,7 +3,6 @@ package io.varve.cluster;
 import io.varve.base.ErrorCode;
 import io.varve.base.ThreadLoop;
 import io.varve.base.VarveException;
-import io.varve.cluster.MetaApi.Holding;
 import io.varve.objects.ObjectStore;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Rpc;
@@ -33,10 +32,8 @@ public final class MetaAdmin implements AutoCloseable {
     return link.status().join();
   }
 
-  /** Whether some running replica holds, or may turn out to hold, every acknowledged commit. */
-  public boolean hasIntactReplica() {
-    LastKnownTimeline.Holder best = sources.bestReplica();
-    return best == null || best.holding().state() == Holding.State.COMPLETE;
+  public ReplicaAddresses replicas() {
+    return sources.replicas();
   }
 
   /** The newest timeline that can be had, with or without quorum. */

@@ -11,6 +11,7 @@ import io.varve.timeline.StreamProgress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * The calls that metadata replicas answer. Unless noted, only the leader does, and the others fail
@@ -41,6 +42,13 @@ public final class MetaApi {
 
   public static final Method<byte[], Outcome> SUBMIT_LARGE =
       Method.bulk("meta.submitLarge", BYTES, Codec.of(Outcome.class));
+
+  /** Writes the probe of that name to object storage, and gives the cluster's id. */
+  public static final Method<UUID, UUID> ADMIT = Method.of("meta.admit", UUID.class, UUID.class);
+
+  /** The cluster's id as the replica's folder has it. Any replica that has one answers. */
+  public static final Method<Empty, UUID> CLUSTER =
+      new Method<>("meta.cluster", Empty.CODEC, Codec.of(UUID.class));
 
   /** Renews a session's lease, and gives its length in milliseconds, or 0 if it has ended. */
   public static final Method<Long, Long> HEARTBEAT = new Method<>("meta.heartbeat", LONG, LONG);

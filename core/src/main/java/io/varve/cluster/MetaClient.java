@@ -64,7 +64,8 @@ public final class MetaClient implements Metadata, AutoCloseable {
         .description("The latest commit that this node knows, or -1")
         .register(node.metrics());
     client.feedLoop.execute(client.follower::poll);
-    client.timers.execute(client.session::open);
+    client.timers.execute(
+        () -> new Admission(node, client.link, client.timers).seek(client.session::open));
     return client;
   }
 

@@ -9,6 +9,7 @@ import io.varve.rpc.RpcServer;
 /** What a process gives to its role. The process owns and closes all of it. */
 public record NodeContext(
     NodeConfig config,
+    Identity identity,
     ObjectStore objects,
     Rpc rpc,
     RpcServer rpcServer,

@@ -15,6 +15,7 @@ import io.varve.http.Access;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
 import io.varve.http.HttpServer;
+import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStores;
 import io.varve.rpc.NettyRpc;
 import io.varve.rpc.NettyRpcServer;
@@ -45,6 +46,7 @@ public final class NodeServer implements AutoCloseable {
   public record Health(String status, String name, Role role, long pid) {}
 
   private final NodeConfig config;
+  private final Identity identity = new Identity();
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private volatile @Nullable RoleNode role;
   private volatile boolean draining;
@@ -65,6 +67,13 @@ public final class NodeServer implements AutoCloseable {
       node.close();
       throw e;
     }
+  }
+
+  /**
+   * Returns, with the reason, only if this node turns out to be in the wrong cluster or storage.
+   */
+  public String awaitRefusal() {
+    return identity.refusal().join();
   }
 
   /** Fails {@code /health}, and lets the role hand its work to other nodes. */
@@ -111,7 +120,9 @@ public final class NodeServer implements AutoCloseable {
                 transport.bulkLoop(metrics)));
     int rpcPort = config.port() + NodeConfig.RPC_PORT_OFFSET;
     var rpcServer =
-        own(new NettyRpcServer(transport, config.host(), rpcPort, secrets.clusterKey()));
+        own(
+            new NettyRpcServer(
+                transport, config.host(), rpcPort, secrets.clusterKey(), identity::cluster));
     var options =
         new HttpServer.Options(
             config.host(),
@@ -125,13 +136,23 @@ public final class NodeServer implements AutoCloseable {
     new ProcessorMetrics().bindTo(metrics);
     new UptimeMetrics().bindTo(metrics);
     own(new JvmGcMetrics()).bindTo(metrics);
-    var rpc = new NettyRpc(transport, secrets.clusterKey());
-    var objects = ObjectStores.open(config.objects());
-    role = own(startRole.apply(new NodeContext(config, objects, rpc, rpcServer, routes, metrics)));
+    var rpc = new NettyRpc(transport, secrets.clusterKey(), identity::cluster);
+    var objects = openObjects();
+    role =
+        own(
+            startRole.apply(
+                new NodeContext(config, identity, objects, rpc, rpcServer, routes, metrics)));
     routes.markComplete();
     // The last requests need the role to answer them, so HTTP closes first.
     resources.remove(http);
     resources.push(http);
+  }
+
+  /** Only a replica that belongs to no cluster yet may make the storage's directory. */
+  private ObjectStore openObjects() {
+    return config.role() == Role.META && Files.notExists(config.dataDir().resolve(Identity.FILE))
+        ? ObjectStores.open(config.objects())
+        : ObjectStores.openExisting(config.objects());
   }
 
   private <T extends AutoCloseable> T own(T resource) {

@@ -42,7 +42,9 @@ public record StoredImages(ObjectStore objects, String prefix) {
 
   public CatalogImage read(long number) {
     String key = key(number);
-    long size = objects.list(key).stream().mapToLong(ObjectInfo::size).findFirst().orElse(0);
+    // Some kinds of bucket list only by a prefix that ends in a slash.
+    long size =
+        list().stream().filter(each -> each.number() == number).mapToLong(Stored::bytes).sum();
     try (InputStream in = new PieceStream(n -> piece(key, size, (long) n * PIECE_BYTES))) {
       return CatalogImage.readFrom(in);
     } catch (IOException | RuntimeException e) {

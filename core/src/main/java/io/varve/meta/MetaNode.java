@@ -28,6 +28,7 @@ public final class MetaNode implements RoleNode {
   private final ThreadLoop digesting = new ThreadLoop("meta-digest");
   private final ReplicaAddresses replicas;
   private final ReplicatedLog log;
+  private final Founding founding;
 
   private MetaNode(NodeContext node, ReplicaAddresses replicas) {
     this.replicas = replicas;
@@ -40,6 +41,7 @@ public final class MetaNode implements RoleNode {
             Duration.ofMillis(positive(config, "meta.electionMillis", 250)),
             positive(config, "meta.snapshotBytes", 8 << 20));
     log = new ReplicatedLog(settings, new Witness(node.objects(), Clock.SYSTEM), replicas::call);
+    founding = new Founding(node, replicas, log, backing);
   }
 
   public static RoleNode start(NodeContext node) {
@@ -74,14 +76,14 @@ public final class MetaNode implements RoleNode {
             positive(config, "meta.backupsKept", 2),
             backing);
     Reaper reaper = new Reaper(new Leader(log, feed, proposer), node.objects(), reaping);
-    new MetaService(node, log, feed, proposer, leases).serve();
+    new MetaService(node, founding, log, feed, proposer, leases).serve();
     node.rpcServer().serve(MetaApi.BACKUP, _ -> backups.takeNow());
     measure(node.metrics(), feed, backups, reaper);
     new Vitals(log, feed).export(node.metrics());
-    log.start(
+    var machine =
         new CatalogMachine(
-            StoredImages.beginnings(node.objects()), feed, proposer, agree(node, feed)),
-        node.rpcServer());
+            StoredImages.beginnings(node.objects()), feed, proposer, agree(node, feed));
+    founding.start(() -> log.start(machine, node.rpcServer()));
     new Timekeeper(log, feed, proposer, leases, commands).start();
     backing.execute(Rehearsal::run);
     backups.start();

@@ -8,6 +8,7 @@ import io.varve.cluster.MetaApi;
 import io.varve.cluster.MetaApi.Holding;
 import io.varve.cluster.MetaStatus;
 import io.varve.cluster.NodeContext;
+import io.varve.cluster.Probes;
 import io.varve.cluster.Transfers;
 import io.varve.cluster.Transfers.Ticket;
 import io.varve.meta.log.Log;
@@ -21,7 +22,9 @@ import io.varve.timeline.Positions;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -34,6 +37,7 @@ final class MetaService {
   private static final Duration SETTLE_WAIT = Duration.ofSeconds(1);
 
   private final NodeContext node;
+  private final Founding founding;
   private final ReplicatedLog log;
   private final Feed feed;
   private final Proposer proposer;
@@ -42,8 +46,15 @@ final class MetaService {
   private final Timer commitTime;
   private @Nullable Ticket sharedSnapshot;
 
-  MetaService(NodeContext node, ReplicatedLog log, Feed feed, Proposer proposer, Leases leases) {
+  MetaService(
+      NodeContext node,
+      Founding founding,
+      ReplicatedLog log,
+      Feed feed,
+      Proposer proposer,
+      Leases leases) {
     this.node = node;
+    this.founding = founding;
     this.log = log;
     this.feed = feed;
     this.proposer = proposer;
@@ -62,6 +73,7 @@ final class MetaService {
     RpcServer server = node.rpcServer();
     server.serve(MetaApi.SUBMIT, this::submit);
     server.serve(MetaApi.SUBMIT_LARGE, this::submit);
+    server.serve(MetaApi.ADMIT, this::admit);
     server.serve(MetaApi.HEARTBEAT, this::heartbeat);
     server.serve(MetaApi.POLL, feed::poll);
     server.serve(MetaApi.SNAPSHOT, outline -> CompletableFuture.completedFuture(snapshot(outline)));
@@ -117,6 +129,18 @@ final class MetaService {
     }
   }
 
+  private CompletableFuture<UUID> admit(UUID probe) {
+    if (log.reign() == null) {
+      throw Proposer.notLeading();
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          Probes.write(node.objects(), probe.toString());
+          return Objects.requireNonNull(node.identity().cluster());
+        },
+        Thread::startVirtualThread);
+  }
+
   private CompletableFuture<Long> heartbeat(long session) {
     if (log.reign() == null) {
       throw Proposer.notLeading();
@@ -167,8 +191,13 @@ final class MetaService {
         reign == null ? 0 : reign.incarnation(),
         reign == null ? 0 : reign.term(),
         feed.commit(),
-        reign == null || log.problem() != null ? log.problem() : feed.image().calendarProblem(),
+        problem(reign != null),
         feed.commit() < 0 ? List.of() : feed.image().lost());
+  }
+
+  private @Nullable String problem(boolean leads) {
+    String own = founding.problem() == null ? log.problem() : founding.problem();
+    return own == null && leads ? feed.image().calendarProblem() : own;
   }
 
   private CompletableFuture<Holding> holding() {

@@ -1,6 +1,7 @@
 package io.varve.meta;
 
 import io.varve.base.Loop;
+import io.varve.cluster.Probes;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStore.ObjectInfo;
 import io.varve.timeline.CatalogImage;
@@ -85,5 +86,6 @@ final class Reaper {
         .filter(image::unaccounted)
         .gather(Gatherers.windowFixed(KEYS_A_COMMAND))
         .forEach(keys -> leader.submit(new Command.CondemnOrphans(keys)));
+    Probes.deleteBefore(objects, horizon);
   }
 }

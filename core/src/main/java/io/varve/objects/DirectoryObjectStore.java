@@ -37,7 +37,7 @@ import java.util.concurrent.Semaphore;
  * <p>An upload is written and synced in a hidden folder and then renamed into place, so a crash
  * leaves either the whole object or none.
  */
-public final class DirectoryObjectStore implements ObjectStore {
+final class DirectoryObjectStore implements ObjectStore {
   private static final String UPLOADS = ".uploads";
   private static final Duration ABANDONED_AFTER = Duration.ofHours(1);
   private static final int MAX_REMEMBERED_FOLDERS = 10_000;
@@ -68,11 +68,14 @@ public final class DirectoryObjectStore implements ObjectStore {
     T read(FileChannel file) throws IOException;
   }
 
-  public DirectoryObjectStore(Path root) {
+  /** Without {@code create}, a missing or empty folder is left alone, and takes no upload. */
+  DirectoryObjectStore(Path root, boolean create) {
     this.root = root.toAbsolutePath().normalize();
     try {
-      Files.createDirectories(this.root.resolve(UPLOADS));
-      removeAbandonedUploads();
+      if (create || holdsAnything(this.root)) {
+        Files.createDirectories(this.root.resolve(UPLOADS));
+        removeAbandonedUploads();
+      }
     } catch (IOException e) {
       throw Keys.failed("open", root.toString(), e);
     }
@@ -149,6 +152,11 @@ public final class DirectoryObjectStore implements ObjectStore {
     } catch (IOException e) {
       throw Keys.failed("delete", key, e);
     }
+  }
+
+  private static boolean holdsAnything(Path folder) {
+    String[] names = folder.toFile().list();
+    return names != null && names.length > 0;
   }
 
   private Path pathOf(String key) {

@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -60,9 +61,10 @@ final class ClientConnection extends FrameHandler {
   }
 
   /** Looks the name up on a thread of its own, because a name server may take seconds. */
-  void open(Transport transport, boolean bulk) {
+  void open(Transport transport, boolean bulk, @Nullable UUID cluster) {
     CompletableFuture.supplyAsync(this::resolve, Thread::startVirtualThread)
-        .thenAcceptAsync(peer -> connect(transport, peer, new Greeting(bulk, key != null)), loop)
+        .thenAcceptAsync(
+            peer -> connect(transport, peer, new Greeting(bulk, key != null, cluster)), loop)
         .exceptionallyAsync(
             failure -> {
               breakOff(VarveException.of(failure).getMessage());

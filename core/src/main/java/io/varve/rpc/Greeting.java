@@ -6,23 +6,31 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the client and then the server send first, before TLS and any frame: {@code VRPC}, the
- * protocol version, and a byte each for {@code bulk} and {@code secure}.
+ * protocol version, a byte each for {@code bulk} and {@code secure}, and the cluster.
+ *
+ * @param cluster null, sent as zeros, from a node that does not know its cluster yet
  */
-record Greeting(boolean bulk, boolean secure) {
+record Greeting(boolean bulk, boolean secure, @Nullable UUID cluster) {
   private static final int MAGIC = 0x56525043;
-  private static final byte VERSION = 1;
-  private static final int BYTES = 7;
+  private static final byte VERSION = 2;
+  private static final int BYTES = 23;
+  private static final UUID UNKNOWN = new UUID(0, 0);
 
   ByteBuf encode() {
+    UUID id = cluster == null ? UNKNOWN : cluster;
     return Unpooled.buffer(BYTES)
         .writeInt(MAGIC)
         .writeByte(VERSION)
         .writeBoolean(bulk)
-        .writeBoolean(secure);
+        .writeBoolean(secure)
+        .writeLong(id.getMostSignificantBits())
+        .writeLong(id.getLeastSignificantBits());
   }
 
   /** A handler that reads the peer's greeting and leaves the pipeline. */
@@ -36,9 +44,13 @@ record Greeting(boolean bulk, boolean secure) {
         // Neither side says more until it has been answered.
         if (in.readableBytes() > BYTES || in.readInt() != MAGIC || in.readByte() != VERSION) {
           in.skipBytes(in.readableBytes());
-          throw new CorruptedFrameException("the peer does not speak Varve's RPC version 1");
+          throw new CorruptedFrameException(
+              "the peer does not speak Varve's RPC version " + VERSION);
         }
-        Greeting greeting = new Greeting(in.readBoolean(), in.readBoolean());
+        boolean bulk = in.readBoolean();
+        boolean secure = in.readBoolean();
+        UUID id = new UUID(in.readLong(), in.readLong());
+        Greeting greeting = new Greeting(bulk, secure, id.equals(UNKNOWN) ? null : id);
         context.pipeline().remove(this);
         next.accept(greeting);
       }

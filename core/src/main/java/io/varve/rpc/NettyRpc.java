@@ -8,9 +8,11 @@ import io.varve.transport.ClusterKey;
 import io.varve.transport.Transport;
 import java.time.Duration;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +24,20 @@ public final class NettyRpc implements Rpc {
 
   private final Transport transport;
   private final @Nullable ClusterKey key;
+  private final Supplier<@Nullable UUID> cluster;
 
   /** An entry is read and written only on its own loop. */
   private final Map<Lane, ClientConnection> connections = new ConcurrentHashMap<>();
 
   public NettyRpc(Transport transport, @Nullable ClusterKey key) {
+    this(transport, key, () -> null);
+  }
+
+  /**
+   * Once {@code cluster} gives an identity, nodes of other clusters refuse new connections' calls.
+   */
+  public NettyRpc(Transport transport, @Nullable ClusterKey key, Supplier<@Nullable UUID> cluster) {
+    this.cluster = cluster;
     this.transport = transport;
     this.key = key;
   }
@@ -64,7 +75,7 @@ public final class NettyRpc implements Rpc {
       connection =
           new ClientConnection(lane.loop(), lane.address(), key, () -> connections.remove(lane));
       connections.put(lane, connection);
-      connection.open(transport, bulk);
+      connection.open(transport, bulk, cluster.get());
     }
     return connection;
   }

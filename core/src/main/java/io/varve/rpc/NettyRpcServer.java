@@ -9,10 +9,12 @@ import io.varve.transport.ReplyBudget;
 import io.varve.transport.Transport;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers calls over TCP. With a cluster key, it reads no frame from a peer that lacks it. */
@@ -23,10 +25,22 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
   private final ReplyBudget allUnsent = ReplyBudget.ofServer();
   private final Transport transport;
   private final @Nullable ClusterKey key;
+  private final Supplier<@Nullable UUID> cluster;
   private final int port;
 
   /** Listens at once. Port 0 takes any free one. */
   public NettyRpcServer(Transport transport, String host, int port, @Nullable ClusterKey key) {
+    this(transport, host, port, key, () -> null);
+  }
+
+  /** Once {@code cluster} gives an identity, it refuses the calls of those who name another. */
+  public NettyRpcServer(
+      Transport transport,
+      String host,
+      int port,
+      @Nullable ClusterKey key,
+      Supplier<@Nullable UUID> cluster) {
+    this.cluster = cluster;
     this.transport = transport;
     this.key = key;
     Channel listener = transport.listen(host, port, channel -> accept(channel));
@@ -36,7 +50,7 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
 
   private void accept(Channel channel) {
     channels.add(channel);
-    new ServerConnection(channel, services, allUnsent, transport, key).accept();
+    new ServerConnection(channel, services, allUnsent, transport, key, cluster).accept();
   }
 
   public int port() {

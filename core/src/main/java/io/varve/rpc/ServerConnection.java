@@ -14,8 +14,10 @@ import io.varve.transport.ReplyBudget;
 import io.varve.transport.Transport;
 import java.io.IOException;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,15 +40,20 @@ final class ServerConnection extends FrameHandler {
   private final ReplyBudget allUnsent;
   private final Transport transport;
   private final @Nullable ClusterKey key;
+  private final Supplier<@Nullable UUID> cluster;
   private final ReplyBudget unsent = new ReplyBudget(MAX_UNSENT_BYTES);
   private volatile boolean answered;
+  private volatile @Nullable UUID theirCluster;
+  private boolean warned;
 
   ServerConnection(
       Channel channel,
       Map<String, Service<?, ?>> services,
       ReplyBudget allUnsent,
       Transport transport,
-      @Nullable ClusterKey key) {
+      @Nullable ClusterKey key,
+      Supplier<@Nullable UUID> cluster) {
+    this.cluster = cluster;
     this.channel = channel;
     this.services = services;
     this.allUnsent = allUnsent;
@@ -80,7 +87,8 @@ final class ServerConnection extends FrameHandler {
   }
 
   private void answer(Greeting theirs) {
-    channel.writeAndFlush(new Greeting(theirs.bulk(), key != null).encode());
+    theirCluster = theirs.cluster();
+    channel.writeAndFlush(new Greeting(theirs.bulk(), key != null, null).encode());
     if (key != null) {
       channel.pipeline().addFirst(key.server().newHandler(channel.alloc()));
     }
@@ -102,12 +110,26 @@ final class ServerConnection extends FrameHandler {
   void onFrame(long id, ByteBuf frame) {
     String name = Wire.readString(frame);
     Service<?, ?> service = services.get(name);
-    if (service == null) {
+    UUID ours = cluster.get();
+    if (ours != null && theirCluster != null && !ours.equals(theirCluster)) {
+      refuseStranger(id, ours);
+    } else if (service == null) {
       String message = "The node is still starting, or does not serve " + name;
       fail(id, ErrorCode.UNAVAILABLE, message);
     } else {
       service.answer(id, frame, this);
     }
+  }
+
+  private void refuseStranger(long id, UUID ours) {
+    String message =
+        "The node at %s belongs to cluster %s, and its caller at %s to cluster %s. Check the objects and meta settings of both."
+            .formatted(channel.localAddress(), ours, channel.remoteAddress(), theirCluster);
+    if (!warned) {
+      warned = true;
+      LOG.warn(message);
+    }
+    fail(id, ErrorCode.UNAVAILABLE, message);
   }
 
   /** A peer that has taken its earlier replies always gets the next, whatever others hold. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.varve.base.ErrorCode;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -151,8 +153,9 @@ final class NettyRpcTest {
   void aFrameOfImpossibleLengthEndsOnlyItsConnection() throws IOException {
     try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
       var out = new DataOutputStream(socket.getOutputStream());
-      out.write(new byte[] {'V', 'R', 'P', 'C', 1, 0, 0});
-      assertThat(socket.getInputStream().readNBytes(7)).hasSize(7);
+      byte[] greeting = ByteBufUtil.getBytes(new Greeting(false, false, null).encode());
+      out.write(greeting);
+      assertThat(socket.getInputStream().readNBytes(greeting.length)).isEqualTo(greeting);
       out.writeInt(Frames.MAX_BYTES + 1);
 
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
@@ -178,6 +181,20 @@ final class NettyRpcTest {
     assertThat(echo(member, guarded).join().number()).isEqualTo(7);
     assertThat(member.call(address(guarded), COPY, new byte[3 << 20], LONG).join())
         .hasSize(3 << 20);
+  }
+
+  @Test
+  void aNodeOfAnotherClusterIsRefused() {
+    UUID cluster = UUID.randomUUID();
+    UUID other = UUID.randomUUID();
+    try (var member = new NettyRpcServer(theirs, "127.0.0.1", 0, null, () -> cluster)) {
+      member.serve(ECHO, CompletableFuture::completedFuture);
+
+      assertThat(failureOf(echo(new NettyRpc(ours, null, () -> other), member)))
+          .hasMessageContainingAll(cluster.toString(), other.toString());
+      assertThat(echo(new NettyRpc(ours, null, () -> cluster), member).join().number())
+          .isEqualTo(7);
+    }
   }
 
   @Test

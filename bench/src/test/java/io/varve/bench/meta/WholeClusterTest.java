@@ -10,9 +10,13 @@ import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
 import io.varve.bench.rig.VarveClient.Reply;
+import io.varve.cli.Main;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,6 +100,86 @@ class WholeClusterTest {
     cluster.resumeAll();
     push(2, 100);
     assertThat(total()).isEqualTo(111);
+  }
+
+  @Test
+  void aNodeOnOtherStorageRefusesToJoinAndSaysWhy(@TempDir Path elsewhere) throws Exception {
+    push(0, 1);
+    Path copy = Files.createDirectories(elsewhere.resolve("copy/meta")).getParent();
+    Files.copy(cluster.objects().resolve("meta/cluster-id"), copy.resolve("meta/cluster-id"));
+    Path foreign = Files.createDirectories(elsewhere.resolve("foreign/meta")).getParent();
+    Files.writeString(foreign.resolve("meta/cluster-id"), UUID.randomUUID().toString());
+    Path mistyped = elsewhere.resolve("mistyped");
+    cluster.kill("meta-3");
+
+    assertThat(refusalOf("writer", elsewhere.resolve("w"), mistyped))
+        .contains("holds no cluster's id");
+    assertThat(mistyped).doesNotExist();
+    assertThat(refusalOf("worker", elsewhere.resolve("w"), copy)).contains("is only a copy");
+    assertThat(refusalOf("meta", cluster.node("meta-3").dataDir(), foreign))
+        .contains("belongs to cluster");
+    assertThat(refusalOf("meta", elsewhere.resolve("m"), mistyped))
+        .contains("holds no cluster's id");
+
+    cluster.start("meta-3");
+    push(1, 10);
+    assertThat(total()).isEqualTo(11);
+  }
+
+  /** Runs a node in the place of meta-3, and returns its output once it has exited with 1. */
+  private String refusalOf(String role, Path dataDir, Path objects) throws Exception {
+    String replicas =
+        cluster.nodes("meta").stream()
+            .map(node -> node.name() + "=" + node.http().getAuthority())
+            .collect(joining(","));
+    Process node =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "node",
+                "--role=" + role,
+                "--meta=" + replicas,
+                "--port=" + cluster.node("meta-3").http().getPort(),
+                "--data-dir=" + dataDir,
+                "--objects=" + objects,
+                "--set=warmUpMillis=0")
+            .redirectErrorStream(true)
+            .start();
+    try {
+      assertThat(node.waitFor(MetaCluster.PATIENCE)).isTrue();
+      assertThat(node.exitValue()).isEqualTo(1);
+      return new String(node.getInputStream().readAllBytes(), UTF_8);
+    } finally {
+      node.destroyForcibly();
+    }
+  }
+
+  @Test
+  void aRestoreTakesNoSilenceForPermission(@TempDir Path drill) throws IOException {
+    push(0, 1);
+    cluster.varve("backup");
+    push(1, 10);
+    String config =
+        "{\"meta\": {\"meta-1\": \"127.0.0.1:%d\"}, \"objects\": \"%s\"}"
+            .formatted(Processes.freePorts(2), cluster.objects());
+    String deaf = "--config=" + Files.writeString(drill.resolve("node.json"), config);
+
+    assertThatThrownBy(() -> cluster.varve("restore", deaf))
+        .hasMessageContaining("A cluster is running");
+    cluster.varve("restore", deaf, "--to=" + drill.resolve("objects"));
+    REPLICAS.forEach(cluster::kill);
+    assertThatThrownBy(() -> cluster.varve("restore"))
+        .hasMessageContaining("meta-1 may hold every acknowledged commit");
+    cluster.resumeAll();
+    push(2, 100);
+    assertThat(total()).isEqualTo(111);
+
+    try (LocalCluster copy = LocalCluster.up(drill, new LocalCluster.Shape(1, 0, 1, 1, 0))) {
+      assertThat(totalIn(copy.client().sql("SELECT SUM(amount) AS total FROM t", Map.of())))
+          .isEqualTo(1);
+    }
   }
 
   @Test

@@ -16,7 +16,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
 
 /** The calls between replicas: Ratis's own messages, on our RPC. */
-final class RaftApi {
+public final class RaftApi {
   /** Entries, with how far the witness has come, so that followers may reveal them too. */
   record Append(AppendEntriesRequestProto entries, Position witnessed) {}
 
@@ -47,7 +47,8 @@ final class RaftApi {
           proto(InstallSnapshotReplyProto.parser()));
 
   /** Whether the replica's log reaches a mark. */
-  static final Method<Mark, Boolean> HOLDS = Method.of("raft.holds", Mark.class, Boolean.class);
+  public static final Method<Mark, Boolean> HOLDS =
+      Method.of("raft.holds", Mark.class, Boolean.class);
 
   private RaftApi() {}
 

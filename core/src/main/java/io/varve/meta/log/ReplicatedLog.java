@@ -42,6 +42,10 @@ public final class ReplicatedLog implements Log, AutoCloseable {
   private volatile @Nullable Replica replica;
   private volatile @Nullable String problem;
   private volatile @Nullable String stoppedFor;
+
+  /** Whether the folder was last found damaged, or another set of replicas'. */
+  private volatile boolean unusable;
+
   private long openAfterNanos = loop.nanos();
   private boolean closed;
 
@@ -57,7 +61,7 @@ public final class ReplicatedLog implements Log, AutoCloseable {
     serve(server, RaftApi.APPEND, Replica::receive);
     serve(server, RaftApi.VOTE, (open, vote) -> open.server().requestVote(vote));
     serve(server, RaftApi.SNAPSHOT, (open, chunk) -> open.server().installSnapshot(chunk));
-    serve(server, RaftApi.HOLDS, (open, mark) -> mark.isHeldBy(open.incarnation(), open.logEnd()));
+    server.serve(RaftApi.HOLDS, mark -> CompletableFuture.supplyAsync(() -> holds(mark), handlers));
     loop.execute(() -> tick(machine));
   }
 
@@ -98,6 +102,11 @@ public final class ReplicatedLog implements Log, AutoCloseable {
     stoppedFor = why;
   }
 
+  /** Whether the folder holds a log from an earlier run. */
+  public boolean existsOnDisk() throws IOException {
+    return folders.incarnations().length > 0;
+  }
+
   /** Whether this replica leads or hears from a leader. */
   public boolean isInQuorum() {
     Replica open = replica;
@@ -131,6 +140,11 @@ public final class ReplicatedLog implements Log, AutoCloseable {
       settled.complete(OptionalLong.empty());
     });
     return settled;
+  }
+
+  private boolean holds(Mark mark) {
+    return !unusable
+        && handle((open, last) -> last.isHeldBy(open.incarnation(), open.logEnd()), mark);
   }
 
   private void whenApplied(Replica open, Runnable then) {
@@ -194,6 +208,7 @@ public final class ReplicatedLog implements Log, AutoCloseable {
       opened.start();
     } catch (IOException | RuntimeException e) {
       opened.close();
+      unusable = stoppedFor == null;
       return stoppedFor != null
           ? stoppedFor
           : giveUpFolder(mark, VarveException.of(e).getMessage());
@@ -201,10 +216,12 @@ public final class ReplicatedLog implements Log, AutoCloseable {
     if (!opened.members().equals(settings.replicas())) {
       String members = opened.members().toString();
       opened.close();
+      unusable = true;
       return "Its log belongs to replicas %s, but it is configured with %s. Use those names, or run `bin/varve restore` to start over from a backup with the new ones."
           .formatted(members, settings.replicas());
     }
     opened.catchUpTo(mark.position());
+    unusable = false;
     replica = opened;
     return null;
   }

@@ -56,6 +56,11 @@ public final class Witness {
     return mark;
   }
 
+  /** Whether no replica has ever led on this storage. */
+  public boolean isBlank() {
+    return objects.list(PREFIX).isEmpty();
+  }
+
   /**
    * Takes a term for a log that ends at {@code logEnd}.
    *

@@ -3,6 +3,7 @@ package io.varve.meta.recovery;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.cluster.Identity;
 import io.varve.cluster.StoredImages;
 import io.varve.cluster.StoredImages.Stored;
 import io.varve.meta.log.Mark;
@@ -16,26 +17,35 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Starts a new incarnation of metadata from the newest backup that can be read. It works on object
- * storage alone: replicas find the new incarnation there, whether or not they are running.
+ * Starts a new incarnation of metadata from a backup. It works on object storage alone: replicas
+ * find the new incarnation there, whether or not they are running.
  */
 public final class Restore {
+  private static final int PARALLEL_COPIES = 8;
+
   private final ObjectStore objects;
   private final Witness witness;
+  private final @Nullable Long wanted;
 
   /** A backup, and why each newer one was passed over. */
   private record Choice(Stored backup, CatalogImage image, List<String> skipped) {}
 
-  public Restore(ObjectStore objects) {
+  /**
+   * @param wanted the commit of the backup to use, or null for the newest that can be read
+   */
+  public Restore(ObjectStore objects, @Nullable Long wanted) {
+    this.wanted = wanted;
     this.objects = objects;
     this.witness = new Witness(objects, Clock.SYSTEM);
   }
 
   /** What a restore would lose if it ran now. Changes nothing. */
   public RestoreReport preview() {
-    return report(choose(), witness.read());
+    return report(objects, choose(), witness.read());
   }
 
   /** May be run again if it is cut short. */
@@ -43,28 +53,95 @@ public final class Restore {
     choose(); // Without a backup, the old incarnation must be left alone.
     Mark seal = witness.seal();
     Choice choice = choose(); // Its leader may have replaced the backup meanwhile.
-    RestoreReport report = report(choice, seal);
-    CatalogImage beginning = choice.image().restored(seal.commit());
-    StoredImages beginnings = StoredImages.beginnings(objects);
-    try {
-      Path scratch = Files.createTempFile("varve-restore", null);
-      beginnings.write(seal.incarnation() + 1, beginning, scratch);
-    } catch (IOException e) {
-      throw new VarveException(ErrorCode.UNAVAILABLE, "Cannot use a temporary file: " + e, e);
+    RestoreReport report = report(objects, choice, seal);
+    begin(objects, seal, choice.image().restored(seal.commit()));
+    return report;
+  }
+
+  /**
+   * Makes a new cluster in other storage from the backup and its files, and changes nothing here.
+   * May be run again if it is cut short while it copies them.
+   */
+  public RestoreReport copyTo(ObjectStore target) {
+    if (!target.list("meta/").isEmpty()) {
+      throw new VarveException(ErrorCode.CONFLICT, "The other location already holds a cluster");
     }
-    witness.reopen(seal, beginning.timeline().commit());
+    Choice choice = choose();
+    CatalogImage image = choice.image();
+    Mark last = witness.read();
+    objects.list(ObjectKeys.PREFIX).stream()
+        .filter(object -> !image.unaccounted(object.key()))
+        .gather(Gatherers.mapConcurrent(PARALLEL_COPIES, object -> copy(object, target)))
+        .forEach(_ -> {});
+    RestoreReport report = report(target, choice, last);
+    if (!report.faults().isEmpty()) {
+      throw new VarveException(
+          ErrorCode.DAMAGED,
+          "The copy lacks %d segments, such as %s. If a running cluster has dropped that backup meanwhile, run this again."
+              .formatted(report.faults().size(), report.faults().getFirst()));
+    }
+    write(StoredImages.backups(target), choice.backup().number(), image);
+    begin(target, new Witness(target, Clock.SYSTEM).seal(), image.restored(last.commit()));
+    Identity.establishIn(target);
+    return report;
+  }
+
+  /** False if the object is gone, as one that the backup only remembers as hidden may be. */
+  private boolean copy(ObjectInfo object, ObjectStore target) {
+    Path scratch = scratch();
+    try {
+      objects.download(object.key(), 0, object.size(), scratch);
+      target.put(object.key(), scratch);
+      return true;
+    } catch (VarveException e) {
+      if (e.code() == ErrorCode.NOT_FOUND) {
+        return false;
+      }
+      throw e;
+    } finally {
+      scratch.toFile().delete();
+    }
+  }
+
+  private static void begin(ObjectStore storage, Mark seal, CatalogImage beginning) {
+    StoredImages beginnings = StoredImages.beginnings(storage);
+    write(beginnings, seal.incarnation() + 1, beginning);
+    new Witness(storage, Clock.SYSTEM).reopen(seal, beginning.timeline().commit());
     beginnings.list().stream()
         .filter(old -> old.number() <= seal.incarnation())
         .forEach(old -> beginnings.delete(old.number()));
-    return report;
+  }
+
+  private static void write(StoredImages images, long number, CatalogImage image) {
+    try {
+      images.write(number, image, scratch());
+    } catch (IOException e) {
+      throw noScratch(e);
+    }
+  }
+
+  private static Path scratch() {
+    try {
+      return Files.createTempFile("varve-restore", null);
+    } catch (IOException e) {
+      throw noScratch(e);
+    }
+  }
+
+  private static VarveException noScratch(IOException cause) {
+    return new VarveException(
+        ErrorCode.UNAVAILABLE, "Cannot use a temporary file: " + cause, cause);
   }
 
   private Choice choose() {
     StoredImages backups = StoredImages.backups(objects);
+    List<Stored> all = backups.list().reversed();
     List<String> skipped = new ArrayList<>();
-    for (Stored backup : backups.list().reversed()) {
+    for (Stored backup : all) {
       try {
-        return new Choice(backup, backups.read(backup.number()), skipped);
+        if (wanted == null || wanted == backup.number()) {
+          return new Choice(backup, backups.read(backup.number()), skipped);
+        }
       } catch (VarveException e) {
         if (e.code() != ErrorCode.DAMAGED) {
           throw e;
@@ -72,12 +149,18 @@ public final class Restore {
         skipped.add(e.getMessage());
       }
     }
+    String which =
+        wanted == null
+            ? ""
+            : " of commit %d. It has those of %s"
+                .formatted(wanted, all.stream().map(Stored::number).toList());
     throw new VarveException(
         ErrorCode.NOT_FOUND,
-        ("Object storage holds no readable backup. " + String.join(". ", skipped)).strip());
+        ("Object storage holds no readable backup" + which + ". " + String.join(". ", skipped))
+            .strip());
   }
 
-  private RestoreReport report(Choice choice, Mark last) {
+  private static RestoreReport report(ObjectStore objects, Choice choice, Mark last) {
     CatalogImage image = choice.image();
     List<ObjectInfo> unnamed =
         objects.list(ObjectKeys.PREFIX).stream().filter(o -> image.unaccounted(o.key())).toList();

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Clock;
+import io.varve.cluster.Identity;
 import io.varve.cluster.StoredImages;
 import io.varve.meta.log.Mark;
 import io.varve.meta.log.Witness;
 import io.varve.objects.MemoryObjectStore;
+import io.varve.objects.ObjectStore.ObjectInfo;
 import io.varve.schema.TableSchema;
 import io.varve.segment.EncodedSegment;
 import io.varve.segment.SampleRows;
@@ -109,7 +111,7 @@ class RecoveryTest {
     backUp(dir);
     flipAByte(objects.list("meta/backups/").getLast().key());
 
-    RestoreReport report = new Restore(objects).run();
+    RestoreReport report = new Restore(objects, null).run();
 
     assertThat(report.backup().timeline().commit()).isEqualTo(older);
     assertThat(report.unnamed()).hasSize(1);
@@ -119,11 +121,52 @@ class RecoveryTest {
   }
 
   @Test
+  void aRestoreCanChooseItsBackupAndGoElsewhere(@TempDir Path dir) throws IOException {
+    String kept = push();
+    long older = backUp(dir);
+    push();
+    long newer = backUp(dir);
+    List<ObjectInfo> before = objects.list("");
+    MemoryObjectStore elsewhere = new MemoryObjectStore();
+
+    new Restore(objects, older).copyTo(elsewhere);
+
+    assertThat(objects.list("")).isEqualTo(before);
+    assertThat(elsewhere.list(ObjectKeys.PREFIX)).extracting(ObjectInfo::key).containsExactly(kept);
+    assertThat(Identity.storedIn(elsewhere)).isNotNull();
+    assertThat(
+            new Verify(elsewhere, true)
+                .run(StoredImages.beginnings(elsewhere).read(1)::timeline)
+                .segments())
+        .isEqualTo(1);
+    assertThatThrownBy(() -> new Restore(objects, null).copyTo(elsewhere))
+        .hasMessageContaining("already holds a cluster");
+    assertThatThrownBy(new Restore(objects, newer + 1)::run)
+        .hasMessageContaining(List.of(newer, older).toString());
+  }
+
+  @Test
+  void aBackupIsReadFromABucketThatListsOnlyWholeFolders(@TempDir Path dir) throws IOException {
+    var express =
+        new MemoryObjectStore() {
+          @Override
+          public List<ObjectInfo> list(String prefix) {
+            assertThat(prefix).endsWith("/");
+            return super.list(prefix);
+          }
+        };
+    StoredImages.backups(express)
+        .write(catalog.timeline().commit(), catalog.image(), dir.resolve("scratch"));
+
+    assertThat(new Restore(express, null).run().backup().timeline().tables()).hasSize(1);
+  }
+
+  @Test
   void aPreviewOrAMissingBackupChangesNothing(@TempDir Path dir) throws IOException {
     Mark before = witness.read();
-    assertThatThrownBy(new Restore(objects)::run).hasMessageContaining("no readable backup");
+    assertThatThrownBy(new Restore(objects, null)::run).hasMessageContaining("no readable backup");
     backUp(dir);
-    new Restore(objects).preview();
+    new Restore(objects, null).preview();
 
     assertThat(witness.read()).isEqualTo(before);
   }
@@ -133,9 +176,9 @@ class RecoveryTest {
       throws IOException {
     backUp(dir);
     witness.seal();
-    new Restore(objects).run();
+    new Restore(objects, null).run();
     Timeline first = StoredImages.beginnings(objects).read(1).timeline();
-    new Restore(objects).run();
+    new Restore(objects, null).run();
     Timeline second = StoredImages.beginnings(objects).read(2).timeline();
 
     assertThat(second.commit()).isGreaterThan(first.commit());

@@ -1,0 +1,154 @@
+package io.varve.meta;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.varve.base.Clock;
+import io.varve.base.Durable;
+import io.varve.base.ErrorCode;
+import io.varve.base.Loop;
+import io.varve.base.VarveException;
+import io.varve.cluster.Identity;
+import io.varve.cluster.MetaApi;
+import io.varve.cluster.NodeContext;
+import io.varve.cluster.ReplicaAddresses;
+import io.varve.meta.log.ReplicatedLog;
+import io.varve.meta.log.Witness;
+import io.varve.rpc.Empty;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds out which cluster a replica belongs to before it opens its log, and founds one if neither
+ * its folder, its peers nor object storage know of any. Its loop may block.
+ */
+final class Founding {
+  private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
+  private static final Duration ASK_PEER = Duration.ofSeconds(1);
+  private static final Duration RETRY = Duration.ofMillis(250);
+
+  private final NodeContext node;
+  private final ReplicaAddresses replicas;
+  private final ReplicatedLog log;
+  private final Loop loop;
+  private final Path file;
+  private volatile @Nullable UUID recorded;
+  private volatile @Nullable String problem;
+
+  Founding(NodeContext node, ReplicaAddresses replicas, ReplicatedLog log, Loop loop) {
+    this.node = node;
+    this.replicas = replicas;
+    this.log = log;
+    this.loop = loop;
+    this.file = node.config().dataDir().resolve(Identity.FILE);
+  }
+
+  /**
+   * Runs {@code joined} once the folder and object storage agree. Otherwise the node is refused.
+   */
+  void start(Runnable joined) {
+    node.rpcServer().serve(MetaApi.CLUSTER, _ -> recordedOrFailure());
+    loop.execute(() -> join(joined));
+  }
+
+  /** Why it is not known yet, if something is in the way. */
+  @Nullable String problem() {
+    return problem;
+  }
+
+  private CompletableFuture<UUID> recordedOrFailure() {
+    UUID id = recorded;
+    return id == null
+        ? CompletableFuture.failedFuture(new VarveException(ErrorCode.NOT_FOUND, "It has none yet"))
+        : CompletableFuture.completedFuture(id);
+  }
+
+  private void join(Runnable joined) {
+    try {
+      recorded = readFile();
+      // Peers come first: by the time that one has an id, the storage has it too.
+      String objection = objection(recorded == null ? askPeers() : recorded);
+      if (objection != null) {
+        node.identity().refuse(objection);
+        return;
+      }
+      node.identity().join(recorded == null ? Identity.establishIn(node.objects()) : recorded);
+      problem = null;
+    } catch (IOException | VarveException e) {
+      String found = "Its disk or object storage is failing: " + VarveException.of(e).getMessage();
+      if (problem == null) {
+        LOG.warn(found);
+      }
+      problem = found;
+      loop.schedule(RETRY, () -> join(joined));
+      return;
+    }
+    joined.run();
+    recordOnceInQuorum();
+  }
+
+  /** A damaged copy is as good as none, since peers and storage have it too. */
+  private @Nullable UUID readFile() throws IOException {
+    try {
+      return Files.exists(file)
+          ? Identity.parse(new String(Files.readAllBytes(file), UTF_8), Identity.FILE)
+          : null;
+    } catch (VarveException damaged) {
+      return null;
+    }
+  }
+
+  private @Nullable UUID askPeers() {
+    return replicas.names().stream()
+        .map(name -> replicas.call(name, MetaApi.CLUSTER, Empty.INSTANCE, ASK_PEER))
+        .toList()
+        .stream()
+        .flatMap(answer -> answer.thenApply(Stream::of).exceptionally(_ -> Stream.empty()).join())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private @Nullable String objection(@Nullable UUID expected) throws IOException {
+    String location = node.config().objects();
+    UUID stored = Identity.storedIn(node.objects());
+    if (expected != null && !expected.equals(stored)) {
+      return Identity.wrongStorage(location, stored, expected)
+          + (recorded == null ? "" : " To join another cluster, start it on an empty folder.");
+    }
+    // Release 0.1.0 had no ids, but left a mark in storage before it wrote a log entry.
+    if (stored == null
+        && log.existsOnDisk()
+        && new Witness(node.objects(), Clock.SYSTEM).isBlank()) {
+      return "This replica has a log, but %s holds no cluster. Check the objects setting, and that the share is mounted. For a new cluster, start it on an empty folder."
+          .formatted(location);
+    }
+    return null;
+  }
+
+  /** Not sooner, so that a first start on the wrong storage does not bind the folder to it. */
+  private void recordOnceInQuorum() {
+    UUID id = node.identity().cluster();
+    if (recorded == null && log.isInQuorum()) {
+      try {
+        Path draft = file.resolveSibling(Identity.FILE + ".draft");
+        Durable.sync(Files.writeString(draft, id + "\n"));
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        Durable.sync(file.resolveSibling(""));
+        recorded = id;
+      } catch (IOException e) {
+        LOG.debug("Could not write {}; will try again", file, e);
+      }
+    }
+    if (recorded == null) {
+      loop.schedule(RETRY, this::recordOnceInQuorum);
+    }
+  }
+}
