@@ -3,6 +3,7 @@ package io.varve.bench.chaos;
 import io.varve.bench.chaos.Episode.Kind;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Rig;
+import io.varve.bench.rig.StorageLatency;
 import io.varve.bench.rig.Switchboard;
 import io.varve.bench.workload.Events;
 import io.varve.bench.workload.Grain;
@@ -56,8 +57,15 @@ public final class ChaosCommand implements Callable<Integer> {
       split = ",",
       defaultValue = DECK,
       showDefaultValue = Visibility.NEVER,
-      description = "The deck to shuffle and deal from. Default: all of ${COMPLETION-CANDIDATES}.")
+      description =
+          "The deck to shuffle and deal from. Any of ${COMPLETION-CANDIDATES}. Default: all but the last two.")
   List<Kind> kinds;
+
+  @Option(
+      names = "--storage-latency",
+      paramLabel = "amazon|MILLIS",
+      description = "Use an S3 server with this latency, and not a directory.")
+  @Nullable String storageLatency;
 
   @Option(names = "--workload", description = "One of ${COMPLETION-CANDIDATES}.")
   Workloads workload = Workloads.CLICKS;
@@ -119,6 +127,10 @@ public final class ChaosCommand implements Callable<Integer> {
         rig) {
       rig.keepLogs(true);
       String broker = rig.startKafka();
+      if (storageLatency != null || kinds.stream().anyMatch(Kind::needsS3)) {
+        rig.startS3(
+            storageLatency == null ? StorageLatency.NONE : StorageLatency.parse(storageLatency));
+      }
       rig.startCluster(links);
       try (ChaosRun run = new ChaosRun(rig, links, plan, out)) {
         run.drive(streamed, broker);

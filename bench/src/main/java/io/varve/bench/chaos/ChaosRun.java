@@ -49,7 +49,8 @@ final class ChaosRun implements AutoCloseable {
     this.out = out;
     this.cluster = rig.cluster().orElseThrow();
     Disks disks = new Disks(rig.dir().resolve("copies"));
-    this.saboteur = new Saboteur(cluster, links, rig.kafka().orElseThrow(), disks);
+    this.saboteur =
+        new Saboteur(cluster, links, rig.kafka().orElseThrow(), rig.s3().orElse(null), disks);
     this.watch = new Watch(cluster, clock, violations);
     out.println("time 0 is " + Instant.now().minusNanos(clock.now()));
   }

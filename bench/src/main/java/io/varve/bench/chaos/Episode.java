@@ -30,7 +30,16 @@ record Episode(Kind kind, List<Fault> faults, Span span, long repaired) {
     /** A rolled-back replica and a lagging one are left to form a majority. */
     FORGETFUL_MAJORITY,
     /** Every node is killed at once. */
-    BLACKOUT
+    BLACKOUT,
+    /** One node is cut off from object storage, and commits must go on without it. */
+    STORAGE_CUT,
+    /** Every node is cut off from object storage. */
+    STORAGE_OUTAGE;
+
+    /** Whether it takes the rig's S3 server, and not a directory. */
+    boolean needsS3() {
+      return this == STORAGE_CUT || this == STORAGE_OUTAGE;
+    }
   }
 
   /** One thing done to a node, a set of links or the broker. */
@@ -48,7 +57,8 @@ record Episode(Kind kind, List<Fault> faults, Span span, long repaired) {
     ROLLBACK("roll back"),
     PARTITION("partition"),
     ONE_WAY("one-way partition"),
-    KAFKA("restart of");
+    KAFKA("restart of"),
+    STORAGE("no storage for");
 
     final String label;
 
@@ -61,6 +71,7 @@ record Episode(Kind kind, List<Fault> faults, Span span, long repaired) {
   boolean sparesQueries() {
     return switch (kind) {
       case KILL, PAUSE, WIPE, ROLLBACK, KAFKA -> !strikesRouter();
+      case STORAGE_CUT, STORAGE_OUTAGE -> true;
       case PARTITION, STORM, QUORUM_LOSS, FORGETFUL_MAJORITY, BLACKOUT -> false;
     };
   }
@@ -69,7 +80,14 @@ record Episode(Kind kind, List<Fault> faults, Span span, long repaired) {
   boolean cutsOff() {
     return switch (kind) {
       case KILL, PAUSE, WIPE, ROLLBACK, KAFKA -> false;
-      case PARTITION, STORM, QUORUM_LOSS, FORGETFUL_MAJORITY, BLACKOUT -> true;
+      case PARTITION,
+          STORM,
+          QUORUM_LOSS,
+          FORGETFUL_MAJORITY,
+          BLACKOUT,
+          STORAGE_CUT,
+          STORAGE_OUTAGE ->
+          true;
     };
   }
 

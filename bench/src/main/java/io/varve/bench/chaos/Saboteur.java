@@ -5,6 +5,7 @@ import io.varve.bench.chaos.Episode.Fault;
 import io.varve.bench.load.Crew;
 import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.LocalCluster;
+import io.varve.bench.rig.S3Server;
 import io.varve.bench.rig.Switchboard;
 import io.varve.bench.rig.Switchboard.Cut;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Does faults to real processes, notes each, and undoes them. One thread uses it. */
 final class Saboteur {
@@ -25,13 +27,20 @@ final class Saboteur {
   private final LocalCluster cluster;
   private final Switchboard links;
   private final KafkaBroker kafka;
+  private final @Nullable S3Server s3;
   private final Disks disks;
   private final List<Fault> faults = new ArrayList<>();
   private final Set<String> killed = new LinkedHashSet<>();
   private final Set<String> paused = new LinkedHashSet<>();
   private boolean kafkaKilled;
 
-  Saboteur(LocalCluster cluster, Switchboard links, KafkaBroker kafka, Disks disks) {
+  Saboteur(
+      LocalCluster cluster,
+      Switchboard links,
+      KafkaBroker kafka,
+      @Nullable S3Server s3,
+      Disks disks) {
+    this.s3 = s3;
     this.cluster = cluster;
     this.links = links;
     this.kafka = kafka;
@@ -110,6 +119,16 @@ final class Saboteur {
         : cluster.nodes(cluster.node(node).role()).getFirst().name();
   }
 
+  void cutFromStorage(String node) {
+    faults.add(new Fault(Action.STORAGE, node));
+    Objects.requireNonNull(s3).cut(node);
+  }
+
+  void cutAllFromStorage() {
+    faults.add(new Fault(Action.STORAGE, "every node"));
+    Objects.requireNonNull(s3).cutAll();
+  }
+
   void killKafka() {
     faults.add(new Fault(Action.KAFKA, "Kafka"));
     kafkaKilled = true;
@@ -133,6 +152,9 @@ final class Saboteur {
   /** Undoes every fault. {@code deliver} is whether traffic that a partition held still arrives. */
   void repair(boolean deliver) {
     links.heal(deliver);
+    if (s3 != null) {
+      s3.heal(deliver);
+    }
     paused.forEach(cluster::resume);
     paused.clear();
     start(killed);

@@ -20,6 +20,9 @@ final class Script {
 
   private static final int MAX_HOLD_MILLIS = 6_000;
 
+  /** Past every retry of a request. */
+  private static final int MAX_STORAGE_OUTAGE_MILLIS = 15_000;
+
   /** Long enough for some commits. */
   private static final int COMMITS_MILLIS = 1_500;
 
@@ -51,6 +54,11 @@ final class Script {
       case QUORUM_LOSS -> loseQuorum();
       case FORGETFUL_MAJORITY -> leaveForgetfulMajority();
       case BLACKOUT -> saboteur.killAll();
+      case STORAGE_CUT -> cutOneFromStorage(anyNode());
+      case STORAGE_OUTAGE -> {
+        saboteur.cutAllFromStorage();
+        sleep(random.nextInt(MIN_HOLD_MILLIS, MAX_STORAGE_OUTAGE_MILLIS));
+      }
     }
     saboteur.repair(random.nextBoolean());
   }
@@ -65,6 +73,13 @@ final class Script {
       case KAFKA -> saboteur.killKafka();
       default -> throw new IllegalArgumentException(kind + " is not a single fault");
     }
+  }
+
+  private void cutOneFromStorage(String node) {
+    saboteur.cutFromStorage(node);
+    hold();
+    watch.expectCommitsWithout(node);
+    hold();
   }
 
   /** To a moment ago, or to whenever its disk was last copied. */

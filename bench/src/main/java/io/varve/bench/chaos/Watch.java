@@ -23,6 +23,7 @@ final class Watch {
   static final String CANARY = "/v1/tables/canary";
 
   static final Duration RECOVERY_LIMIT = Duration.ofSeconds(60);
+  private static final Duration HANDOVER_LIMIT = Duration.ofSeconds(10);
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
   private static final Duration GAP = Duration.ofMillis(100);
 
@@ -87,6 +88,17 @@ final class Watch {
         "commits " + when,
         RECOVERY_LIMIT,
         () -> errorOf(appendCanary(names("writer").getFirst())));
+  }
+
+  /** Pushes through every router must be committed while a node is cut off from object storage. */
+  void expectCommitsWithout(String node) {
+    for (String router : names("router")) {
+      expect(
+          Promise.RESUMES,
+          "commits through " + router + " without " + node,
+          HANDOVER_LIMIT,
+          () -> errorOf(appendCanary(router)));
+    }
   }
 
   /** Waits until every node is well and each stream has committed all that it was sent so far. */

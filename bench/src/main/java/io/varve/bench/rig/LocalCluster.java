@@ -44,8 +44,10 @@ public final class LocalCluster implements AutoCloseable {
   private final Set<Long> paused = ConcurrentHashMap.newKeySet();
 
   private final @Nullable Switchboard switchboard;
+  private final @Nullable S3Server s3;
 
-  private LocalCluster(Path dir, @Nullable Switchboard switchboard) {
+  private LocalCluster(Path dir, @Nullable Switchboard switchboard, @Nullable S3Server s3) {
+    this.s3 = s3;
     this.dir = dir.toAbsolutePath();
     this.switchboard = switchboard;
   }
@@ -57,12 +59,22 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts a cluster whose first router listens on {@code port}. */
   public static LocalCluster up(Path dir, int port, Shape shape) {
-    return up(new LocalCluster(dir, null), port, shape);
+    return up(dir, port, shape, null);
+  }
+
+  /** The same on an S3 server, if one is given, and not on a directory. */
+  public static LocalCluster up(Path dir, int port, Shape shape, @Nullable S3Server s3) {
+    return up(new LocalCluster(dir, null, s3), port, shape);
   }
 
   /** Starts a cluster whose nodes reach each other only through the switchboard. */
   public static LocalCluster up(Path dir, Switchboard switchboard) {
-    return up(new LocalCluster(dir, switchboard), switchboard.port(), switchboard.shape());
+    return up(dir, switchboard, null);
+  }
+
+  /** The same on an S3 server, if one is given. */
+  public static LocalCluster up(Path dir, Switchboard switchboard, @Nullable S3Server s3) {
+    return up(new LocalCluster(dir, switchboard, s3), switchboard.port(), switchboard.shape());
   }
 
   private static LocalCluster up(LocalCluster cluster, int port, Shape shape) {
@@ -79,6 +91,9 @@ public final class LocalCluster implements AutoCloseable {
                 "--routers=" + shape.routers(),
                 "--workers=" + shape.workers()));
     shape.settings().forEach((key, value) -> command.add("--set=" + key + "=" + value));
+    if (cluster.s3 != null) {
+      command.add("--objects=" + cluster.s3.location());
+    }
     try {
       cluster.varve(command.toArray(String[]::new));
       return cluster;
@@ -90,7 +105,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** A handle on the cluster in {@code dir}, which may or may not be running. */
   public static LocalCluster at(Path dir) {
-    return new LocalCluster(dir, null);
+    return new LocalCluster(dir, null, null);
   }
 
   public Path dir() {
@@ -99,7 +114,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** The folder that stands for object storage. */
   public Path objects() {
-    return Path.of(manifest().path("objects").asString());
+    return s3 == null ? Path.of(manifest().path("objects").asString()) : s3.folder();
   }
 
   /** The nodes as they are listed now, with their latest process ids. */
@@ -195,6 +210,9 @@ public final class LocalCluster implements AutoCloseable {
     command.add("--dir=" + dir);
     ProcessBuilder builder = new ProcessBuilder(command);
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    if (s3 != null) {
+      s3.admit(builder.environment());
+    }
     if (switchboard != null) {
       builder
           .environment()

@@ -27,6 +27,7 @@ public final class Rig implements AutoCloseable {
   private final PrintWriter out;
   private final Thread onExit = new Thread(this::stop);
   private @Nullable KafkaBroker kafka;
+  private @Nullable S3Server s3;
   private @Nullable LocalCluster cluster;
   private boolean keepLogs;
   private boolean stopped;
@@ -67,24 +68,37 @@ public final class Rig implements AutoCloseable {
     return kafka.address();
   }
 
+  /**
+   * Starts an S3 server, which a cluster that is started afterwards uses in place of a directory.
+   */
+  public synchronized S3Server startS3(StorageLatency latency) {
+    s3 = new S3Server(dir.resolve("s3"), latency);
+    out.println("object storage is at " + s3.location());
+    return s3;
+  }
+
+  public synchronized Optional<S3Server> s3() {
+    return Optional.ofNullable(s3);
+  }
+
   public synchronized LocalCluster startCluster(LocalCluster.Shape shape) {
     Path home = dir.resolve("cluster");
-    cluster =
-        port == null
-            ? LocalCluster.up(home, shape)
-            : LocalCluster.up(home, port + CLUSTER_PORT_OFFSET, shape);
+    cluster = LocalCluster.up(home, firstPort(shape), shape, s3);
     out.println("the cluster is at " + cluster.client().base() + ", in " + home);
     return cluster;
   }
 
   /** Proxies for a cluster of this shape on this rig's ports, which the caller closes. */
   public Switchboard switchboard(LocalCluster.Shape shape) {
-    int first = port == null ? Processes.freePorts(shape.ports()) : port + CLUSTER_PORT_OFFSET;
-    return new Switchboard(dir.resolve("hosts"), first, shape);
+    return new Switchboard(dir.resolve("hosts"), firstPort(shape), shape);
+  }
+
+  private int firstPort(LocalCluster.Shape shape) {
+    return port == null ? Processes.freePorts(shape.ports()) : port + CLUSTER_PORT_OFFSET;
   }
 
   public synchronized LocalCluster startCluster(Switchboard switchboard) {
-    cluster = LocalCluster.up(dir.resolve("cluster"), switchboard);
+    cluster = LocalCluster.up(dir.resolve("cluster"), switchboard, s3);
     out.println("the cluster is at " + cluster.client().base() + ", in " + cluster.dir());
     return cluster;
   }
@@ -145,6 +159,7 @@ public final class Rig implements AutoCloseable {
       cluster().ifPresent(LocalCluster::close);
     } finally {
       kafka().ifPresent(KafkaBroker::close);
+      s3().ifPresent(S3Server::close);
     }
     if (keep) {
       out.println("data and logs are kept in " + dir);

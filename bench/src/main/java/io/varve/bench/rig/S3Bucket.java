@@ -1,0 +1,254 @@
+package io.varve.bench.rig;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URLDecoder;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.channels.WritableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of S3's protocol that Varve uses, on a folder. It checks no signature, and syncs
+ * nothing.
+ */
+final class S3Bucket {
+  static final String NAME = "varve";
+
+  private static final int PAGE = 1000;
+  private static final String USER_HEADER = "x-amz-meta-";
+
+  private record Stored(long size, Instant modified, Map<String, List<String>> userHeaders) {}
+
+  /** A status with text, or with a range of a file that stays readable even if it is deleted. */
+  record Reply(int status, String text, @Nullable FileChannel file, long offset, long length)
+      implements Closeable {
+    static Reply of(int status, String text) {
+      return new Reply(status, text, null, 0, text.getBytes(UTF_8).length);
+    }
+
+    static Reply error(int status, String code) {
+      return of(status, "<Error><Code>" + code + "</Code><Message>" + code + "</Message></Error>");
+    }
+
+    void sendTo(HttpExchange exchange) throws IOException {
+      if (length == 0 || exchange.getRequestMethod().equals("HEAD")) {
+        exchange.sendResponseHeaders(status, -1);
+        return;
+      }
+      exchange.sendResponseHeaders(status, length);
+      exchange.getResponseBody().write(text.getBytes(UTF_8));
+      WritableByteChannel out = Channels.newChannel(exchange.getResponseBody());
+      for (long sent = 0; file != null && sent < length; ) {
+        sent += file.transferTo(offset + sent, length - sent, out);
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      if (file != null) {
+        file.close();
+      }
+    }
+  }
+
+  private final Path folder;
+  private final Path drafts;
+  private final NavigableMap<String, Stored> objects = new ConcurrentSkipListMap<>();
+  private final Map<String, NavigableMap<Integer, Path>> uploads = new ConcurrentHashMap<>();
+
+  S3Bucket(Path folder) throws IOException {
+    this.folder = folder;
+    drafts = Files.createDirectories(folder.resolve(".uploads"));
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file :
+          files.filter(Files::isRegularFile).filter(it -> !it.startsWith(drafts)).toList()) {
+        objects.put(
+            folder.relativize(file).toString(),
+            new Stored(Files.size(file), Files.getLastModifiedTime(file).toInstant(), Map.of()));
+      }
+    }
+  }
+
+  /** Over plain HTTP the SDK sends chunks, each after a line with its length and signature. */
+  static byte[] bodyOf(HttpExchange exchange) throws IOException {
+    InputStream in = exchange.getRequestBody();
+    String decodedLength = exchange.getRequestHeaders().getFirst("x-amz-decoded-content-length");
+    if (decodedLength == null) {
+      return in.readAllBytes();
+    }
+    byte[] chunks = in.readAllBytes();
+    byte[] body = new byte[Integer.parseInt(decodedLength)];
+    for (int at = 0, filled = 0; filled < body.length; ) {
+      int length = 0;
+      for (; chunks[at] != ';' && chunks[at] != '\r'; at++) {
+        length = 16 * length + Character.digit(chunks[at], 16);
+      }
+      while (chunks[at] != '\n') {
+        at++;
+      }
+      System.arraycopy(chunks, at + 1, body, filled, length);
+      filled += length;
+      at += 1 + length + "\r\n".length();
+    }
+    return body;
+  }
+
+  Reply handle(HttpExchange exchange, String key, byte[] body) throws IOException {
+    Map<String, String> query = queryOf(exchange);
+    String upload = query.get("uploadId");
+    if (key.isEmpty()) {
+      return list(query.getOrDefault("prefix", ""), query.get("continuation-token"));
+    } else if (!folder.resolve(key).normalize().startsWith(folder)) {
+      return Reply.error(400, "InvalidArgument");
+    } else if (upload != null) {
+      return continueUpload(exchange, key, upload, query.getOrDefault("partNumber", ""), body);
+    }
+    return switch (exchange.getRequestMethod()) {
+      case "PUT" -> publish(exchange, key, Files.write(draft(), body));
+      case "POST" -> beginUpload();
+      case "DELETE" -> delete(key);
+      default -> get(exchange, key);
+    };
+  }
+
+  private Path draft() {
+    return drafts.resolve(UUID.randomUUID().toString());
+  }
+
+  private Reply publish(HttpExchange exchange, String key, Path draft) throws IOException {
+    Map<String, List<String>> headers = new HashMap<>(exchange.getRequestHeaders());
+    headers
+        .keySet()
+        .removeIf(name -> !name.regionMatches(true, 0, USER_HEADER, 0, USER_HEADER.length()));
+    Stored stored = new Stored(Files.size(draft), Instant.now(), Map.copyOf(headers));
+    Path file = folder.resolve(key);
+    Files.createDirectories(file.resolveSibling(""));
+    synchronized (this) {
+      if (exchange.getRequestHeaders().containsKey("If-None-Match") && objects.containsKey(key)) {
+        Files.delete(draft);
+        return Reply.error(412, "PreconditionFailed");
+      }
+      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      objects.put(key, stored);
+    }
+    return Reply.of(200, "");
+  }
+
+  private synchronized Reply delete(String key) throws IOException {
+    if (objects.remove(key) != null) {
+      Files.delete(folder.resolve(key));
+    }
+    return Reply.of(204, "");
+  }
+
+  private Reply get(HttpExchange exchange, String key) throws IOException {
+    Stored stored;
+    FileChannel file;
+    synchronized (this) {
+      stored = objects.get(key);
+      if (stored == null) {
+        return Reply.error(404, "NoSuchKey");
+      }
+      file = FileChannel.open(folder.resolve(key));
+    }
+    exchange.getResponseHeaders().putAll(stored.userHeaders());
+    String range = exchange.getRequestHeaders().getFirst("Range");
+    if (range == null) {
+      exchange.getResponseHeaders().set("Content-Length", String.valueOf(stored.size()));
+      return new Reply(200, "", file, 0, stored.size());
+    }
+    String[] ends = range.substring("bytes=".length()).split("-", 2);
+    long first = Long.parseLong(ends[0]);
+    if (first >= stored.size()) {
+      file.close();
+      return Reply.error(416, "InvalidRange");
+    }
+    return new Reply(
+        206, "", file, first, Math.min(Long.parseLong(ends[1]) + 1, stored.size()) - first);
+  }
+
+  /** Varve's keys hold nothing that XML would need escaped. */
+  private Reply list(String prefix, @Nullable String after) {
+    var page =
+        objects.tailMap(after == null ? prefix : after, after == null).entrySet().stream()
+            .takeWhile(entry -> entry.getKey().startsWith(prefix))
+            .limit(PAGE)
+            .toList();
+    StringBuilder xml =
+        new StringBuilder(
+            "<ListBucketResult><IsTruncated>" + (page.size() == PAGE) + "</IsTruncated>");
+    if (page.size() == PAGE) {
+      xml.append("<NextContinuationToken>" + page.getLast().getKey() + "</NextContinuationToken>");
+    }
+    for (var entry : page) {
+      xml.append(
+          "<Contents><Key>%s</Key><Size>%d</Size><LastModified>%s</LastModified></Contents>"
+              .formatted(entry.getKey(), entry.getValue().size(), entry.getValue().modified()));
+    }
+    return Reply.of(200, xml + "</ListBucketResult>");
+  }
+
+  private Reply beginUpload() {
+    String id = UUID.randomUUID().toString();
+    uploads.put(id, new ConcurrentSkipListMap<>());
+    return Reply.of(
+        200,
+        "<InitiateMultipartUploadResult><UploadId>"
+            + id
+            + "</UploadId></InitiateMultipartUploadResult>");
+  }
+
+  private Reply continueUpload(
+      HttpExchange exchange, String key, String id, String part, byte[] body) throws IOException {
+    String verb = exchange.getRequestMethod();
+    NavigableMap<Integer, Path> parts = verb.equals("PUT") ? uploads.get(id) : uploads.remove(id);
+    if (parts == null) {
+      return Reply.error(404, "NoSuchUpload");
+    } else if (verb.equals("PUT")) {
+      parts.put(Integer.parseInt(part), Files.write(draft(), body));
+      return Reply.of(200, "");
+    }
+    Path whole = draft();
+    try (OutputStream out = Files.newOutputStream(whole)) {
+      for (Path piece : parts.values()) {
+        Files.copy(piece, out);
+        Files.delete(piece);
+      }
+    }
+    if (verb.equals("DELETE")) {
+      Files.delete(whole);
+      return Reply.of(204, "");
+    }
+    publish(exchange, key, whole);
+    return Reply.of(200, "<CompleteMultipartUploadResult></CompleteMultipartUploadResult>");
+  }
+
+  private static Map<String, String> queryOf(HttpExchange exchange) {
+    Map<String, String> query = new HashMap<>();
+    for (String pair :
+        Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "").split("&", -1)) {
+      String[] parts = pair.split("=", 2);
+      query.put(parts[0], parts.length == 1 ? "" : URLDecoder.decode(parts[1], UTF_8));
+    }
+    return query;
+  }
+}
