@@ -24,6 +24,9 @@ record JvmFlags(
           "--sun-misc-unsafe-memory-access=allow",
           "-Dio.netty.leakDetection.level=disabled");
 
+  /** A JVM on another system refuses to start with this. */
+  private static final String HUGE_PAGES = "-XX:+UseTransparentHugePages";
+
   /** A store takes up to as much again for its segments' pages. */
   private static final int ALONE_PERCENT = 40;
 
@@ -46,7 +49,7 @@ record JvmFlags(
           "-XX:MaxHeapFreeRatio=40",
           "-XX:-ShrinkHeapInSteps",
           // Each wake-up finds the processor's caches cold, its page translations too.
-          "-XX:+UseTransparentHugePages",
+          HUGE_PAGES,
           // The JVM would otherwise wake four times a second, and keep its own copy of shared
           // classes.
           "-XX:+UnlockDiagnosticVMOptions",
@@ -114,6 +117,10 @@ record JvmFlags(
 
   /** The user's own options come last, so they win. In them, {@code %n} is the node's name. */
   List<String> options(String name, Map<String, String> environment) {
+    return options(name, environment, System.getProperty("os.name"));
+  }
+
+  List<String> options(String name, Map<String, String> environment, String system) {
     List<String> extra =
         Stream.of(EXTRA_OPTIONS, EXTRA_OPTIONS + "_" + role.name())
             .map(variable -> environment.getOrDefault(variable, ""))
@@ -139,6 +146,9 @@ record JvmFlags(
     if (compilesLightly && role == Role.WRITER) {
       options.add(EAGER_COMPILER);
       options.addAll(crowded ? LITTLE_INLINING : MUCH_INLINING);
+    }
+    if (!system.equals("Linux")) {
+      options.remove(HUGE_PAGES);
     }
     options.addAll(extra);
     return options;
@@ -187,10 +197,7 @@ record JvmFlags(
       // A collection on every core would hold up the queries beside it.
       // Rewrites stream through fresh memory, where small pages cost a third of their time.
       case WORKER ->
-          List.of(
-              "-XX:+UseG1GC",
-              "-XX:+UseTransparentHugePages",
-              "-XX:ParallelGCThreads=" + Math.max(2, cores / 4));
+          List.of("-XX:+UseG1GC", HUGE_PAGES, "-XX:ParallelGCThreads=" + Math.max(2, cores / 4));
     };
   }
 }

@@ -32,6 +32,10 @@ final class LeasedSession implements Session {
   private final Outage outage;
   private volatile long id = NONE;
   private volatile boolean leaving;
+  private volatile Runnable onHeartbeat = () -> {};
+
+  /** While suspended, it completes when the next session may be opened. */
+  private CompletableFuture<Boolean> resumed = CompletableFuture.completedFuture(true);
 
   LeasedSession(
       NodeConfig node,
@@ -85,6 +89,7 @@ final class LeasedSession implements Session {
               if (failure != null) {
                 loop.schedule(RETRY, this::heartbeat);
               } else if (leaseMillis > 0) {
+                onHeartbeat.run();
                 loop.schedule(
                     Duration.ofMillis(leaseMillis).dividedBy(HEARTBEATS_A_LEASE), this::heartbeat);
               } else {
@@ -94,13 +99,37 @@ final class LeasedSession implements Session {
   }
 
   private void lose() {
-    if (!leaving) {
+    if (!leaving && resumed.isDone()) {
       LOG.warn(
           "Session {} has ended, so this node registers again. If that repeats, look for long pauses or a bad network, or for another node with this name.",
           id);
     }
     become(NONE);
-    open();
+    var _ = resumed.thenRun(this::open);
+  }
+
+  /** The listener runs on an I/O thread, and must not block. */
+  void onHeartbeat(Runnable listener) {
+    onHeartbeat = listener;
+  }
+
+  /** Ends the session, and opens no other until {@link #resume}. Call both on the loop. */
+  void suspend() {
+    resumed = new CompletableFuture<>();
+    endWhileSuspended();
+  }
+
+  private void endWhileSuspended() {
+    if (!resumed.isDone() && id != NONE) {
+      loop.await(
+          submit.apply(new Command.CloseSession(id)),
+          _ -> {},
+          _ -> loop.schedule(RETRY, this::endWhileSuspended));
+    }
+  }
+
+  void resume() {
+    resumed.complete(true);
   }
 
   private void become(long session) {

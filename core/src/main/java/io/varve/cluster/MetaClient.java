@@ -14,9 +14,11 @@ import io.varve.timeline.Positions;
 import io.varve.timeline.StreamProgress;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** A role's connection to metadata: commands and reads, the timeline feed, and its session. */
 public final class MetaClient implements Metadata, AutoCloseable {
@@ -35,6 +37,7 @@ public final class MetaClient implements Metadata, AutoCloseable {
   private final LeaderLink link;
   private final FeedFollower follower;
   private final LeasedSession session;
+  private final CutOffWatch watch;
 
   private MetaClient(NodeContext node, boolean outline) {
     this.node = node;
@@ -44,6 +47,7 @@ public final class MetaClient implements Metadata, AutoCloseable {
         new LastKnownTimeline(replicas, node.rpc(), StoredImages.backups(node.objects()));
     follower = new FeedFollower(outline, link, others, feedLoop, BLOCKING);
     session = new LeasedSession(node.config(), this::submit, link, timers);
+    watch = new CutOffWatch(session, timers);
   }
 
   /**
@@ -56,6 +60,11 @@ public final class MetaClient implements Metadata, AutoCloseable {
     if (!outline) {
       client.shareTimeline(node.rpcServer());
     }
+    // Stores and routers answer queries without storage.
+    if (outline || node.config().role() == Role.WORKER) {
+      Optional<Dependency> storage = Optional.of(client.new Storage());
+      client.stepAsideIfCutOff(() -> node.objects().struggles() ? storage : Optional.empty());
+    }
     Gauge.builder("varve.timeline.staleness", client::stalenessSeconds)
         .description("Time since the metadata leader last confirmed this node's timeline")
         .baseUnit("seconds")
@@ -67,6 +76,34 @@ public final class MetaClient implements Metadata, AutoCloseable {
     client.timers.execute(
         () -> new Admission(node, client.link, client.timers).seek(client.session::open));
     return client;
+  }
+
+  /**
+   * Leaves this node's work to others while it alone can't reach something.
+   *
+   * @param struggling gives what the work is waiting for in vain just now, and must not block
+   */
+  public void stepAsideIfCutOff(Supplier<Optional<Dependency>> struggling) {
+    watch.add(struggling);
+  }
+
+  private final class Storage implements Dependency {
+    @Override
+    public String name() {
+      return "object storage";
+    }
+
+    /** The leader answers only once it has written to the witness. */
+    @Override
+    public CompletableFuture<?> tryElsewhere() {
+      return latestCommit();
+    }
+
+    @Override
+    public CompletableFuture<?> tryHere() {
+      return CompletableFuture.runAsync(
+          () -> Probes.write(node.objects(), node.config().name()), Thread::startVirtualThread);
+    }
   }
 
   /** Lets a node that cannot reach a leader take our timeline. */

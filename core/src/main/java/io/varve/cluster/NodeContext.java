@@ -2,7 +2,6 @@ package io.varve.cluster;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.http.HttpRoutes;
-import io.varve.objects.ObjectStore;
 import io.varve.rpc.Rpc;
 import io.varve.rpc.RpcServer;
 
@@ -10,7 +9,7 @@ import io.varve.rpc.RpcServer;
 public record NodeContext(
     NodeConfig config,
     Identity identity,
-    ObjectStore objects,
+    MeteredObjects objects,
     Rpc rpc,
     RpcServer rpcServer,
     HttpRoutes routes,

@@ -137,7 +137,7 @@ public final class NodeServer implements AutoCloseable {
     new UptimeMetrics().bindTo(metrics);
     own(new JvmGcMetrics()).bindTo(metrics);
     var rpc = new NettyRpc(transport, secrets.clusterKey(), identity::cluster);
-    var objects = openObjects();
+    var objects = new MeteredObjects(openObjects(), metrics);
     role =
         own(
             startRole.apply(

@@ -25,6 +25,10 @@ public final class WriterApi {
   public static final Method<Empty, Empty> PING =
       new Method<>("writer.ping", Empty.CODEC, Empty.CODEC);
 
+  /** Fails unless the writer can read a stream's topic. */
+  public static final Method<MetaApi.StreamName, Empty> PROBE =
+      new Method<>("writer.probe", Codec.of(MetaApi.StreamName.class), Empty.CODEC);
+
   /** Tells how far a task has read. {@code NOT_FOUND} for a task that does not run there. */
   public static final Method<Long, TaskProgress> PROGRESS =
       new Method<>(

@@ -8,8 +8,11 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.varve.base.Durable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.channels.WritableByteChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
@@ -119,6 +122,11 @@ final class DirectoryObjectStore implements ObjectStore {
         file -> {
           try (FileChannel to = FileChannel.open(target, CREATE, WRITE, TRUNCATE_EXISTING)) {
             copy(file, offset, length, to);
+          } catch (IOException e) {
+            // A transfer does not say which side failed. If reading alone fails too, that is
+            // thrown.
+            copy(file, offset, length, Channels.newChannel(OutputStream.nullOutputStream()));
+            throw Keys.cannotSave(key, target, e);
           }
           return target;
         });
@@ -279,7 +287,7 @@ final class DirectoryObjectStore implements ObjectStore {
     return bytes;
   }
 
-  private static void copy(FileChannel from, long offset, long length, FileChannel to)
+  private static void copy(FileChannel from, long offset, long length, WritableByteChannel to)
       throws IOException {
     for (long done = 0; done < length; ) {
       long moved = from.transferTo(offset + done, length - done, to);

@@ -2,6 +2,7 @@ package io.varve.objects;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import java.nio.file.Path;
 
 /** The keys that every store accepts, and the failures that every store reports alike. */
 final class Keys {
@@ -25,6 +26,14 @@ final class Keys {
   static VarveException tooShort(String key, long offset, long length) {
     return new VarveException(
         ErrorCode.DAMAGED, "Object " + key + " ends before byte " + (offset + length));
+  }
+
+  static VarveException cannotSave(String key, Path target, Exception cause) {
+    return new VarveException(
+        ErrorCode.UNAVAILABLE,
+        "This node's disk is full or failing, so %s cannot be saved as %s: %s"
+            .formatted(key, target, cause),
+        cause);
   }
 
   static VarveException failed(String action, String key, Exception cause) {

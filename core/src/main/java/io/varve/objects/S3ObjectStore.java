@@ -1,16 +1,18 @@
 package io.varve.objects;
 
+import io.varve.base.VarveException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -33,9 +35,19 @@ final class S3ObjectStore implements ObjectStore {
   /** Larger files go up in parts, so that a retry repeats little. S3 wants 5 MiB at least. */
   static final long PART_BYTES = 16 << 20;
 
+  private static final int COPY_BYTES = 64 << 10;
   private static final int MAX_PARTS = 10_000;
   private static final int MAX_CONNECTIONS = 128;
   private static final Duration SILENCE_LIMIT = Duration.ofSeconds(20);
+
+  /**
+   * Amazon advises trying a small request again after this long, since it then takes another path.
+   */
+  private static final Duration SMALL_REQUEST_LIMIT = Duration.ofSeconds(2);
+
+  /** S3 may take minutes to join parts, and sends spaces meanwhile. */
+  private static final Duration JOIN_LIMIT = Duration.ofMinutes(10);
+
   private static final long SLOWEST_BYTES_A_SECOND = 256 << 10;
   private static final String BINARY = "application/octet-stream";
 
@@ -45,7 +57,7 @@ final class S3ObjectStore implements ObjectStore {
   private final String bucket;
   private final String prefix;
   private final S3Creator creator;
-  private final Duration uploadSlack;
+  private final Duration slack;
   private final long slowestBytesASecond;
 
   private interface Call<T> {
@@ -57,16 +69,16 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   S3ObjectStore(S3Location location, AwsCredentialsProvider credentials) {
-    this(location, credentials, SILENCE_LIMIT, SLOWEST_BYTES_A_SECOND);
+    this(location, credentials, SMALL_REQUEST_LIMIT, SLOWEST_BYTES_A_SECOND);
   }
 
-  /** An upload is tried again once it has taken {@code uploadSlack} longer than at that speed. */
+  /** A transfer is tried again once it has taken {@code slack} longer than at that speed. */
   S3ObjectStore(
       S3Location location,
       AwsCredentialsProvider credentials,
-      Duration uploadSlack,
+      Duration slack,
       long slowestBytesASecond) {
-    this.uploadSlack = uploadSlack;
+    this.slack = slack;
     this.slowestBytesASecond = slowestBytesASecond;
     s3 = client(location, credentials);
     bucket = location.bucket();
@@ -82,7 +94,12 @@ final class S3ObjectStore implements ObjectStore {
                 Apache5HttpClient.builder()
                     .maxConnections(MAX_CONNECTIONS)
                     .socketTimeout(SILENCE_LIMIT))
-            .overrideConfiguration(settings -> settings.retryStrategy(RetryMode.STANDARD))
+            .overrideConfiguration(settings ->
+                settings
+                    .retryStrategy(RetryMode.STANDARD)
+                    .apiCallAttemptTimeout(SMALL_REQUEST_LIMIT))
+            // Asking leave to send a body takes a round trip of its own.
+            .serviceConfiguration(settings -> settings.expectContinueEnabled(false))
             // Other servers refuse the SDK's trailing checksums, and our files carry their own.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
@@ -135,7 +152,31 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void download(String key, long offset, long length, Path target) {
-    range(key, offset, length, in -> Files.copy(in, target, StandardCopyOption.REPLACE_EXISTING));
+    range(key, offset, length, in -> save(in, key, target))
+        .ifPresent(failure -> {
+          throw failure;
+        });
+  }
+
+  /** Returns the local disk's failure, which thrown here would pass for one of the storage. */
+  private static Optional<VarveException> save(InputStream in, String key, Path target)
+      throws IOException {
+    byte[] buffer = new byte[COPY_BYTES];
+    boolean reading = false;
+    try (OutputStream out = Files.newOutputStream(target)) {
+      for (int length = buffer.length; length > 0; ) {
+        reading = true;
+        length = in.readNBytes(buffer, 0, buffer.length);
+        reading = false;
+        out.write(buffer, 0, length);
+      }
+      return Optional.empty();
+    } catch (IOException e) {
+      if (reading || Thread.currentThread().isInterrupted()) {
+        throw e;
+      }
+      return Optional.of(Keys.cannotSave(key, target, e));
+    }
   }
 
   /** Amazon lists in key order, but not every server or kind of bucket does. */
@@ -179,7 +220,13 @@ final class S3ObjectStore implements ObjectStore {
   /** S3 cuts a range short at the object's end, and refuses only one that starts beyond it. */
   private <T> T fetch(String key, String name, long offset, long length, Sink<T> sink) {
     String range = "bytes=" + offset + "-" + (offset + length - 1);
-    var request = GetObjectRequest.builder().bucket(bucket).key(name).range(range).build();
+    var request =
+        GetObjectRequest.builder()
+            .bucket(bucket)
+            .key(name)
+            .range(range)
+            .overrideConfiguration(timeLimit(length))
+            .build();
     try {
       T whole =
           s3.getObject(
@@ -209,9 +256,13 @@ final class S3ObjectStore implements ObjectStore {
 
   /** A socket's timeout covers only reads, so a write to a stalled server would wait for ever. */
   private AwsRequestOverrideConfiguration timeLimit(RequestBody body) {
-    long seconds = body.optionalContentLength().orElseThrow() / slowestBytesASecond;
+    return timeLimit(body.optionalContentLength().orElseThrow());
+  }
+
+  private AwsRequestOverrideConfiguration timeLimit(long bytes) {
+    long seconds = bytes / slowestBytesASecond;
     return AwsRequestOverrideConfiguration.builder()
-        .apiCallAttemptTimeout(uploadSlack.plusSeconds(seconds))
+        .apiCallAttemptTimeout(slack.plusSeconds(seconds))
         .build();
   }
 
@@ -236,7 +287,11 @@ final class S3ObjectStore implements ObjectStore {
         parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
       }
       return s3.completeMultipartUpload(r ->
-          r.bucket(bucket).key(name).uploadId(upload).multipartUpload(all -> all.parts(parts)));
+          r.bucket(bucket)
+              .key(name)
+              .uploadId(upload)
+              .overrideConfiguration(limits -> limits.apiCallAttemptTimeout(JOIN_LIMIT))
+              .multipartUpload(all -> all.parts(parts)));
     } catch (RuntimeException | IOException failure) {
       try {
         s3.abortMultipartUpload(r -> r.bucket(bucket).key(name).uploadId(upload));

@@ -4,6 +4,7 @@ import io.varve.base.Loop;
 import io.varve.cluster.LiveApi.LivePoll;
 import io.varve.cluster.LiveApi.LiveReply;
 import io.varve.cluster.LivePace;
+import io.varve.cluster.MetaApi.StreamName;
 import io.varve.cluster.WriterApi.TaskProgress;
 import io.varve.timeline.Command;
 import io.varve.timeline.StreamSpec;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,7 +33,7 @@ final class TaskRunner implements AutoCloseable {
    */
   private static final Duration PAUSE_AFTER_BREAKDOWN = Duration.ofSeconds(1);
 
-  private record Running(Task task, StreamTask core, KafkaSource source, Loop loop) {}
+  private record Running(String table, Task task, StreamTask core, KafkaSource source, Loop loop) {}
 
   private final WriterEnv env;
   private final Duration chunkPeriod;
@@ -108,7 +110,7 @@ final class TaskRunner implements AutoCloseable {
           loop.schedule(PAUSE_AFTER_BREAKDOWN, () -> handOn(task, loop, release));
         });
     core.start();
-    return new Running(task, core, source, loop);
+    return new Running(table.name(), task, core, source, loop);
   }
 
   /** Only metadata can retire a task's live rows and send its partitions back. */
@@ -133,6 +135,14 @@ final class TaskRunner implements AutoCloseable {
       progress.ends().putAll(known);
       return progress;
     });
+  }
+
+  /** A stream whose brokers do not answer one of the tasks here. */
+  Optional<StreamName> strugglingStream() {
+    return running.values().stream()
+        .filter(each -> each.source().struggles())
+        .findAny()
+        .map(each -> new StreamName(each.table(), each.task().stream()));
   }
 
   private Running find(long task) {

@@ -73,6 +73,9 @@ public final class WriterNode implements RoleNode {
             WriterApi.APPEND_PATH,
             Access.WRITE,
             request -> appender.append(WriterApi.Append.of(request)).thenApply(HttpResponse::json));
+    TopicProbes topics = new TopicProbes(node.config().name(), meta.feed(), node.rpc());
+    node.rpcServer().serve(WriterApi.PROBE, topics::probe);
+    meta.stepAsideIfCutOff(() -> tasks.strugglingStream().map(topics::topicOf));
     meta.session().subscribe(tasks::onSession);
     meta.feed().subscribe(tasks::onTimeline);
   }

@@ -3,6 +3,7 @@ package io.varve.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.cluster.Role;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +29,16 @@ final class JvmFlagsTest {
         .contains("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
     assertThat(JvmFlags.sharing(Role.STORE, 32, BIG).options("s", Map.of()))
         .contains("-XX:+UseZGC");
+  }
+
+  @Test
+  void onlyLinuxGetsItsOwnFlags() {
+    for (JvmFlags flags :
+        List.of(JvmFlags.alone(Role.WORKER, BIG), JvmFlags.sharing(Role.WRITER, 240, BIG))) {
+      assertThat(flags.options("n", Map.of(), "Linux")).contains("-XX:+UseTransparentHugePages");
+      assertThat(flags.options("n", Map.of(), "Mac OS X"))
+          .noneMatch(option -> option.contains("HugePages"));
+    }
   }
 
   @Test

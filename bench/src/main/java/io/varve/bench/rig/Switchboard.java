@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
@@ -37,6 +38,7 @@ public final class Switchboard implements AutoCloseable {
   /** In a larger cluster, the replicas and this many of each other role have their own address. */
   private static final int WIRED_OF_A_ROLE = 2;
 
+  private static final String KAFKA = "kafka";
   private static final String CROWD = "127.0.2.1";
 
   /** What stops between two nodes. */
@@ -102,6 +104,38 @@ public final class Switchboard implements AutoCloseable {
         link.relay.hold(cut == Cut.BOTH_WAYS, cut != Cut.CALLS_ONE_WAY);
       }
     }
+  }
+
+  /**
+   * Starts a broker that each node reaches through a proxy of its own, at {@link
+   * #addressOf(KafkaBroker)}.
+   */
+  public KafkaBroker startKafka(Path dir) throws IOException {
+    int at = Processes.freePorts(2);
+    KafkaBroker kafka =
+        KafkaBroker.start(dir, at, "advertised.listeners=PLAINTEXT://" + HOST + ":" + at);
+    for (String caller : new LinkedHashSet<>(addresses.values())) {
+      links.add(
+          new Link(
+              caller,
+              KAFKA,
+              new Relay(
+                  new InetSocketAddress(caller, at),
+                  new InetSocketAddress(InetAddress.ofLiteral(OUTSIDE), at))));
+    }
+    return kafka;
+  }
+
+  /** The {@code bootstrap.servers} that nodes are to use for such a broker. */
+  public static String addressOf(KafkaBroker kafka) {
+    return kafka.address().replace(OUTSIDE, HOST);
+  }
+
+  /** Silently holds back all traffic between a node and such a broker, until {@link #heal}. */
+  public void cutFromKafka(String node) {
+    links.stream()
+        .filter(link -> link.caller.equals(addressOf(node)) && link.callee.equals(KAFKA))
+        .forEach(link -> link.relay.hold(true, true));
   }
 
   /**

@@ -2,12 +2,10 @@ package io.varve.meta.log;
 
 import io.varve.base.ThreadLoop;
 import io.varve.base.VarveException;
-import java.io.IOException;
+import io.varve.cluster.Dependency;
 import java.time.Duration;
-import java.util.function.LongConsumer;
-import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.server.protocol.TermIndex;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,78 +15,110 @@ final class Leadership implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
   private static final Duration RETRY = Duration.ofMillis(100);
   private static final Duration SWEEP_EVERY = Duration.ofMillis(500);
+  private static final Duration INSPECT_EVERY = Duration.ofSeconds(5);
+
+  /** A mark that takes longer is looked into, and a probe that does counts as lost. */
+  private static final Duration OVERDUE = Duration.ofSeconds(1);
+
+  private static final String ON_A_COPY =
+      "Its object storage lacks what the leader has written, so it does not lead. Check that the objects setting names no copy.";
 
   private record Progress(Position position, long commit) {}
+
+  /** From the first try at a mark until it is written. */
+  private record Wait(Witness.Claim claim, long sinceNanos) {}
 
   private final Witness witness;
   private final long incarnation;
   private final Curtain curtain;
-  private final LongConsumer onDeposed;
+  private final Dependency storage;
+  private final Runnable onDeposed;
   private final ThreadLoop recorder = new ThreadLoop("meta-witness");
   private final ThreadLoop sweeper = new ThreadLoop("meta-witness-sweep");
+  private final AtomicReference<Witness.@Nullable Claim> claim = new AtomicReference<>();
 
-  private volatile Witness.@Nullable Claim claim;
   private volatile Progress applied = new Progress(Position.NONE, 0);
-  private volatile @Nullable String trouble;
+  private volatile @Nullable Wait waiting;
+  private volatile @Nullable String lastFailure;
+  private volatile @Nullable String found;
+  private volatile boolean comparing;
   private boolean retrying;
 
   /**
-   * @param onDeposed hears of a term of ours that another writer has ended
+   * @param onDeposed hears that a term of ours is over
    */
-  Leadership(Witness witness, long incarnation, Curtain curtain, LongConsumer onDeposed) {
+  Leadership(
+      Witness witness, long incarnation, Curtain curtain, Dependency storage, Runnable onDeposed) {
     this.witness = witness;
     this.incarnation = incarnation;
     this.curtain = curtain;
+    this.storage = storage;
     this.onDeposed = onDeposed;
     sweeper.schedule(SWEEP_EVERY, this::sweep);
+    sweeper.schedule(INSPECT_EVERY, this::inspect);
+  }
+
+  long incarnation() {
+    return incarnation;
   }
 
   boolean holds(long term) {
-    Witness.Claim held = claim;
+    Witness.Claim held = claim.get();
     return held != null && held.term() == term;
   }
 
-  /** Why entries can't be recorded just now, if they can't. */
+  boolean mayWin(long term, Position logEnd) {
+    Witness.Claim held = claim.get();
+    return held != null && held.term() == term && held.isBackedBy(logEnd);
+  }
+
+  /** What is wrong with this replica's object storage, if anything is. */
   @Nullable String trouble() {
-    return claim == null ? null : trouble;
+    return isStalled()
+        ? "Object storage is failing, so commits wait: "
+            + Objects.requireNonNullElse(lastFailure, "it does not answer.")
+        : found;
   }
 
-  /**
-   * Lets a granted vote stand only if the witness agrees. It must be asked before we win, because a
-   * leader at once adds an entry of its term, after which its log would pass for the newest.
-   */
-  RequestVoteReplyProto countVote(RequestVoteRequestProto request, RequestVoteReplyProto granted)
-      throws IOException {
-    long term = request.getCandidateTerm();
-    Position logEnd = Position.of(TermIndex.valueOf(request.getCandidateLastEntry()));
-    // Ratis distrusts a voter whose log is empty, unless it is not told. The witness knows better.
-    RequestVoteReplyProto.Builder reply = granted.toBuilder().clearLastEntry();
-    try {
-      if (!request.getPreVote() && claim(term, logEnd, false)) {
-        return reply.build();
-      }
-      Mark last = witness.read();
-      boolean stands = request.getPreVote() && last.isHeldBy(incarnation, logEnd);
-      reply.getServerReplyBuilder().setSuccess(stands);
-      if (!request.getPreVote()) {
-        reply.setTerm(Math.max(reply.getTerm(), last.leaderTerm()));
-      }
-      return reply.build();
-    } catch (VarveException e) {
-      throw new IOException("Could not consult the witness: " + e.getMessage(), e);
-    }
+  /** Whether an entry has been waiting too long for its mark. */
+  boolean isStalled() {
+    Wait wait = waiting;
+    return wait != null
+        && wait.claim().equals(claim.get())
+        && recorder.nanos() - wait.sinceNanos() > OVERDUE.toNanos();
   }
 
-  synchronized boolean claim(long term, Position logEnd, boolean sole) {
+  /** Blocks, and is for one thread at a time. */
+  boolean claim(long term, Position logEnd, boolean sole) {
     if (!holds(term)) {
-      Witness.Claim taken = witness.claim(incarnation, term, logEnd, sole);
+      Witness.Claim taken =
+          ON_A_COPY.equals(found) ? null : witness.claim(incarnation, term, logEnd, sole);
       if (taken == null) {
         return false;
       }
-      claim = taken;
-      trouble = null;
+      claim.set(taken);
+      found = null;
     }
     return true;
+  }
+
+  /** Gives up the term if it alone can't reach storage. Call this regularly, from one thread. */
+  void yieldIfCutOff() {
+    Wait wait = waiting;
+    if (wait != null && isStalled() && !comparing) {
+      comparing = true;
+      var _ =
+          storage
+              .isCutOff(OVERDUE)
+              .thenAccept(cutOff -> {
+                if (cutOff && wait.equals(waiting)) {
+                  found =
+                      "It cannot reach object storage, which other replicas can, so it does not lead.";
+                  giveUp(wait.claim(), "this replica alone is cut off from object storage");
+                }
+                comparing = false;
+              });
+    }
   }
 
   /** Records an entry, if it is of our term. Entries applied meanwhile share the next mark. */
@@ -100,7 +130,7 @@ final class Leadership implements AutoCloseable {
   }
 
   private void record() {
-    Witness.Claim held = claim;
+    Witness.Claim held = claim.get();
     Progress next = applied;
     Position position = next.position();
     if (retrying
@@ -109,13 +139,19 @@ final class Leadership implements AutoCloseable {
         || !curtain.witnessed().isBehind(position)) {
       return;
     }
+    Wait earlier = waiting;
+    if (earlier == null || !earlier.claim().equals(held)) {
+      waiting = new Wait(held, recorder.nanos());
+    }
     try {
-      if (held.advance(position, next.commit())) {
-
-        trouble = null;
+      boolean recorded = held.advance(position, next.commit());
+      waiting = null;
+      lastFailure = null;
+      if (recorded) {
+        found = null;
         curtain.raiseTo(position);
       } else {
-        depose(held);
+        giveUp(held, "another replica or a restore has taken the witness");
       }
     } catch (VarveException e) {
       retryLater(e);
@@ -124,10 +160,10 @@ final class Leadership implements AutoCloseable {
 
   private void retryLater(VarveException cause) {
     // Closing interrupts a write, which says nothing of object storage.
-    if (trouble == null && !Thread.currentThread().isInterrupted()) {
+    if (lastFailure == null && !Thread.currentThread().isInterrupted()) {
       LOG.error("Commits wait until object storage works again: {}", cause.getMessage());
     }
-    trouble = "Object storage is failing, so commits wait: " + cause.getMessage();
+    lastFailure = cause.getMessage();
     retrying = true;
     recorder.schedule(
         RETRY,
@@ -137,18 +173,16 @@ final class Leadership implements AutoCloseable {
         });
   }
 
-  private void depose(Witness.Claim held) {
-    synchronized (this) {
-      if (holds(held.term())) {
-        claim = null;
-      }
+  /** Without its claim a leader sends nothing more, so the others elect one of themselves. */
+  private void giveUp(Witness.Claim held, String why) {
+    if (claim.compareAndSet(held, null)) {
+      LOG.warn("Term {} is over: {}", held.term(), why);
+      onDeposed.run();
     }
-    LOG.warn("Term {} is over: another replica or a restore has taken the witness", held.term());
-    onDeposed.accept(held.term());
   }
 
   private void sweep() {
-    Witness.Claim held = claim;
+    Witness.Claim held = claim.get();
     try {
       if (held != null) {
         held.sweep();
@@ -157,6 +191,23 @@ final class Leadership implements AutoCloseable {
       LOG.debug("Could not delete old witness marks; will try again", e);
     }
     sweeper.schedule(SWEEP_EVERY, this::sweep);
+  }
+
+  /** A follower needs no storage until an election, which is too late to learn that it has none. */
+  private void inspect() {
+    Position heardOf = curtain.witnessed();
+    try {
+      if (!holds(heardOf.term())) {
+        Mark last = witness.read();
+        found =
+            last.incarnation() == incarnation && last.position().isBehind(heardOf)
+                ? ON_A_COPY
+                : null;
+      }
+    } catch (VarveException e) {
+      found = "It cannot reach object storage, so it could not lead: " + e.getMessage();
+    }
+    sweeper.schedule(INSPECT_EVERY, this::inspect);
   }
 
   @Override

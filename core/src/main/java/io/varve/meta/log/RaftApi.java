@@ -3,6 +3,7 @@ package io.varve.meta.log;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.rpc.Codec;
+import io.varve.rpc.Empty;
 import io.varve.rpc.Method;
 import io.varve.rpc.Wire;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -49,6 +50,9 @@ public final class RaftApi {
   /** Whether the replica's log reaches a mark. */
   public static final Method<Mark, Boolean> HOLDS =
       Method.of("raft.holds", Mark.class, Boolean.class);
+
+  /** Fails unless the replica can write to object storage. */
+  static final Method<Empty, Empty> PROBE = new Method<>("raft.probe", Empty.CODEC, Empty.CODEC);
 
   private RaftApi() {}
 

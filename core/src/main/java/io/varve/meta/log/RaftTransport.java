@@ -76,13 +76,16 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
   private final Peers peers;
   private final Leadership leadership;
+  private final Candidacy candidacy;
   private final Curtain curtain;
   private final DiskWatch disk;
   private final AtomicLong voteRequests = new AtomicLong();
   private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
   private final Map<String, Contact> contacts = new ConcurrentHashMap<>();
 
-  RaftTransport(Peers peers, Leadership leadership, Curtain curtain, DiskWatch disk) {
+  RaftTransport(
+      Peers peers, Leadership leadership, Candidacy candidacy, Curtain curtain, DiskWatch disk) {
+    this.candidacy = candidacy;
     this.disk = disk;
     this.peers = peers;
     this.leadership = leadership;
@@ -108,11 +111,6 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         : OptionalLong.of(times.get(followers - 1));
   }
 
-  /** Makes Ratis give up a term, as it would on hearing of a later one. */
-  void stepDown(long term) {
-    appenders.values().forEach(appender -> appender.onFollowerTerm(term + 1));
-  }
-
   long voteRequests() {
     return voteRequests.get();
   }
@@ -122,7 +120,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     voteRequests.incrementAndGet();
     refuseIfDiskIsStuck();
     RequestVoteReplyProto reply = call(request.getServerRequest(), RaftApi.VOTE, request, TIMEOUT);
-    return reply.getServerReply().getSuccess() ? leadership.countVote(request, reply) : reply;
+    return reply.getServerReply().getSuccess() ? candidacy.countVote(request, reply) : reply;
   }
 
   @Override
@@ -130,6 +128,10 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
       throws IOException {
     compareDisks();
     refuseIfDiskIsStuck();
+    if (!leadership.holds(request.getLeaderTerm())) {
+      pauseBeforeRetry();
+      throw new IOException("This replica has given up its term");
+    }
     AppendEntriesReplyProto reply = await(append(request), () -> keepInTouch(request));
     if (reply.getResult() == AppendResult.INCONSISTENCY) {
       forgetProgressIfLost(nameOf(request.getServerRequest()), reply.getNextIndex());

@@ -29,9 +29,13 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One run of Ratis on one incarnation's folder. {@link ReplicatedLog} replaces it if it breaks. */
 final class Replica implements RaftMachine.Events, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
   /** The high half of each incarnation's Raft group id, which keeps their messages apart. */
   private static final long GROUP_TAG = 0x5661727665L;
 
@@ -76,8 +80,12 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
     this.settings = settings;
     this.incarnation = incarnation;
     this.onChange = onChange;
-    leadership = new Leadership(witness, incarnation, curtain, this::deposed);
-    transport = new RaftTransport(peers, leadership, curtain, disk);
+    leadership =
+        new Leadership(
+            witness, incarnation, curtain, new WitnessStorage(witness, settings, peers), onChange);
+    transport =
+        new RaftTransport(
+            peers, leadership, new Candidacy(witness, leadership, settings), curtain, disk);
     machine = new RaftMachine(settings, incarnation, folder, state, this, snapshots);
     RaftGroupId group = RaftGroupId.valueOf(new UUID(GROUP_TAG, incarnation));
     List<RaftPeer> members =
@@ -254,6 +262,14 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
     return failure != null || !division.getInfo().isAlive();
   }
 
+  /**
+   * Whether it leads, but commits wait for object storage. If others would not, it stops leading.
+   */
+  boolean awaitsStorage() {
+    leadership.yieldIfCutOff();
+    return leadership.isStalled();
+  }
+
   @Nullable String trouble() {
     return leadership.trouble();
   }
@@ -266,17 +282,26 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
 
   @Override
   public void elected() {
+    beginReign();
     onChange.run();
+  }
+
+  /** Once an entry of our own is witnessed, so is all that came before it. */
+  void beginReign() {
+    Thread.startVirtualThread(() -> {
+      try {
+        if (leadingTerm() > 0) {
+          var _ = append(new byte[0]); // If it is lost, a later tick adds another.
+        }
+      } catch (IOException e) {
+        LOG.debug("Could not begin to lead", e);
+      }
+    });
   }
 
   @Override
   public void failed(Throwable cause) {
     failure = cause;
-    onChange.run();
-  }
-
-  private void deposed(long term) {
-    transport.stepDown(term);
     onChange.run();
   }
 

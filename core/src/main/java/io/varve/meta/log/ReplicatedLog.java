@@ -8,7 +8,9 @@ import io.varve.rpc.Method;
 import io.varve.rpc.RpcServer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -62,6 +64,8 @@ public final class ReplicatedLog implements Log, AutoCloseable {
     serve(server, RaftApi.VOTE, (open, vote) -> open.server().requestVote(vote));
     serve(server, RaftApi.SNAPSHOT, (open, chunk) -> open.server().installSnapshot(chunk));
     server.serve(RaftApi.HOLDS, mark -> CompletableFuture.supplyAsync(() -> holds(mark), handlers));
+    var storage = new WitnessStorage(witness, settings, peers);
+    server.serve(RaftApi.PROBE, nothing -> storage.tryHere().thenApply(_ -> nothing));
     loop.execute(() -> tick(machine));
   }
 
@@ -228,13 +232,10 @@ public final class ReplicatedLog implements Log, AutoCloseable {
 
   /** Starts over on an empty folder, but only while a peer has all that was acknowledged. */
   private @Nullable String giveUpFolder(Mark mark, String damage) throws IOException {
-    boolean heldElsewhere =
-        settings.replicas().stream()
-            .map(name -> peers.call(name, RaftApi.HOLDS, mark, ASK_PEER))
-            .anyMatch(holds -> holds.exceptionally(_ -> false).join());
-    if (!heldElsewhere) {
-      return "Its log can't be read (%s), and no running replica holds commit %d. Start one that does, or run `bin/varve restore`."
-          .formatted(damage, mark.commit());
+    List<Optional<Boolean>> answers = whoHolds(mark);
+    if (!answers.contains(Optional.of(true))) {
+      return "Its log can't be read (%s), and no running replica holds the commits up to %d. %s"
+          .formatted(damage, mark.commit(), advice(answers));
     }
     startOver(mark.incarnation(), damage);
     return null;
@@ -261,18 +262,12 @@ public final class ReplicatedLog implements Log, AutoCloseable {
     }
     open.claimIfSole();
     if (open.leadingTerm() > 0) {
-      beginReign(open);
+      if (!open.awaitsStorage() && reign() == null) {
+        open.beginReign();
+      }
       return open.trouble();
     }
-    return open.followsALeader() ? null : consultWitness(open);
-  }
-
-  /** Once an entry of our own is witnessed, so is all that came before it. */
-  @SuppressWarnings("FutureReturnValueIgnored") // If the entry is lost, a later tick adds another.
-  private void beginReign(Replica open) {
-    if (open.trouble() == null && reign() == null) {
-      append(new byte[0]);
-    }
+    return open.followsALeader() ? open.trouble() : consultWitness(open);
   }
 
   private @Nullable String consultWitness(Replica open) throws IOException {
@@ -285,9 +280,34 @@ public final class ReplicatedLog implements Log, AutoCloseable {
     if (mark.kind() == Mark.Kind.SEAL) {
       return "A restore has begun. If it is no longer running, run `bin/varve restore` again.";
     }
-    return mark.isHeldBy(open.incarnation(), open.logEnd())
-        ? null
-        : "Its log lacks acknowledged commits, so it can't lead. Start a replica whose disk is intact. If there is none, run `bin/varve restore`.";
+    return mark.isHeldBy(open.incarnation(), open.logEnd()) ? null : whatToDoBehind(mark);
+  }
+
+  /**
+   * Being behind is an everyday matter. Only every replica's word makes it a case for a restore.
+   */
+  private @Nullable String whatToDoBehind(Mark mark) {
+    List<Optional<Boolean>> answers = whoHolds(mark);
+    if (answers.contains(Optional.of(true))) {
+      return null;
+    }
+    return "Its log lacks acknowledged commits, so it can't lead. " + advice(answers);
+  }
+
+  private static String advice(List<Optional<Boolean>> answers) {
+    return answers.contains(Optional.empty())
+        ? "Start the replicas that do not answer, on empty disks if theirs are gone."
+        : "No replica has them, so run `bin/varve restore`.";
+  }
+
+  /** What each replica says, if it answers. */
+  private List<Optional<Boolean>> whoHolds(Mark mark) {
+    return settings.replicas().stream()
+        .map(name -> peers.call(name, RaftApi.HOLDS, mark, ASK_PEER).thenApply(Optional::of))
+        .toList()
+        .stream()
+        .map(answer -> answer.exceptionally(_ -> Optional.empty()).join())
+        .toList();
   }
 
   private void shut(Replica open) throws IOException {

@@ -4,6 +4,7 @@ import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
+import io.varve.cluster.Probes;
 import io.varve.meta.log.Mark.Kind;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStore.ObjectInfo;
@@ -21,10 +22,10 @@ import tools.jackson.core.JacksonException;
  * What object storage knows of the log: a chain of numbered {@link Mark}s, each created with {@code
  * putIfAbsent}.
  *
- * <p>A leader adds a mark before anyone hears of an entry. A candidate adds one before it counts a
- * vote, and only if its log reaches the last mark. That takes the number which the old leader would
- * use next, so one put both records an entry and proves that nobody has taken over. Votes are thus
- * never trusted for safety, and a replica that has forgotten its log or its vote does no harm.
+ * <p>A leader adds a mark before anyone hears of an entry. A candidate adds one before it asks for
+ * votes, and only if its log reaches the last mark. That takes the number which the old leader
+ * would use next, so one put both records an entry and proves that nobody has taken over. Votes are
+ * thus never trusted for safety, and a replica that has forgotten its log or its vote does no harm.
  *
  * <p>Progress marks are deleted {@link #KEEP} after their successor is written. Other marks stay,
  * since each may be what stops a paused leader. All methods block.
@@ -54,6 +55,11 @@ public final class Witness {
     Mark mark = head().mark();
     visit.end();
     return mark;
+  }
+
+  /** Fails unless this replica can write to object storage. */
+  void probe(String replica) {
+    Probes.write(objects, replica);
   }
 
   /** Whether no replica has ever led on this storage. */
@@ -171,6 +177,10 @@ public final class Witness {
 
     long term() {
       return claim.mark().leaderTerm();
+    }
+
+    boolean isBackedBy(Position logEnd) {
+      return !logEnd.isBehind(claim.mark().position());
     }
 
     /** Records a committed entry of this term. False means that another has taken over for good. */

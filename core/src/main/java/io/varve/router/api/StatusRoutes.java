@@ -82,6 +82,6 @@ record StatusRoutes(Supplier<CompletableFuture<MetaStatus>> replicas, TimelineFe
             timeline.commit(),
             timeline.pendingSegments(),
             List.copyOf(nodes.values()),
-            meta.problem()));
+            Problems.of(meta, timeline)));
   }
 }

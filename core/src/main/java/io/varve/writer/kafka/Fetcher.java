@@ -3,6 +3,7 @@ package io.varve.writer.kafka;
 import io.varve.timeline.LogPosition;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,15 @@ final class Fetcher implements AutoCloseable {
   record Pace(int holdMillis, int bytes) {}
 
   private record Request(
-      Map<Integer, Lane> lanes, long sentAtNanos, CompletableFuture<ClientResponse> answer) {}
+      Map<Integer, Lane> lanes,
+      long sentAtNanos,
+      Pace pace,
+      CompletableFuture<ClientResponse> answer) {
+    /** How much longer its broker may take before it counts as slow. */
+    Duration patience() {
+      return SLOW_ANSWER.plusMillis(pace.holdMillis()).minusNanos(System.nanoTime() - sentAtNanos);
+    }
+  }
 
   private final KafkaLink link;
   private final Uuid topicId;
@@ -75,7 +84,13 @@ final class Fetcher implements AutoCloseable {
   void exchange(Pace pace, Duration wait) {
     open.forEach(this::dropIfDeposed);
     boolean allAsked = ask(pace);
-    link.poll(allAsked || wait.compareTo(KafkaLink.RETRY) < 0 ? wait : KafkaLink.RETRY);
+    Duration longest = allAsked ? wait : KafkaLink.RETRY;
+    for (Request request : open.values()) {
+      longest =
+          Collections.min(
+              List.of(longest, Collections.max(List.of(request.patience(), KafkaLink.RETRY))));
+    }
+    link.poll(wait.compareTo(longest) < 0 ? wait : longest);
     for (var each = open.values().iterator(); each.hasNext(); ) {
       Request request = each.next();
       if (request.answer().isDone()) {
@@ -83,6 +98,12 @@ final class Fetcher implements AutoCloseable {
         receive(request, request.answer().join().responseBody());
       }
     }
+  }
+
+  /** Whether, as of the last exchange, a broker is slow to answer or out of reach. */
+  boolean struggles() {
+    return open.values().stream().anyMatch(request -> request.patience().isNegative())
+        || lanes.stream().anyMatch(Lane::lacksBroker);
   }
 
   /** A broker that has frozen would keep its partitions until a timeout, if only as a follower. */
@@ -136,7 +157,7 @@ final class Fetcher implements AutoCloseable {
         check
             ? link.send(broker, checkOf(served), 0)
             : link.send(broker, fetchOf(served, pace), pace.holdMillis());
-    open.put(broker.id(), new Request(asked, now, answer));
+    open.put(broker.id(), new Request(asked, now, pace, answer));
     // Whichever was first in this request is last in the next.
     lanes.remove(served.getFirst());
     lanes.add(served.getFirst());

@@ -1,6 +1,7 @@
 package io.varve.writer.kafka;
 
 import io.varve.base.ErrorCode;
+import io.varve.base.Pools;
 import io.varve.base.VarveException;
 import io.varve.timeline.LogPosition;
 import io.varve.timeline.StreamSpec;
@@ -51,6 +52,7 @@ public final class KafkaSource implements RecordSource {
   private @Nullable Fetcher fetcher;
   private @Nullable KafkaException damage;
   private @Nullable String toldUnserved;
+  private volatile boolean struggling;
   private boolean quiet;
   private long readAtNanos = System.nanoTime();
 
@@ -80,12 +82,24 @@ public final class KafkaSource implements RecordSource {
     return ends.ask(partitions);
   }
 
+  /** Whether some broker failed to answer when last asked. Any thread may call it. */
+  public boolean struggles() {
+    return struggling;
+  }
+
+  /** Succeeds if the leader of each of the topic's partitions answers on a new connection. */
+  public static CompletableFuture<?> probe(StreamSpec spec) {
+    var source = new KafkaSource(Pools.fixed("kafka-probe", 1), spec, MAX_SILENCE);
+    return source.describe().whenComplete((_, _) -> source.close());
+  }
+
   private <T> CompletableFuture<T> onThread(Supplier<T> work) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
             return work.get();
           } catch (RuntimeException | LinkageError failure) {
+            struggling = true;
             disconnect();
             // The cause is left out, because the client's messages can quote a login's settings.
             throw new VarveException(ErrorCode.UNAVAILABLE, complaint(why(failure)));
@@ -129,6 +143,7 @@ public final class KafkaSource implements RecordSource {
       brokers.refreshIfOlderThan(REFRESH_PERIOD);
       // The extra moment lets a held fetch and this read end in one wake-up.
       fetcher.exchange(pace(brokers), Duration.ofNanos(left).plus(KafkaLink.RETRY));
+      struggling = fetcher.struggles();
       ends.hear(fetcher.lanes(), !quiet);
     }
     disconnect();

@@ -90,6 +90,10 @@ final class Lane implements AutoCloseable {
     return end != UNKNOWN && endAskedAtNanos - nanos > 0;
   }
 
+  boolean lacksBroker() {
+    return unservedSinceNanos != null;
+  }
+
   /** Whether no broker has been within reach for longer than an election takes. */
   boolean isUnserved() {
     return unservedSinceNanos != null

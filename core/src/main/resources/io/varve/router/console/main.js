@@ -67,7 +67,8 @@ function health(status) {
   return [
     html("span", { class: "dim" }, `commit ${exact(status.commit)}`),
     dead > 0 && pill(`${dead} down`, "warn"),
-    status.quorum ? pill("quorum", "good") : pill("no quorum", "bad"),
+    status.quorum && status.problem && pill("needs attention", "bad"),
+    status.quorum ? pill("quorum", status.problem ? "plain" : "good") : pill("no quorum", "bad"),
   ];
 }
 

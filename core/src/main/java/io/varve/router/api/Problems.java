@@ -1,0 +1,83 @@
+package io.varve.router.api;
+
+import io.varve.cluster.MetaStatus;
+import io.varve.timeline.Job;
+import io.varve.timeline.Node;
+import io.varve.timeline.StreamView;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Task;
+import io.varve.timeline.Timeline;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What an operator must know of the cluster, in the order in which to deal with it. */
+final class Problems {
+  private static final int MAX_NAMED = 5;
+
+  private Problems() {}
+
+  /** Null if all is well. */
+  static @Nullable String of(MetaStatus meta, Timeline timeline) {
+    List<String> problems = new ArrayList<>(Stream.ofNullable(meta.problem()).toList());
+    // A router that has no timeline yet knows of no node.
+    if (!timeline.equals(Timeline.EMPTY)) {
+      missingRoles(timeline, problems);
+    }
+    if (!meta.lost().isEmpty()) {
+      problems.add(
+          "Dead, or cut off from metadata, object storage or Kafka: %s."
+              .formatted(some(meta.lost().stream().map(Node::name).toList(), ", ")));
+    }
+    List<String> streams =
+        timeline.tables().stream()
+            .flatMap(table ->
+                table.streams().stream().flatMap(stream -> whyStuck(table, stream).stream()))
+            .toList();
+    if (!streams.isEmpty()) {
+      problems.add(some(streams, " "));
+    }
+    return problems.isEmpty() ? null : String.join(" ", problems);
+  }
+
+  private static void missingRoles(Timeline timeline, List<String> problems) {
+    if (lacks(timeline, Node.STORE)) {
+      problems.add("No store is running, so queries fail.");
+    }
+    if (lacks(timeline, Node.WRITER)) {
+      problems.add("No writer is running, so appends fail and streams stand still.");
+    }
+    if (lacks(timeline, Node.WORKER) && !timeline.jobs().stream().allMatch(Job::finished)) {
+      problems.add("No worker is running, so jobs wait.");
+    }
+  }
+
+  private static boolean lacks(Timeline timeline, String role) {
+    return timeline.nodes().stream().noneMatch(node -> node.role().equals(role));
+  }
+
+  private static Optional<String> whyStuck(TableView table, StreamView stream) {
+    Stream<Task> tasks = table.tasks().stream().filter(task -> task.stream().equals(stream.name()));
+    return Stream.concat(
+            Stream.ofNullable(stream.error()),
+            tasks.flatMap(task -> Stream.ofNullable(task.error())))
+        .findFirst()
+        .map(error ->
+            "Stream %s of table %s has %s: %s"
+                .formatted(
+                    stream.name(),
+                    table.name(),
+                    stream.state() == StreamView.State.FAILED ? "failed" : "stalled",
+                    error));
+  }
+
+  private static String some(List<String> all, String separator) {
+    String named = all.stream().limit(MAX_NAMED).collect(Collectors.joining(separator));
+    return all.size() > MAX_NAMED
+        ? "%s (and %d more)".formatted(named, all.size() - MAX_NAMED)
+        : named;
+  }
+}
