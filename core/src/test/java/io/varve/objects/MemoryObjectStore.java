@@ -96,8 +96,12 @@ public class MemoryObjectStore implements ObjectStore {
     return new Stored(contents.clone(), Instant.ofEpochMilli(clock.wallMillis()));
   }
 
+  protected boolean isFailing() {
+    return failing;
+  }
+
   private String reach(String key) {
-    if (failing) {
+    if (isFailing()) {
       throw Keys.failed("reach", key, new IOException("set to fail"));
     }
     return Keys.checked(key);

@@ -54,6 +54,11 @@ final class Cluster {
             super.put(key, contents);
             log.uploaded(key, contents);
           }
+
+          @Override
+          protected boolean isFailing() {
+            return super.isFailing() || world.storage.refusesCaller();
+          }
         };
     meta =
         new MetadataService(

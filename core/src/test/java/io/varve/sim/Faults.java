@@ -23,6 +23,9 @@ final class Faults {
     this.cluster = cluster;
     world = cluster.world;
     cluster.weather = weather;
+    if (world.hasRemoteStorage()) {
+      world.storage.setAmazonsLatency();
+    }
     switch (weather) {
       case CALM -> {}
       case SINGLE ->
@@ -83,6 +86,12 @@ final class Faults {
     kinds.removeIf(_ -> world.chance(0.6));
     kinds.add(sure);
     draw(kinds, world.oneOf(List.of(200, 500, 1_000)), false);
+    if (world.hasRemoteStorage()) {
+      draw(
+          List.of(this::cutOneFromStorage, this::cutAllFromStorage, this::delayStorage),
+          1_000,
+          false);
+    }
   }
 
   private void draw(List<Runnable> kinds, int meanMillis, boolean singly) {
@@ -202,6 +211,36 @@ final class Faults {
   private void failStorage() {
     cluster.objects.setFailing(true);
     lasts("failing storage", "", duration(), () -> cluster.objects.setFailing(false));
+  }
+
+  private void cutOneFromStorage() {
+    cutFromStorage(
+        "one cut off from storage", List.of(cluster.any(Member.class).host.name), duration());
+  }
+
+  /** Commits need the witness, so they stop too. */
+  private void cutAllFromStorage() {
+    int millis = duration();
+    cutFromStorage(
+        "all cut off from storage",
+        cluster.all(Member.class).stream().map(member -> member.host.name).toList(),
+        millis);
+    loseQuorum(millis);
+  }
+
+  private void cutFromStorage(String kind, List<String> hosts, int millis) {
+    world.storage.cutOff.addAll(hosts);
+    lasts(kind, hosts.toString(), millis, () -> hosts.forEach(world.storage.cutOff::remove));
+  }
+
+  private void delayStorage() {
+    int millis = world.oneOf(List.of(80, 200, 1_000));
+    world.storage.setLatency(millis);
+    lasts(
+        "slow storage",
+        millis + " ms a request",
+        duration(),
+        () -> world.storage.setAmazonsLatency());
   }
 
   private void jumpClock() {

@@ -156,7 +156,13 @@ final class Host implements Loop, Rpc, RpcServer {
   Executor blockingPool() {
     return task ->
         onThread(
-            world.random.nextLong(2 * THREAD_JITTER_NANOS + slownessMillis * World.MILLI), task);
+            world.random.nextLong(2 * THREAD_JITTER_NANOS + slownessMillis * World.MILLI)
+                + world.storage.requestNanos(name),
+            () -> {
+              world.storage.caller = name;
+              task.run();
+              world.storage.caller = null;
+            });
   }
 
   @Override

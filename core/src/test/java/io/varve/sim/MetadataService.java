@@ -130,7 +130,9 @@ final class MetadataService {
     }
     Proposal proposal = new Proposal(recoded(command, Command.class), new CompletableFuture<>());
     waiting.add(proposal);
-    host.afterMillis(world.between(1, 5), this::flush);
+    host.schedule(
+        Duration.ofMillis(world.between(1, 5)).plusNanos(world.storage.requestNanos(NAME)),
+        this::flush);
     return proposal.outcome;
   }
 

@@ -113,6 +113,7 @@ final class Simulation {
   /** With every node gone and the grace over, exactly the timeline's files must be left. */
   private void checkCleanUp(Cluster cluster) {
     MetadataService meta = cluster.meta;
+    world.storage.setLatency(0); // The steps below wait only for a commit on local storage.
     cluster.all(Member.class).forEach(member -> member.host.kill());
     meta.timeline()
         .nodes()

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 
 final class SimulationTest {
   private static final long USUAL_SEEDS = 2_000;
+  private static final long REMOTE_SEEDS = 400;
   private static final long FIRST_SEED = Long.getLong("sim.first", 0);
   private static final long SEEDS = Long.getLong("sim.seeds", USUAL_SEEDS);
 
@@ -35,6 +36,19 @@ final class SimulationTest {
             "refusals: Merge CONFLICT",
             "rows seen live",
             "tasks that inherit live rows");
+  }
+
+  @Test
+  void everyPromiseHoldsOnRemoteStorage() {
+    assumeTrue(SEEDS == USUAL_SEEDS, "other seeds were asked for");
+    Seeds.Report report = Seeds.run(-REMOTE_SEEDS, REMOTE_SEEDS);
+
+    assertThat(report.violations().values()).map(Violation::getMessage).isEmpty();
+    assertThat(report.tally())
+        .containsKeys(
+            "faults: one cut off from storage",
+            "faults: all cut off from storage",
+            "faults: slow storage");
   }
 
   @Test

@@ -25,6 +25,7 @@ final class World {
   }
 
   final SplittableRandom random;
+  final StorageLink storage = new StorageLink(this);
 
   private final long seed;
   private final Queue<Event> events = new PriorityQueue<>();
@@ -38,6 +39,11 @@ final class World {
   World(long seed) {
     this.seed = seed;
     random = new SplittableRandom(seed);
+  }
+
+  /** Seeds below zero have remote storage, which is slow and can be cut off. */
+  boolean hasRemoteStorage() {
+    return seed < 0;
   }
 
   long now() {
