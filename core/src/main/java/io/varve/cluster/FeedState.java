@@ -142,7 +142,8 @@ final class FeedState implements TimelineFeed {
             timeline.tables(),
             timeline.nodes(),
             timeline.jobs(),
-            timeline.locks());
+            timeline.locks(),
+            timeline.placement());
   }
 
   /** Moves on to a snapshot, if it is newer. */

@@ -14,6 +14,7 @@ import io.varve.cluster.StoredImages;
 import io.varve.meta.log.LogSettings;
 import io.varve.meta.log.ReplicatedLog;
 import io.varve.meta.log.Witness;
+import io.varve.meta.placement.Balancer;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -25,6 +26,7 @@ public final class MetaNode implements RoleNode {
   private final ThreadLoop polls = new ThreadLoop("meta-feed");
   private final ThreadLoop backing = new ThreadLoop("meta-backup");
   private final ThreadLoop reaping = new ThreadLoop("meta-reaper");
+  private final ThreadLoop placing = new ThreadLoop("meta-placement");
   private final ThreadLoop digesting = new ThreadLoop("meta-digest");
   private final ReplicaAddresses replicas;
   private final ReplicatedLog log;
@@ -85,6 +87,13 @@ public final class MetaNode implements RoleNode {
             StoredImages.beginnings(node.objects()), feed, proposer, agree(node, feed));
     founding.start(() -> log.start(machine, node.rpcServer()));
     new Timekeeper(log, feed, proposer, leases, commands).start();
+    new Balancer(
+            placing,
+            node.rpc(),
+            () -> log.reign() == null ? null : feed.image().timeline(),
+            proposer::submit,
+            new SplittableRandom())
+        .start();
     backing.execute(Rehearsal::run);
     backups.start();
     reaper.start();
@@ -140,6 +149,6 @@ public final class MetaNode implements RoleNode {
   public void close() {
     List.of(backing, reaping).forEach(ThreadLoop::close);
     log.close();
-    List.of(commands, polls, digesting).forEach(ThreadLoop::close);
+    List.of(commands, polls, placing, digesting).forEach(ThreadLoop::close);
   }
 }

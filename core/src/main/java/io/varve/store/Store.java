@@ -5,13 +5,16 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.varve.base.Loop;
+import io.varve.cluster.SlotLoad;
 import io.varve.cluster.StoreApi;
 import io.varve.rpc.Empty;
 import io.varve.rpc.RpcServer;
+import io.varve.schema.Shards;
 import io.varve.store.admission.ScanService;
 import io.varve.store.cache.BulkLoads;
 import io.varve.store.cache.CachedSegment;
 import io.varve.store.cache.SegmentCache;
+import io.varve.store.env.SlotMeter;
 import io.varve.store.env.Surroundings;
 import io.varve.store.image.Images;
 import io.varve.store.replica.Inbox;
@@ -39,6 +42,7 @@ public final class Store {
   private final BulkLoads inTurn;
   private final Images images;
   private final SlotClaim claim;
+  private final SlotMeter meter = new SlotMeter();
   private final Publisher publisher;
   private final Inbox inbox;
   private final ScanService scans;
@@ -49,12 +53,15 @@ public final class Store {
     cache = new SegmentCache(around.copies(), around.loaders(), loop, around.bounds().cacheBytes());
     inTurn = new BulkLoads(cache, around.lanes(), around.loaders());
     images = new Images(loop);
-    claim = new SlotClaim(loop, around.rpc(), name);
+    claim = new SlotClaim(name);
     scans = new ScanService(around, cache, images);
     publisher = new Publisher(around, cache, inTurn, claim, images, this::scansQueue);
     inbox = new Inbox(loop, publisher::accept);
     server.serve(StoreApi.SCAN, scans::scan);
     server.serve(StoreApi.CANCEL, this::cancel);
+    server.serve(
+        SlotLoad.TAKE,
+        _ -> CompletableFuture.completedFuture(meter.take(Shards.of(status().warmSlots()))));
     server.serve(StoreApi.WARM, this::warm);
     server.serve(StoreApi.STATUS, this::watch);
     loop.schedule(UPKEEP_EVERY, this::upkeep);
@@ -68,6 +75,11 @@ public final class Store {
 
   public StoreApi.Status status() {
     return images.status();
+  }
+
+  /** Whether it has loaded some shards, or is one among hundreds that is given none. */
+  boolean ready() {
+    return status().warmSlots() != 0 || claim.spare();
   }
 
   /** Ends when other stores have loaded this one's slots, once the timeline shows it draining. */

@@ -10,8 +10,6 @@ import io.varve.cluster.NodeConfig;
 import io.varve.cluster.NodeContext;
 import io.varve.cluster.QueryLimits;
 import io.varve.cluster.RoleNode;
-import io.varve.cluster.Session;
-import io.varve.cluster.StoreApi;
 import io.varve.segment.PagePool;
 import io.varve.store.cache.DiskCopies;
 import io.varve.store.env.Surroundings;
@@ -111,11 +109,7 @@ public final class StoreNode implements RoleNode {
 
   @Override
   public boolean ready() {
-    StoreApi.Status status = store.status();
-    long session = meta.session().id();
-    // Among dozens of stores, one may be given no slot at all.
-    boolean spare = status.slots() == 0 && session != Session.NONE && status.commit() >= session;
-    return status.warmSlots() != 0 || spare;
+    return store.ready();
   }
 
   @Override

@@ -127,6 +127,7 @@ public final class Catalog {
       case Command.DrainSession drain -> sessions.drain(drain.session());
       case Command.CloseSession close -> sessions.close(close.session());
       case Command.ForgetNode forget -> sessions.forget(forget.name());
+      case Command.Place place -> sessions.place(place.placement());
       case Command.StartTask start -> streams.startTask(start);
       case Command.ReportTask report -> tasks.report(report.task(), report.error());
       case Command.Allocate allocate -> appends.allocate(allocate);

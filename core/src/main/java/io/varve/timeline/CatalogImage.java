@@ -121,7 +121,7 @@ public final class CatalogImage {
     }
     List<TableView> tables =
         pinned.tables().stream().map(table -> committedPart(table, lock)).toList();
-    return new Timeline(lockId, pinned.nextOrigin(), tables, List.of(), List.of(), List.of());
+    return Timeline.ofTables(lockId, pinned.nextOrigin(), tables);
   }
 
   private static TableView committedPart(TableView table, ReplaceLock lock) {

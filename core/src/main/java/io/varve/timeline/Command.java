@@ -221,6 +221,9 @@ public sealed interface Command {
    */
   record AcceptCalendar(long witnessMillis) implements Command {}
 
+  /** Says anew which stores follow which shards. {@link Outcome.Done}. */
+  record Place(long request, List<Assignment> placement) implements Identified {}
+
   /** Gives every replace lock a fresh lease, after an election. {@link Outcome.Done}. */
   record RenewLeases() implements Command {}
 

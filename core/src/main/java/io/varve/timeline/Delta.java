@@ -17,7 +17,13 @@ public record Delta(
     Patch<String, TablePatch> tables,
     Patch<Long, Node> nodes,
     Patch<Long, Job> jobs,
-    Patch<Long, LockPatch> locks) {
+    Patch<Long, LockPatch> locks,
+    Patch<String, Assignment> placement) {
+
+  /** Snapshots of format 1 hold deltas without a placement. */
+  public Delta {
+    placement = Objects.requireNonNullElseGet(placement, () -> new Patch<>(List.of(), List.of()));
+  }
 
   /**
    * The difference between any two timelines. It takes time proportional to its size if one was
@@ -37,7 +43,8 @@ public record Delta(
         Patch.between(
             before.lockIndex(),
             after.lockIndex(),
-            (older, newer) -> LockPatch.between(older, newer, before)));
+            (older, newer) -> LockPatch.between(older, newer, before)),
+        Patch.between(before.placementIndex(), after.placementIndex()));
   }
 
   /** This delta as the feed sends it, without segments' column totals. */
@@ -54,7 +61,8 @@ public record Delta(
     return tables.changesNothing()
         && nodes.changesNothing()
         && jobs.changesNothing()
-        && locks.changesNothing();
+        && locks.changesNothing()
+        && placement.changesNothing();
   }
 
   Timeline applyTo(Timeline base) {
@@ -68,7 +76,8 @@ public record Delta(
         tables.applyTo(base.tableIndex(), table -> table.applyTo(base)),
         nodes.applyTo(base.nodeIndex()),
         jobs.applyTo(base.jobIndex()),
-        locks.applyTo(base.lockIndex(), lock -> lock.applyTo(base)));
+        locks.applyTo(base.lockIndex(), lock -> lock.applyTo(base)),
+        placement.applyTo(base.placementIndex()));
   }
 
   /** The schema is null if it is unchanged. */

@@ -85,9 +85,7 @@ final class LockRules {
         state.lockBooks.with(
             new LockBook(id, leaseMillis, state.now, List.of(), List.of(), List.of()));
     state.lockPositions = state.lockPositions.with(LockPositions.of(id, table, state.book(name)));
-    state.pinned =
-        state.pinned.with(
-            new Timeline(id, state.nextId, state.tables, List.of(), List.of(), List.of()));
+    state.pinned = state.pinned.with(Timeline.ofTables(id, state.nextId, state.tables));
     return state.done();
   }
 

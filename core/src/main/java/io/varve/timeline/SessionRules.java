@@ -2,6 +2,9 @@ package io.varve.timeline;
 
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Sessions. The metadata leader watches heartbeats outside the log, and logs only the endings. */
 final class SessionRules {
@@ -70,6 +73,20 @@ final class SessionRules {
       throw Refusal.notFound("There is no dead node named " + name);
     }
     state.lost = state.lost.without(name);
+    return state.done();
+  }
+
+  /** An assignment that stays as it is stays the same object, so that deltas leave it out. */
+  Outcome place(List<Assignment> placement) {
+    Index<String, Assignment> next = state.placement;
+    Set<String> named = placement.stream().map(Assignment::store).collect(Collectors.toSet());
+    for (Assignment old : state.placement) {
+      next = named.contains(old.store()) ? next : next.without(old.store());
+    }
+    for (Assignment each : placement) {
+      next = each.equals(next.find(each.store())) ? next : next.with(each);
+    }
+    state.placement = next;
     return state.done();
   }
 

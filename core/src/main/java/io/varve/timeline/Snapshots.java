@@ -62,8 +62,7 @@ final class Snapshots {
   }
 
   private static Timeline emptied(Timeline pinned) {
-    return new Timeline(
-        pinned.commit(), pinned.nextOrigin(), List.of(), List.of(), List.of(), List.of());
+    return Timeline.ofTables(pinned.commit(), pinned.nextOrigin(), List.of());
   }
 
   private static State transfer(State state, Channel channel) {
@@ -90,6 +89,7 @@ final class Snapshots {
     transferFiles(state.files, channel);
     // Format version 1 ends here.
     state.rules = channel.value(state.rules, Rules.class);
+    state.placement = channel.index(state.placement, Assignment.class);
     return state;
   }
 

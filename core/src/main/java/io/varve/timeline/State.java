@@ -44,6 +44,8 @@ final class State {
   Index<Long, Job> jobs = Index.empty(Job.ORDER);
   Index<Long, ReplaceLock> locks = Index.empty(ReplaceLock.ORDER);
 
+  Index<String, Assignment> placement = Index.empty(Assignment.ORDER);
+
   /** Nodes whose session ended before they had drained, and that have opened none since. */
   Index<String, Node> lost = Index.empty(Order.by(Node::name));
 
@@ -81,6 +83,7 @@ final class State {
     lost = other.lost;
     jobs = other.jobs;
     locks = other.locks;
+    placement = other.placement;
     tableBooks = other.tableBooks;
     taskBooks = other.taskBooks;
     lockBooks = other.lockBooks;
@@ -121,7 +124,7 @@ final class State {
   }
 
   Timeline timeline() {
-    return new Timeline(commit, nextId, tables, nodes, jobs, locks);
+    return new Timeline(commit, nextId, tables, nodes, jobs, locks, placement);
   }
 
   TableView table(String name) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param tables sorted by name
  * @param nodes sorted by session
  * @param jobs unfinished jobs and the latest finished ones, sorted by id
+ * @param placement sorted by store
  */
 public record Timeline(
     long commit,
@@ -21,15 +22,21 @@ public record Timeline(
     List<TableView> tables,
     List<Node> nodes,
     List<Job> jobs,
-    List<ReplaceLock> locks) {
-  public static final Timeline EMPTY =
-      new Timeline(0, 1, List.of(), List.of(), List.of(), List.of());
+    List<ReplaceLock> locks,
+    List<Assignment> placement) {
+  public static final Timeline EMPTY = ofTables(0, 1, List.of());
 
   public Timeline {
     tables = Index.of(TableView.ORDER, tables);
     nodes = Index.of(Node.ORDER, nodes);
     jobs = Index.of(Job.ORDER, jobs);
     locks = Index.of(ReplaceLock.ORDER, locks);
+    placement = Index.of(Assignment.ORDER, placement);
+  }
+
+  /** Tables alone, which is all that a query or a job reads. */
+  public static Timeline ofTables(long commit, long nextOrigin, List<TableView> tables) {
+    return new Timeline(commit, nextOrigin, tables, List.of(), List.of(), List.of(), List.of());
   }
 
   public @Nullable TableView table(String name) {
@@ -55,6 +62,10 @@ public record Timeline(
 
   public @Nullable ReplaceLock lock(long id) {
     return lockIndex().find(id);
+  }
+
+  public @Nullable Assignment assignment(String store) {
+    return placementIndex().find(store);
   }
 
   /** The lock that overlaps an interval, or the first of several. */
@@ -92,7 +103,7 @@ public record Timeline(
   /** What a writer needs: nodes, and tables without their buckets. It seldom changes. */
   public Timeline outline() {
     List<TableView> bare = tables.stream().map(table -> table.withBuckets(List.of())).toList();
-    return new Timeline(commit, nextOrigin, bare, nodes, List.of(), List.of());
+    return new Timeline(commit, nextOrigin, bare, nodes, List.of(), List.of(), List.of());
   }
 
   /** The timeline that a delta leads to. The delta must start at this commit. */
@@ -110,6 +121,10 @@ public record Timeline(
 
   Index<Long, Job> jobIndex() {
     return Index.of(Job.ORDER, jobs);
+  }
+
+  Index<String, Assignment> placementIndex() {
+    return Index.of(Assignment.ORDER, placement);
   }
 
   Index<Long, ReplaceLock> lockIndex() {

@@ -1,7 +1,7 @@
 package io.varve.worker;
 
-import io.varve.cluster.Placement;
 import io.varve.cluster.StoreApi;
+import io.varve.timeline.Assignment;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Node;
 import io.varve.timeline.Timeline;
@@ -51,7 +51,7 @@ record Team(List<Node> workers, long self, int stores, long writers) {
 
   /** Whether segments of one slot pay: workers can share them out, or stores can skip most. */
   boolean gainsFromSlots() {
-    return workers.size() > 1 || stores >= 2 * Placement.COPIES;
+    return workers.size() > 1 || stores >= 2 * Assignment.COPIES;
   }
 
   /** The position of the worker that hashes highest with a bucket. */

@@ -2,12 +2,8 @@ package io.varve.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.cluster.Placement;
 import io.varve.cluster.Role;
-import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The same events in clusters of 100 and 1,000 nodes must cost at most ten times as much. */
@@ -45,22 +41,5 @@ class ThousandNodesTest {
     assertThat(large.steps()).as(what).isLessThan((long) (factor * small.steps()));
     assertThat(large.entries()).as(what).isLessThanOrEqualTo(small.entries() + 1);
     assertThat(large.tasksMoved()).as(what).isLessThanOrEqualTo(1);
-  }
-
-  @Test
-  void aStoreThatJoinsAThousandTakesFewSlotsFromThem() {
-    List<String> names =
-        IntStream.rangeClosed(0, MANY).mapToObj(i -> "store-" + i + ".zone").toList();
-    Map<String, Long> all = Placement.of(names);
-
-    int moved = 0;
-    for (String newcomer : names.subList(0, FEW)) {
-      Map<String, Long> before =
-          Placement.of(names.stream().filter(name -> !name.equals(newcomer)).toList());
-      for (String store : names) {
-        moved += Long.bitCount(all.getOrDefault(store, 0L) & ~before.getOrDefault(store, 0L));
-      }
-    }
-    assertThat(moved).isBetween(1, FEW / 2);
   }
 }

@@ -21,12 +21,12 @@ final class BrokenRulesTest {
         "swap.outputs().size() == 1 ? inputs.getFirst().origin() : state.nextId++, bucket.version()"),
     RULE_2_A_STORE_READS_ITS_OWN_LATEST_SNAPSHOT(
         Promise.ONE_COMMIT_GIVES_ONE_ANSWER,
-        "store/Images",
+        "store/image/Images",
         "byCommit.getOrDefault(commit,",
         "byCommit.getOrDefault(status.commit(),"),
     RULE_3_A_STORE_READS_SLOTS_THAT_ANOTHER_WAS_ASKED_FOR(
         Promise.NO_ROW_COUNTS_TWICE,
-        "store/Scanner",
+        "store/scan/Scanner",
         "scan.restrictTo(restrictedColumn(request, keyColumn), request.slots());",
         ""),
     RULE_3_STORES_ARE_READ_AT_DIFFERENT_CUTS(

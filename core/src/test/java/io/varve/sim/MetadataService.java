@@ -3,7 +3,9 @@ package io.varve.sim;
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
+import io.varve.cluster.CommandSink;
 import io.varve.cluster.MetaApi;
+import io.varve.meta.placement.Balancer;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.timeline.Catalog;
 import io.varve.timeline.CatalogImage;
@@ -86,6 +88,9 @@ final class MetadataService {
     this.checks = checks;
     this.serializes = serializes;
     host.afterMillis(TICK_MILLIS, this::tick);
+    CommandSink sink =
+        command -> quorum() ? submit(command) : CompletableFuture.failedFuture(noQuorum());
+    new Balancer(host, host, () -> quorum() ? timeline() : null, sink, world.random).start();
   }
 
   Timeline timeline() {

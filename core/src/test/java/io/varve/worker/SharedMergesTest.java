@@ -2,8 +2,8 @@ package io.varve.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.cluster.Placement;
 import io.varve.segment.SegmentSummary;
+import io.varve.timeline.Assignment;
 import io.varve.timeline.Command;
 import io.varve.timeline.StoredSegment;
 import java.nio.file.Path;
@@ -33,7 +33,7 @@ class SharedMergesTest {
     Cost shared = costWith(8);
     System.out.printf("1 worker: %s%n8 workers: %s%n", alone, shared);
     assertThat(shared.byBusiestWorker()).isLessThan(alone.byBusiestWorker() / 3);
-    assertThat(shared.fetched()).isLessThan(1.5 * Placement.COPIES * shared.written());
+    assertThat(shared.fetched()).isLessThan(1.5 * Assignment.COPIES * shared.written());
     assertThat(shared.fetched()).isLessThan(alone.fetched() / 2);
   }
 
@@ -58,12 +58,14 @@ class SharedMergesTest {
   }
 
   private static double rowsFetched(Rig rig) {
-    var shares = Placement.of(IntStream.range(0, STORES).mapToObj(i -> "store-" + i).toList());
+    // Each store has every eighth slot, so each slot is on two.
+    long[] shares =
+        IntStream.range(0, STORES).mapToLong(i -> 0x0101010101010101L << (i % 8)).toArray();
     double rows = 0;
     for (Command.Merge merge : rig.logged(Command.Merge.class)) {
       for (StoredSegment output : merge.swaps().getFirst().outputs()) {
         SegmentSummary summary = output.summary();
-        for (long slots : shares.values()) {
+        for (long slots : shares) {
           rows += (slots & summary.slots()) == 0 ? 0 : (double) summary.rows();
         }
       }

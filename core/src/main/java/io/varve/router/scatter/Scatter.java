@@ -155,8 +155,7 @@ public final class Scatter implements QueryRunner {
             .map(table ->
                 table.name().equals(lock.table()) ? table.restrictedTo(lock.interval()) : table)
             .toList();
-    return Snapshot.EMPTY.advancedTo(
-        new Timeline(input.commit(), input.nextOrigin(), tables, List.of(), List.of(), List.of()));
+    return Snapshot.EMPTY.advancedTo(Timeline.ofTables(input.commit(), input.nextOrigin(), tables));
   }
 
   private CompletableFuture<Answer> start(QueryOptions options, Supplier<Plan> planner) {

@@ -1,0 +1,201 @@
+package io.varve.meta.placement;
+
+import io.varve.base.Futures;
+import io.varve.base.Loop;
+import io.varve.cluster.CommandSink;
+import io.varve.cluster.SlotLoad;
+import io.varve.cluster.StoreApi;
+import io.varve.rpc.Empty;
+import io.varve.rpc.Rpc;
+import io.varve.schema.Shards;
+import io.varve.timeline.Assignment;
+import io.varve.timeline.Command;
+import io.varve.timeline.Node;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the catalog's placement complete and even, on the leader. A move adds a copy, waits until
+ * its store has loaded it, and then drops the old one.
+ */
+public final class Balancer {
+  private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
+  private static final Duration PLAN_EVERY = Duration.ofMillis(100);
+  private static final Duration ASK_EVERY = Duration.ofSeconds(1);
+
+  /** Moves must lower the highest load, as a multiple of the mean, by this much to be worth it. */
+  private static final double WORTHWHILE = 0.1;
+
+  private final Loop loop;
+  private final Rpc rpc;
+  private final Supplier<@Nullable Timeline> leading;
+  private final CommandSink catalog;
+  private final RandomGenerator random;
+  private final SlotWeights weights = new SlotWeights();
+
+  /** What stores held when they left. */
+  private final Map<String, Shards> former = new HashMap<>();
+
+  private Members members;
+  private Set<String> planned = Set.of();
+  private Map<String, Shards> loaded = Map.of();
+  private boolean reported;
+
+  /** {@code leading} gives the timeline while this replica leads, and otherwise null. */
+  public Balancer(
+      Loop loop,
+      Rpc rpc,
+      Supplier<@Nullable Timeline> leading,
+      CommandSink catalog,
+      RandomGenerator random) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.leading = leading;
+    this.catalog = catalog;
+    this.random = random;
+    members = new Members(loop);
+  }
+
+  public void start() {
+    loop.execute(this::ask);
+    loop.execute(this::plan);
+  }
+
+  private void ask() {
+    loop.schedule(ASK_EVERY, this::ask);
+    Timeline timeline = leading.get();
+    if (timeline == null) {
+      return;
+    }
+    Map<String, CompletableFuture<@Nullable SlotLoad>> asked = new TreeMap<>();
+    for (Node store : StoreApi.stores(timeline)) {
+      asked.put(
+          store.name(),
+          rpc.call(store.rpc(), SlotLoad.TAKE, Empty.INSTANCE, ASK_EVERY).exceptionally(_ -> null));
+    }
+    loop.await(Futures.allOf(List.copyOf(asked.values())), _ -> weigh(timeline, asked), _ -> {});
+  }
+
+  private void weigh(Timeline timeline, Map<String, CompletableFuture<@Nullable SlotLoad>> asked) {
+    List<SlotLoad> reports = new ArrayList<>();
+    loaded = new HashMap<>();
+    asked.forEach((store, answer) -> {
+      SlotLoad report = answer.join();
+      if (report != null) {
+        reports.add(report);
+        loaded.put(store, report.loaded());
+      }
+    });
+    weights.add(reports, ASK_EVERY);
+    weights.count(timeline);
+    reported = true;
+  }
+
+  private void plan() {
+    Runnable again = () -> loop.schedule(PLAN_EVERY, this::plan);
+    Timeline timeline = leading.get();
+    if (timeline == null) {
+      members = new Members(loop);
+      loaded = Map.of();
+      again.run();
+      return;
+    }
+    Set<String> holders = members.at(timeline);
+    boolean news = reported || !holders.equals(planned);
+    reported = false;
+    planned = holders;
+    List<Assignment> next =
+        news && !holders.isEmpty() ? next(timeline, holders) : timeline.placement();
+    if (next.equals(timeline.placement())) {
+      again.run();
+    } else {
+      loop.await(
+          catalog.submit(new Command.Place(random.nextLong(), next)),
+          _ -> again.run(),
+          _ -> again.run());
+    }
+  }
+
+  private List<Assignment> next(Timeline timeline, Set<String> holders) {
+    SortedMap<String, Shards> wanted = wanted(timeline, holders);
+    Shards awaited = Shards.NONE;
+    SortedMap<String, Assignment> next = new TreeMap<>();
+    for (String store : holders) {
+      Shards own = wanted.getOrDefault(store, Shards.NONE);
+      next.put(store, new Assignment(store, own, own));
+    }
+    List<String> present = StoreApi.stores(timeline).stream().map(Node::name).toList();
+    for (String store : present) {
+      Shards own = wanted.getOrDefault(store, Shards.NONE);
+      awaited = awaited.plus(own.minus(loaded.getOrDefault(store, Shards.NONE)));
+    }
+    for (Assignment old : timeline.placement()) {
+      Shards own = wanted.getOrDefault(old.store(), Shards.NONE);
+      // All at once, since each change of its share costs a store about the same.
+      boolean needed = !old.followed().minus(own).intersect(awaited).equals(Shards.NONE);
+      if (needed && present.contains(old.store())) {
+        next.put(old.store(), new Assignment(old.store(), own, own.plus(old.followed())));
+      }
+    }
+    return List.copyOf(next.values());
+  }
+
+  private SortedMap<String, Shards> wanted(Timeline timeline, Set<String> holders) {
+    SortedMap<String, Shards> current = new TreeMap<>();
+    holders.forEach(store -> current.put(store, Shards.NONE));
+    List<String> newcomers = new ArrayList<>(holders);
+    for (Assignment old : timeline.placement()) {
+      if (holders.contains(old.store())) {
+        current.put(old.store(), old.wanted());
+        newcomers.remove(old.store());
+      } else if (!old.wanted().equals(Shards.NONE)) {
+        former.put(old.store(), old.wanted());
+      }
+    }
+    Planner planner = new Planner(current, weights.weights());
+    for (String store : newcomers) {
+      Shards held = former.remove(store);
+      planner.giveBack(store, held == null ? Shards.NONE : held);
+    }
+    planner.complete();
+    SortedMap<String, Shards> least = planner.placement();
+    boolean someoneIdle =
+        newcomers.stream().anyMatch(store -> Shards.NONE.equals(least.get(store)));
+    if (!someoneIdle && !mayEvenOut(timeline, holders)) {
+      return least;
+    }
+    DoubleSummaryStatistics before = planner.loads();
+    planner.balance();
+    if (!someoneIdle && before.getMax() - planner.loads().getMax() < WORTHWHILE) {
+      return least;
+    }
+    LOG.info(
+        "Moving shards among {} stores. The busiest goes from {} to {} times the mean load.",
+        holders.size(),
+        "%.2f".formatted(before.getMax()),
+        "%.2f".formatted(planner.loads().getMax()));
+    return planner.placement();
+  }
+
+  /** Moves that can wait do, until every store is present and no other move or replace runs. */
+  private boolean mayEvenOut(Timeline timeline, Set<String> holders) {
+    return weights.significant()
+        && loaded.keySet().containsAll(holders)
+        && timeline.locks().isEmpty()
+        && timeline.placement().stream().allMatch(Assignment::settled);
+  }
+}

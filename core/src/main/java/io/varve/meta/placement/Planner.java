@@ -1,0 +1,274 @@
+package io.varve.meta.placement;
+
+import io.varve.schema.Shards;
+import io.varve.schema.Slots;
+import io.varve.timeline.Assignment;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Improves a placement by small steps, so that most shards stay where they are. It moves whole
+ * slots while that helps, and halves a slot by stripes only when it is too heavy for one store:
+ * each part of a slot costs the queries on its keys another request.
+ */
+final class Planner {
+  /** A step must take this share of the mean load off the busier of two stores. */
+  private static final double LEAST_STEP = 0.02;
+
+  /** Parts are swapped or halved only for a store with more than this times the mean load. */
+  private static final double TOLERATED = 1.15;
+
+  /** A slot is joined again once it weighs less than this share of the mean load. */
+  private static final double JOIN_BELOW = 0.5;
+
+  /** Some stripes of one slot, and the stores that hold them. */
+  private static final class Part {
+    final int slot;
+    final Set<String> holders = new TreeSet<>();
+    int stripes;
+
+    Part(int slot, int stripes) {
+      this.slot = slot;
+      this.stripes = stripes;
+    }
+  }
+
+  private final double[] weights;
+  private final Map<String, Double> loads = new LinkedHashMap<>();
+  private final List<Part> parts = new ArrayList<>();
+  private final int copies;
+  private final double mean;
+
+  /**
+   * @param placement every store that is to hold shards, with those that it holds now
+   * @param weights what each slot costs a store that holds all of it
+   */
+  Planner(Map<String, Shards> placement, double[] weights) {
+    this.weights = weights;
+    copies = Math.min(Assignment.COPIES, placement.size());
+    placement.keySet().forEach(store -> loads.put(store, 0.0));
+    double total = 0;
+    for (int slot = 0; slot < Slots.COUNT; slot++) {
+      total += weights[slot];
+      divide(slot, Shards.ALL_STRIPES, placement);
+    }
+    mean = total * copies / placement.size();
+  }
+
+  /** Finds the largest parts of which each store holds all or nothing. */
+  private void divide(int slot, int stripes, Map<String, Shards> placement) {
+    if (placement.values().stream()
+        .map(shards -> shards.stripesOf(slot) & stripes)
+        .anyMatch(held -> held != 0 && held != stripes)) {
+      divide(slot, lowerHalf(stripes), placement);
+      divide(slot, stripes & ~lowerHalf(stripes), placement);
+      return;
+    }
+    Part part = new Part(slot, stripes);
+    parts.add(part);
+    placement.forEach((store, shards) -> {
+      if (shards.contains(Slots.only(slot), stripes)) {
+        give(part, store);
+      }
+    });
+  }
+
+  /** Gives every shard exactly its copies, the heaviest first. */
+  void complete() {
+    for (Part part : parts.stream().sorted(byWeight().reversed()).toList()) {
+      while (part.holders.size() > copies) {
+        take(part, Collections.max(part.holders, byLoad()));
+      }
+      while (part.holders.size() < copies) {
+        give(part, idlestWithout(part));
+      }
+    }
+  }
+
+  /** Hands a store that has come back the parts that its disk still holds. */
+  void giveBack(String store, Shards former) {
+    for (Part part : parts) {
+      if (former.contains(Slots.only(part.slot), part.stripes) && !part.holders.contains(store)) {
+        if (part.holders.size() >= copies) {
+          take(part, Collections.max(part.holders, byLoad()));
+        }
+        give(part, store);
+      }
+    }
+  }
+
+  /** Evens out the loads of a complete placement. */
+  void balance() {
+    joinLightSlots();
+    do {
+      while (moveOnePart()) {}
+    } while (relieveBusiest());
+  }
+
+  /** The stores' loads, as multiples of the mean. */
+  DoubleSummaryStatistics loads() {
+    return loads.values().stream().mapToDouble(load -> load / mean).summaryStatistics();
+  }
+
+  SortedMap<String, Shards> placement() {
+    SortedMap<String, Shards> placement = new TreeMap<>();
+    loads.keySet().forEach(store -> placement.put(store, Shards.NONE));
+    for (Part part : parts) {
+      Shards shards = Shards.of(Slots.only(part.slot), part.stripes);
+      part.holders.forEach(store -> placement.merge(store, shards, Shards::plus));
+    }
+    return placement;
+  }
+
+  private void joinLightSlots() {
+    for (Part part : List.copyOf(parts)) {
+      if (part.stripes == Shards.ALL_STRIPES || weights[part.slot] >= JOIN_BELOW * mean) {
+        continue;
+      }
+      if (Shards.hasStripe(part.stripes, 0)) {
+        resize(part, Shards.ALL_STRIPES);
+      } else {
+        resize(part, 0);
+        parts.remove(part);
+      }
+    }
+  }
+
+  /** Moves the part that helps most, off the busiest store that has one worth moving. */
+  private boolean moveOnePart() {
+    double least = Collections.min(loads.values());
+    for (String giver : loads.keySet().stream().sorted(byLoad().reversed()).toList()) {
+      Part best = bestToMove(giver, loadOf(giver) - least);
+      if (best != null) {
+        move(best, giver, idlestWithout(best));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable Part bestToMove(String giver, double lighterThan) {
+    Part best = null;
+    double bestGain = 0;
+    for (Part part : parts) {
+      if (weightOf(part) < lighterThan - LEAST_STEP * mean
+          && part.holders.contains(giver)
+          && part.holders.size() < loads.size()) {
+        double spare = loadOf(giver) - loadOf(idlestWithout(part)) - weightOf(part);
+        double gain = Math.min(weightOf(part), spare);
+        if (spare > LEAST_STEP * mean && gain > bestGain) {
+          best = part;
+          bestGain = gain;
+        }
+      }
+    }
+    return best;
+  }
+
+  /** For a store that stays well above the mean, although none of its parts fits elsewhere. */
+  private boolean relieveBusiest() {
+    String busiest = Collections.max(loads.keySet(), byLoad());
+    return loadOf(busiest) > TOLERATED * mean && (swapOnePart(busiest) || splitOnePart(busiest));
+  }
+
+  private boolean swapOnePart(String busiest) {
+    for (Part heavy : parts.stream().filter(part -> part.holders.contains(busiest)).toList()) {
+      for (Part light : parts) {
+        double relief = weightOf(heavy) - weightOf(light);
+        if (relief <= LEAST_STEP * mean || light.holders.contains(busiest)) {
+          continue;
+        }
+        for (String other : light.holders) {
+          if (!heavy.holders.contains(other)
+              && loadOf(other) + relief < loadOf(busiest) - LEAST_STEP * mean) {
+            move(heavy, busiest, other);
+            move(light, other, busiest);
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean splitOnePart(String busiest) {
+    Part heaviest =
+        parts.stream()
+            .filter(part -> part.holders.contains(busiest) && Integer.bitCount(part.stripes) > 1)
+            .max(byWeight())
+            .orElse(null);
+    if (heaviest == null || weightOf(heaviest) < JOIN_BELOW * mean) {
+      return false;
+    }
+    Part upper = new Part(heaviest.slot, heaviest.stripes & ~lowerHalf(heaviest.stripes));
+    resize(heaviest, lowerHalf(heaviest.stripes));
+    parts.add(upper);
+    heaviest.holders.forEach(store -> give(upper, store));
+    return true;
+  }
+
+  /** The first half of a run of stripes. */
+  private static int lowerHalf(int stripes) {
+    return stripes & (stripes >>> (Integer.bitCount(stripes) / 2));
+  }
+
+  /** Ties go by hash, so that stores do not pair up and a lost one's queries go to many others. */
+  private String idlestWithout(Part part) {
+    return loads.keySet().stream()
+        .filter(store -> !part.holders.contains(store))
+        .min(
+            byLoad()
+                .thenComparingInt(
+                    store -> HashCommon.mix(store.hashCode() * Slots.COUNT + part.slot)))
+        .orElseThrow();
+  }
+
+  private void resize(Part part, int stripes) {
+    List<String> holders = List.copyOf(part.holders);
+    holders.forEach(store -> take(part, store));
+    part.stripes = stripes;
+    holders.forEach(store -> give(part, store));
+  }
+
+  private void move(Part part, String from, String to) {
+    take(part, from);
+    give(part, to);
+  }
+
+  private void give(Part part, String store) {
+    part.holders.add(store);
+    loads.merge(store, weightOf(part), Double::sum);
+  }
+
+  private void take(Part part, String store) {
+    part.holders.remove(store);
+    loads.merge(store, -weightOf(part), Double::sum);
+  }
+
+  private double weightOf(Part part) {
+    return weights[part.slot] * Integer.bitCount(part.stripes) / Shards.STRIPES;
+  }
+
+  private double loadOf(String store) {
+    return loads.getOrDefault(store, 0.0);
+  }
+
+  private Comparator<String> byLoad() {
+    return Comparator.comparingDouble(this::loadOf);
+  }
+
+  private Comparator<Part> byWeight() {
+    return Comparator.comparingDouble(this::weightOf);
+  }
+}

@@ -1,0 +1,21 @@
+package io.varve.timeline;
+
+import io.varve.schema.Shards;
+
+/**
+ * The shards that one store keeps loaded, of every table. It affects speed alone. It goes by the
+ * store's name and outlives its session, so a store that returns finds what its disk holds.
+ *
+ * @param wanted its place
+ * @param followed those, and earlier ones until the stores that take them over have loaded them
+ */
+public record Assignment(String store, Shards wanted, Shards followed) {
+  /** How many stores want each shard. */
+  public static final int COPIES = 2;
+
+  static final Order<String, Assignment> ORDER = Order.by(Assignment::store);
+
+  public boolean settled() {
+    return wanted.equals(followed);
+  }
+}
