@@ -47,6 +47,11 @@ public record HttpRequest(
     return headers.get(name.toLowerCase(Locale.ROOT));
   }
 
+  /** Names the caller in records. */
+  public String askedBy() {
+    return Tokens.describe(header("authorization"), access);
+  }
+
   HttpRequest withBody(byte[] whole) {
     return new HttpRequest(pathParameters, queryParameters, headers, whole, access, abandoned);
   }

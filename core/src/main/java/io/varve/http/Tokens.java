@@ -2,12 +2,15 @@ package io.varve.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +71,16 @@ public final class Tokens {
       }
     }
     return best;
+  }
+
+  /** Tells tokens apart by the start of their SHA-256, and reveals none. */
+  static String describe(@Nullable String header, Access access) {
+    byte[] token = presented(header);
+    return token.length == 0
+        ? "anonymous"
+        : access.name().toLowerCase(Locale.ROOT)
+            + " token "
+            + HexFormat.of().formatHex(Digests.sha256().digest(token), 0, 4);
   }
 
   private static byte[] presented(@Nullable String header) {

@@ -35,7 +35,7 @@ public final class RouterNode implements RoleNode {
     IngestRoutes.register(node, meta, queries::awaitVisible);
     ApiRoutes.install(node, meta, queries);
     ConsoleRoutes.install(node.routes(), meta.feed());
-    SqlRoutes.install(node, queries, meta.feed(), meta.metadata());
+    SqlRoutes.install(node, queries, meta.feed(), meta.metadata(), meta.session());
   }
 
   public static RoleNode start(NodeContext node) {

@@ -59,6 +59,10 @@ public record Bucket(
     return committed.subList(countThrough(commit), committed.size());
   }
 
+  static List<Entry> committedOf(List<Bucket> buckets) {
+    return buckets.stream().flatMap(bucket -> bucket.committed.stream()).toList();
+  }
+
   private int countThrough(long commit) {
     return committedIndex().rank(new Entry.Key(commit, Long.MAX_VALUE));
   }

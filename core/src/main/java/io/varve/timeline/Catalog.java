@@ -28,6 +28,7 @@ public final class Catalog {
   private final AppendRules appends;
   private final PushRules pushes;
   private final MergeRules merges;
+  private final JobRecords records;
   private final LockRules locks;
   private final ReplaceRules replaces;
   private final JobRules jobs;
@@ -53,9 +54,10 @@ public final class Catalog {
     appends = new AppendRules(state, tasks, streams, flushes, files);
     pushes = new PushRules(state, files);
     merges = new MergeRules(state, files);
-    locks = new LockRules(state, files);
-    replaces = new ReplaceRules(state, locks, files);
-    jobs = new JobRules(state, locks, flushes);
+    records = new JobRecords(state, files);
+    locks = new LockRules(state, files, records);
+    replaces = new ReplaceRules(state, locks, files, records);
+    jobs = new JobRules(state, locks, flushes, records);
     sessions = new SessionRules(state, tasks, jobs, files);
     calendar = new CalendarRules(state);
     tables = new TableRules(state, streams, jobs, files);
@@ -78,6 +80,9 @@ public final class Catalog {
   /** Applies one log entry: commands, and the leader's rules and calendar time as it wrote them. */
   public Applied apply(Rules rules, long wallMillis, List<? extends Command> commands) {
     Timeline before = timeline();
+    if (!state.rules.since(Rules.V2) && rules.since(Rules.V2)) {
+      records.dropFinishedRequests();
+    }
     state.rules = rules;
     advanceClock(wallMillis);
     List<Outcome> outcomes = new ArrayList<>(commands.size());
@@ -107,7 +112,8 @@ public final class Catalog {
       return first.outcome();
     }
     Outcome outcome = attempt(command);
-    state.requests = state.requests.with(command.request(), 0, outcome);
+    long bytes = state.rules.since(Rules.V2) ? Sizes.of(outcome) : 0;
+    state.requests = state.requests.with(command.request(), 0, outcome, bytes);
     return outcome;
   }
 
@@ -117,9 +123,10 @@ public final class Catalog {
 
   private Outcome decide(Command command) {
     return switch (command) {
-      case Command.PutTable put -> tables.put(put.table(), put.schema());
+      case Command.PutTable put -> tables.define(() -> tables.put(put.table(), put.schema()));
       case Command.DropTable drop -> tables.drop(drop.table());
-      case Command.PutStream put -> streams.put(put.table(), put.stream(), put.spec());
+      case Command.PutStream put ->
+          tables.define(() -> streams.put(put.table(), put.stream(), put.spec()));
       case Command.DeleteStream delete -> streams.delete(delete.table(), delete.stream());
       case Command.ResetStream reset ->
           streams.reset(reset.table(), reset.stream(), reset.offsets());

@@ -75,6 +75,12 @@ final class FileRules {
     queue(FileBook.NO_HOLDER, state.commit, entries.stream().map(FileRules::useOf).toList());
   }
 
+  /** A job's request waits as a segment older than any backup does. */
+  void hideRequest(FileRef file) {
+    Upload upload = uploadOf(file);
+    queue(FileBook.NO_HOLDER, state.commit, List.of(new Use(0, upload.session(), upload.number())));
+  }
+
   /** Queues any number of entries in constant time. The list must not change. */
   void hideInBulk(List<Entry> entries) {
     queue(FileBook.NO_HOLDER, state.commit, new Uses(entries));

@@ -1,9 +1,11 @@
 package io.varve.timeline;
 
+import io.varve.schema.Column;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replace that workers run.
+ * A replace that workers run, or the record of an undo.
  *
  * @param attempts how often it has been claimed
  * @param session the worker of the latest attempt, or 0
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param upgradedTasks the stream tasks that own those segments
  * @param carried the segments, committed while it ran, that its commit carried
  * @param error why the latest attempt failed
+ * @param submittedMillis by the metadata leader's calendar, or 0 if release 0.1.0 took it
+ * @param finishedMillis likewise, or 0
  */
 public record Job(
     long id,
@@ -27,7 +31,10 @@ public record Job(
     long upgraded,
     long upgradedTasks,
     long carried,
-    @Nullable String error) {
+    @Nullable String error,
+    long submittedMillis,
+    long finishedMillis,
+    @Nullable Figures figures) {
   static final Order<Long, Job> ORDER = Order.byLong(Job::id);
 
   /** Where a job is in its life. */
@@ -38,31 +45,39 @@ public record Job(
     FAILED
   }
 
+  /** What a job hid, and what it put there instead. */
+  public record Figures(List<Column> columns, Tally before, Tally after) {}
+
+  /** Some rows' count, and their sum modulo 2^64 in each of the {@link Figures#columns}. */
+  public record Tally(long rows, List<Long> sums) {}
+
+  static Job queued(long id, JobSpec spec, long millis) {
+    return new Job(id, spec, State.QUEUED, 0, 0, 0, 0, 0, 0, 0, 0, null, millis, 0, null);
+  }
+
   public boolean finished() {
     return state == State.SUCCEEDED || state == State.FAILED;
   }
 
   Job claimed(long bySession, long newLock) {
-    return new Job(id, spec, State.RUNNING, attempts + 1, bySession, newLock, 0, 0, 0, 0, 0, error);
+    return unfinished(State.RUNNING, attempts + 1, bySession, newLock, 0, error);
   }
 
   Job progressed(double fraction) {
-    return new Job(
-        id,
-        spec,
-        state,
-        attempts,
-        session,
-        lock,
-        fraction,
-        commit,
-        upgraded,
-        upgradedTasks,
-        carried,
-        error);
+    return unfinished(state, attempts, session, lock, fraction, error);
   }
 
-  Job succeeded(long atCommit, long pending, long tasks, long appended) {
+  Job stopped(State next, String why) {
+    return unfinished(next, attempts, session, lock, 0, why);
+  }
+
+  private Job unfinished(
+      State next, int tries, long worker, long held, double fraction, @Nullable String why) {
+    return new Job(
+        id, spec, next, tries, worker, held, fraction, 0, 0, 0, 0, why, submittedMillis, 0, null);
+  }
+
+  Job succeeded(long atCommit, long pending, long tasks, long appended, @Nullable Figures change) {
     return new Job(
         id,
         spec,
@@ -75,10 +90,29 @@ public record Job(
         pending,
         tasks,
         appended,
-        null);
+        null,
+        submittedMillis,
+        0,
+        change);
   }
 
-  Job stopped(State next, String why) {
-    return new Job(id, spec, next, attempts, session, lock, 0, 0, 0, 0, 0, why);
+  /** What is kept of a finished job. */
+  Job recorded(@Nullable String statement, @Nullable String why, long millis) {
+    return new Job(
+        id,
+        spec.withoutRequest(statement),
+        state,
+        attempts,
+        session,
+        lock,
+        progress,
+        commit,
+        upgraded,
+        upgradedTasks,
+        carried,
+        why,
+        submittedMillis,
+        millis,
+        figures);
   }
 }

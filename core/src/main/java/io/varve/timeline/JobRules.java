@@ -11,11 +11,13 @@ final class JobRules {
   private final State state;
   private final LockRules locks;
   private final FlushRules flushes;
+  private final JobRecords records;
 
-  JobRules(State state, LockRules locks, FlushRules flushes) {
+  JobRules(State state, LockRules locks, FlushRules flushes, JobRecords records) {
     this.state = state;
     this.locks = locks;
     this.flushes = flushes;
+    this.records = records;
   }
 
   Outcome submit(JobSpec spec) {
@@ -23,6 +25,12 @@ final class JobRules {
       if (spec.requestId() != null
           && spec.requestId().equals(job.spec().requestId())
           && spec.table().equals(job.spec().table())) {
+        if (spec.mode() != job.spec().mode()) {
+          throw Refusal.conflict(
+              "Job "
+                  + job.id()
+                  + " has this requestId, and another dryRun or final: use a new one");
+        }
         return new Outcome.Done(job.id());
       }
     }
@@ -31,14 +39,7 @@ final class JobRules {
         state.jobs.stream().filter(job -> !job.finished()).count() + 1,
         MAX_UNFINISHED,
         "unfinished jobs");
-    if (state.jobs.size() >= KEPT_JOBS) {
-      state.jobs =
-          state.jobs.without(
-              state.jobs.stream().filter(Job::finished).findFirst().orElseThrow().id());
-    }
-    state.jobs =
-        state.jobs.with(
-            new Job(state.commit, spec, Job.State.QUEUED, 0, 0, 0, 0, 0, 0, 0, 0, null));
+    records.add(spec, KEPT_JOBS);
     return flushes.request(spec.table());
   }
 
@@ -91,7 +92,7 @@ final class JobRules {
     if (job.state() == Job.State.RUNNING) {
       locks.abort(job.lock(), why, false);
     } else if (job.state() == Job.State.QUEUED) {
-      state.jobs = state.jobs.with(job.stopped(Job.State.FAILED, why));
+      records.put(job.stopped(Job.State.FAILED, why));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import java.util.AbstractList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,9 +16,36 @@ record LockPositions(
     return new LockPositions(lock, streams, book.producers());
   }
 
+  /** The same positions, which a snapshot writes without the producers' hashes. */
+  LockPositions lean() {
+    return new LockPositions(lock, streams, new Lean(producers));
+  }
+
+  long size() {
+    return producers.size() + streams.values().stream().mapToLong(Map::size).sum();
+  }
+
   Positions positions() {
     Map<String, Long> nextSeqs = new TreeMap<>();
     producers.forEach(producer -> nextSeqs.put(producer.id(), producer.nextSeq()));
     return new Positions(streams, nextSeqs);
+  }
+
+  private static final class Lean extends AbstractList<TableBook.Producer> {
+    private final List<TableBook.Producer> producers;
+
+    Lean(List<TableBook.Producer> producers) {
+      this.producers = producers;
+    }
+
+    @Override
+    public TableBook.Producer get(int index) {
+      return producers.get(index).withoutHashes();
+    }
+
+    @Override
+    public int size() {
+      return producers.size();
+    }
   }
 }

@@ -13,15 +13,21 @@ import org.jspecify.annotations.Nullable;
 final class LockRules {
   private static final int MAX_LOCKS = 256;
   private static final int KEPT_POSITIONS = 256;
+
+  /** Producers and partitions, in all the locks' positions together. */
+  private static final int MAX_POSITIONS = 1_000_000;
+
   private static final int MAX_JOB_ATTEMPTS = 10;
   private static final Duration MAX_LEASE = Duration.ofDays(7);
 
   private final State state;
   private final FileRules files;
+  private final JobRecords jobs;
 
-  LockRules(State state, FileRules files) {
+  LockRules(State state, FileRules files, JobRecords jobs) {
     this.state = state;
     this.files = files;
+    this.jobs = jobs;
   }
 
   /** An end of an interval may also be unbounded. */
@@ -84,9 +90,26 @@ final class LockRules {
     state.lockBooks =
         state.lockBooks.with(
             new LockBook(id, leaseMillis, state.now, List.of(), List.of(), List.of()));
-    state.lockPositions = state.lockPositions.with(LockPositions.of(id, table, state.book(name)));
+    keep(LockPositions.of(id, table, state.book(name)));
     state.pinned = state.pinned.with(Timeline.ofTables(id, state.nextId, state.tables));
     return state.done();
+  }
+
+  private void keep(LockPositions positions) {
+    if (!state.rules.since(Rules.V2)) {
+      state.lockPositions = state.lockPositions.with(positions);
+      return;
+    }
+    state.lockPositions = state.lockPositions.with(positions.lean());
+    long size = state.lockPositions.stream().mapToLong(LockPositions::size).sum();
+    for (LockPositions oldest : state.lockPositions) {
+      if (size > MAX_POSITIONS && !state.locks.has(oldest.lock())) {
+        state.lockPositions = state.lockPositions.without(oldest.lock());
+        size -= oldest.size();
+      }
+    }
+    Refusal.limit(
+        size - positions.size(), MAX_POSITIONS, "producers and partitions in running replaces");
   }
 
   /** Requires that the rows committed through a position can still be told from the later ones. */
@@ -177,7 +200,7 @@ final class LockRules {
     Job job = state.jobs.find(lock.job());
     if (job != null) {
       boolean again = retry && job.attempts() < MAX_JOB_ATTEMPTS;
-      state.jobs = state.jobs.with(job.stopped(again ? Job.State.QUEUED : Job.State.FAILED, why));
+      jobs.put(job.stopped(again ? Job.State.QUEUED : Job.State.FAILED, why));
     }
     return state.done();
   }

@@ -6,9 +6,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Outcomes kept for retries. It has two generations, and drops the older when the newer is full, so
- * an outcome lasts until at least {@code capacity} others have followed it.
+ * an outcome lasts until at least {@code capacity} others have followed it, or {@link #MAX_BYTES}
+ * of them.
+ *
+ * @param newerBytes what the newer outcomes take beyond the usual, as their commands counted it
  */
-record Memory(int capacity, List<Memo> newer, List<Memo> older) {
+record Memory(int capacity, List<Memo> newer, List<Memo> older, long newerBytes) {
+  private static final long MAX_BYTES = 16 << 20;
+
   private static final Order<Long, Memo> ORDER = Order.byLong(Memo::key);
 
   /** An outcome, and the sequence number that it answered if its command has one. */
@@ -21,7 +26,7 @@ record Memory(int capacity, List<Memo> newer, List<Memo> older) {
   }
 
   static Memory of(int capacity) {
-    return new Memory(capacity, List.of(), List.of());
+    return new Memory(capacity, List.of(), List.of(), 0);
   }
 
   @Nullable Memo find(long key) {
@@ -30,9 +35,13 @@ record Memory(int capacity, List<Memo> newer, List<Memo> older) {
   }
 
   Memory with(long key, long seq, Outcome outcome) {
+    return with(key, seq, outcome, 0);
+  }
+
+  Memory with(long key, long seq, Outcome outcome, long bytes) {
     List<Memo> grown = Index.of(ORDER, newer).with(new Memo(key, seq, outcome));
-    return grown.size() < capacity
-        ? new Memory(capacity, grown, older)
-        : new Memory(capacity, List.of(), grown);
+    return grown.size() < capacity && newerBytes + bytes < MAX_BYTES
+        ? new Memory(capacity, grown, older, newerBytes + bytes)
+        : new Memory(capacity, List.of(), grown, 0);
   }
 }

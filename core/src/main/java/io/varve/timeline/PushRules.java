@@ -11,6 +11,11 @@ final class PushRules {
   static final long IDLE_MILLIS = Duration.ofDays(7).toMillis();
 
   private static final int MAX_PRODUCERS_A_TABLE = 250_000;
+
+  /** Of all tables. Each takes about a kilobyte, once it has sent a hundred batches. */
+  private static final int MAX_PRODUCERS = 250_000;
+
+  private static final int EARLIER_HASHES_KEPT = 100;
   private static final int MAX_PRODUCER_CHARS = 200;
   private static final int PRODUCERS_CHECKED_A_TICK = 16;
 
@@ -74,16 +79,17 @@ final class PushRules {
     return new Outcome.Pushed(state.commit, rows, false);
   }
 
-  /** Only the first and the latest hash are kept. A batch between them is taken for a late copy. */
-  private static void requireSameContents(Producer producer, Command.Batch batch) {
-    if ((batch.seq() == producer.nextSeq() - 1 && batch.hash() != producer.lastHash())
-        || (batch.seq() == 0 && batch.hash() != producer.firstHash())) {
+  private void requireSameContents(Producer producer, Command.Batch batch) {
+    Long hash = producer.hashOf(batch.seq());
+    // The first rules took a batch whose hash they had not kept for a late copy.
+    if (hash == null ? state.rules.since(Rules.V2) : hash != batch.hash()) {
       throw Refusal.conflict(
           "Producer "
               + producer.id()
               + " already sent batch "
               + batch.seq()
-              + " with other contents: the expected seq is "
+              + (hash == null ? ", too long ago to compare its contents" : " with other contents")
+              + ": the expected seq is "
               + producer.nextSeq());
     }
   }
@@ -106,10 +112,19 @@ final class PushRules {
               + expected);
     }
     long firstHash = known == null ? batch.hash() : known.firstHash();
+    boolean remembers = state.rules.since(Rules.V2);
+    if (known == null && remembers) {
+      long all = state.tableBooks.stream().mapToLong(each -> each.producers().size()).sum();
+      Refusal.limit(all + 1, MAX_PRODUCERS, "producers in 7 days");
+    }
+    long[] earlier =
+        known != null && remembers ? known.hashes(EARLIER_HASHES_KEPT) : Producer.NO_HASHES;
     TableBook book = state.book(table);
     List<Producer> producers =
         book.producerIndex()
-            .with(new Producer(id, expected + 1, firstHash, batch.hash(), state.commit, state.now));
+            .with(
+                new Producer(
+                    id, expected + 1, firstHash, batch.hash(), state.commit, state.now, earlier));
     Refusal.limit(producers.size(), MAX_PRODUCERS_A_TABLE, "producers on one table in 7 days");
     state.put(book.withProducers(producers));
   }

@@ -23,11 +23,13 @@ final class ReplaceRules {
   private final State state;
   private final LockRules locks;
   private final FileRules files;
+  private final JobRecords jobs;
 
-  ReplaceRules(State state, LockRules locks, FileRules files) {
+  ReplaceRules(State state, LockRules locks, FileRules files, JobRecords jobs) {
     this.state = state;
     this.locks = locks;
     this.files = files;
+    this.jobs = jobs;
   }
 
   /** Runs a step on a held lock, whose lease is renewed even if the step is refused. */
@@ -168,28 +170,43 @@ final class ReplaceRules {
         command.lock(),
         (lock, book) -> {
           requireAllParts(book, command.parts());
-          switchBuckets(lock, book);
+          Job job = state.jobs.find(lock.job());
+          Job.Figures figures = job != null && state.rules.since(Rules.V2) ? figures(lock) : null;
+          if (job != null && job.spec().mode() == JobSpec.Mode.DRY_RUN) {
+            lock.staged().forEach(bucket -> files.hideInBulk(bucket.committed()));
+            jobs.put(job.succeeded(0, 0, 0, 0, figures));
+          } else {
+            switchBuckets(lock, book);
+            if (job != null) {
+              markSucceeded(job, lock, figures);
+            }
+          }
           locks.release(lock, state.done());
-          markJobSucceeded(lock);
           return state.done();
         });
   }
 
-  private void markJobSucceeded(ReplaceLock lock) {
-    Job job = state.jobs.find(lock.job());
-    if (job != null) {
-      List<Bucket> buckets = state.table(lock.table()).buckets(lock.interval());
-      long upgraded = buckets.stream().mapToLong(bucket -> bucket.pending().size()).sum();
-      long tasks =
-          buckets.stream()
-              .flatMap(bucket -> bucket.pending().stream())
-              .mapToLong(Entry::owner)
-              .distinct()
-              .count();
-      long carried =
-          buckets.stream().mapToLong(bucket -> bucket.committedAfter(lock.cut()).size()).sum();
-      state.jobs = state.jobs.with(job.succeeded(state.commit, upgraded, tasks, carried));
-    }
+  private Job.Figures figures(ReplaceLock lock) {
+    List<Entry> input = new ArrayList<>();
+    state
+        .table(lock.table())
+        .buckets(lock.interval())
+        .forEach(bucket -> input.addAll(bucket.committedThrough(lock.cut())));
+    return Totals.compare(lock.schema(), input, Bucket.committedOf(lock.staged()));
+  }
+
+  private void markSucceeded(Job job, ReplaceLock lock, Job.@Nullable Figures figures) {
+    List<Bucket> buckets = state.table(lock.table()).buckets(lock.interval());
+    long upgraded = buckets.stream().mapToLong(bucket -> bucket.pending().size()).sum();
+    long tasks =
+        buckets.stream()
+            .flatMap(bucket -> bucket.pending().stream())
+            .mapToLong(Entry::owner)
+            .distinct()
+            .count();
+    long carried =
+        buckets.stream().mapToLong(bucket -> bucket.committedAfter(lock.cut()).size()).sum();
+    jobs.put(job.succeeded(state.commit, upgraded, tasks, carried, figures));
   }
 
   private void requireAllParts(LockBook book, @Nullable Integer expected) {

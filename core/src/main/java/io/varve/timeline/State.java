@@ -102,7 +102,11 @@ final class State {
       return step.get();
     } catch (Refusal refusal) {
       become(before);
-      return refusal.outcome();
+      Outcome.Refused refused = refusal.outcome();
+      // A message may quote a name of any length, and is remembered for retries.
+      return rules.since(Rules.V2)
+          ? new Outcome.Refused(refused.reason(), TaskRules.shorten(refused.message()))
+          : refused;
     } catch (RuntimeException bug) {
       // Every replica fails alike, and would fail again on replaying its log.
       become(before);

@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +29,46 @@ record TableBook(
 
   record Offset(Partition partition, LogPosition next) {}
 
-  /** A producer's first and latest batches, and the lease clock at the latest. */
+  /**
+   * A producer's first and latest batches, and the lease clock at the latest.
+   *
+   * @param earlierHashes of the batches just before the latest, oldest first
+   */
   record Producer(
-      String id, long nextSeq, long firstHash, long lastHash, long lastCommit, long seenAt) {}
+      String id,
+      long nextSeq,
+      long firstHash,
+      long lastHash,
+      long lastCommit,
+      long seenAt,
+      long[] earlierHashes) {
+    static final long[] NO_HASHES = {};
+
+    Producer {
+      earlierHashes = Objects.requireNonNullElse(earlierHashes, NO_HASHES);
+    }
+
+    /** The hash of a batch that was committed, or null if it is too old. */
+    @Nullable Long hashOf(long seq) {
+      long age = nextSeq - 1 - seq;
+      if (seq == 0 || age == 0) {
+        return seq == 0 ? firstHash : lastHash;
+      }
+      return age > earlierHashes.length ? null : earlierHashes[earlierHashes.length - (int) age];
+    }
+
+    /** The last {@code most} hashes, the latest batch's included. */
+    long[] hashes(int most) {
+      int count = earlierHashes.length + 1;
+      long[] hashes = Arrays.copyOfRange(earlierHashes, Math.max(0, count - most), count);
+      hashes[hashes.length - 1] = lastHash;
+      return hashes;
+    }
+
+    Producer withoutHashes() {
+      return new Producer(id, nextSeq, 0, 0, 0, 0, NO_HASHES);
+    }
+  }
 
   /**
    * A bucket's latest replace. It outlives an emptied bucket, which an old export must not refill.

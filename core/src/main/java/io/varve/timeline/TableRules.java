@@ -4,10 +4,12 @@ import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Creating, altering and dropping tables, and retention. */
 final class TableRules {
   private static final int MAX_TABLES = 10_000;
+  private static final long MAX_DEFINITION_BYTES = 64 << 20;
   private static final int BUCKETS_EXPIRED_A_TICK = 256;
 
   private final State state;
@@ -20,6 +22,21 @@ final class TableRules {
     this.streams = streams;
     this.jobs = jobs;
     this.files = files;
+  }
+
+  /** Changes a table's or a stream's definition, unless that makes them too large together. */
+  Outcome define(Supplier<Outcome> change) {
+    Index<String, TableView> before = state.tables;
+    Outcome outcome = change.get();
+    long bytes = bytesOf(state.tables);
+    if (state.rules.since(Rules.V2) && bytes > MAX_DEFINITION_BYTES && bytes > bytesOf(before)) {
+      Refusal.limit(bytes, MAX_DEFINITION_BYTES, "bytes in all tables' and streams' definitions");
+    }
+    return outcome;
+  }
+
+  private static long bytesOf(List<TableView> tables) {
+    return tables.stream().mapToLong(Sizes::of).sum();
   }
 
   Outcome put(String name, TableSchema wanted) {

@@ -1,9 +1,13 @@
 package io.varve.timeline;
 
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.TableSchema;
 import io.varve.segment.SegmentSummary;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What a rewrite must preserve: the row count, then each column's count of values and its sum
@@ -32,6 +36,28 @@ record Totals(List<Long> figures) {
       }
     }
     return new Totals(Arrays.stream(sum).boxed().toList());
+  }
+
+  /** What users are shown of a change from some entries to others. */
+  static Job.Figures compare(TableSchema schema, List<Entry> before, List<Entry> after) {
+    List<Column> columns = schema.columns();
+    List<Integer> summed =
+        IntStream.range(0, columns.size())
+            .filter(i -> columns.get(i).type() == ColumnType.LONG)
+            .boxed()
+            .toList();
+    return new Job.Figures(
+        summed.stream().map(columns::get).toList(),
+        of(before).tally(summed),
+        of(after).tally(summed));
+  }
+
+  private Job.Tally tally(List<Integer> columns) {
+    return new Job.Tally(figure(0), columns.stream().map(i -> figure(2 + 2 * i)).toList());
+  }
+
+  private long figure(int index) {
+    return index < figures.size() ? figures.get(index) : 0;
   }
 
   void requireZero(long bucket) {

@@ -9,6 +9,7 @@ import io.varve.schema.Slots;
 import io.varve.timeline.Command;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.Outcome;
 import io.varve.timeline.StoredSegment;
@@ -107,8 +108,10 @@ final class JobAttempt {
             _ -> context.settle(new Command.CommitReplace(lock, stagedParts), Outcome.Done.class))
         .<Outcome>thenApply(done -> {
           LOG.info(
-              "Job {} replaced {} of table {} with {} rows",
+              "Job {} ({}, {}) rewrote {} of table {} as {} rows",
               job.id(),
+              job.spec().kind(),
+              job.spec().mode(),
               job.spec().interval(),
               job.spec().table(),
               stagedRows);
@@ -216,7 +219,9 @@ final class JobAttempt {
     if (segments.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    warming.add(context.warm(new StoreApi.Warm(job.spec().table(), segments, false), WARM_WAIT));
+    if (job.spec().mode() != JobSpec.Mode.DRY_RUN) {
+      warming.add(context.warm(new StoreApi.Warm(job.spec().table(), segments, false), WARM_WAIT));
+    }
     return context
         .settle(new Command.StagePart(lock, nextPart++, segments), Outcome.Staged.class)
         .thenAcceptAsync(

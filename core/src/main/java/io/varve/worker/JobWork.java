@@ -1,16 +1,20 @@
 package io.varve.worker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.sql.SqlQuery;
 import io.varve.segment.Division;
 import io.varve.timeline.Entry;
+import io.varve.timeline.FileRef;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -105,12 +109,20 @@ final class JobWork {
 
   private JobSource sourceOf(JobSpec spec, Timeline pinned) {
     TableView table = pinned.requireTable(spec.table());
-    String sql = spec.sql();
-    return sql == null
+    return spec.compaction()
         ? new JobSource.Compaction(
             table.schema(),
             JobSource.committedIn(table, spec.interval()),
             Rewriter.merging(context, context.jobs(), table.schema()))
-        : new SqlSource(context, pinned, spec, SqlQuery.fromJson(sql), () -> cancelled);
+        : new SqlSource(context, pinned, spec, requestOf(spec), () -> cancelled);
+  }
+
+  private SqlQuery requestOf(JobSpec spec) {
+    FileRef file = spec.request();
+    return SqlQuery.fromJson(
+        file == null
+            ? Objects.requireNonNull(spec.sql())
+            : new String(
+                context.objects().get(file.key(), file.offset(), (int) file.length()), UTF_8));
   }
 }

@@ -3,9 +3,13 @@ package io.varve.timeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.timeline.Command.CancelJob;
+import io.varve.timeline.Command.DropTable;
+import io.varve.timeline.Command.PutStream;
 import io.varve.timeline.Command.SubmitJob;
+import io.varve.timeline.Outcome.Reason;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -22,15 +26,67 @@ final class BoundsTest {
   }
 
   @Test
-  void aBatchSentAgainAddsNoRows() {
+  void aBatchIsADuplicateOnlyIfItsContentsAreKnownToBeStored() {
     for (long seq = 0; seq < 120; seq++) {
       world.single(world.pushOf("p", seq, World.H, List.of(seq))).expect(Outcome.Pushed.class);
     }
-    for (long seq : List.of(0L, 5L, 20L, 60L, 119L)) {
-      world.single(world.pushOf("p", seq, World.H, List.of(seq)));
-      world.single(world.pushOf("p", seq, World.H, List.of(-1L)));
+    world.restart();
+    for (long seq : List.of(0L, 19L, 20L, 60L, 118L, 119L)) {
+      Outcome again = world.single(world.pushOf("p", seq, World.H, List.of(seq)));
+      assertThat(again.expect(Outcome.Pushed.class).duplicate()).isTrue();
+      assertThat(world.refuses(world.pushOf("p", seq, World.H, List.of(-7L)), Reason.CONFLICT))
+          .contains("other contents", "expected seq is 120");
     }
+    assertThat(world.refuses(world.pushOf("p", 18, World.H, List.of(18L)), Reason.CONFLICT))
+        .contains("too long ago", "expected seq is 120");
     assertThat(world.rows()).isEqualTo(World.ids(0, 120));
+  }
+
+  @Test
+  void aFinishedJobKeepsNoRequest() {
+    int empty = World.bytes(world.catalog.image()).length;
+    LongStream.range(0, 120).forEach(n -> submitAndCancel(n + "x".repeat(100_000)));
+    assertThat(World.bytes(world.catalog.image()).length - empty).isLessThan(100_000);
+  }
+
+  @Test
+  void anUploadedRequestIsDeletedOnceItsJobHasFinished() {
+    FileRef request = new FileRef(world.newObject(world.worker), 0, 1);
+    JobSpec spec =
+        new JobSpec(
+            World.TABLE,
+            World.THE_HOUR,
+            null,
+            null,
+            JobSpec.Kind.REPLACE,
+            JobSpec.Mode.COMMIT,
+            request,
+            "REPLACE",
+            "me");
+    long job = world.done(new SubmitJob(world.request(), spec));
+    world.collectAfterGrace();
+    assertThat(world.objects).contains(request.key());
+    world.done(new CancelJob(job));
+    world.collectAfterGrace();
+    assertThat(world.objects).isEmpty();
+    assertThat(world.follower.job(job).spec().statement()).isEqualTo("REPLACE");
+  }
+
+  @Test
+  void waitingRequestsDefinitionsAndRefusalsAreBoundedInBytes() {
+    String large = "x".repeat(3 << 20);
+    JobSpec spec = new JobSpec(World.TABLE, World.THE_HOUR, large, null);
+    LongStream.range(0, 5).forEach(_ -> world.done(new SubmitJob(world.request(), spec)));
+    world.refuses(new SubmitJob(world.request(), spec), Reason.LIMIT);
+
+    StreamSpec stream =
+        new StreamSpec("t", Map.of("key", large), "json", 1, StreamSpec.StartAt.EARLIEST);
+    LongStream.range(0, 10)
+        .forEach(n -> world.done(new PutStream(world.request(), World.TABLE, "s" + n, stream)));
+    world.refuses(new PutStream(world.request(), World.TABLE, "more", stream), Reason.LIMIT);
+
+    assertThat(world.refuses(new DropTable(world.request(), large), Reason.NOT_FOUND))
+        .hasSizeLessThan(3_000);
   }
 
   private long submitAndCancel(String sql) {

@@ -2,7 +2,6 @@ package io.varve.router.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.http.Access;
@@ -12,7 +11,6 @@ import io.varve.http.HttpRoutes;
 import io.varve.timeline.Command;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
-import io.varve.timeline.Positions;
 import io.varve.timeline.Timeline;
 import java.util.Map;
 import java.util.Objects;
@@ -21,42 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts compactions, and shows and cancels jobs of every kind. */
 record JobRoutes(CatalogLink catalog) {
-  private record Compaction(@Nullable String interval, @Nullable String requestId) {}
-
-  private record JobView(
-      long id,
-      String type,
-      String table,
-      String interval,
-      String state,
-      double progress,
-      int attempts,
-      @Nullable Long commit,
-      @Nullable Long lockCommit,
-      long upgraded,
-      long upgradedTasks,
-      long carried,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Positions positions,
-      @Nullable String error) {
-
-    static JobView of(Job job, @Nullable Positions positions) {
-      return new JobView(
-          job.id(),
-          job.spec().compaction() ? "compact" : "replace",
-          job.spec().table(),
-          job.spec().interval().toString(),
-          TableDefinition.label(job.state()),
-          job.progress(),
-          job.attempts(),
-          job.commit() == 0 ? null : job.commit(),
-          job.lock() == 0 ? null : job.lock(),
-          job.upgraded(),
-          job.upgradedTasks(),
-          job.carried(),
-          positions,
-          job.error());
-    }
-  }
+  private record Compaction(
+      @Nullable String interval, @Nullable String requestId, @Nullable Boolean dryRun) {}
 
   void addTo(HttpRoutes routes) {
     routes.add("POST", "/v1/tables/{table}/compact", Access.WRITE, this::compact);
@@ -74,7 +38,15 @@ record JobRoutes(CatalogLink catalog) {
     Compaction asked = request.json(Compaction.class);
     var spec =
         new JobSpec(
-            request.path("table"), Intervals.parse(asked.interval()), null, asked.requestId());
+            request.path("table"),
+            Intervals.parse(asked.interval()),
+            null,
+            asked.requestId(),
+            JobSpec.Kind.COMPACT,
+            Boolean.TRUE.equals(asked.dryRun()) ? JobSpec.Mode.DRY_RUN : JobSpec.Mode.COMMIT,
+            null,
+            null,
+            request.askedBy());
     return catalog
         .write(new Command.SubmitJob(CatalogLink.newRequest(), spec))
         .thenApply(id -> HttpResponse.json(Map.of("job", id)));

@@ -26,7 +26,8 @@ final class ContextKeys {
           "fastPaths");
 
   static final Set<String> OF_WRITE =
-      Set.of("sqlTimeZone", "sqlCurrentTimestamp", "sqlQueryId", "minCommit", "requestId");
+      Set.of(
+          "sqlTimeZone", "sqlCurrentTimestamp", "sqlQueryId", "minCommit", "requestId", "dryRun");
 
   /** Druid's own keys that would pass for slips. */
   private static final Set<String> DRUIDS = Set.of("queryId");

@@ -82,7 +82,11 @@ record QueryContext(Map<String, ? extends @Nullable Object> values) {
 
   /** A setting that is on unless switched off. */
   private boolean flag(String key) {
-    String text = Objects.requireNonNullElse(text(key), "true");
+    return text(key) == null || isOn(key);
+  }
+
+  boolean isOn(String key) {
+    String text = Objects.requireNonNullElse(text(key), "false");
     return switch (text.toLowerCase(Locale.ROOT)) {
       case "true" -> true;
       case "false" -> false;

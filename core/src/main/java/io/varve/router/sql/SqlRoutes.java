@@ -6,6 +6,7 @@ import io.varve.base.VarveException;
 import io.varve.cluster.Metadata;
 import io.varve.cluster.NodeContext;
 import io.varve.cluster.QueryLimits;
+import io.varve.cluster.Session;
 import io.varve.cluster.TimelineFeed;
 import io.varve.http.Access;
 import io.varve.http.HttpRoutes;
@@ -27,14 +28,14 @@ public final class SqlRoutes {
 
   /** There is nothing to close afterwards: the pool's threads end when they are idle. */
   public static void install(
-      NodeContext node, QueryRunner runner, TimelineFeed feed, Metadata metadata) {
+      NodeContext node, QueryRunner runner, TimelineFeed feed, Metadata metadata, Session session) {
     Executor pool = pool();
     SqlService service =
         new SqlService(runner, feed, pool, QueryLimits.pool(node, QUERIES_HEAP_PERCENT));
     service.warmUp();
     QueryMetrics metrics = new QueryMetrics(node.metrics(), service);
     QueryEndpoint queries = new QueryEndpoint(service, metrics, pool);
-    TaskEndpoint tasks = new TaskEndpoint(metadata, feed, pool);
+    TaskEndpoint tasks = new TaskEndpoint(metadata, feed, session, node.objects(), pool);
     HttpRoutes routes = node.routes();
     routes.add("POST", "/v1/sql", Access.READ, http -> queries.query(http, ErrorStyle.VARVE));
     routes.add("POST", "/druid/v2/sql", Access.READ, http -> queries.query(http, ErrorStyle.DRUID));

@@ -1,14 +1,19 @@
 package io.varve.router.sql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.varve.base.VarveException;
 import io.varve.cluster.Metadata;
+import io.varve.cluster.Session;
 import io.varve.cluster.TimelineFeed;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
+import io.varve.objects.ObjectStore;
 import io.varve.query.sql.ReplacePlan;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.SqlQuery;
 import io.varve.timeline.Command;
+import io.varve.timeline.FileRef;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Outcome;
 import io.varve.timeline.TableView;
@@ -18,10 +23,11 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
+import org.apache.commons.lang3.StringUtils;
 
 /** Checks a REPLACE statement against the current tables, and queues it as a job. */
-record TaskEndpoint(Metadata metadata, TimelineFeed feed, Executor pool) {
+record TaskEndpoint(
+    Metadata metadata, TimelineFeed feed, Session session, ObjectStore objects, Executor pool) {
 
   /** Druid's clients read {@code taskId}. */
   private record Submitted(long job, String taskId) {}
@@ -36,9 +42,24 @@ record TaskEndpoint(Metadata metadata, TimelineFeed feed, Executor pool) {
         request.requestId() != null
             ? request.requestId()
             : request.queryContext().text("requestId");
+    JobSpec.Mode mode =
+        request.queryContext().isOn("dryRun") ? JobSpec.Mode.DRY_RUN : JobSpec.Mode.COMMIT;
     return metadata
         .latest(feed)
-        .thenApplyAsync(timeline -> job(query, requestId, reaching(minCommit, timeline)), pool)
+        .thenApplyAsync(timeline -> plan(query, reaching(minCommit, timeline)), pool)
+        .thenApplyAsync(
+            plan ->
+                new JobSpec(
+                    plan.target(),
+                    plan.interval(),
+                    null,
+                    requestId,
+                    JobSpec.Kind.REPLACE,
+                    mode,
+                    upload(query),
+                    StringUtils.abbreviate(query.sql(), JobSpec.MAX_STATEMENT_CHARS),
+                    http.askedBy()),
+            Thread::startVirtualThread)
         .thenCompose(job ->
             metadata.submit(
                 new Command.SubmitJob(ThreadLocalRandom.current().nextLong(), job),
@@ -63,14 +84,19 @@ record TaskEndpoint(Metadata metadata, TimelineFeed feed, Executor pool) {
     return latest;
   }
 
-  private static JobSpec job(SqlQuery query, @Nullable String requestId, Timeline timeline) {
-    ReplacePlan plan =
-        SqlPlanner.planReplace(
-            query,
-            name -> {
-              TableView table = timeline.table(name);
-              return table == null ? null : table.schema();
-            });
-    return new JobSpec(plan.target(), plan.interval(), query.toJson(), requestId);
+  private FileRef upload(SqlQuery query) {
+    byte[] json = query.toJson().getBytes(UTF_8);
+    String key = session.nextObjectKey();
+    objects.put(key, json);
+    return new FileRef(key, 0, json.length);
+  }
+
+  private static ReplacePlan plan(SqlQuery query, Timeline timeline) {
+    return SqlPlanner.planReplace(
+        query,
+        name -> {
+          TableView table = timeline.table(name);
+          return table == null ? null : table.schema();
+        });
   }
 }

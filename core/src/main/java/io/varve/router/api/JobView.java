@@ -1,0 +1,78 @@
+package io.varve.router.api;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.varve.schema.Column;
+import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.Positions;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A job as users see it. */
+record JobView(
+    long id,
+    String type,
+    String table,
+    String interval,
+    String state,
+    boolean dryRun,
+    double progress,
+    int attempts,
+    @Nullable Long commit,
+    @Nullable Long lockCommit,
+    long upgraded,
+    long upgradedTasks,
+    long carried,
+    @Nullable Sums before,
+    @Nullable Sums after,
+    @Nullable String askedBy,
+    @Nullable String submittedAt,
+    @Nullable String finishedAt,
+    @Nullable String statement,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Positions positions,
+    @Nullable String error) {
+
+  record Sums(long rows, Map<String, Number> sums) {
+    static Sums of(List<Column> columns, Job.Tally tally) {
+      Map<String, Number> sums = new LinkedHashMap<>();
+      for (int i = 0; i < columns.size(); i++) {
+        sums.put(columns.get(i).name(), tally.sums().get(i));
+      }
+      return new Sums(tally.rows(), sums);
+    }
+  }
+
+  static JobView of(Job job, @Nullable Positions positions) {
+    JobSpec spec = job.spec();
+    Job.Figures figures = job.figures();
+    return new JobView(
+        job.id(),
+        TableDefinition.label(spec.kind()),
+        spec.table(),
+        spec.interval().toString(),
+        TableDefinition.label(job.state()),
+        spec.mode() == JobSpec.Mode.DRY_RUN,
+        job.progress(),
+        job.attempts(),
+        job.commit() == 0 ? null : job.commit(),
+        job.lock() == 0 ? null : job.lock(),
+        job.upgraded(),
+        job.upgradedTasks(),
+        job.carried(),
+        figures == null ? null : Sums.of(figures.columns(), figures.before()),
+        figures == null ? null : Sums.of(figures.columns(), figures.after()),
+        spec.askedBy(),
+        time(job.submittedMillis()),
+        time(job.finishedMillis()),
+        spec.statement(),
+        positions,
+        job.error());
+  }
+
+  static @Nullable String time(long millis) {
+    return millis == 0 ? null : Instant.ofEpochMilli(millis).toString();
+  }
+}
