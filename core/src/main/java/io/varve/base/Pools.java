@@ -41,6 +41,11 @@ public final class Pools {
     return Executors.newCachedThreadPool(named(name));
   }
 
+  /** Like {@link #growing}, for work that a query is waiting for. */
+  public static ExecutorService growingPrompt(String name) {
+    return Executors.newCachedThreadPool(TimeSlices.of(PROMPT_SLICE, named(name)));
+  }
+
   public static ThreadFactory named(String name) {
     return Thread.ofPlatform().name(name + "-", 0).daemon().factory();
   }

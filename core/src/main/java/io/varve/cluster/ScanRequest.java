@@ -26,6 +26,8 @@ public record ScanRequest(
    *
    * @param id names the query in a cancellation
    * @param select the stage in Smile, by which the store finds its compiled form
+   * @param tenant with the table and {@code key}, whose share of the store's time it takes
+   * @param key a hash of the keys that it names, or of its stage if it names none
    */
   public record Query(
       long id,
@@ -35,7 +37,9 @@ public record ScanRequest(
       Params params,
       boolean live,
       boolean fastPaths,
-      long timeoutMillis) {}
+      long timeoutMillis,
+      String tenant,
+      long key) {}
 
   /** What the store should send back. */
   public enum Want {
@@ -55,6 +59,8 @@ public record ScanRequest(
     Wire.writeBytes(out, query.select);
     query.params.write(out);
     out.writeBoolean(query.live).writeBoolean(query.fastPaths).writeLong(query.timeoutMillis);
+    Wire.writeString(out, query.tenant);
+    out.writeLong(query.key);
     out.writeLong(slots).writeByte(want.ordinal()).writeBoolean(cut != null);
     if (cut != null) {
       cut.write(out);
@@ -75,6 +81,8 @@ public record ScanRequest(
             Params.read(in),
             in.readBoolean(),
             in.readBoolean(),
+            in.readLong(),
+            Wire.readString(in),
             in.readLong());
     return new ScanRequest(
         query,

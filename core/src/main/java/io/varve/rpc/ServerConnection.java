@@ -10,6 +10,7 @@ import io.netty.util.ReferenceCountUtil;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.transport.ClusterKey;
+import io.varve.transport.IoTurn;
 import io.varve.transport.ReplyBudget;
 import io.varve.transport.Transport;
 import java.io.IOException;
@@ -108,6 +109,7 @@ final class ServerConnection extends FrameHandler {
 
   @Override
   void onFrame(long id, ByteBuf frame) {
+    IoTurn.noteRequest(channel.eventLoop());
     String name = Wire.readString(frame);
     Service<?, ?> service = services.get(name);
     UUID ours = cluster.get();

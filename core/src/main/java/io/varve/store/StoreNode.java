@@ -13,6 +13,7 @@ import io.varve.cluster.RoleNode;
 import io.varve.segment.PagePool;
 import io.varve.store.cache.DiskCopies;
 import io.varve.store.env.Surroundings;
+import io.varve.store.scheduler.RunQueue;
 import io.varve.store.tail.TailBlock;
 import java.time.Duration;
 import java.util.List;
@@ -24,9 +25,7 @@ import java.util.function.Function;
 public final class StoreNode implements RoleNode {
   private static final int LOADERS = 12;
 
-  /** One scan gets a quarter of the cores, but many must be able to fill a small machine. */
-  private static final int MIN_LONG_SCANS = 8;
-
+  private static final int MAX_SUSPENDED_SCANS = 256;
   private static final int SCANS_HEAP_PERCENT = 25;
 
   /** Older images keep blocks that have left the tail, which matters most in a small heap. */
@@ -44,9 +43,7 @@ public final class StoreNode implements RoleNode {
   /** Likewise: scans that take their cores would only find more rows unsorted. */
   private final ExecutorService sorters = Pools.favoured("sort", Pools.CORES / 2);
 
-  private final ExecutorService quickScans = Pools.prompt("scan", Math.max(2, Pools.CORES / 4));
-  private final ExecutorService longScans;
-  private final ExecutorService slowScans;
+  private final ExecutorService scanThreads = Pools.growingPrompt("scan");
   private final DiskCopies copies;
   private final Store store;
   private final MetaClient meta;
@@ -55,8 +52,6 @@ public final class StoreNode implements RoleNode {
   private StoreNode(NodeContext node, Function<MetaClient, Runnable> guest) {
     NodeConfig config = node.config();
     int lanes = (int) config.setting("store.lanes", Math.max(1, Pools.CORES / 4));
-    longScans = Pools.prompt("long-scan", Math.max(lanes, Math.min(Pools.CORES, MIN_LONG_SCANS)));
-    slowScans = Pools.fixed("slow-scan", Surroundings.slowLanes(lanes));
     long heap = Runtime.getRuntime().maxMemory();
     copies =
         new DiskCopies(node.objects(), config.dataDir().resolve("segments"), pages(node, heap));
@@ -80,9 +75,7 @@ public final class StoreNode implements RoleNode {
             copies,
             loaders,
             sorters,
-            quickScans,
-            longScans,
-            slowScans,
+            new RunQueue(loop, scanThreads, Math.max(lanes, Pools.CORES), MAX_SUSPENDED_SCANS),
             lanes,
             LivePace.of(config),
             bounds);
@@ -123,7 +116,7 @@ public final class StoreNode implements RoleNode {
     meta.close();
     loop.close();
     sideLoop.close();
-    List.of(loaders, sorters, quickScans, longScans, slowScans).forEach(ExecutorService::shutdown);
+    List.of(loaders, sorters, scanThreads).forEach(ExecutorService::shutdown);
   }
 
   private void removeLeftoversOnceWarm() {

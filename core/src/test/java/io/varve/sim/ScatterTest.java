@@ -369,7 +369,9 @@ final class ScatterTest {
             scan.params(),
             false,
             true,
-            timeoutMillis);
+            timeoutMillis,
+            "",
+            0);
     var view = new ScanRequest.View(cluster.table(), cluster.meta.timeline().nodes());
     return cluster.client.call(
         store,

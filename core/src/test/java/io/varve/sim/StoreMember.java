@@ -5,6 +5,7 @@ import io.varve.query.exec.MemoryPool;
 import io.varve.store.HeapCopies;
 import io.varve.store.Store;
 import io.varve.store.env.Surroundings;
+import io.varve.store.scheduler.RunQueue;
 import io.varve.timeline.Node;
 import io.varve.worker.StandIn;
 import java.util.List;
@@ -44,9 +45,7 @@ final class StoreMember extends Member {
             new HeapCopies(cluster.objects),
             host.blockingPool(),
             sorters,
-            scans,
-            scans,
-            scans,
+            new RunQueue(host, scans, 2, 0),
             2,
             LivePace.USUAL,
             bounds);

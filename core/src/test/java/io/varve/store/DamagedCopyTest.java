@@ -14,7 +14,8 @@ import io.varve.segment.SampleRows;
 import io.varve.segment.Segment;
 import io.varve.segment.SegmentWriter;
 import io.varve.store.cache.DiskCopies;
-import io.varve.store.cache.Stint;
+import io.varve.store.scheduler.InlineStart;
+import io.varve.store.scheduler.RunQueue;
 import io.varve.timeline.FileRef;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -96,9 +98,16 @@ final class DamagedCopyTest {
   void aThreadThatOthersWaitForDoesNotWaitForObjectStorage() throws IOException {
     inflict(Damage.OVERWRITTEN);
 
-    assertThatThrownBy(() -> Stint.run(Clock.SYSTEM, Stint.LATER, segment::toBatch))
-        .isInstanceOf(Stint.Overrun.class);
-    assertThat(Stint.run(Clock.SYSTEM, Stint.ENDLESS, this::readsRight)).isTrue();
+    RunQueue queue = new RunQueue(Clock.SYSTEM, Thread.ofPlatform()::start, 1, 1);
+    CompletableFuture<Thread> reader =
+        new InlineStart(Clock.SYSTEM, queue)
+            .start(
+                queue.flow("", 1, 1),
+                () ->
+                    CompletableFuture.supplyAsync(
+                        () -> readsRight() ? Thread.currentThread() : null, Runnable::run));
+
+    assertThat(reader.join()).isNotNull().isNotSameAs(Thread.currentThread());
   }
 
   private boolean readsRight() {

@@ -47,6 +47,7 @@ import io.varve.store.image.HeldFile;
 import io.varve.store.image.Images;
 import io.varve.store.image.Shelver;
 import io.varve.store.image.TableImage;
+import io.varve.store.scheduler.RunQueue;
 import io.varve.store.tail.TailBlock;
 import io.varve.store.tail.TailSlice;
 import io.varve.timeline.FileRef;
@@ -145,9 +146,7 @@ public final class StoreRig {
             copies,
             Runnable::run,
             Runnable::run,
-            Runnable::run,
-            ForkJoinPool.commonPool(),
-            ForkJoinPool.commonPool(),
+            new RunQueue(loop, ForkJoinPool.commonPool(), LANES, 0),
             LANES,
             LivePace.USUAL,
             bounds);
@@ -272,7 +271,7 @@ public final class StoreRig {
     byte[] select = Mappers.BINARY.writeValueAsBytes(planned.stages().getFirst());
     var query =
         new ScanRequest.Query(
-            0, TABLE, commit, select, planned.params(), false, fastPaths, 600_000);
+            0, TABLE, commit, select, planned.params(), false, fastPaths, 600_000, "", 0);
     return (ScanReply.Scanned) service.scan(new ScanRequest(query, slots, want, null, null)).join();
   }
 

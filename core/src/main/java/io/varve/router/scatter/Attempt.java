@@ -70,14 +70,6 @@ final class Attempt {
    * change.
    */
   CompletableFuture<Result> run(Executor mergers) {
-    // Refused by one store half way through, it would have wasted the work of all the others.
-    for (Leg leg : legs) {
-      VarveException refusal = leg.store().refusalOf(plan.query().select());
-      if (refusal != null) {
-        result.complete(new Failed(leg.store(), refusal));
-        return result;
-      }
-    }
     if (legs.size() == 1) {
       ask(Want.ROWS, null, Scanned.class, replies -> finish(replies, rowsOf(replies.getFirst())));
     } else if (plan.query().live() && !plan.table().tasks().isEmpty()) {
@@ -132,6 +124,7 @@ final class Attempt {
       leg.store()
           .scan(
               new ScanRequest(plan.query(), leg.slots(), want, cut, view),
+              plan.flow(),
               plan.deadlineNanos(),
               onSilence)
           .whenComplete((reply, failure) -> {

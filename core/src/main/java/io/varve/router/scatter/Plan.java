@@ -17,6 +17,7 @@ record Plan(
     TableView table,
     CompiledSelect select,
     ScanRequest.Query query,
+    Flow flow,
     Interval range,
     long slots,
     long deadlineNanos) {

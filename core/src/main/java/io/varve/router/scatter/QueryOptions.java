@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param fastPaths false to read raw rows only, for comparing answers
  * @param cancellation completed when nobody wants the answer any more
  * @param memory where replies, merges and rows are charged; the caller closes it
+ * @param tenant any name; when stores are short of time, each tenant gets an equal share
  */
 public record QueryOptions(
     long minCommit,
@@ -22,7 +23,8 @@ public record QueryOptions(
     Duration timeout,
     boolean fastPaths,
     CompletableFuture<?> cancellation,
-    QueryMemory memory) {
+    QueryMemory memory,
+    String tenant) {
 
   public QueryOptions(
       long minCommit,
@@ -31,15 +33,22 @@ public record QueryOptions(
       Duration timeout,
       boolean fastPaths,
       CompletableFuture<?> cancellation) {
-    this(minCommit, live, replace, timeout, fastPaths, cancellation, QueryMemory.UNCOUNTED);
+    this(minCommit, live, replace, timeout, fastPaths, cancellation, QueryMemory.UNCOUNTED, "");
   }
 
   public QueryOptions chargedTo(QueryMemory account) {
-    return new QueryOptions(minCommit, live, replace, timeout, fastPaths, cancellation, account);
+    return new QueryOptions(
+        minCommit, live, replace, timeout, fastPaths, cancellation, account, tenant);
   }
 
   public QueryOptions withTimeout(Duration other) {
-    return new QueryOptions(minCommit, live, replace, other, fastPaths, cancellation, memory);
+    return new QueryOptions(
+        minCommit, live, replace, other, fastPaths, cancellation, memory, tenant);
+  }
+
+  public QueryOptions withTenant(String name) {
+    return new QueryOptions(
+        minCommit, live, replace, timeout, fastPaths, cancellation, memory, name);
   }
 
   public static QueryOptions within(Duration timeout) {

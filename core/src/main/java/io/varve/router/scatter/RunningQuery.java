@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -26,8 +27,16 @@ final class RunningQuery {
   private static final int MAX_LACKING = 4;
   private static final Duration RETRY = Duration.ofMillis(100);
 
+  /** Made once, and already wrapped as futures would, since a refusal must cost little. */
+  @SuppressWarnings("StaticAssignmentOfThrowable")
+  private static final CompletionException NO_CREDIT =
+      new CompletionException(
+          new VarveException(
+              ErrorCode.OVERLOADED,
+              "The stores have too many queries waiting for this key, table or kind of query. Try again shortly."));
+
   /** What all of a router's queries share. */
-  record Means(Loop loop, Stores stores, Executor mergers, Runnable onHedge) {}
+  record Means(Loop loop, Stores stores, Executor mergers, RetryBudget budget, Runnable onHedge) {}
 
   private final Means means;
   private final Supplier<Plan> planner;
@@ -47,6 +56,9 @@ final class RunningQuery {
 
   private @Nullable VarveException lastFailure;
 
+  /** A query that has had credit once needs none to move away from a store that failed. */
+  private boolean admitted;
+
   /**
    * @param planner plans on the latest snapshot each time that it is called
    * @param pinned whether that is a replace's input, which no store holds
@@ -64,6 +76,7 @@ final class RunningQuery {
     CompletableFuture<Answer> answer = new CompletableFuture<>();
     unanswered.set(answer);
     cancellation.thenRun(() -> fail(cancelled()));
+    means.budget.noteQuery();
     attempt();
     return answer;
   }
@@ -79,13 +92,43 @@ final class RunningQuery {
     try {
       Plan plan = planner.get();
       List<Leg> legs = means.stores.route(plan.slots(), plan.snapshot().commit(), avoided);
-      if (legs != null && (!refused() || promising(plan, legs))) {
+      if (legs == null || (refused() && !promising(plan, legs))) {
+        if (attempts.isEmpty()) {
+          waitForStores();
+        }
+        return;
+      }
+      legs = admitted && !refused() ? legs : withCredit(plan, legs);
+      if (legs != null) {
         launch(plan, legs);
       } else if (attempts.isEmpty()) {
-        waitForStores();
+        fail(NO_CREDIT);
       }
     } catch (RuntimeException failure) {
       fail(failure);
+    }
+  }
+
+  /**
+   * The same legs, or others at stores that are ready for them, or null. All are judged before any
+   * is sent: refused by one store half way through, a query would waste the work of the others.
+   */
+  private @Nullable List<Leg> withCredit(Plan plan, List<Leg> preferred) {
+    List<StoreLink> passedOver = new ArrayList<>(avoided);
+    for (List<Leg> legs = preferred; ; ) {
+      int before = passedOver.size();
+      for (Leg leg : legs) {
+        if (!leg.store().admits(plan.flow())) {
+          passedOver.add(leg.store());
+        }
+      }
+      if (passedOver.size() == before) {
+        return legs;
+      }
+      legs = means.stores.route(plan.slots(), plan.snapshot().commit(), passedOver);
+      if (legs == null || !promising(plan, legs)) {
+        return null;
+      }
     }
   }
 
@@ -103,15 +146,23 @@ final class RunningQuery {
 
   /** Tries elsewhere as well, if that is cheap or this store seems to be gone for good. */
   private synchronized void hedge(StoreLink silent) {
-    if (unanswered.get() == null || avoided.contains(silent)) {
+    boolean gone = silent.health() == Health.UNREACHABLE && !refused();
+    if (unanswered.get() == null
+        || avoided.contains(silent)
+        || !(gone || means.budget.allowsRepeat())) {
       return;
     }
     avoided.add(silent);
     try {
       Plan plan = planner.get();
       List<Leg> legs = means.stores.route(plan.slots(), plan.snapshot().commit(), avoided);
-      boolean gone = silent.health() == Health.UNREACHABLE && !refused();
-      if (legs != null && (gone || promising(plan, legs))) {
+      if (legs != null && !gone) {
+        legs = promising(plan, legs) ? withCredit(plan, legs) : null;
+      }
+      if (legs != null) {
+        if (!gone) {
+          means.budget.noteRepeat();
+        }
         means.onHedge.run();
         launch(plan, legs);
       } else {
@@ -124,6 +175,7 @@ final class RunningQuery {
 
   private void launch(Plan plan, List<Leg> legs) {
     Attempt attempt = new Attempt(plan, legs, needsView(), limits, this::hedge);
+    admitted = true;
     attempts.add(attempt);
     var _ =
         attempt
@@ -164,7 +216,15 @@ final class RunningQuery {
   }
 
   private void note(Attempt.Failed failed) {
-    if (isStoresFault(failed.cause().code())) {
+    ErrorCode code = failed.cause().code();
+    if (code == ErrorCode.OVERLOADED && attempts.isEmpty()) {
+      if (!means.budget.allowsRepeat()) {
+        fail(failed.cause());
+        return;
+      }
+      means.budget.noteRepeat();
+    }
+    if (isStoresFault(code)) {
       // That the other copy is down as well makes the refusal no less true.
       lastFailure = refused() ? lastFailure : failed.cause();
       avoided.add(failed.store());

@@ -23,6 +23,7 @@ import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -39,7 +40,8 @@ public final class Scatter implements QueryRunner {
   private static final Duration FIRST_SNAPSHOT_WAIT = Duration.ofSeconds(8);
   private static final long MERGE_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
-  private record Prepared(TableSchema schema, CompiledSelect compiled, byte[] encoded) {}
+  private record Prepared(
+      TableSchema schema, CompiledSelect compiled, byte[] encoded, int shape, KeyParams keys) {}
 
   private final Loop loop;
   private final Metadata metadata;
@@ -63,7 +65,9 @@ public final class Scatter implements QueryRunner {
     snapshots = new Snapshots(loop, rpc, feed);
     nextId = new AtomicLong(random.nextLong());
     Counter hedges = metrics.counter("varve.query.hedges");
-    means = new RunningQuery.Means(loop, snapshots.stores(), mergers, hedges::increment);
+    means =
+        new RunningQuery.Means(
+            loop, snapshots.stores(), mergers, new RetryBudget(), hedges::increment);
   }
 
   @Override
@@ -201,7 +205,9 @@ public final class Scatter implements QueryRunner {
             scan.params(),
             options.live() && options.replace() == null,
             options.fastPaths(),
-            millisLeft);
+            millisLeft,
+            options.tenant(),
+            select.keys.hash(scan.params(), select.shape));
     int key = table.schema().keyColumn();
     long slots = key < 0 ? Slots.ALL : select.compiled.slots(scan.params(), key);
     return new Plan(
@@ -210,6 +216,7 @@ public final class Scatter implements QueryRunner {
         table,
         select.compiled,
         query,
+        Flow.of(query, select.shape),
         select.compiled.timeRange(scan.params()),
         // When no row can match, any one store gives the empty answer its shape.
         slots == 0 ? Slots.only(0) : slots,
@@ -220,7 +227,9 @@ public final class Scatter implements QueryRunner {
     Prepared known = prepared.getIfPresent(select);
     if (known == null || !known.schema.equals(schema)) {
       CompiledSelect compiled = CompiledSelect.compile(select, schema.types(), Functions.LIBRARY);
-      known = new Prepared(schema, compiled, Mappers.BINARY.writeValueAsBytes(select));
+      byte[] encoded = Mappers.BINARY.writeValueAsBytes(select);
+      KeyParams keys = KeyParams.of(select.filter(), schema.keyColumn());
+      known = new Prepared(schema, compiled, encoded, Arrays.hashCode(encoded), keys);
       prepared.put(select, known);
     }
     return known;

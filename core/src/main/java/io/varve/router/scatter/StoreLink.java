@@ -15,10 +15,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** A router's calls to one store, and what they have shown of it. */
 final class StoreLink {
@@ -30,11 +28,8 @@ final class StoreLink {
   private static final Duration STATUS_TIMEOUT = StoreApi.STATUS_WAIT.multipliedBy(3);
   private static final Duration STATUS_RETRY = Duration.ofMillis(100);
 
-  /** To repeat so many elsewhere costs too little to wait for. */
-  private static final int FEW_CALLS = 16;
-
-  /** Less than an idle store's gap between statuses, so that a call stuck there is hedged too. */
-  private static final Duration QUEUED_GRACE = StoreApi.STATUS_WAIT.dividedBy(2);
+  private static final long SHORTEST_SILENCE_NANOS = Duration.ofMillis(15).toNanos();
+  private static final int REPLIES_REMEMBERED = 16;
 
   /** How well the store has been answering, best first. */
   enum Health {
@@ -44,30 +39,21 @@ final class StoreLink {
   }
 
   private static final class Call {
-    final byte[] shape;
     final long sentAtNanos;
     final CompletableFuture<?> reply;
     private final Consumer<StoreLink> onSilence;
     private long reportedAtNanos;
 
-    Call(
-        byte[] shape, long sentAtNanos, CompletableFuture<?> reply, Consumer<StoreLink> onSilence) {
-      this.shape = shape;
+    Call(long sentAtNanos, CompletableFuture<?> reply, Consumer<StoreLink> onSilence) {
       this.sentAtNanos = sentAtNanos;
       this.reply = reply;
       this.onSilence = onSilence;
       reportedAtNanos = sentAtNanos;
     }
 
-    /**
-     * A call in a backlog is given as long again as it had waited: else a short silence would
-     * repeat them all elsewhere. Each report has its query planned again, so they get rarer as the
-     * call ages.
-     */
-    void reportSilence(StoreLink store, long quietSince, long now) {
-      long grace = store.outstanding() > FEW_CALLS ? QUEUED_GRACE.toNanos() : 0;
-      if (now - quietSince >= Math.min(quietSince - sentAtNanos, grace)
-          && now - reportedAtNanos >= (now - sentAtNanos) / 4) {
+    /** Each report has its query planned again, so they get rarer as the call ages. */
+    void reportSilence(StoreLink store, long now) {
+      if (now - reportedAtNanos >= (now - sentAtNanos) / 4) {
         reportedAtNanos = now;
         onSilence.accept(store);
       }
@@ -79,10 +65,9 @@ final class StoreLink {
   private final Loop loop;
   private final Rpc rpc;
   private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger outstanding = new AtomicInteger();
+  private final CallWindow window;
   private final Semaphore views = new Semaphore(MAX_VIEWS);
-  private final Backlog backlog = new Backlog();
-  private final Silences silences = new Silences();
+  private volatile long usualReplyNanos;
   private volatile Status status = Status.UNKNOWN;
   private volatile Health health = Health.UNREACHABLE;
   private volatile long heardAtNanos;
@@ -90,9 +75,6 @@ final class StoreLink {
 
   /** The latest commit at which a status request found it with no news. */
   private volatile long haltedAtCommit = -1;
-
-  /** Time that calls spent at a paused store says nothing of its load. */
-  private long awakeSinceNanos;
 
   /** Told after each status request, with the least time to wait before the next. */
   interface Watcher {
@@ -104,6 +86,7 @@ final class StoreLink {
     this.address = address;
     this.loop = loop;
     this.rpc = rpc;
+    window = new CallWindow(loop.nanos());
   }
 
   String address() {
@@ -119,7 +102,7 @@ final class StoreLink {
   }
 
   int outstanding() {
-    return outstanding.get();
+    return window.waiting();
   }
 
   /** Sends a slot's queries to one of its stores unless that is busier, which suits its caches. */
@@ -166,30 +149,33 @@ final class StoreLink {
         });
   }
 
-  /** Why no new query of a shape is to be sent to this store now, or null if one may be. */
-  @Nullable VarveException refusalOf(byte[] shape) {
-    return backlog.refuses(shape) ? refusal("has a backlog of queries like this one") : null;
+  /** Whether a query has credit here now. */
+  boolean admits(Flow flow) {
+    return window.admits(flow, loop.nanos());
   }
 
   /** {@code onSilence} runs again and again while this call is waiting on a silent store. */
   CompletableFuture<ScanReply> scan(
-      ScanRequest request, long deadlineNanos, Consumer<StoreLink> onSilence) {
-    byte[] shape = request.query().select();
+      ScanRequest request, Flow flow, long deadlineNanos, Consumer<StoreLink> onSilence) {
     boolean hasView = request.view() != null;
     if (hasView && !views.tryAcquire()) {
       return CompletableFuture.failedFuture(refusal("is running too many ad hoc scans"));
     }
-    Duration timeout = Duration.ofNanos(Math.max(1, deadlineNanos - loop.nanos()));
-    outstanding.incrementAndGet();
-    CompletableFuture<ScanReply> reply = rpc.call(address, StoreApi.SCAN, request, timeout);
     long sentAt = loop.nanos();
-    calls.add(new Call(shape, sentAt, reply, onSilence));
+    Duration timeout = Duration.ofNanos(Math.max(1, deadlineNanos - sentAt));
+    window.enter(flow);
+    CompletableFuture<ScanReply> reply = rpc.call(address, StoreApi.SCAN, request, timeout);
+    calls.add(new Call(sentAt, reply, onSilence));
     boolean scans = request.want() != ScanRequest.Want.CUT;
     return reply.whenComplete((_, failure) -> {
+      long now = loop.nanos();
+      window.leave(flow, now - sentAt, now);
       if (scans) {
-        silences.noteReply(loop.nanos() - sentAt);
+        // On any thread: a lost update does no harm.
+        long usual = usualReplyNanos;
+        usualReplyNanos =
+            usual + (Math.min(now - sentAt, STUCK.toNanos()) - usual) / REPLIES_REMEMBERED;
       }
-      outstanding.decrementAndGet();
       if (hasView) {
         views.release();
       }
@@ -204,53 +190,30 @@ final class StoreLink {
     rpc.call(address, StoreApi.CANCEL, query, STATUS_TIMEOUT);
   }
 
-  /** Looks for silence. Tells whether any call is waiting. */
+  /**
+   * Looks for silence, and tells whether any call is waiting. Hedging on silence, not on one slow
+   * reply, spares a busy cluster from running its heavy queries twice.
+   */
   boolean watch(BooleanSupplier hedgeable) {
-    reviewCalls();
+    calls.removeIf(call -> call.reply.isDone());
     Call oldest = calls.peek();
     if (oldest == null) {
       return false;
     }
     long now = loop.nanos();
-    long quietSince = Math.max(oldest.sentAtNanos, heardAtNanos);
-    if (health == Health.ANSWERING && silences.begins(quietSince, now)) {
+    long quiet = now - Math.max(oldest.sentAtNanos, heardAtNanos);
+    if (health == Health.ANSWERING
+        && quiet > Math.clamp(2 * usualReplyNanos, SHORTEST_SILENCE_NANOS, STUCK.toNanos())) {
       health = Health.SILENT;
     }
-    if (health != Health.ANSWERING
-        && now - quietSince > Silences.SHORTEST.toNanos()
-        && hedgeable.getAsBoolean()) {
-      calls.forEach(call -> call.reportSilence(this, quietSince, now));
+    if (health != Health.ANSWERING && quiet > SHORTEST_SILENCE_NANOS && hedgeable.getAsBoolean()) {
+      calls.forEach(call -> call.reportSilence(this, now));
     }
     return true;
   }
 
   private VarveException refusal(String reason) {
     return new VarveException(ErrorCode.OVERLOADED, name + " " + reason + ". Try again shortly.");
-  }
-
-  private void reviewCalls() {
-    long now = loop.nanos();
-    if (now - heardAtNanos > STUCK.toNanos()) {
-      awakeSinceNanos = now;
-    }
-    Call oldest = calls.peek();
-    if (oldest == null || now - oldest.sentAtNanos < Backlog.WORTH_COUNTING.toNanos()) {
-      calls.removeIf(call -> call.reply.isDone());
-    } else {
-      calls.removeIf(call -> countAndTellIfDone(call, now));
-    }
-    backlog.judge(now);
-  }
-
-  private boolean countAndTellIfDone(Call call, long now) {
-    if (!call.reply.isDone()) {
-      backlog.countWaiting(call.shape, now - Math.max(call.sentAtNanos, awakeSinceNanos));
-      return false;
-    }
-    if (!call.reply.isCompletedExceptionally()) {
-      backlog.countAnswered(call.shape);
-    }
-    return true;
   }
 
   private void heard() {

@@ -1,8 +1,13 @@
 package io.varve.store.admission;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.varve.base.Clock;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import io.varve.cluster.ScanReply;
 import io.varve.cluster.ScanRequest;
+import io.varve.query.exec.kernel.Vocabulary;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.cache.Turnstile;
 import io.varve.store.env.Surroundings;
@@ -10,14 +15,19 @@ import io.varve.store.image.Images;
 import io.varve.store.image.TableImage;
 import io.varve.store.scan.ResultCache;
 import io.varve.store.scan.Scanner;
+import io.varve.store.scheduler.InlineStart;
+import io.varve.store.scheduler.RunQueue;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Admits scan requests, and finds the table image that answers each. */
 public final class ScanService {
-  private static final int MAX_IN_FLIGHT = 4_096;
+  /** Routers' credits keep a store far below this, unless many routers flood it at once. */
+  private static final int MAX_IN_FLIGHT = 8_192;
 
   /** An ad hoc image may hold a copy of every live row. */
   private static final int MAX_AD_HOC = 16;
@@ -32,8 +42,10 @@ public final class ScanService {
   private final SegmentCache cache;
   private final Images images;
   private final Scanner scanner;
-  private final Dispatcher dispatcher;
-  private final Turnstile inFlight;
+  private final Clock clock;
+  private final RunQueue queue;
+  private final InlineStart inline;
+  private final AtomicInteger inFlight = new AtomicInteger();
   private final Turnstile adHoc;
   private final LongAdder adHocRequests = new LongAdder();
 
@@ -43,13 +55,14 @@ public final class ScanService {
     this.images = images;
     var results = new ResultCache(around.bounds().resultBytes());
     scanner = new Scanner(around, cache, results);
-    dispatcher = new Dispatcher(around, scanner, MAX_IN_FLIGHT);
-    inFlight = new Turnstile(MAX_IN_FLIGHT, 0, around.quickScans());
-    adHoc = new Turnstile(MAX_AD_HOC, MAX_AD_HOC_WAITING, around.quickScans());
+    clock = around.loop();
+    queue = around.scans();
+    inline = new InlineStart(clock, queue);
+    adHoc = new Turnstile(MAX_AD_HOC, MAX_AD_HOC_WAITING, around.sideLoop());
   }
 
   public int inFlight() {
-    return inFlight.running();
+    return inFlight.get();
   }
 
   public long adHocRequests() {
@@ -58,6 +71,7 @@ public final class ScanService {
 
   public void export(MeterRegistry metrics) {
     scanner.export(metrics);
+    Gauge.builder("varve.store.scans.waiting", queue::waiting).register(metrics);
   }
 
   public void cancel(long query) {
@@ -65,35 +79,61 @@ public final class ScanService {
   }
 
   public CompletableFuture<ScanReply> scan(ScanRequest request) {
-    return inFlight.pass(() -> route(request));
+    if (inFlight.get() >= MAX_IN_FLIGHT) {
+      throw new VarveException(
+          ErrorCode.OVERLOADED, "A store is running too many queries. Try again shortly.");
+    }
+    inFlight.incrementAndGet();
+    return CompletableFuture.completedFuture(clock.nanos())
+        .thenCompose(arrivedAt -> route(request, arrivedAt))
+        .whenComplete((_, _) -> inFlight.decrementAndGet());
   }
 
-  private CompletableFuture<ScanReply> route(ScanRequest request) {
+  private CompletableFuture<ScanReply> route(ScanRequest request, long arrivedAt) {
     ScanRequest.View view = request.view();
     if (view != null) {
       adHocRequests.increment();
       return adHoc.pass(() ->
           AdHocImage.of(aside, cache, request, view)
-              .thenCompose(image -> dispatcher.startSoon(request, image)));
+              .thenCompose(image -> start(request, image, arrivedAt, false)));
     }
     TableImage held = heldFor(request);
-    return held == null ? awaitCommit(request) : dispatcher.startHere(request, held);
+    return held == null ? awaitCommit(request, arrivedAt) : start(request, held, arrivedAt, true);
   }
 
   /** A store that is only slow lets the request wait: an ad hoc image would slow it further. */
-  private CompletableFuture<ScanReply> awaitCommit(ScanRequest request) {
+  private CompletableFuture<ScanReply> awaitCommit(ScanRequest request, long arrivedAt) {
     long commit = request.query().commit();
     return images
         .await(status -> status.commit() >= commit, COMMIT_WAIT)
         .thenCompose(status -> {
           TableImage image = heldFor(request);
           if (image != null) {
-            return dispatcher.startSoon(request, image);
+            return start(request, image, arrivedAt, false);
           }
-          return status.commit() < commit && images.expects(commit)
-              ? awaitCommit(request)
+          boolean wanted =
+              (clock.nanos() - arrivedAt) / 1_000_000 < request.query().timeoutMillis();
+          return wanted && status.commit() < commit && images.expects(commit)
+              ? awaitCommit(request, arrivedAt)
               : CompletableFuture.completedFuture(new ScanReply.NeedsView());
         });
+  }
+
+  private CompletableFuture<ScanReply> start(
+      ScanRequest request, TableImage image, long arrivedAt, boolean onIoThread) {
+    if (request.want() == ScanRequest.Want.CUT) {
+      return CompletableFuture.completedFuture(
+          new ScanReply.Cut(image.cut(), image.partialAt(arrivedAt)));
+    }
+    ScanRequest.Query query = request.query();
+    RunQueue.Flow flow = queue.flow(query.tenant(), query.table(), query.key());
+    Supplier<CompletableFuture<ScanReply>> scan =
+        () -> scanner.scan(request, image, arrivedAt, flow);
+    return (onIoThread ? inline.start(flow, scan) : InlineStart.queued(flow, scan))
+        .exceptionallyCompose(failure ->
+            failure.getCause() instanceof Vocabulary.Full
+                ? start(request, image, arrivedAt, false)
+                : CompletableFuture.failedFuture(failure));
   }
 
   private @Nullable TableImage heldFor(ScanRequest request) {

@@ -4,6 +4,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.objects.ObjectStore;
 import io.varve.segment.PageSource;
+import io.varve.store.scheduler.Checkpoint;
 import io.varve.timeline.FileRef;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -58,7 +59,7 @@ final class DiskCopy implements PageSource {
 
   @Override
   public void beforeReplacing() {
-    Stint.beforeBlocking();
+    Checkpoint.beforeBlocking();
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.varve.objects.ObjectStore;
 import io.varve.query.exec.MemoryPool;
 import io.varve.rpc.Rpc;
 import io.varve.store.cache.LocalCopies;
+import io.varve.store.scheduler.RunQueue;
 import java.util.concurrent.Executor;
 
 /**
@@ -14,9 +15,7 @@ import java.util.concurrent.Executor;
  * @param sideLoop builds ad hoc images, which on the main loop would hold up snapshots
  * @param loaders runs what blocks on object storage or the disk
  * @param sorters merges large blocks of fresh rows
- * @param quickScans runs the start of a scan that had to wait
- * @param longScans runs the rest, in slices
- * @param slowScans runs scans whose rows cost too much to slice, on {@link #slowLanes} threads
+ * @param scans shares the cores among scans, and work that can wait for them
  * @param lanes how many threads one scan may use
  */
 public record Surroundings(
@@ -27,9 +26,7 @@ public record Surroundings(
     LocalCopies copies,
     Executor loaders,
     Executor sorters,
-    Executor quickScans,
-    Executor longScans,
-    Executor slowScans,
+    RunQueue scans,
     int lanes,
     LivePace pace,
     Bounds bounds) {
@@ -43,16 +40,10 @@ public record Surroundings(
         copies,
         loaders,
         _ -> {}, // For one scan, sorting would cost more than it saves.
-        quickScans,
-        longScans,
-        slowScans,
+        scans,
         lanes,
         pace,
         bounds);
-  }
-
-  public static int slowLanes(int lanes) {
-    return Math.ceilDiv(lanes, 2);
   }
 
   /**

@@ -23,9 +23,10 @@ import io.varve.query.plan.Select;
 import io.varve.schema.Column;
 import io.varve.schema.TableSchema;
 import io.varve.store.cache.SegmentCache;
-import io.varve.store.cache.Stint;
 import io.varve.store.env.Surroundings;
 import io.varve.store.image.TableImage;
+import io.varve.store.scheduler.Checkpoint;
+import io.varve.store.scheduler.RunQueue;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class Scanner {
   private final Surroundings around;
   private final SegmentCache cache;
   private final ResultCache results;
+  private final ParallelScans lanes;
   private final Slivers slivers;
   private final Vocabularies vocabularies;
   private final AtomicLong stageIds = new AtomicLong();
@@ -58,6 +60,7 @@ public final class Scanner {
     this.around = around;
     this.cache = cache;
     this.results = results;
+    lanes = new ParallelScans(around.loop(), around.lanes());
     slivers = new Slivers(around.loop(), around.bounds().resultBytes());
     vocabularies = new Vocabularies(around.loop(), around.bounds().resultBytes() / 2);
   }
@@ -71,22 +74,17 @@ public final class Scanner {
     cancelled.put(query, true);
   }
 
-  /** Starts on this thread, and goes on in {@code lanes}. */
+  /** Starts on this thread, and goes on in its flow's turns. */
   public CompletableFuture<ScanReply> scan(
-      ScanRequest request, TableImage image, long askedAt, int shape, ScanScheduler lanes) {
+      ScanRequest request, TableImage image, long askedAt, RunQueue.Flow flow) {
     QueryMemory memory = around.bounds().allScans().open();
     return CompletableFuture.completedFuture(memory)
-        .thenCompose(_ -> scan(request, image, askedAt, shape, lanes, memory))
+        .thenCompose(_ -> scan(request, image, askedAt, flow, memory))
         .whenComplete((_, _) -> memory.close());
   }
 
   private CompletableFuture<ScanReply> scan(
-      ScanRequest request,
-      TableImage image,
-      long askedAt,
-      int shape,
-      ScanScheduler lanes,
-      QueryMemory memory) {
+      ScanRequest request, TableImage image, long askedAt, RunQueue.Flow flow, QueryMemory memory) {
     LiveCut cut = request.cut();
     boolean partial =
         request.query().live()
@@ -111,9 +109,8 @@ public final class Scanner {
     CompletableFuture<Scan> scanned =
         work.needsFetch()
             ? work.fetch(cache)
-                .thenComposeAsync(
-                    _ -> lanes.run(shape, work.pieces(), scan, scans), around.quickScans())
-            : lanes.run(shape, work.pieces(), scan, scans);
+                .thenComposeAsync(_ -> lanes.run(flow, work.pieces(), scan, scans), flow::fork)
+            : lanes.run(flow, work.pieces(), scan, scans);
     return scanned.thenApply(done -> {
       byte[] result = encode(done, request.want(), key >= 0 && select.groupsBy(key));
       return new ScanReply.Scanned(work.coverage(), partial, done.stats(), result);
@@ -153,7 +150,7 @@ public final class Scanner {
             around.bounds().scanBytes(),
             memory,
             () -> {
-              Stint.check();
+              Checkpoint.reach();
               return cancelled.asMap().containsKey(query.id());
             },
             query.fastPaths());

@@ -19,6 +19,7 @@ import io.varve.segment.SegmentWriter;
 import io.varve.store.HeapCopies;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.env.Surroundings;
+import io.varve.store.scheduler.RunQueue;
 import io.varve.store.tail.TailBlock;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
@@ -159,9 +160,7 @@ class ArrivalsTest implements Rpc {
             copies,
             loop,
             loop,
-            loop,
-            loop,
-            loop,
+            new RunQueue(loop, loop, 1, 0),
             1,
             LivePace.USUAL,
             bounds);

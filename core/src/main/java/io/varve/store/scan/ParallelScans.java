@@ -2,31 +2,28 @@ package io.varve.store.scan;
 
 import io.varve.base.Clock;
 import io.varve.query.exec.Scan;
-import io.varve.store.cache.Stint;
 import io.varve.store.scan.ScanWork.Piece;
+import io.varve.store.scheduler.RunQueue;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs scans so that long ones never delay short ones.
+ * Cuts scans into slices of time, and spreads long ones over several cores.
  *
  * <p>A scan gets one slice of time on the thread that starts it, which is all that most need. The
- * rest goes to other threads and {@link FairTurns takes turns} there slice by slice, in more lanes
- * as it proves long enough to pay for them. Only a few lanes of scans that have run for long go on
- * at once, which bounds their memory.
+ * rest takes turns in the {@link RunQueue} slice by slice, in more lanes as it proves long enough
+ * to pay for them. Only a few lanes of scans that have run for long go on at once, which bounds
+ * their memory.
  */
-public final class ScanScheduler {
+final class ParallelScans {
   private static final Duration FIRST_SLICE = Duration.ofNanos(400_000);
-  private static final Duration SLICE = Duration.ofMillis(1);
-  private static final int CROWD = 256;
   private static final int SLICES_UNTIL_LONG = 100;
 
   // Another lane must be woken, and must build groups of its own, which are then merged.
@@ -38,31 +35,26 @@ public final class ScanScheduler {
   private static final long WIDE_AT_ONCE_NANOS = 2_000_000;
 
   private final Clock clock;
-  private final FairTurns turns;
   private final int maxLanes;
-  private final Duration stint;
   private final AtomicInteger runningLanes = new AtomicInteger();
   private final Deque<Lane> waitingLong = new ArrayDeque<>();
   private int runningLong;
 
-  /** A slice that takes longer than {@code stint} fails its scan with {@link Stint.Overrun}. */
-  public ScanScheduler(Clock clock, FairTurns turns, int maxLanes, Duration stint) {
-    this.stint = stint;
+  ParallelScans(Clock clock, int maxLanes) {
     this.clock = clock;
-    this.turns = turns;
     this.maxLanes = maxLanes;
   }
 
   /** Adds every piece to {@code scan}, or to others from {@code more}, and gives the whole. */
-  CompletableFuture<Scan> run(int shape, Pieces pieces, Scan scan, Supplier<Scan> more) {
-    Run run = new Run(turns.slices(shape), pieces, more);
+  CompletableFuture<Scan> run(RunQueue.Flow flow, Pieces pieces, Scan scan, Supplier<Scan> more) {
+    Run run = new Run(flow, pieces, more);
     Shares.Share share = run.shares.open();
     if (pieces.expectedNanos() < WIDE_AT_ONCE_NANOS && run.slice(scan, share, FIRST_SLICE)) {
       return CompletableFuture.completedFuture(scan);
     }
     scan.linger();
     long heldBytes = scan.heldBytes();
-    new Lane(run, share, scan).start();
+    flow.proceed(new Lane(run, share, scan));
     run.widen(heldBytes);
     return run.result;
   }
@@ -71,15 +63,10 @@ public final class ScanScheduler {
     return runningLanes.get();
   }
 
-  /** Whether a new scan should queue before it starts, since a started one holds memory. */
-  public boolean crowded() {
-    return runningLanes.get() > CROWD;
-  }
-
   private synchronized void admitLong(Lane lane) {
     if (runningLong < maxLanes) {
       runningLong++;
-      lane.queue();
+      lane.run.flow.fork(lane);
     } else {
       waitingLong.add(lane);
     }
@@ -95,7 +82,7 @@ public final class ScanScheduler {
   /** One scan, over all its lanes. It never waits for a lane that has yet to take a piece. */
   @SuppressWarnings("ReferenceEquality") // Scans are things, not values.
   private final class Run {
-    private final Executor threads;
+    private final RunQueue.Flow flow;
     private final List<Piece> pieces;
     private final long expectedNanos;
     private final Supplier<Scan> more;
@@ -106,8 +93,8 @@ public final class ScanScheduler {
     private int working = 1;
     private @Nullable Scan finished;
 
-    Run(Executor threads, Pieces pieces, Supplier<Scan> more) {
-      this.threads = threads;
+    Run(RunQueue.Flow flow, Pieces pieces, Supplier<Scan> more) {
+      this.flow = flow;
       this.pieces = pieces.list();
       this.expectedNanos = pieces.expectedNanos();
       this.more = more;
@@ -135,7 +122,7 @@ public final class ScanScheduler {
       long paidFor = Math.max(expectedNanos, spentNanos.get()) / laneNanos;
       long wanted = Math.min(paidFor, shares.left() / PIECES_PER_LANE);
       for (; lanes < wanted && runningLanes.get() < maxLanes; lanes++) {
-        new Lane(this, shares.open(), null).start();
+        flow.fork(new Lane(this, shares.open(), null));
       }
     }
 
@@ -197,15 +184,7 @@ public final class ScanScheduler {
       this.share = share;
       this.run = run;
       this.scan = scan;
-    }
-
-    void start() {
       runningLanes.incrementAndGet();
-      queue();
-    }
-
-    void queue() {
-      run.threads.execute(this);
     }
 
     @Override
@@ -216,7 +195,7 @@ public final class ScanScheduler {
         } else if (++slices == SLICES_UNTIL_LONG) {
           admitLong(this);
         } else {
-          queue();
+          run.flow.proceed(this);
         }
       } catch (RuntimeException | InternalError failure) {
         leave();
@@ -227,7 +206,7 @@ public final class ScanScheduler {
     private boolean work() {
       Scan own = scan == null ? run.more.get() : scan;
       scan = own;
-      boolean done = Stint.run(clock, stint, () -> run.slice(own, share, SLICE));
+      boolean done = run.slice(own, share, RunQueue.SLICE);
       if (done) {
         run.finish(own);
       } else {

@@ -1,0 +1,63 @@
+package io.varve.router.scatter;
+
+import io.varve.base.Credits;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+
+/**
+ * The calls that a router has waiting at one store, and whether it has credit for another.
+ *
+ * <p>A query is charged for every waiting call, and again for those of its own table, shape and
+ * key. So whoever floods the store runs out of credit first, and the others are left at least a
+ * third of it. Delay is measured here, since much of a busy store's backlog lies in its sockets.
+ */
+final class CallWindow {
+  private static final int LEAST_CREDITS = 128;
+  private static final int MOST_CREDITS = 2_048;
+  private static final Duration LATE = Duration.ofMillis(25);
+  private static final int BUCKETS = 1 << 14;
+
+  private final Credits credits;
+  private final AtomicInteger waiting = new AtomicInteger();
+
+  /** Credits in halves, by hash. Flows that collide only share an allowance. */
+  private final AtomicIntegerArray surcharges = new AtomicIntegerArray(BUCKETS);
+
+  CallWindow(long nowNanos) {
+    credits = new Credits(LEAST_CREDITS, MOST_CREDITS, LATE, nowNanos);
+  }
+
+  int waiting() {
+    return waiting.get();
+  }
+
+  int credits(long nowNanos) {
+    return credits.at(nowNanos);
+  }
+
+  boolean admits(Flow flow, long nowNanos) {
+    int halves = surcharge(flow.table()) + surcharge(flow.shape()) + surcharge(flow.key());
+    return waiting.get() + halves / 2 < credits.at(nowNanos);
+  }
+
+  void enter(Flow flow) {
+    count(flow, 1);
+  }
+
+  void leave(Flow flow, long delayNanos, long nowNanos) {
+    count(flow, -1);
+    credits.noteDelay(delayNanos, nowNanos);
+  }
+
+  private int surcharge(int hash) {
+    return surcharges.get(hash & (BUCKETS - 1));
+  }
+
+  private void count(Flow flow, int calls) {
+    waiting.addAndGet(calls);
+    surcharges.addAndGet(flow.table() & (BUCKETS - 1), calls);
+    surcharges.addAndGet(flow.shape() & (BUCKETS - 1), 2 * calls);
+    surcharges.addAndGet(flow.key() & (BUCKETS - 1), 4 * calls);
+  }
+}

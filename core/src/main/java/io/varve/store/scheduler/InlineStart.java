@@ -1,0 +1,71 @@
+package io.varve.store.scheduler;
+
+import io.varve.base.Clock;
+import io.varve.transport.IoTurn;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Starts a scan on the I/O thread that read its request, since most take less time than waking
+ * another thread would. That is done only while nothing waits for a core or for that thread.
+ *
+ * <p>Such a thread cannot be suspended. A scan that holds it for too long is dropped and queued,
+ * and for a while none starts here, so that this wastes at most 2% of one core.
+ */
+public final class InlineStart {
+  private static final long LONGEST_NANOS = 5 * RunQueue.SLICE.toNanos();
+  private static final long REST_NANOS = 50 * LONGEST_NANOS;
+
+  /** Ends a scan from within. */
+  private static final class Overrun extends RuntimeException {
+    Overrun() {
+      super(null, null, false, false);
+    }
+  }
+
+  private record Loan(Clock clock, long endNanos) implements Checkpoint.Lender {
+    @Override
+    public void stillRunning() {
+      if (clock.nanos() - endNanos > 0) {
+        throw new Overrun();
+      }
+    }
+
+    @Override
+    public void aboutToBlock() {
+      throw new Overrun();
+    }
+  }
+
+  private final Clock clock;
+  private final RunQueue queue;
+  private volatile long restUntilNanos;
+
+  public InlineStart(Clock clock, RunQueue queue) {
+    this.clock = clock;
+    this.queue = queue;
+    restUntilNanos = clock.nanos();
+  }
+
+  /** Starts a scan here or in its flow's turn. {@code scan} fails its future, and never throws. */
+  public <T> CompletableFuture<T> start(RunQueue.Flow flow, Supplier<CompletableFuture<T>> scan) {
+    long now = clock.nanos();
+    if (queue.waiting() > 0
+        || now - restUntilNanos < 0
+        || IoTurn.nanos() > RunQueue.SLICE.toNanos()) {
+      return queued(flow, scan);
+    }
+    CompletableFuture<T> result = Checkpoint.under(new Loan(clock, now + LONGEST_NANOS), scan);
+    if (result.isCompletedExceptionally() && result.exceptionNow() instanceof Overrun) {
+      restUntilNanos = now + REST_NANOS;
+      return queued(flow, scan);
+    }
+    return result;
+  }
+
+  /** Starts a scan in its flow's turn. */
+  public static <T> CompletableFuture<T> queued(
+      RunQueue.Flow flow, Supplier<CompletableFuture<T>> scan) {
+    return CompletableFuture.completedFuture(scan).thenComposeAsync(Supplier::get, flow::start);
+  }
+}

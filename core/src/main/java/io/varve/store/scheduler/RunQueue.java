@@ -1,0 +1,257 @@
+package io.varve.store.scheduler;
+
+import io.varve.base.Clock;
+import io.varve.base.ThreadLoop;
+import io.varve.store.scheduler.FairQueue.Turn;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store's one queue of work for its cores. Tenants share them equally, then each tenant's tables,
+ * and then each table's keys.
+ *
+ * <p>A task should end within a {@link #SLICE} and queue the rest of its work. One that cannot,
+ * because its rows are costly or it must wait for object storage, keeps its thread and gives its
+ * core to another at a {@link Checkpoint}. So no work is lost, and nothing waits behind it.
+ */
+public final class RunQueue {
+  public static final Duration SLICE = Duration.ofMillis(1);
+
+  /** Changing threads costs more than changing tasks, so a task is first given time to end. */
+  private static final long SUSPEND_AFTER_NANOS = 4 * SLICE.toNanos();
+
+  /** A suspended thread may hold a lock that those with the cores need, so it goes on by itself. */
+  private static final Duration LONGEST_SUSPENSION = Duration.ofSeconds(1);
+
+  /** What waits for a core. */
+  private sealed interface Job {}
+
+  private record Task(List<?> flow, Runnable work) implements Job {}
+
+  private record Suspended(List<?> flow, CompletableFuture<@Nullable Turn<Job>> resumed)
+      implements Job {}
+
+  /** The work of one tenant on one key of a table. */
+  public final class Flow {
+    private final List<?> path;
+
+    private Flow(List<?> path) {
+      this.path = path;
+    }
+
+    /** Queues a scan's first task. A flow's scans start in order, and a few at a time. */
+    public void start(Runnable work) {
+      add(new Task(path, work), false, true);
+    }
+
+    /** Queues a task to run beside the caller. */
+    public void fork(Runnable work) {
+      add(new Task(path, work), true, true);
+    }
+
+    /** Queues the rest of the calling task, which is about to return. */
+    public void proceed(Runnable work) {
+      boolean freesCore = Checkpoint.lender() instanceof Worker worker && worker.turn != null;
+      add(new Task(path, work), true, !freesCore);
+    }
+  }
+
+  private final Clock clock;
+  private final Executor threads;
+  private final int cores;
+  private final int maxSuspended;
+  private final FairQueue<Job> queue = new FairQueue<>(SLICE.toNanos());
+  private final Deque<Runnable> background = new ArrayDeque<>();
+  private volatile int waiting;
+  private int busyCores;
+  private int inBackground;
+  private int suspended;
+
+  /**
+   * @param threads starts each task at once
+   * @param cores how many tasks run at a time
+   * @param maxSuspended how many threads may wait in the middle of a task
+   */
+  public RunQueue(Clock clock, Executor threads, int cores, int maxSuspended) {
+    this.clock = clock;
+    this.threads = threads;
+    this.cores = cores;
+    this.maxSuspended = maxSuspended;
+  }
+
+  public Flow flow(String tenant, long table, long key) {
+    return new Flow(List.of(tenant, table, key));
+  }
+
+  /**
+   * Runs tasks in order, on up to half the cores, when no scan is waiting. A task of over a few
+   * milliseconds should call {@link Checkpoint#reach}, where it leaves its core to any that is.
+   */
+  public Executor background() {
+    return task -> {
+      synchronized (this) {
+        background.add(task);
+      }
+      wake();
+    };
+  }
+
+  /** How many tasks of scans wait for a core. */
+  public int waiting() {
+    return waiting;
+  }
+
+  private void add(Task task, boolean started, boolean wake) {
+    synchronized (this) {
+      queue.add(task.flow, task, started);
+      waiting = queue.size();
+    }
+    if (wake) {
+      wake();
+    }
+  }
+
+  private void wake() {
+    synchronized (this) {
+      if (busyCores >= cores) {
+        return;
+      }
+      busyCores++;
+    }
+    threads.execute(new Worker());
+  }
+
+  /** A thread, for as long as it holds a core or a task. */
+  private final class Worker implements Runnable, Checkpoint.Lender {
+    /** Null in the background, and after giving up the core. */
+    private @Nullable Turn<Job> turn;
+
+    private @Nullable List<?> flow;
+    private boolean hasCore = true;
+    private long sinceNanos;
+
+    @Override
+    public void run() {
+      boolean _ = Checkpoint.under(this, this::drain);
+    }
+
+    private boolean drain() {
+      for (Runnable work = next(); work != null; work = next()) {
+        ThreadLoop.run(work);
+      }
+      return true;
+    }
+
+    /** Ends the last turn and begins another. With null, this thread no longer has a core. */
+    private @Nullable Runnable next() {
+      long now = clock.nanos();
+      synchronized (RunQueue.this) {
+        endTurn(now);
+        if (!hasCore) {
+          return null;
+        }
+        sinceNanos = now;
+        while (busyCores <= cores) {
+          Turn<Job> next = queue.poll();
+          waiting = queue.size();
+          if (next == null) {
+            return nextInBackground();
+          } else if (next.task() instanceof Task task) {
+            turn = next;
+            flow = task.flow;
+            return task.work;
+          } else if (((Suspended) next.task()).resumed.complete(next)) {
+            return null;
+          }
+          queue.charge(next, 0);
+        }
+        busyCores--;
+        return null;
+      }
+    }
+
+    private @Nullable Runnable nextInBackground() {
+      if (background.isEmpty() || inBackground >= Math.ceilDiv(cores, 2)) {
+        busyCores--;
+        return null;
+      }
+      inBackground++;
+      flow = null;
+      Runnable work = background.remove();
+      return () -> {
+        try {
+          work.run();
+        } finally {
+          synchronized (RunQueue.this) {
+            inBackground--;
+          }
+          if (!hasCore) {
+            wake();
+          }
+        }
+      };
+    }
+
+    private void endTurn(long now) {
+      if (turn != null) {
+        queue.charge(turn, now - sinceNanos);
+        turn = null;
+      }
+    }
+
+    @Override
+    public void stillRunning() {
+      if (!hasCore || (waiting > 0 && clock.nanos() - sinceNanos > SUSPEND_AFTER_NANOS)) {
+        suspend();
+      }
+    }
+
+    @Override
+    public void aboutToBlock() {
+      synchronized (RunQueue.this) {
+        leaveCore();
+      }
+      wake();
+    }
+
+    private void leaveCore() {
+      if (hasCore) {
+        endTurn(clock.nanos());
+        hasCore = false;
+        busyCores--;
+      }
+    }
+
+    /** Waits for another turn. Background work gets its turns as one more tenant would. */
+    private void suspend() {
+      var job = new Suspended(flow == null ? List.of(0, 0, 0) : flow, new CompletableFuture<>());
+      synchronized (RunQueue.this) {
+        if (suspended >= maxSuspended) {
+          return;
+        }
+        suspended++;
+        queue.add(job.flow, job, true);
+        waiting = queue.size();
+        leaveCore();
+      }
+      wake();
+      Turn<Job> resumed =
+          job.resumed
+              .completeOnTimeout(null, LONGEST_SUSPENSION.toMillis(), TimeUnit.MILLISECONDS)
+              .join();
+      synchronized (RunQueue.this) {
+        suspended--;
+        busyCores += resumed == null ? 1 : 0;
+        turn = resumed;
+        hasCore = true;
+      }
+      sinceNanos = clock.nanos();
+    }
+  }
+}

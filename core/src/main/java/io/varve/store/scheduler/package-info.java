@@ -1,0 +1,2 @@
+/** Shares a store's cores among scans. */
+package io.varve.store.scheduler;

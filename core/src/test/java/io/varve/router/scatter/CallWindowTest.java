@@ -1,0 +1,95 @@
+package io.varve.router.scatter;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Random;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** A store that answers in order at a steady rate, in steps of 100 microseconds. */
+class CallWindowTest {
+  private static final int STEPS_A_SECOND = 10_000;
+  private static final Flow NEIGHBOUR = new Flow(1, 10, 99);
+
+  private record Call(Flow flow, long sentAt) {}
+
+  private final Random random = new Random(1);
+  private final CallWindow window = new CallWindow(0);
+  private final Deque<Call> waiting = new ArrayDeque<>();
+  private final LongArrayList delayMillis = new LongArrayList();
+  private long now;
+  private int refused;
+  private Runnable eachStep = () -> {};
+
+  @Test
+  void atTenTimesCapacityTheStoreStaysBusyAndFewAnswersAreSlow() {
+    run(30, 100_000, 10_000, this::anyKey);
+
+    assertThat(delayMillis.size()).isGreaterThan(299_000);
+    delayMillis.sort(null);
+    assertThat(delayMillis.getLong(delayMillis.size() / 100 * 99)).isLessThan(100);
+
+    run(0.1, 750, 10_000, this::anyKey);
+    refused = 0;
+    run(3, 750, 10_000, this::anyKey);
+    assertThat(refused).isZero();
+  }
+
+  @Test
+  void aPauseIsRiddenOutAndSoIsASlowStart() {
+    run(10, 100, 20, this::anyKey);
+    run(15, 750, 10_000, this::anyKey);
+    run(1, 750, 0, this::anyKey);
+    run(1, 750, 10_000, this::anyKey);
+
+    assertThat(refused).isZero();
+  }
+
+  @Test
+  void aFloodOfOneKeyOneShapeOrOneTableLeavesCreditForOthers() {
+    eachStep = () -> assertThat(window.admits(NEIGHBOUR, now)).isTrue();
+    run(5, 50_000, 5_000, () -> new Flow(1, 10, 100));
+    run(1, 0, 5_000, this::anyKey);
+    run(5, 50_000, 50, () -> new Flow(1, 11, 100 + random.nextInt(10_000)));
+    run(1, 0, 5_000, this::anyKey);
+    run(5, 50_000, 5_000, () -> new Flow(2, 20 + random.nextInt(8), 100 + random.nextInt(10_000)));
+
+    assertThat(refused).isGreaterThan(500_000);
+  }
+
+  private Flow anyKey() {
+    return new Flow(1, 10 + random.nextInt(8), 100 + random.nextInt(10_000));
+  }
+
+  private void run(double seconds, int offered, int capacity, Supplier<Flow> flows) {
+    for (long step = 0; step < seconds * STEPS_A_SECOND; step++) {
+      now += MICROSECONDS.toNanos(100);
+      for (long i = dueAt(step, capacity); i > 0 && !waiting.isEmpty(); i--) {
+        Call call = waiting.remove();
+        window.leave(call.flow, now - call.sentAt, now);
+        delayMillis.add((now - call.sentAt) / 1_000_000);
+      }
+      for (long i = dueAt(step, offered); i > 0; i--) {
+        offer(flows.get());
+      }
+      eachStep.run();
+    }
+  }
+
+  private void offer(Flow flow) {
+    if (window.admits(flow, now)) {
+      window.enter(flow);
+      waiting.add(new Call(flow, now));
+    } else {
+      refused++;
+    }
+  }
+
+  private static long dueAt(long step, int rate) {
+    return (step + 1) * rate / STEPS_A_SECOND - step * rate / STEPS_A_SECOND;
+  }
+}

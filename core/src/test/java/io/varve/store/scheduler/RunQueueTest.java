@@ -1,0 +1,169 @@
+package io.varve.store.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.base.Clock;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** One core, mostly in virtual time, on which each slice takes a millisecond. */
+@Timeout(60)
+class RunQueueTest implements Clock {
+  private final Deque<Runnable> threads = new ArrayDeque<>();
+  private final RunQueue queue = new RunQueue(this, threads::add, 1, 0);
+  private final List<Runnable> eachMilli = new ArrayList<>();
+  private long millis;
+
+  private final class Work implements Runnable {
+    private final RunQueue.Flow flow;
+    private int slicesLeft;
+    long startedAt = -1;
+    long endedAt = -1;
+
+    Work(String tenant, long table, long key, int slices) {
+      flow = queue.flow(tenant, table, key);
+      slicesLeft = slices;
+      flow.start(this);
+    }
+
+    @Override
+    public void run() {
+      startedAt = startedAt < 0 ? millis : startedAt;
+      millis++;
+      eachMilli.forEach(Runnable::run);
+      if (--slicesLeft > 0) {
+        flow.proceed(this);
+      } else {
+        endedAt = millis;
+      }
+    }
+  }
+
+  @Test
+  void aLightScanGoesBeforeHundredsOfHeavyOnesOfOtherKeys() {
+    IntStream.range(0, 200).forEach(key -> new Work("", 1, key, 20));
+    CompletableFuture<Work> light = at(1_100, "", 1, -1, 1);
+    runAll();
+
+    assertThat(light.join().endedAt).isBetween(1_101L, 1_102L);
+  }
+
+  @Test
+  void aTableOrATenantGetsHalfTheTimeHoweverManyKeysAnotherHas() {
+    IntStream.range(0, 500).forEach(key -> new Work("a", 1, key, 10));
+    CompletableFuture<Work> otherTable = at(1_000, "a", 2, 1, 100);
+    CompletableFuture<Work> otherTenant = at(2_000, "b", 1, 1, 100);
+    runAll();
+
+    assertThat(otherTable.join().endedAt).isBetween(1_195L, 1_205L);
+    assertThat(otherTenant.join().endedAt).isBetween(2_195L, 2_205L);
+  }
+
+  @Test
+  void aKeysBacklogStartsInOrderAndAFewAtATime() {
+    List<Work> backlog = IntStream.range(0, 100).mapToObj(_ -> new Work("", 1, 1, 5)).toList();
+    List<Long> underWay = new ArrayList<>();
+    eachMilli.add(() ->
+        underWay.add(backlog.stream().filter(it -> it.startedAt >= 0 && it.endedAt < 0).count()));
+    runAll();
+
+    assertThat(underWay).hasSize(500).allMatch(scans -> scans <= FairQueue.STARTED_IN_TURN);
+    assertThat(backlog.stream().map(scan -> scan.startedAt).toList()).isSorted();
+  }
+
+  @Test
+  void aStartedScanEndsAlthoughNewKeysNeverStopComing() {
+    Work started = new Work("", 1, -1, 3);
+    IntStream.range(0, 10).forEach(key -> new Work("", 1, key, 1));
+    eachMilli.add(() -> {
+      if (millis < 1_000) {
+        var _ = new Work("", 1, 10 + millis, 1);
+      }
+    });
+    runAll();
+
+    assertThat(started.endedAt).isBetween(3L, 100L);
+  }
+
+  @Test
+  void backgroundWorkWaitsForEveryScan() {
+    List<Long> ranAt = new ArrayList<>();
+    queue.background().execute(() -> ranAt.add(millis));
+    var _ = new Work("", 1, 1, 7);
+    runAll();
+
+    assertThat(ranAt).containsExactly(7L);
+  }
+
+  @Test
+  void aTaskThatCannotEndGivesItsCoreAwayAndIsNotStartedAgain() throws Exception {
+    RunQueue real = new RunQueue(Clock.SYSTEM, Thread.ofPlatform()::start, 1, 4);
+    AtomicBoolean lightRan = new AtomicBoolean();
+    AtomicInteger starts = new AtomicInteger();
+    CompletableFuture<Void> costly =
+        CompletableFuture.runAsync(
+            () -> {
+              starts.incrementAndGet();
+              real.flow("", 1, 2).start(() -> lightRan.set(true));
+              while (!lightRan.get()) {
+                Checkpoint.reach();
+              }
+            },
+            real.flow("", 1, 1)::start);
+
+    costly.get(30, TimeUnit.SECONDS);
+    assertThat(starts).hasValue(1);
+  }
+
+  @Test
+  void aTaskThatBlocksGivesItsCoreAway() throws Exception {
+    RunQueue real = new RunQueue(Clock.SYSTEM, Thread.ofPlatform()::start, 1, 4);
+    CompletableFuture<String> blocked =
+        CompletableFuture.supplyAsync(
+            () -> {
+              var other = CompletableFuture.supplyAsync(() -> "ran", real.flow("", 1, 2)::start);
+              Checkpoint.beforeBlocking();
+              String outcome = other.join();
+              Checkpoint.reach();
+              return outcome;
+            },
+            real.flow("", 1, 1)::start);
+
+    assertThat(blocked.get(30, TimeUnit.SECONDS)).isEqualTo("ran");
+  }
+
+  private CompletableFuture<Work> at(long when, String tenant, long table, long key, int slices) {
+    CompletableFuture<Work> work = new CompletableFuture<>();
+    eachMilli.add(() -> {
+      if (millis == when) {
+        work.complete(new Work(tenant, table, key, slices));
+      }
+    });
+    return work;
+  }
+
+  private void runAll() {
+    while (!threads.isEmpty()) {
+      threads.remove().run();
+    }
+  }
+
+  @Override
+  public long nanos() {
+    return TimeUnit.MILLISECONDS.toNanos(millis);
+  }
+
+  @Override
+  public long wallMillis() {
+    return 0;
+  }
+}
