@@ -27,6 +27,9 @@ public record Entry(
     @Nullable StoredSegment data,
     long firstCommit,
     long lastCommit) {
+  /** The most rows of a {@link #fresh} entry. */
+  public static final int MAX_FRESH_ROWS = 32_768;
+
   static final Order<Key, Entry> ORDER =
       new Order<>(
           Entry::key,
@@ -55,6 +58,19 @@ public record Entry(
   /** The entry's number within a version. Origins are unique, so they serve. */
   public long partition() {
     return origin;
+  }
+
+  /** Whether it is as a writer made it. */
+  public boolean appended() {
+    return source == Source.STREAM || source == Source.PUSH;
+  }
+
+  /**
+   * Whether a committed entry is a small append, which stores keep in memory until a merge takes
+   * it. A larger one is as good a file as a merge would make.
+   */
+  public boolean fresh() {
+    return appended() && stored().summary().rows() <= MAX_FRESH_ROWS;
   }
 
   /** The data of a committed entry. */

@@ -29,6 +29,12 @@ final class MergePolicy {
   /** Just under three, so that three runs of about one size qualify. */
   private static final double USUAL_GROWTH = 2.75;
 
+  /**
+   * While large appends keep coming, a run would be rewritten again within seconds. Each copy costs
+   * the load CPU time, and stays in storage for a minute or more.
+   */
+  private static final double BULK_GROWTH = 8;
+
   /** A merge should commit within the ten minutes for which an object's name is good. */
   private static final long MAX_TIER_ROWS = 256_000_000;
 
@@ -56,34 +62,32 @@ final class MergePolicy {
     quickRows = Math.ceilDiv(outputRows, 4);
   }
 
-  /**
-   * Whether an entry is as a writer made it. Stores keep those in memory, so they must not last.
-   */
-  static boolean isNew(Entry entry) {
-    return entry.source() == Entry.Source.STREAM || entry.source() == Entry.Source.PUSH;
-  }
-
   /** The merges that take in all new entries, each small enough to be quick. */
   List<List<Entry>> prompt(List<Entry> free) {
     List<List<Entry>> merges =
         Batches.of(
-            free.stream().filter(MergePolicy::isNew).toList(),
+            free.stream().filter(Entry::fresh).toList(),
             entry -> capacity.weight(Run.rowsOf(entry), 1),
             quickRows);
     if (!merges.isEmpty()) {
       List<Entry> last = merges.getLast();
       long newRows = Run.rowsOf(last);
-      last.addAll(smallest(runsOf(free), newRows, quickRows, Duration.ZERO));
+      last.addAll(smallest(runsOf(free), newRows, quickRows, Duration.ZERO, false));
     }
     return merges;
   }
 
-  /** The next merge of older entries, or none. */
-  List<Entry> background(List<Entry> free, Duration sinceAppend) {
+  /**
+   * The next merge of older entries, or none.
+   *
+   * @param bulk whether the bucket's latest append was too large to be fresh
+   */
+  List<Entry> background(List<Entry> free, Duration sinceAppend, boolean bulk) {
     List<Run> runs = runsOf(free);
-    List<Entry> tier = smallest(runs, 0, MAX_TIER_ROWS, sinceAppend);
+    boolean active = sinceAppend.compareTo(ACTIVE) < 0;
+    List<Entry> tier = smallest(runs, 0, MAX_TIER_ROWS, sinceAppend, bulk && active);
     // While appends come, their own merges take in small runs, which must be left free for that.
-    boolean leftForPrompt = sinceAppend.compareTo(ACTIVE) < 0 && Run.rowsOf(tier) <= quickRows / 2;
+    boolean leftForPrompt = active && !bulk && Run.rowsOf(tier) <= quickRows / 2;
     if (!tier.isEmpty() && !leftForPrompt) {
       return tier;
     }
@@ -98,7 +102,7 @@ final class MergePolicy {
   boolean isAtRest(List<Entry> entries) {
     List<Run> runs = Run.of(entries);
     return runs.size() <= 1
-        && entries.stream().noneMatch(MergePolicy::isNew)
+        && entries.stream().noneMatch(Entry::fresh)
         && runs.stream().noneMatch(this::needsRewriting);
   }
 
@@ -107,12 +111,12 @@ final class MergePolicy {
   }
 
   private static List<Run> runsOf(List<Entry> free) {
-    return Run.of(free.stream().filter(entry -> !isNew(entry)).toList());
+    return Run.of(free.stream().filter(entry -> !entry.fresh()).toList());
   }
 
   /** As many of the smallest runs as are worth merging, with each other and with some new rows. */
   private static List<Entry> smallest(
-      List<Run> runs, long newRows, long maxRows, Duration sinceAppend) {
+      List<Run> runs, long newRows, long maxRows, Duration sinceAppend, boolean loading) {
     List<Entry> entries = new ArrayList<>();
     int worthwhile = 0;
     long total = newRows;
@@ -120,7 +124,11 @@ final class MergePolicy {
       boolean alone = total == 0;
       total += run.rows();
       entries.addAll(run.entries());
-      if (!alone && total <= maxRows && repays(run.rows(), total, runs.size(), sinceAppend)) {
+      boolean repays =
+          loading
+              ? total >= run.rows() * BULK_GROWTH
+              : repays(run.rows(), total, runs.size(), sinceAppend);
+      if (!alone && total <= maxRows && repays) {
         worthwhile = entries.size();
       }
     }

@@ -89,7 +89,7 @@ final class MergeTask {
   }
 
   private boolean takesNewRows() {
-    return inputs.values().stream().flatMap(List::stream).anyMatch(MergePolicy::isNew);
+    return inputs.values().stream().flatMap(List::stream).anyMatch(Entry::fresh);
   }
 
   /** Drops damaged inputs, so that one bad file does not stop a bucket's merges. */

@@ -17,8 +17,8 @@ final class TableMerges {
   /** A merge of less than this share of an output would make 64 segments that are too small. */
   private static final int BY_SLOT_FROM_SHARE = 16;
 
-  /** When a bucket last took an append, and that append's commit. */
-  private record Appended(long nanos, long commit) {}
+  /** When a bucket last took an append, that append's commit, and whether it was a large one. */
+  private record Appended(long nanos, long commit, boolean bulk) {}
 
   private final Capacity capacity;
   private final Map<Long, Appended> restless = new TreeMap<>();
@@ -47,8 +47,10 @@ final class TableMerges {
             Entry latest = after.committed().getLast();
             Appended known = restless.get(after.start());
             if (known == null || known.commit() < latest.lastCommit()) {
-              restless.put(after.start(), new Appended(now, latest.lastCommit()));
-              appended[0] |= MergePolicy.isNew(latest);
+              restless.put(
+                  after.start(),
+                  new Appended(now, latest.lastCommit(), latest.appended() && !latest.fresh()));
+              appended[0] |= latest.fresh();
             }
           }
         });
@@ -87,7 +89,8 @@ final class TableMerges {
             return true;
           }
           Duration sinceAppend = Duration.ofNanos(now - watched.getValue().nanos());
-          List<Entry> inputs = policy.background(free(bucket, team, busy), sinceAppend);
+          List<Entry> inputs =
+              policy.background(free(bucket, team, busy), sinceAppend, watched.getValue().bulk());
           if (!inputs.isEmpty()) {
             plans.add(plan(bucket, inputs, team));
           }

@@ -72,7 +72,7 @@ record Team(List<Node> workers, long self, int stores, long writers) {
    * @param mergeRows the least rows that each worker should get of their appends
    */
   long sharerOf(Entry entry, int owner, int tasks, int mergeRows) {
-    if (MergePolicy.isNew(entry)) {
+    if (entry.appended()) {
       long merges = Run.rowsOf(entry) * Math.max(tasks, writers) / mergeRows;
       // A bulk load's batches come far more often than once a second, and two fill a merge.
       boolean bulk = 2 * Run.rowsOf(entry) >= mergeRows;

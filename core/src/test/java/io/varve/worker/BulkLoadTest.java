@@ -6,6 +6,7 @@ import io.varve.objects.ObjectStores;
 import io.varve.schema.TableSchema;
 import io.varve.segment.SampleRows;
 import io.varve.timeline.Command;
+import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -163,7 +164,7 @@ class BulkLoadTest {
       rig.append(Rig.OUTPUT_ROWS / 10, 0);
     }
     rig.loop.run(900);
-    assertThat(rig.entries()).noneMatch(MergePolicy::isNew);
+    assertThat(rig.entries()).noneMatch(Entry::fresh);
     assertThat(workers)
         .allMatch(worker -> worker.context.metrics().rowsWritten().count() > Rig.OUTPUT_ROWS);
   }

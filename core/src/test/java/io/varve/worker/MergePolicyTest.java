@@ -31,9 +31,12 @@ class MergePolicyTest {
     int mostRuns = 0;
     long runs = 0;
     for (int second = 0; second < 3600; second++) {
-      bucket.add(entry(Entry.Source.STREAM, rowsASecond));
+      int writers = Math.ceilDiv(rowsASecond, 6_250);
+      for (int writer = 0; writer < writers; writer++) {
+        bucket.add(entry(Entry.Source.STREAM, rowsASecond / writers));
+      }
       policy.prompt(bucket).forEach(this::merge);
-      merge(policy.background(bucket, Duration.ZERO));
+      merge(policy.background(bucket, Duration.ZERO, false));
       mostRuns = Math.max(mostRuns, bucket.size());
       runs += bucket.size();
     }
@@ -45,11 +48,32 @@ class MergePolicyTest {
     assertThat(rewrites).isLessThanOrEqualTo(maxRewrites);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, 500000, 3.1", "1, 300000, 4"})
+  void aBulkLoadIsRewrittenFewTimes(int batchesASecond, int batchRows, double maxRewrites) {
+    long rows = 0;
+    int mostRuns = 0;
+    while (rows < 1_080_000_000) {
+      for (int batch = 0; batch < batchesASecond; batch++) {
+        bucket.add(entry(Entry.Source.PUSH, batchRows));
+        rows += batchRows;
+      }
+      assertThat(policy.prompt(bucket)).isEmpty();
+      merge(policy.background(bucket, Duration.ZERO, true));
+      mostRuns = Math.max(mostRuns, bucket.size());
+    }
+    System.out.printf(
+        "%d batches a second: at most %d runs; a row is written %.1f times%n",
+        batchesASecond, mostRuns, (double) written / rows);
+    assertThat((double) written / rows).isLessThanOrEqualTo(maxRewrites);
+    assertThat(mostRuns).isLessThanOrEqualTo(36);
+  }
+
   @Test
   void aFewLateRowsAreNotWorthRewritingADenseHourUntilItHasLongBeenQuiet() {
     bucket.addAll(List.of(entry(Entry.Source.MERGE, 200_000_000), entry(Entry.Source.MERGE, 2000)));
-    assertThat(policy.background(bucket, Duration.ofHours(1))).isEmpty();
-    assertThat(policy.background(bucket, Duration.ofDays(2))).hasSize(2);
+    assertThat(policy.background(bucket, Duration.ofHours(1), false)).isEmpty();
+    assertThat(policy.background(bucket, Duration.ofDays(2), false)).hasSize(2);
   }
 
   private void merge(List<Entry> inputs) {

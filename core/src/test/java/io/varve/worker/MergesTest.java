@@ -120,7 +120,7 @@ class MergesTest {
     for (int second = 0; second < 20; second++) {
       rig.append(400, 0);
       rig.loop.run(1000);
-      assertThat(rig.entries()).noneMatch(MergePolicy::isNew);
+      assertThat(rig.entries()).noneMatch(Entry::fresh);
     }
   }
 
@@ -141,7 +141,7 @@ class MergesTest {
     rig.append(2, hours);
     rig.done(new Command.CloseSession(first.id()));
     rig.loop.run(5000);
-    assertThat(rig.entries()).hasSize(40).noneMatch(MergePolicy::isNew);
+    assertThat(rig.entries()).hasSize(40).noneMatch(Entry::fresh);
     assertThat(rig.holdsExactlyWhatWasAppended()).isTrue();
   }
 
