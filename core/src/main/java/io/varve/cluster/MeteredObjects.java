@@ -9,6 +9,7 @@ import io.varve.base.VarveException;
 import io.varve.objects.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -101,6 +102,11 @@ public final class MeteredObjects implements ObjectStore {
   @Override
   public void delete(String key) {
     run(deletes, () -> objects.delete(key));
+  }
+
+  @Override
+  public void abortUploads(String prefix, Instant horizon) {
+    run(lists, () -> objects.abortUploads(prefix, horizon));
   }
 
   private void run(Timer timer, Runnable request) {

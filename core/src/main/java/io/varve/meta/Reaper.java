@@ -1,6 +1,7 @@
 package io.varve.meta;
 
 import io.varve.base.Loop;
+import io.varve.base.VarveException;
 import io.varve.cluster.Probes;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStore.ObjectInfo;
@@ -13,17 +14,22 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the files that the catalog has condemned, and tells it of uploads that were never
  * committed. It decides nothing itself, and does nothing without a quorum.
  */
 final class Reaper {
+  private static final Logger LOG = LoggerFactory.getLogger(Reaper.class);
   private static final Duration DELETE_EVERY = Duration.ofMillis(500);
   private static final Duration LIST_EVERY = Duration.ofMinutes(5);
 
   /** How long an uploader has to commit its object. */
   private static final Duration ORPHAN_AGE = Duration.ofMinutes(10);
+
+  private static final Duration ABANDONED_AGE = Duration.ofHours(1);
 
   private static final int KEYS_A_COMMAND = 1000;
   private static final int PARALLEL_DELETES = 32;
@@ -33,6 +39,7 @@ final class Reaper {
   private final Loop loop;
   private final AtomicLong deleted = new AtomicLong();
   private long listAfterNanos;
+  private boolean warnedOfUploads;
 
   Reaper(Leader leader, ObjectStore objects, Loop loop) {
     this.leader = leader;
@@ -53,6 +60,7 @@ final class Reaper {
     if (loop.nanos() - listAfterNanos >= 0) {
       listAfterNanos = loop.nanos() + LIST_EVERY.toNanos();
       condemnOrphans();
+      abortAbandonedUploads();
     }
     while (!leader.image().condemned(1).isEmpty()) {
       if (delete(leader.confirmedImage().condemned(KEYS_A_COMMAND)) < KEYS_A_COMMAND) {
@@ -74,6 +82,20 @@ final class Reaper {
     objects.delete(file.key());
     deleted.incrementAndGet();
     return file.number();
+  }
+
+  private void abortAbandonedUploads() {
+    Instant horizon = Instant.ofEpochMilli(loop.wallMillis()).minus(ABANDONED_AGE);
+    try {
+      List.of(ObjectKeys.PREFIX, "meta/").forEach(prefix -> objects.abortUploads(prefix, horizon));
+    } catch (VarveException e) {
+      if (!warnedOfUploads) {
+        warnedOfUploads = true;
+        LOG.warn(
+            "Parts that a killed node leaves will stay. Grant s3:ListBucketMultipartUploads. {}",
+            e.getMessage());
+      }
+    }
   }
 
   private void condemnOrphans() {

@@ -22,7 +22,6 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -42,7 +41,6 @@ import java.util.concurrent.Semaphore;
  */
 final class DirectoryObjectStore implements ObjectStore {
   private static final String UPLOADS = ".uploads";
-  private static final Duration ABANDONED_AFTER = Duration.ofHours(1);
   private static final int MAX_REMEMBERED_FOLDERS = 10_000;
 
   /** The JDK moves heap bytes through a native buffer of the same size, which the thread keeps. */
@@ -77,7 +75,6 @@ final class DirectoryObjectStore implements ObjectStore {
     try {
       if (create || holdsAnything(this.root)) {
         Files.createDirectories(this.root.resolve(UPLOADS));
-        removeAbandonedUploads();
       }
     } catch (IOException e) {
       throw Keys.failed("open", root.toString(), e);
@@ -298,12 +295,17 @@ final class DirectoryObjectStore implements ObjectStore {
     }
   }
 
-  private void removeAbandonedUploads() throws IOException {
-    Instant horizon = Instant.now().minus(ABANDONED_AFTER);
-    for (ObjectInfo upload : filesUnder(root.resolve(UPLOADS))) {
-      if (upload.modified().isBefore(horizon)) {
-        Files.deleteIfExists(root.resolve(upload.key()));
+  /** An upload has no key until it ends, so this goes for all of them. */
+  @Override
+  public void abortUploads(String prefix, Instant horizon) {
+    try {
+      for (ObjectInfo upload : filesUnder(root.resolve(UPLOADS))) {
+        if (upload.modified().isBefore(horizon)) {
+          Files.deleteIfExists(root.resolve(upload.key()));
+        }
       }
+    } catch (IOException e) {
+      throw Keys.failed("clear", UPLOADS, e);
     }
   }
 

@@ -24,6 +24,7 @@ public interface ObjectStore {
   /** Whether this call created the object. Of several racing calls at most one does. */
   boolean putIfAbsent(String key, byte[] contents);
 
+  /** For small objects, since its time limit can't allow for the size. */
   byte[] get(String key);
 
   byte[] get(String key, long offset, int length);
@@ -38,6 +39,11 @@ public interface ObjectStore {
 
   /** Every object whose key starts with {@code prefix}, in key order. */
   List<ObjectInfo> list(String prefix);
+
+  /**
+   * Frees what uploads that began before that time and never ended still hold, as after a crash.
+   */
+  default void abortUploads(String prefix, Instant horizon) {}
 
   /** Deleting a missing object succeeds. */
   void delete(String key);

@@ -5,6 +5,7 @@ import io.varve.base.VarveException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -19,9 +20,11 @@ final class S3Creator {
   private final S3Client s3;
   private final String bucket;
   private final String prefix;
+  private final S3Deadlines deadlines;
   private volatile boolean serverRefusesOverwrites;
 
-  S3Creator(S3Client s3, String bucket, String prefix) {
+  S3Creator(S3Client s3, String bucket, String prefix, S3Deadlines deadlines) {
+    this.deadlines = deadlines;
     this.s3 = s3;
     this.bucket = bucket;
     this.prefix = prefix;
@@ -40,7 +43,8 @@ final class S3Creator {
   private void probe() {
     String name = prefix + "probe/" + UUID.randomUUID();
     boolean overwritten = put(name, new byte[] {1}) && put(name, new byte[] {2});
-    s3.deleteObject(r -> r.bucket(bucket).key(name));
+    deadlines.send(
+        0, limit -> s3.deleteObject(r -> r.bucket(bucket).key(name).overrideConfiguration(limit)));
     if (overwritten) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE,
@@ -50,16 +54,27 @@ final class S3Creator {
 
   private boolean put(String name, byte[] contents) {
     String us = UUID.randomUUID().toString();
+    AtomicInteger sent = new AtomicInteger();
     for (int conflicts = 0; ; conflicts++) {
       try {
-        s3.putObject(
-            r -> r.bucket(bucket).key(name).ifNoneMatch("*").metadata(Map.of(CREATOR, us)),
-            RequestBody.fromBytes(contents));
+        deadlines.send(
+            contents.length,
+            limit -> {
+              sent.incrementAndGet();
+              return s3.putObject(
+                  r ->
+                      r.bucket(bucket)
+                          .key(name)
+                          .ifNoneMatch("*")
+                          .metadata(Map.of(CREATOR, us))
+                          .overrideConfiguration(limit),
+                  RequestBody.fromBytes(contents));
+            });
         return true;
       } catch (S3Exception e) {
         if (e.statusCode() == PRECONDITION_FAILED) {
           // If a reply was lost, the object in the way may be our own earlier attempt's.
-          boolean retried = conflicts > 0 || !Objects.equals(e.numAttempts(), 1);
+          boolean retried = sent.get() > 1 || !Objects.equals(e.numAttempts(), 1);
           return retried && us.equalsIgnoreCase(creatorOf(name));
         }
         if (e.statusCode() != CONFLICT || conflicts == MAX_CONFLICT_RETRIES) {
@@ -70,7 +85,12 @@ final class S3Creator {
   }
 
   private String creatorOf(String name) {
-    return s3.headObject(r -> r.bucket(bucket).key(name)).metadata().entrySet().stream()
+    return deadlines
+        .send(
+            0, limit -> s3.headObject(r -> r.bucket(bucket).key(name).overrideConfiguration(limit)))
+        .metadata()
+        .entrySet()
+        .stream()
         .filter(entry -> entry.getKey().equalsIgnoreCase(CREATOR))
         .map(Map.Entry::getValue)
         .findAny()

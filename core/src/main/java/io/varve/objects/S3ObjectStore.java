@@ -9,12 +9,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.RetryableException;
@@ -29,6 +29,7 @@ import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
 /** Objects in an S3 bucket. The SDK retries throttling, server errors and broken connections. */
 final class S3ObjectStore implements ObjectStore {
@@ -40,15 +41,6 @@ final class S3ObjectStore implements ObjectStore {
   private static final int MAX_CONNECTIONS = 128;
   private static final Duration SILENCE_LIMIT = Duration.ofSeconds(20);
 
-  /**
-   * Amazon advises trying a small request again after this long, since it then takes another path.
-   */
-  private static final Duration SMALL_REQUEST_LIMIT = Duration.ofSeconds(2);
-
-  /** S3 may take minutes to join parts, and sends spaces meanwhile. */
-  private static final Duration JOIN_LIMIT = Duration.ofMinutes(10);
-
-  private static final long SLOWEST_BYTES_A_SECOND = 256 << 10;
   private static final String BINARY = "application/octet-stream";
 
   private static final int RANGE_NOT_SATISFIABLE = 416;
@@ -57,8 +49,7 @@ final class S3ObjectStore implements ObjectStore {
   private final String bucket;
   private final String prefix;
   private final S3Creator creator;
-  private final Duration slack;
-  private final long slowestBytesASecond;
+  private final S3Deadlines deadlines;
 
   private interface Call<T> {
     T run(String name) throws IOException;
@@ -69,21 +60,15 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   S3ObjectStore(S3Location location, AwsCredentialsProvider credentials) {
-    this(location, credentials, SMALL_REQUEST_LIMIT, SLOWEST_BYTES_A_SECOND);
+    this(location, credentials, S3Deadlines.USUAL);
   }
 
-  /** A transfer is tried again once it has taken {@code slack} longer than at that speed. */
-  S3ObjectStore(
-      S3Location location,
-      AwsCredentialsProvider credentials,
-      Duration slack,
-      long slowestBytesASecond) {
-    this.slack = slack;
-    this.slowestBytesASecond = slowestBytesASecond;
+  S3ObjectStore(S3Location location, AwsCredentialsProvider credentials, S3Deadlines deadlines) {
+    this.deadlines = deadlines;
     s3 = client(location, credentials);
     bucket = location.bucket();
     prefix = location.prefix();
-    creator = new S3Creator(s3, bucket, prefix);
+    creator = new S3Creator(s3, bucket, prefix, deadlines);
   }
 
   static S3Client client(S3Location location, AwsCredentialsProvider credentials) {
@@ -94,10 +79,7 @@ final class S3ObjectStore implements ObjectStore {
                 Apache5HttpClient.builder()
                     .maxConnections(MAX_CONNECTIONS)
                     .socketTimeout(SILENCE_LIMIT))
-            .overrideConfiguration(settings ->
-                settings
-                    .retryStrategy(RetryMode.STANDARD)
-                    .apiCallAttemptTimeout(SMALL_REQUEST_LIMIT))
+            .overrideConfiguration(settings -> settings.retryStrategy(RetryMode.STANDARD))
             // Asking leave to send a body takes a round trip of its own.
             .serviceConfiguration(settings -> settings.expectContinueEnabled(false))
             // Other servers refuse the SDK's trailing checksums, and our files carry their own.
@@ -142,7 +124,14 @@ final class S3ObjectStore implements ObjectStore {
     return call(
         "get",
         key,
-        name -> s3.getObjectAsBytes(r -> r.bucket(bucket).key(name)).asByteArrayUnsafe());
+        name ->
+            deadlines
+                .send(
+                    0,
+                    limit ->
+                        s3.getObjectAsBytes(
+                            r -> r.bucket(bucket).key(name).overrideConfiguration(limit)))
+                .asByteArrayUnsafe());
   }
 
   @Override
@@ -183,9 +172,16 @@ final class S3ObjectStore implements ObjectStore {
   @Override
   public List<ObjectInfo> list(String start) {
     try {
-      return s3
-          .listObjectsV2Paginator(r -> r.bucket(bucket).prefix(prefix + start))
-          .contents()
+      return deadlines
+          .send(
+              0,
+              limit ->
+                  s3
+                      .listObjectsV2Paginator(
+                          r -> r.bucket(bucket).prefix(prefix + start).overrideConfiguration(limit))
+                      .contents()
+                      .stream()
+                      .toList())
           .stream()
           .filter(object -> !object.key().endsWith("/"))
           .map(o -> new ObjectInfo(o.key().substring(prefix.length()), o.size(), o.lastModified()))
@@ -198,7 +194,30 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void delete(String key) {
-    call("delete", key, name -> s3.deleteObject(r -> r.bucket(bucket).key(name)));
+    call(
+        "delete",
+        key,
+        name ->
+            deadlines.send(
+                0,
+                limit ->
+                    s3.deleteObject(r -> r.bucket(bucket).key(name).overrideConfiguration(limit))));
+  }
+
+  @Override
+  public void abortUploads(String start, Instant horizon) {
+    try {
+      s3
+          .listMultipartUploadsPaginator(r -> r.bucket(bucket).prefix(prefix + start))
+          .uploads()
+          .stream()
+          .filter(upload -> upload.initiated() != null && upload.initiated().isBefore(horizon))
+          .forEach(upload ->
+              s3.abortMultipartUpload(
+                  r -> r.bucket(bucket).key(upload.key()).uploadId(upload.uploadId())));
+    } catch (SdkException e) {
+      throw Keys.failed("abort unfinished uploads under", start, e);
+    }
   }
 
   private <T> T range(String key, long offset, long length, Sink<T> sink) {
@@ -210,7 +229,14 @@ final class S3ObjectStore implements ObjectStore {
             return fetch(key, name, offset, length, sink);
           }
           // HTTP has no way to ask for an empty range.
-          if (s3.headObject(r -> r.bucket(bucket).key(name)).contentLength() < offset) {
+          if (deadlines
+                  .send(
+                      0,
+                      limit ->
+                          s3.headObject(
+                              r -> r.bucket(bucket).key(name).overrideConfiguration(limit)))
+                  .contentLength()
+              < offset) {
             throw Keys.tooShort(key, offset, length);
           }
           return sink.take(InputStream.nullInputStream());
@@ -220,24 +246,21 @@ final class S3ObjectStore implements ObjectStore {
   /** S3 cuts a range short at the object's end, and refuses only one that starts beyond it. */
   private <T> T fetch(String key, String name, long offset, long length, Sink<T> sink) {
     String range = "bytes=" + offset + "-" + (offset + length - 1);
-    var request =
-        GetObjectRequest.builder()
-            .bucket(bucket)
-            .key(name)
-            .range(range)
-            .overrideConfiguration(timeLimit(length))
-            .build();
+    var request = GetObjectRequest.builder().bucket(bucket).key(name).range(range);
     try {
       T whole =
-          s3.getObject(
-              request,
-              (response, in) -> {
-                try {
-                  return response.contentLength() == length ? sink.take(in) : null;
-                } catch (IOException e) {
-                  throw RetryableException.create(e.toString(), e);
-                }
-              });
+          deadlines.send(
+              length,
+              limit ->
+                  s3.getObject(
+                      request.overrideConfiguration(limit).build(),
+                      (response, in) -> {
+                        try {
+                          return response.contentLength() == length ? sink.take(in) : null;
+                        } catch (IOException e) {
+                          throw RetryableException.create(e.toString(), e);
+                        }
+                      }));
       if (whole != null) {
         return whole;
       }
@@ -250,48 +273,42 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   private Object putWhole(String name, RequestBody body) {
-    return s3.putObject(
-        r -> r.bucket(bucket).key(name).overrideConfiguration(timeLimit(body)), body);
-  }
-
-  /** A socket's timeout covers only reads, so a write to a stalled server would wait for ever. */
-  private AwsRequestOverrideConfiguration timeLimit(RequestBody body) {
-    return timeLimit(body.optionalContentLength().orElseThrow());
-  }
-
-  private AwsRequestOverrideConfiguration timeLimit(long bytes) {
-    long seconds = bytes / slowestBytesASecond;
-    return AwsRequestOverrideConfiguration.builder()
-        .apiCallAttemptTimeout(slack.plusSeconds(seconds))
-        .build();
+    return deadlines.send(
+        body.optionalContentLength().orElseThrow(),
+        limit -> s3.putObject(r -> r.bucket(bucket).key(name).overrideConfiguration(limit), body));
   }
 
   private Object putInParts(String name, Path file, long size) throws IOException {
     long partBytes = Math.max(PART_BYTES, Math.ceilDiv(size, MAX_PARTS));
-    String upload = s3.createMultipartUpload(r -> r.bucket(bucket).key(name)).uploadId();
+    String upload =
+        deadlines
+            .send(
+                0,
+                limit ->
+                    s3.createMultipartUpload(
+                        r -> r.bucket(bucket).key(name).overrideConfiguration(limit)))
+            .uploadId();
     try {
       List<CompletedPart> parts = new ArrayList<>();
       for (long offset = 0; offset < size; offset += partBytes) {
         int number = parts.size() + 1;
         RequestBody body = slice(file, offset, Math.min(partBytes, size - offset));
+        var part =
+            UploadPartRequest.builder()
+                .bucket(bucket)
+                .key(name)
+                .uploadId(upload)
+                .partNumber(number);
         String tag =
-            s3.uploadPart(
-                    r ->
-                        r.bucket(bucket)
-                            .key(name)
-                            .uploadId(upload)
-                            .partNumber(number)
-                            .overrideConfiguration(timeLimit(body)),
-                    body)
+            deadlines
+                .send(
+                    partBytes,
+                    limit -> s3.uploadPart(part.overrideConfiguration(limit).build(), body))
                 .eTag();
         parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
       }
       return s3.completeMultipartUpload(r ->
-          r.bucket(bucket)
-              .key(name)
-              .uploadId(upload)
-              .overrideConfiguration(limits -> limits.apiCallAttemptTimeout(JOIN_LIMIT))
-              .multipartUpload(all -> all.parts(parts)));
+          r.bucket(bucket).key(name).uploadId(upload).multipartUpload(all -> all.parts(parts)));
     } catch (RuntimeException | IOException failure) {
       try {
         s3.abortMultipartUpload(r -> r.bucket(bucket).key(name).uploadId(upload));

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
 final class DirectoryObjectStoreTest extends ObjectStoreContract {
@@ -37,6 +38,7 @@ final class DirectoryObjectStoreTest extends ObjectStoreContract {
     Files.setLastModifiedTime(old, FileTime.fromMillis(0));
 
     assertThat(emptyStore().list("")).isEmpty();
+    store.abortUploads("data/", Instant.now().minusSeconds(3600));
     assertThat(old).doesNotExist();
     assertThat(running).exists();
   }

@@ -16,9 +16,11 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -58,6 +60,7 @@ final class S3FailureTest {
           }
         });
     server.createContext("/bucket/probe/", this::answerProbe);
+    server.setExecutor(Thread::startVirtualThread);
     server.start();
     String location = "s3://bucket?endpoint=http://127.0.0.1:" + server.getAddress().getPort();
     store = new S3ObjectStore(S3Location.parse(location), SeaweedFs.CREDENTIALS);
@@ -113,6 +116,47 @@ final class S3FailureTest {
   }
 
   @Test
+  @Timeout(15)
+  void aSmallRequestThatGetsNoAnswerIsRepeatedAndKnowsItsOwnObject() {
+    CompletableFuture<Boolean> repeated = new CompletableFuture<>();
+    script.add(_ -> repeated.join());
+    script.add(error(412, "PreconditionFailed"));
+    script.add(exchange -> {
+      repeated.complete(true);
+      exchange.getResponseHeaders().add(CREATOR, creator);
+      exchange.sendResponseHeaders(200, -1);
+    });
+
+    assertThat(store.putIfAbsent("key", bytes("x"))).isTrue();
+  }
+
+  @Test
+  void onlyOldUnfinishedUploadsAreAborted() {
+    String upload =
+        "<Upload><Key>data/%s</Key><UploadId>u</UploadId><Initiated>%s</Initiated></Upload>";
+    script.add(
+        reply(
+            200,
+            "<ListMultipartUploadsResult>"
+                + upload.formatted("old", Instant.EPOCH)
+                + upload.formatted("new", Instant.now())
+                + "</ListMultipartUploadsResult>"));
+    script.add(exchange ->
+        reply(exchange.getRequestURI().getPath().endsWith("old") ? 204 : 400, "").handle(exchange));
+
+    store.abortUploads("data/", Instant.now().minusSeconds(60));
+
+    assertThat(verbs).containsExactly("GET", "DELETE");
+  }
+
+  @Test
+  void aFailingLocalDiskIsNotBlamedOnTheServer(@TempDir Path dir) {
+    script.add(reply(206, "abcd"));
+
+    assertFails(ErrorCode.UNAVAILABLE, "This node's disk", () -> store.download("key", 0, 4, dir));
+  }
+
+  @Test
   void aServerThatIgnoresTheConditionIsNotUsedForIt() {
     ignoresConditions = true;
     script.add(reply(200, ""));
@@ -129,7 +173,9 @@ final class S3FailureTest {
       var location = S3Location.parse("s3://b?endpoint=http://127.0.0.1:" + deaf.getLocalPort());
       var stalled =
           new S3ObjectStore(
-              location, SeaweedFs.CREDENTIALS, Duration.ofMillis(300), Long.MAX_VALUE);
+              location,
+              SeaweedFs.CREDENTIALS,
+              new S3Deadlines(Duration.ofMillis(300), Long.MAX_VALUE));
 
       assertFails(ErrorCode.UNAVAILABLE, "timeout", () -> stalled.put("key", new byte[16 << 20]));
     }

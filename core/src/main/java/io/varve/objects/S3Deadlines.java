@@ -1,0 +1,36 @@
+package io.varve.objects;
+
+import java.time.Duration;
+import java.util.function.Function;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
+
+/**
+ * Repeats a request that takes too long. A socket's timeout would not do: it covers only reads, and
+ * must allow for the slowest. Each try gets twice the slack of the last, so that one lost request
+ * costs little and a slow server still gets through.
+ *
+ * @param slack what the first try may take beyond its bytes' time at the slowest speed
+ */
+record S3Deadlines(Duration slack, long slowestBytesASecond) {
+  /** Amazon advises trying a small request again after 2 s, and again after 4 s more. */
+  static final S3Deadlines USUAL = new S3Deadlines(Duration.ofSeconds(2), 256 << 10);
+
+  private static final int TRIES = 3;
+
+  /** Makes a request, which must pass on the configuration that it is given. */
+  <T> T send(long bytes, Function<AwsRequestOverrideConfiguration, T> request) {
+    for (int tries = 1; ; tries++) {
+      Duration limit =
+          slack.multipliedBy(1L << (tries - 1)).plusSeconds(bytes / slowestBytesASecond);
+      try {
+        return request.apply(
+            AwsRequestOverrideConfiguration.builder().apiCallTimeout(limit).build());
+      } catch (ApiCallTimeoutException e) {
+        if (tries == TRIES) {
+          throw e;
+        }
+      }
+    }
+  }
+}
