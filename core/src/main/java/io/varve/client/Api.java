@@ -6,6 +6,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
@@ -79,8 +80,12 @@ public final class Api {
     Json shown = get(tablePath(table));
     List<Column> columns = new ArrayList<>(List.of(Column.TIME));
     for (Json column : shown.get("columns").list()) {
+      Decimal decimal = Decimal.parse(column.get("type").text());
       columns.add(
-          new Column(column.get("name").text(), column.get("type").constant(ColumnType.class)));
+          new Column(
+              column.get("name").text(),
+              decimal != null ? ColumnType.LONG : column.get("type").constant(ColumnType.class),
+              decimal));
     }
     Json time = shown.get("time");
     Json retention = shown.get("retention");

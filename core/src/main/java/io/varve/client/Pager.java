@@ -67,7 +67,9 @@ record Pager(TableQueries queries, List<Column> columns, long pageRows, Consumer
    */
   private void splitByValue(Page page) {
     Column column = columns.get(page.fixed());
-    boolean whole = column.type() == ColumnType.LONG || column.type() == ColumnType.TIMESTAMP;
+    boolean whole =
+        (column.type() == ColumnType.LONG && column.decimal() == null)
+            || column.type() == ColumnType.TIMESTAMP;
     // As text, NaN equals itself and the two zeros differ.
     String key =
         whole

@@ -8,7 +8,9 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.varve.base.Version;
 import io.varve.rpc.Wire;
+import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
 import io.varve.schema.TableSchema;
 import io.varve.segment.RowBatch;
 import io.varve.segment.Vector;
@@ -32,19 +34,20 @@ final class ParquetEncoder {
   private static final int ZSTD = 6;
   private static final int OPTIONAL = 1;
   private static final int CONVERTED_UTF8 = 0;
+  private static final int CONVERTED_DECIMAL = 5;
   private static final int CONVERTED_TIMESTAMP_MILLIS = 9;
 
   /** The bytes of each column's chunk, before and after compression. */
   record RowGroup(int rows, long[] plainBytes, long[] storedBytes) {}
 
   private final List<String> names;
-  private final List<ColumnType> types;
+  private final List<Column> columns;
   private final List<RowGroup> groups = new ArrayList<>();
   private long offset = magic().length;
 
   ParquetEncoder(TableSchema schema) {
     names = schema.fieldNames();
-    types = schema.types();
+    columns = schema.columns();
   }
 
   static byte[] magic() {
@@ -124,10 +127,18 @@ final class ParquetEncoder {
       element.string(4, "rows").i32(5, names.size());
       return;
     }
-    ColumnType type = types.get(index - 1);
+    ColumnType type = columns.get(index - 1).type();
+    Decimal decimal = columns.get(index - 1).decimal();
     element.i32(1, physical(type)).i32(3, OPTIONAL).string(4, names.get(index - 1));
     if (type == ColumnType.STRING) {
       element.i32(6, CONVERTED_UTF8).struct(10, logical -> logical.struct(1, _ -> {}));
+    } else if (decimal != null) {
+      Consumer<Thrift> digits = both -> both.i32(1, decimal.scale()).i32(2, decimal.precision());
+      element
+          .i32(6, CONVERTED_DECIMAL)
+          .i32(7, decimal.scale())
+          .i32(8, decimal.precision())
+          .struct(10, logical -> logical.struct(5, digits));
     } else if (type == ColumnType.TIMESTAMP) {
       Consumer<Thrift> utcMillis = time -> time.yes(1).struct(2, unit -> unit.struct(1, _ -> {}));
       element
@@ -146,7 +157,7 @@ final class ParquetEncoder {
   }
 
   private void chunk(Thrift meta, RowGroup group, int column) {
-    meta.i32(1, physical(types.get(column)))
+    meta.i32(1, physical(columns.get(column).type()))
         .i32s(2, PLAIN, RLE)
         .oneString(3, names.get(column))
         .i32(4, ZSTD)

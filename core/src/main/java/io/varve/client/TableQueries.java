@@ -2,6 +2,7 @@ package io.varve.client;
 
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
 import io.varve.schema.TableSchema;
 import io.varve.segment.RowBatch;
 import io.varve.segment.RowBatchBuilder;
@@ -48,7 +49,7 @@ record TableQueries(Api api, String table, Map<String, Object> context) {
       while (cells.nextToken() == JsonToken.START_ARRAY) {
         for (int column = 0; cells.nextToken() != JsonToken.END_ARRAY; column++) {
           if (!cells.hasToken(JsonToken.VALUE_NULL)) {
-            put(rows, column, types.get(column), cells);
+            put(rows, column, schema.columns().get(column), cells);
           }
         }
         rows.endRow();
@@ -57,9 +58,15 @@ record TableQueries(Api api, String table, Map<String, Object> context) {
     return rows.build();
   }
 
-  private static void put(RowBatchBuilder rows, int column, ColumnType type, JsonParser cell) {
-    switch (type) {
-      case LONG, TIMESTAMP -> rows.putLong(column, cell.getLongValue());
+  private static void put(RowBatchBuilder rows, int column, Column of, JsonParser cell) {
+    Decimal decimal = of.decimal();
+    switch (of.type()) {
+      case LONG, TIMESTAMP ->
+          rows.putLong(
+              column,
+              decimal == null
+                  ? cell.getLongValue()
+                  : cell.getDecimalValue().movePointRight(decimal.scale()).longValueExact());
       case DOUBLE -> rows.putDouble(column, Double.parseDouble(cell.getString()));
       case BOOLEAN -> rows.putBoolean(column, cell.getBooleanValue());
       case STRING ->

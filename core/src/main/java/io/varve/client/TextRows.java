@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.varve.schema.Column;
+import io.varve.schema.Decimal;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import io.varve.segment.RowBatch;
@@ -22,6 +24,7 @@ final class TextRows {
   private static final int USUAL_CELL_BYTES = 12;
 
   private final RowBatch rows;
+  private final List<Column> columns;
   private final TimeSpec.Format timeFormat;
   private final boolean json;
   private final byte[][][] spelledStrings;
@@ -29,6 +32,7 @@ final class TextRows {
 
   private TextRows(TableSchema schema, RowBatch rows, boolean json) {
     this.rows = rows;
+    this.columns = schema.columns();
     this.timeFormat = schema.time().format();
     this.json = json;
     this.out = Unpooled.buffer(rows.rows() * rows.width() * USUAL_CELL_BYTES);
@@ -76,8 +80,10 @@ final class TextRows {
   }
 
   private byte[] cell(int column, long value) {
+    Decimal decimal = columns.get(column).decimal();
     return switch (rows.type(column)) {
-      case LONG -> bytes(Long.toString(value));
+      case LONG ->
+          bytes(decimal == null ? Long.toString(value) : decimal.valueOf(value).toPlainString());
       case BOOLEAN -> bytes(Boolean.toString(value != 0));
       case DOUBLE -> bytes(real(Double.longBitsToDouble(value)));
       case TIMESTAMP -> bytes(time(value));

@@ -16,6 +16,14 @@ final class EventTimes {
           Instant.parse("2200-01-01T00:00:00Z").toEpochMilli());
 
   /**
+   * With a day to spare at each end, for offsets. A recent time in a finer unit is still outside.
+   */
+  private static final Interval FOUR_DIGIT_YEARS =
+      new Interval(
+          Instant.parse("0000-12-31T00:00:00Z").toEpochMilli(),
+          Instant.parse("+10000-01-02T00:00:00Z").toEpochMilli());
+
+  /**
    * The years 2000 to 2049 in epoch seconds. Read as milliseconds, they are 19 days of January
    * 1970, so refusing them costs almost no real time and none of the small numbers that tests use.
    */
@@ -26,9 +34,20 @@ final class EventTimes {
 
   private final TimeSpec.Format format;
   private final TimeWindow window;
+  private final Interval plausible;
   private final Dates dates = new Dates();
 
   EventTimes(TimeSpec.Format format, TimeWindow window) {
+    this(format, window, PLAUSIBLE);
+  }
+
+  /** For a column other than the row's time, where 9999-12-31 often stands for "never". */
+  static EventTimes ofAnyYear(TimeSpec.Format format) {
+    return new EventTimes(format, TimeWindow.ANY, FOUR_DIGIT_YEARS);
+  }
+
+  private EventTimes(TimeSpec.Format format, TimeWindow window, Interval plausible) {
+    this.plausible = plausible;
     this.format = format;
     this.window = window;
   }
@@ -36,13 +55,13 @@ final class EventTimes {
   long fromNumber(long number) {
     long millis =
         switch (format) {
-          case SECONDS -> Math.clamp(number, PLAUSIBLE.start(), PLAUSIBLE.end()) * 1_000;
+          case SECONDS -> Math.clamp(number, plausible.start(), plausible.end()) * 1_000;
           case MILLIS -> number;
           case MICROS -> Math.floorDiv(number, 1_000);
           case NANOS -> Math.floorDiv(number, 1_000_000);
           case ISO -> fromText(Long.toString(number));
         };
-    if (!PLAUSIBLE.contains(millis)) {
+    if (!plausible.contains(millis)) {
       throw implausible(Long.toString(number));
     }
     if (millis < RECENT_SECONDS.end()) {
@@ -53,10 +72,10 @@ final class EventTimes {
 
   long fromInstant(Instant time) {
     long millis =
-        Math.clamp(time.getEpochSecond(), PLAUSIBLE.start(), PLAUSIBLE.end()) * 1_000
+        Math.clamp(time.getEpochSecond(), plausible.start(), plausible.end()) * 1_000
             + time.getNano() / 1_000_000;
-    if (!PLAUSIBLE.contains(millis)) {
-      throw BadValue.about(time.toString(), "is not in the years 1900 to 2199");
+    if (!plausible.contains(millis)) {
+      throw BadValue.about(time.toString(), "is not in " + years());
     }
     return inWindow(millis);
   }
@@ -126,7 +145,7 @@ final class EventTimes {
   }
 
   private long checked(long millis, String text) {
-    if (!PLAUSIBLE.contains(millis)) {
+    if (!plausible.contains(millis)) {
       throw implausible(text);
     }
     return inWindow(millis);
@@ -141,7 +160,11 @@ final class EventTimes {
 
   private BadValue implausible(String text) {
     return BadValue.about(
-        text, "is not in the years 1900 to 2199 when read in the time format " + formatName());
+        text, "is not in " + years() + " when read in the time format " + formatName());
+  }
+
+  private String years() {
+    return plausible.equals(PLAUSIBLE) ? "the years 1900 to 2199" : "the years 1 to 9999";
   }
 
   private String formatName() {

@@ -1,5 +1,6 @@
 package io.varve.input;
 
+import io.varve.schema.Decimal;
 import java.math.BigDecimal;
 import java.nio.CharBuffer;
 import java.util.regex.Matcher;
@@ -53,6 +54,20 @@ final class Numbers {
       throw value.stripTrailingZeros().scale() > 0
           ? BadValue.about(value.toString(), "is not a whole number, and the column's type is long")
           : BadValue.about(value.toString(), "does not fit in a long");
+    }
+  }
+
+  /** The long that a decimal column stores. Money is not rounded unasked. */
+  static long units(BigDecimal value, Decimal type) {
+    if (value.signum() != 0
+        && (long) value.precision() - value.scale() > type.precision() - type.scale()) {
+      throw BadValue.about(value.toString(), "does not fit in a " + type);
+    }
+    try {
+      return value.scaleByPowerOfTen(type.scale()).longValueExact();
+    } catch (ArithmeticException _) {
+      throw BadValue.about(
+          value.toString(), "has more digits after the point than a " + type + " keeps");
     }
   }
 

@@ -1,6 +1,8 @@
 package io.varve.input;
 
+import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import io.varve.segment.RowBatch;
@@ -10,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Fits values to their columns' types. Every format goes through here, so all of them agree. */
 final class RowAssembler {
@@ -23,6 +26,7 @@ final class RowAssembler {
 
   private final List<String> fieldNames;
   private final ColumnType[] types;
+  private final @Nullable Decimal[] decimals;
   private final TimeSpec.Format timeFormat;
   private EventTimes eventTimes;
   private final EventTimes otherTimes;
@@ -45,9 +49,10 @@ final class RowAssembler {
   RowAssembler(TableSchema schema, TimeWindow window, Predicate<RowBatch> keep) {
     fieldNames = schema.fieldNames();
     types = schema.types().toArray(ColumnType[]::new);
+    decimals = schema.columns().stream().map(Column::decimal).toArray(Decimal[]::new);
     timeFormat = schema.time().format();
     eventTimes = new EventTimes(schema.time().format(), window);
-    otherTimes = new EventTimes(schema.time().format(), TimeWindow.ANY);
+    otherTimes = EventTimes.ofAnyYear(schema.time().format());
     builder = new RowBatchBuilder(schema.types());
     claimedBy = new long[types.length];
     this.keep = keep;
@@ -76,7 +81,11 @@ final class RowAssembler {
 
   void setInteger(int column, long value) {
     switch (types[column]) {
-      case LONG -> builder.putLong(column, value);
+      case LONG -> {
+        Decimal decimal = decimals[column];
+        builder.putLong(
+            column, decimal == null ? value : Numbers.units(BigDecimal.valueOf(value), decimal));
+      }
       case TIMESTAMP -> setTime(column, times(column).fromNumber(value));
       case DOUBLE -> builder.putDouble(column, (double) value);
       case BOOLEAN, STRING -> parse(column, Long.toString(value));
@@ -88,7 +97,9 @@ final class RowAssembler {
    */
   void setDecimal(int column, BigDecimal value) {
     if (types[column] == ColumnType.LONG) {
-      builder.putLong(column, Numbers.exactLong(value));
+      Decimal decimal = decimals[column];
+      builder.putLong(
+          column, decimal == null ? Numbers.exactLong(value) : Numbers.units(value, decimal));
     } else {
       setTime(column, times(column).fromDecimal(value));
     }
@@ -121,7 +132,14 @@ final class RowAssembler {
 
   private void parse(int column, String text) {
     switch (types[column]) {
-      case LONG -> builder.putLong(column, Numbers.toLong(text));
+      case LONG -> {
+        Decimal decimal = decimals[column];
+        builder.putLong(
+            column,
+            decimal == null
+                ? Numbers.toLong(text)
+                : Numbers.units(Numbers.toDecimal(text), decimal));
+      }
       case TIMESTAMP -> setTime(column, times(column).fromText(text));
       case DOUBLE -> builder.putDouble(column, Numbers.toDouble(text));
       case BOOLEAN -> builder.putBoolean(column, Numbers.toBoolean(text));

@@ -26,6 +26,17 @@ final class DuckDb implements AutoCloseable {
     try (Statement statement = connection.createStatement()) {
       statement.execute("SET autoinstall_known_extensions = false; SET threads = 1");
       statement.execute(
+          """
+          CREATE MACRO druid_substring
+            (s, i) AS CASE WHEN i <= length(s) THEN substring(s, i) END,
+            (s, i, n) AS CASE WHEN i <= length(s) THEN substring(s, i, n) END;
+          CREATE MACRO druid_repeat(s, n) AS CASE WHEN n > 0 THEN repeat(s, n) END;
+          CREATE MACRO druid_lpad(s, n, p) AS CASE WHEN n > 0 THEN lpad(s, n, p) END;
+          CREATE MACRO druid_rpad(s, n, p) AS CASE WHEN n > 0 THEN rpad(s, n, p) END;
+          CREATE MACRO druid_replace(s, a, b) AS CASE WHEN a <> '' THEN replace(s, a, b)
+            WHEN a = '' THEN b || regexp_replace(s, '(.)', '\\1' || replace(b, '\\', '\\\\'), 'g') END
+          """);
+      statement.execute(
           "CREATE TABLE events (__time TIMESTAMP, id BIGINT, k BIGINT, n BIGINT, x DOUBLE, s VARCHAR, u VARCHAR, b BOOLEAN)");
     }
     try (PreparedStatement insert =

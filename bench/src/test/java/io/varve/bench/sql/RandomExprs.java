@@ -100,11 +100,13 @@ record RandomExprs(Dice dice, RandomTimes times) {
       case 1 ->
           each(dice.form("(%s || %s)", "CONCAT(%s, %s)"), "(%s || %s)", string(less), string(less));
       case 2 ->
-          both(dice.form("SUBSTRING", "LEFT", "RIGHT", "REPEAT") + "(%s, %s)", string(less), count);
+          druids(
+              dice.form("SUBSTRING", "LEFT", "RIGHT", "REPEAT") + "(%s, %s)", string(less), count);
       case 3 ->
-          both(dice.form("SUBSTR(%s, %s, 2)", "SUBSTRING(%s FROM 2 FOR %s)"), string(less), count);
-      case 4 -> both(dice.form("LPAD", "RPAD") + "(%s, %s, 'xy')", string(less), count);
-      case 5 -> both("REPLACE(%s, %s, %s)", string(less), string(0), stringLiteral());
+          druids(
+              dice.form("SUBSTR(%s, %s, 2)", "SUBSTRING(%s FROM 2 FOR %s)"), string(less), count);
+      case 4 -> druids(dice.form("LPAD", "RPAD") + "(%s, %s, 'xy')", string(less), count);
+      case 5 -> druids("REPLACE(%s, %s, %s)", string(less), string(0), stringLiteral());
       case 6 -> both("CAST(%s AS VARCHAR)", whole(less));
       case 7 ->
           both("TRIM(" + dice.form("BOTH", "LEADING", "TRAILING") + " 'a ' FROM %s)", string(less));
@@ -199,5 +201,12 @@ record RandomExprs(Dice dice, RandomTimes times) {
 
   Twin comparison() {
     return text(dice.form("=", "=", "<>", "!=", "<", "<=", ">", ">="));
+  }
+
+  /** A function whose edges {@link DuckDb} is taught by a macro. */
+  private static Twin druids(String form, Twin... parts) {
+    String plain =
+        form.replace(" FROM ", ", ").replace(" FOR ", ", ").replace("SUBSTR(", "SUBSTRING(");
+    return each(form, form.matches("(LEFT|RIGHT).*") ? form : "druid_" + plain, parts);
   }
 }

@@ -137,6 +137,41 @@ class SqlApiTest extends OnEventsCluster {
     }
   }
 
+  @Test
+  void erasesExactlyTheIdsNamedAndKeepsMoneyAndFarTimes() {
+    client.putTable(
+        "exact",
+        """
+        {"time": {"field": "ts", "format": "iso"}, "clusterBy": ["id"],
+         "columns": [{"name": "id", "type": "long"}, {"name": "tag", "type": "string"},
+                     {"name": "price", "type": "decimal(18,2)"}, {"name": "until", "type": "timestamp"}]}
+        """);
+    client.append(
+        "exact",
+        """
+        {"ts": "2027-01-05T10:00:00Z", "id": 17, "tag": "17", "price": 5}
+        {"ts": "2027-01-05T10:00:00Z", "id": 9007199254740992, "tag": "a", "price": "0.1"}
+        {"ts": "2027-01-05T10:00:00Z", "id": 9007199254740993, "tag": "b", "price": 9007199254740993.01, "until": "9999-12-31T23:59:59Z"}
+        """);
+    String replace = "REPLACE INTO exact OVERWRITE ALL SELECT * FROM exact WHERE ";
+    assertThat(
+            client
+                .send("POST", "/v1/sql/task", "text/plain", (replace + "tag <> 17").getBytes(UTF_8))
+                .body())
+        .contains("VARCHAR with a BIGINT");
+    client.awaitJob(
+        client.replace(replace + "id NOT IN ('id', '9007199254740992', 0.5)", "erase"), PATIENCE);
+    assertThat(
+            client
+                .sql("SELECT SUM(price) AS p, MAX(until) AS u, COUNT(*) AS n FROM exact", Map.of())
+                .body())
+        .isEqualTo("[{\"p\":9007199254740998.01,\"u\":\"9999-12-31T23:59:59.000Z\",\"n\":2}]\n");
+    byte[] tooFine = "{\"ts\": \"2027-01-05\", \"price\": 0.125}".getBytes(UTF_8);
+    assertThat(
+            client.send("POST", "/v1/tables/exact/append", "application/x-ndjson", tooFine).body())
+        .contains("price", "decimal(18,2)");
+  }
+
   /** A commit that never comes keeps a query waiting, whether or not its plan is cached. */
   @Test
   void aWaitingQueryTimesOutOrIsCancelled() {

@@ -19,7 +19,12 @@ public final class Functions {
   public static final FunctionLibrary LIBRARY = Functions::bind;
 
   private static final Map<String, List<Overload>> BY_NAME =
-      Stream.of(TimeFunctions.all(), StringFunctions.all(), Regexes.all(), NumberFunctions.all())
+      Stream.of(
+              TimeFunctions.all(),
+              StringFunctions.all(),
+              Regexes.all(),
+              NumberFunctions.all(),
+              ExactNumbers.all())
           .flatMap(List::stream)
           .collect(groupingBy(Overload::name));
 

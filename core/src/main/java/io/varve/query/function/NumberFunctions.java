@@ -49,8 +49,7 @@ final class NumberFunctions {
         whole2("BITWISE_SHIFT_LEFT", (x, y) -> x << y),
         whole2("BITWISE_SHIFT_RIGHT", (x, y) -> x >> y),
         Overload.of("PARSE_LONG", LONG, List.of(STRING, LONG), NumberFunctions::parseLong)
-            .requiring(1),
-        Overload.of("$WHOLE", LONG, List.of(STRING), NumberFunctions::quotedWholeNumber));
+            .requiring(1));
   }
 
   private static List<Overload> ofDoubles() {
@@ -158,21 +157,6 @@ final class NumberFunctions {
       out.setLong(Long.parseLong(prefixed ? text.substring(2) : text, radix));
     } catch (NumberFormatException notANumber) {
       // The result stays null.
-    }
-  }
-
-  /** A quoted constant that meets a long. Rounding it would change the comparison's answer. */
-  private static void quotedWholeNumber(Arguments in, Result out) {
-    String text = in.getString(0).strip();
-    try {
-      if (text.length() > MAX_DIGITS) {
-        return;
-      }
-      out.setLong(new BigDecimal(text).longValueExact());
-    } catch (NumberFormatException notANumber) {
-      // The result stays null, which matches no row.
-    } catch (ArithmeticException e) {
-      throw Functions.invalid("'" + text + "' is not a BIGINT: write it without quotes");
     }
   }
 

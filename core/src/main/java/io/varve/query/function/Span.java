@@ -28,7 +28,9 @@ public record Span(Period date, Duration time) {
     try {
       Period calendar = date.isZero() ? date : date.multipliedBy(Math.toIntExact(steps));
       return Times.in(millis, zone)
-          .plus(calendar)
+          .plusYears(calendar.getYears())
+          .plusMonths(calendar.getMonths())
+          .plusDays(calendar.getDays())
           .plus(time.multipliedBy(steps))
           .toInstant()
           .toEpochMilli();

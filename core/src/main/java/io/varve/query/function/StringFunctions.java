@@ -8,14 +8,23 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.plan.ScalarFunction.Arguments;
 import io.varve.schema.ColumnType;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Functions of strings. As in Druid, lengths and positions count UTF-16 units, from 1. */
 final class StringFunctions {
   /** The longest string that a function may build. A whole batch of them is held at once. */
   static final int MAX_LENGTH = 1 << 16;
+
+  private static final Pattern WIDE_FIELD = Pattern.compile("%[^a-zA-Z%]*\\d{5}");
 
   private StringFunctions() {}
 
@@ -30,11 +39,13 @@ final class StringFunctions {
         text("RIGHT", StringFunctions::right, STRING, LONG),
         text("LPAD", in -> pad(in, true), STRING, LONG, STRING).requiring(2),
         text("RPAD", in -> pad(in, false), STRING, LONG, STRING).requiring(2),
-        text("BTRIM", in -> trim(in, true, true), STRING, STRING).requiring(1),
-        text("LTRIM", in -> trim(in, true, false), STRING, STRING).requiring(1),
-        text("RTRIM", in -> trim(in, false, true), STRING, STRING).requiring(1),
+        text("BTRIM", in -> trim(in, true, true), STRING, STRING).requiring(1).acceptingNulls(),
+        text("LTRIM", in -> trim(in, true, false), STRING, STRING).requiring(1).acceptingNulls(),
+        text("RTRIM", in -> trim(in, false, true), STRING, STRING).requiring(1).acceptingNulls(),
         text("REPLACE", StringFunctions::replace, STRING, STRING, STRING),
         text("REPEAT", StringFunctions::repeat, STRING, LONG),
+        text("DECODE_BASE64_UTF8", StringFunctions::decodeBase64, STRING),
+        text("$FORMAT", StringFunctions::format, STRING).acceptingNulls(),
         Overload.of(
             "LENGTH", LONG, List.of(STRING), (in, out) -> out.setLong(in.getString(0).length())),
         Overload.of(
@@ -52,13 +63,21 @@ final class StringFunctions {
             "ICONTAINS_STRING",
             BOOLEAN,
             List.of(STRING, STRING),
-            (in, out) -> out.setBoolean(lower(in.getString(0)).contains(lower(in.getString(1))))));
+            (in, out) -> out.setBoolean(containsInAnyCase(in.getString(0), in.getString(1)))));
   }
 
   private static Overload text(
-      String name, Function<Arguments, String> code, ColumnType... parameters) {
+      String name, Function<Arguments, @Nullable String> code, ColumnType... parameters) {
     return Overload.of(
-        name, STRING, List.of(parameters), (in, out) -> out.setString(code.apply(in)));
+        name,
+        STRING,
+        List.of(parameters),
+        (in, out) -> {
+          String result = code.apply(in);
+          if (result != null) {
+            out.setString(result);
+          }
+        });
   }
 
   static void checkLength(double length, String function) {
@@ -81,10 +100,14 @@ final class StringFunctions {
     return all.toString();
   }
 
-  private static String substring(Arguments in) {
+  /** Null for a start past the end. A negative length is no limit. */
+  private static @Nullable String substring(Arguments in) {
     String text = in.getString(0);
     double start = in.getLong(1) - 1.0;
-    double end = in.count() > 2 ? start + nonNegative(in.getLong(2), "SUBSTRING") : text.length();
+    if (start >= text.length()) {
+      return null;
+    }
+    double end = in.count() > 2 && in.getLong(2) >= 0 ? start + in.getLong(2) : text.length();
     int from = (int) Math.clamp(start, 0, text.length());
     return text.substring(from, (int) Math.clamp(end, from, text.length()));
   }
@@ -105,7 +128,11 @@ final class StringFunctions {
     return length;
   }
 
-  private static String pad(Arguments in, boolean left) {
+  /** As in Druid, a length of 0 gives null, and a negative one the empty string. */
+  private static @Nullable String pad(Arguments in, boolean left) {
+    if (in.getLong(1) <= 0) {
+      return in.getLong(1) == 0 ? null : "";
+    }
     String function = left ? "LPAD" : "RPAD";
     String text = in.getString(0).substring(0, count(in, function));
     String filler = in.count() > 2 ? in.getString(2) : " ";
@@ -118,9 +145,13 @@ final class StringFunctions {
     return left ? padding + text : text + padding;
   }
 
-  private static String trim(Arguments in, boolean leading, boolean trailing) {
+  /** Null for the characters trims nothing. */
+  private static @Nullable String trim(Arguments in, boolean leading, boolean trailing) {
+    if (in.isNull(0)) {
+      return null;
+    }
     String text = in.getString(0);
-    String unwanted = in.count() > 1 ? in.getString(1) : " ";
+    String unwanted = in.count() == 1 ? " " : in.isNull(1) ? "" : in.getString(1);
     int start = 0;
     int end = text.length();
     while (leading && start < end && unwanted.indexOf(text.charAt(start)) >= 0) {
@@ -136,7 +167,8 @@ final class StringFunctions {
     String text = in.getString(0);
     String target = in.getString(1);
     if (target.isEmpty()) {
-      return text;
+      checkLength(text.length() + (text.length() + 1.0) * in.getString(2).length(), "REPLACE");
+      return text.replace(target, in.getString(2));
     }
     StringBuilder result = new StringBuilder();
     int from = 0;
@@ -146,10 +178,54 @@ final class StringFunctions {
     return result.append(text, from, text.length()).toString();
   }
 
-  private static String repeat(Arguments in) {
+  private static @Nullable String repeat(Arguments in) {
     int times = Math.clamp(in.getLong(1), 0, Integer.MAX_VALUE);
     checkLength((double) times * in.getString(0).length(), "REPEAT");
-    return in.getString(0).repeat(times);
+    return times == 0 ? null : in.getString(0).repeat(times);
+  }
+
+  private static boolean containsInAnyCase(String text, String part) {
+    return IntStream.rangeClosed(0, text.length() - part.length())
+        .anyMatch(at -> text.regionMatches(true, at, part, 0, part.length()));
+  }
+
+  private static String decodeBase64(Arguments in) {
+    try {
+      return new String(Base64.getDecoder().decode(in.getString(0)), StandardCharsets.UTF_8);
+    } catch (IllegalArgumentException e) {
+      throw Functions.invalid("DECODE_BASE64_UTF8 was given text that is not Base64");
+    }
+  }
+
+  /**
+   * Takes a pattern, and then numbers and strings with their forms, as {@link ExactNumbers} does.
+   */
+  private static String format(Arguments in) {
+    String pattern = in.getString(0);
+    if (WIDE_FIELD.matcher(pattern).find()) {
+      throw Functions.invalid("STRING_FORMAT takes widths of up to four digits");
+    }
+    List<@Nullable Object> values = new ArrayList<>();
+    for (int i = 1; i < in.count(); i += 2) {
+      values.add(in.isNull(i) ? null : boxed(in, i));
+    }
+    try {
+      String result = String.format(Locale.ENGLISH, pattern, values.toArray());
+      checkLength(result.length(), "STRING_FORMAT");
+      return result;
+    } catch (IllegalArgumentException e) {
+      throw Functions.invalid("STRING_FORMAT cannot use '" + pattern + "': " + e.getMessage());
+    }
+  }
+
+  private static Object boxed(Arguments in, int index) {
+    int form = (int) in.getLong(index + 1);
+    return switch (form) {
+      case ExactNumbers.TEXT -> in.getString(index);
+      case ExactNumbers.REAL -> Double.valueOf(in.getDouble(index));
+      case 0 -> Long.valueOf(in.getLong(index));
+      default -> BigDecimal.valueOf(in.getLong(index), form);
+    };
   }
 
   private static long position(Arguments in) {

@@ -8,11 +8,12 @@ import io.varve.query.plan.ScalarFunction;
 import io.varve.query.plan.TimeBuckets;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
-import java.time.temporal.ChronoUnit;
 import java.time.temporal.IsoFields;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToLongFunction;
+import org.joda.time.DateTimeZone;
+import org.joda.time.chrono.ISOChronology;
 import org.jspecify.annotations.Nullable;
 
 /** Functions of times. The planner fills in omitted arguments, so each is given its zone last. */
@@ -27,7 +28,14 @@ final class TimeFunctions {
             "$PARSE_TIME",
             TIMESTAMP,
             List.of(STRING, STRING),
-            () -> zoned(TimeFunctions::parseIso)),
+            () ->
+                inJoda((in, zone, out) ->
+                    TimePattern.ISO.parse(in.getString(0), zone).ifPresent(out::setLong))),
+        Overload.stateful(
+            "$TIME_BOUND",
+            TIMESTAMP,
+            List.of(STRING, LONG, STRING),
+            () -> zoned(TimeFunctions::bound)),
         Overload.stateful(
             "$INTERVAL_EDGE",
             TIMESTAMP,
@@ -37,7 +45,7 @@ final class TimeFunctions {
             "$MONTHS_BETWEEN",
             LONG,
             List.of(TIMESTAMP, TIMESTAMP, STRING),
-            () -> zoned(TimeFunctions::monthsBetween)),
+            () -> inJoda(TimeFunctions::monthsBetween)),
         boundary("$TIME_CEIL", true, false),
         boundary("$BOUND_FROM", true, true),
         boundary("$BOUND_AFTER", false, true),
@@ -54,12 +62,19 @@ final class TimeFunctions {
             "TIME_EXTRACT", LONG, List.of(TIMESTAMP, STRING, STRING), TimeFunctions::extract));
   }
 
-  private interface Zoned {
-    void apply(ScalarFunction.Arguments in, ZoneId zone, ScalarFunction.Result out);
+  private interface Zoned<Z> {
+    void apply(ScalarFunction.Arguments in, Z zone, ScalarFunction.Result out);
   }
 
-  private static ScalarFunction zoned(Zoned code) {
-    Last<ZoneId> zone = new Last<>(Times::zone);
+  private static ScalarFunction zoned(Zoned<ZoneId> code) {
+    return withZone(new Last<>(Times::zone), code);
+  }
+
+  private static ScalarFunction inJoda(Zoned<DateTimeZone> code) {
+    return withZone(new Last<>(name -> TimePattern.zone(Times.zone(name))), code);
+  }
+
+  private static <Z> ScalarFunction withZone(Last<Z> zone, Zoned<Z> code) {
     return (in, out) -> code.apply(in, zone.of(in.getString(in.count() - 1)), out);
   }
 
@@ -67,9 +82,17 @@ final class TimeFunctions {
     out.setLong(Times.parseOrFail(in.getString(0), zone));
   }
 
-  private static void parseIso(
-      ScalarFunction.Arguments in, ZoneId zone, ScalarFunction.Result out) {
-    Times.parse(in.getString(0), zone).ifPresent(out::setLong);
+  /**
+   * Text that a time is compared with. If it is finer than a millisecond, the second argument says
+   * whether to round it up (1) or down (-1), or to give null.
+   */
+  private static void bound(ScalarFunction.Arguments in, ZoneId zone, ScalarFunction.Result out) {
+    long time = Times.parseOrFail(in.getString(0), zone);
+    if (!Times.isFinerThanMillis(in.getString(0)) || in.getLong(1) < 0) {
+      out.setLong(time);
+    } else if (in.getLong(1) > 0) {
+      out.setLong(time + 1);
+    }
   }
 
   /** Edge 0 or 1 of an ISO 8601 interval, either side of which may be a period. */
@@ -81,27 +104,34 @@ final class TimeFunctions {
     }
     int edge = (int) in.getLong(1);
     out.setLong(
-        sides[edge].startsWith("P")
+        sides[edge].regionMatches(true, 0, "P", 0, 1)
             ? Span.parse(sides[edge])
                 .shift(Times.parseOrFail(sides[1 - edge], zone), edge == 0 ? -1 : 1, zone)
             : Times.parseOrFail(sides[edge], zone));
   }
 
+  /** Joda-Time counts a month from January 31 to February 28, as adding one would. */
   private static void monthsBetween(
-      ScalarFunction.Arguments in, ZoneId zone, ScalarFunction.Result out) {
-    out.setLong(
-        ChronoUnit.MONTHS.between(Times.in(in.getLong(0), zone), Times.in(in.getLong(1), zone)));
+      ScalarFunction.Arguments in, DateTimeZone zone, ScalarFunction.Result out) {
+    try {
+      out.setLong(
+          ISOChronology.getInstance(zone)
+              .months()
+              .getDifferenceAsLong(in.getLong(1), in.getLong(0)));
+    } catch (ArithmeticException | IllegalArgumentException e) {
+      throw Functions.overflow("TIMESTAMPDIFF");
+    }
   }
 
   private static ScalarFunction parse() {
-    Last<TimePattern> pattern = new Last<>(TimePattern::new);
-    return zoned((in, zone, out) ->
+    Last<TimePattern> pattern = new Last<>(TimePattern::of);
+    return inJoda((in, zone, out) ->
         pattern.of(in.getString(1)).parse(in.getString(0), zone).ifPresent(out::setLong));
   }
 
   private static ScalarFunction format() {
-    Last<TimePattern> pattern = new Last<>(TimePattern::new);
-    return zoned(
+    Last<TimePattern> pattern = new Last<>(TimePattern::of);
+    return inJoda(
         (in, zone, out) -> out.setString(pattern.of(in.getString(1)).format(in.getLong(0), zone)));
   }
 

@@ -1,106 +1,81 @@
 package io.varve.query.function;
 
-import static java.time.temporal.ChronoField.AMPM_OF_DAY;
-import static java.time.temporal.ChronoField.DAY_OF_MONTH;
-import static java.time.temporal.ChronoField.DAY_OF_WEEK;
-import static java.time.temporal.ChronoField.MONTH_OF_YEAR;
-import static java.time.temporal.ChronoField.YEAR;
-
-import java.time.DateTimeException;
-import java.time.LocalDate;
-import java.time.LocalTime;
+import java.time.Instant;
 import java.time.ZoneId;
-import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.ResolverStyle;
-import java.time.format.SignStyle;
-import java.time.temporal.ChronoField;
-import java.time.temporal.IsoFields;
-import java.time.temporal.TemporalAccessor;
-import java.time.temporal.TemporalQueries;
+import java.time.ZoneOffset;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import org.joda.time.DateTimeZone;
+import org.joda.time.format.DateTimeFormat;
+import org.joda.time.format.DateTimeFormatter;
+import org.joda.time.format.DateTimeFormatterBuilder;
+import org.joda.time.format.DateTimeParser;
+import org.joda.time.format.ISODateTimeFormat;
 
 /** A Joda-Time pattern, as Druid takes them. Several letters mean something else in java.time. */
 final class TimePattern {
-  private static final Pattern TOKEN = Pattern.compile("'[^']*+(?:''[^']*+)*+'|([a-zA-Z])\\1*+|.");
+  /** Any date of ISO 8601, perhaps with a time after a T or a space. */
+  static final TimePattern ISO = new TimePattern(iso());
+
+  /** ISO 8601 lets a year have more digits, which would make 20270105 a year. */
+  private static final long LAST_ISO_TIME = Instant.parse("+10000-01-02T00:00:00Z").toEpochMilli();
 
   private final DateTimeFormatter formatter;
 
-  TimePattern(String pattern) {
-    DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
+  private TimePattern(DateTimeFormatter formatter) {
+    this.formatter = formatter.withLocale(Locale.ENGLISH);
+  }
+
+  static TimePattern of(String pattern) {
     try {
-      for (Matcher tokens = TOKEN.matcher(pattern); tokens.find(); ) {
-        append(tokens.group(), builder);
-      }
+      return new TimePattern(DateTimeFormat.forPattern(pattern));
     } catch (IllegalArgumentException e) {
       throw Functions.invalid("Bad time pattern '" + pattern + "': " + e.getMessage());
     }
-    formatter = builder.toFormatter(Locale.ENGLISH).withResolverStyle(ResolverStyle.STRICT);
   }
 
-  private static void append(String token, DateTimeFormatterBuilder builder) {
-    int width = token.length();
-    switch (token.charAt(0)) {
-      case 'y', 'Y' -> builder.appendPattern("u".repeat(width));
-      case 'x' -> builder.appendValue(IsoFields.WEEK_BASED_YEAR, width, 19, SignStyle.NORMAL);
-      case 'w' ->
-          builder.appendValue(IsoFields.WEEK_OF_WEEK_BASED_YEAR, width, 2, SignStyle.NORMAL);
-      case 'e' -> builder.appendValue(DAY_OF_WEEK, width);
-      case 'Z' -> builder.appendPattern(width == 1 ? "xx" : width == 2 ? "xxx" : "VV");
-      case 'M', 'E', 'z' -> builder.appendPattern(token.substring(0, Math.min(width, 4)));
-      case '\'', 'G', 'D', 'd', 'a', 'K', 'h', 'H', 'k', 'm', 's', 'S' ->
-          builder.appendPattern(token);
-      default -> {
-        if (token.charAt(0) < 128 && Character.isLetter(token.charAt(0))) {
-          throw new IllegalArgumentException("unknown letter " + token.charAt(0));
-        }
-        builder.appendLiteral(token);
-      }
+  private static DateTimeFormatter iso() {
+    DateTimeFormatterBuilder time =
+        new DateTimeFormatterBuilder()
+            .append(null, new DateTimeParser[] {literal('T'), literal(' ')})
+            .appendOptional(ISODateTimeFormat.timeElementParser().getParser())
+            .appendOptional(
+                new DateTimeFormatterBuilder().appendTimeZoneOffset("Z", true, 2, 4).toParser());
+    return new DateTimeFormatterBuilder()
+        .append(ISODateTimeFormat.dateElementParser())
+        .appendOptional(time.toParser())
+        .toFormatter();
+  }
+
+  private static DateTimeParser literal(char character) {
+    return new DateTimeFormatterBuilder().appendLiteral(character).toParser();
+  }
+
+  static DateTimeZone zone(ZoneId zone) {
+    try {
+      return zone.normalized() instanceof ZoneOffset offset && !zone.getId().contains("/")
+          ? DateTimeZone.forOffsetMillis(offset.getTotalSeconds() * 1000)
+          : DateTimeZone.forID(zone.getId());
+    } catch (IllegalArgumentException e) {
+      throw Functions.invalid("Time patterns do not know the zone " + zone);
     }
   }
 
-  String format(long millis, ZoneId zone) {
+  String format(long millis, DateTimeZone zone) {
     try {
-      return formatter.format(Times.in(millis, zone));
-    } catch (DateTimeException e) {
+      return formatter.withZone(zone).print(millis);
+    } catch (IllegalArgumentException | ArithmeticException e) {
       throw Functions.invalid("TIME_FORMAT failed: " + e.getMessage());
     }
   }
 
-  /** Fields that the pattern lacks are those of 1970-01-01 00:00 in {@code zone}. */
-  OptionalLong parse(String text, ZoneId zone) {
+  /** Empty too for a wall-clock time that the zone skips. */
+  OptionalLong parse(String text, DateTimeZone zone) {
     try {
-      TemporalAccessor fields = formatter.parse(text);
-      ZoneId stated = Objects.requireNonNullElse(fields.query(TemporalQueries.zone()), zone);
-      return OptionalLong.of(
-          ZonedDateTime.of(date(fields), time(fields), stated).toInstant().toEpochMilli());
-    } catch (DateTimeException e) {
+      long time = formatter.withZone(zone).parseDateTime(text).getMillis();
+      return this == ISO && time > LAST_ISO_TIME ? OptionalLong.empty() : OptionalLong.of(time);
+    } catch (IllegalArgumentException | ArithmeticException e) {
       return OptionalLong.empty();
     }
-  }
-
-  private static LocalDate date(TemporalAccessor fields) {
-    return LocalDate.of(
-        field(fields, YEAR, 1970), field(fields, MONTH_OF_YEAR, 1), field(fields, DAY_OF_MONTH, 1));
-  }
-
-  private static LocalTime time(TemporalAccessor fields) {
-    LocalTime whole = fields.query(TemporalQueries.localTime());
-    return whole != null
-        ? whole
-        : LocalTime.of(
-            field(fields, ChronoField.HOUR_OF_AMPM, 0) + 12 * field(fields, AMPM_OF_DAY, 0),
-            field(fields, ChronoField.MINUTE_OF_HOUR, 0),
-            field(fields, ChronoField.SECOND_OF_MINUTE, 0),
-            field(fields, ChronoField.NANO_OF_SECOND, 0));
-  }
-
-  private static int field(TemporalAccessor fields, ChronoField field, int otherwise) {
-    return fields.isSupported(field) ? fields.get(field) : otherwise;
   }
 }

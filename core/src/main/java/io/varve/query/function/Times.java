@@ -33,15 +33,25 @@ public final class Times {
   }
 
   /**
-   * Reads {@code yyyy[-MM[-dd[(T| )HH[:mm[:ss[.fraction]]][offset]]]]}. A time without an offset is
-   * in {@code zone}.
+   * Reads {@code yyyy[-MM[-dd[(T| )HH[:mm[:ss[.fraction]]][offset]]]]}. Rarer forms of ISO 8601 go
+   * to a library. A time without an offset is in {@code zone}.
    */
   public static OptionalLong parse(String text, ZoneId zone) {
     try {
       return OptionalLong.of(new Times(text.strip()).read(zone));
     } catch (DateTimeException e) {
-      return OptionalLong.empty();
+      return TimePattern.ISO.parse(text.strip(), TimePattern.zone(zone));
     }
+  }
+
+  static boolean isFinerThanMillis(String text) {
+    int point = Math.max(text.indexOf('.'), text.indexOf(','));
+    for (int i = point + 1; point >= 0 && i < text.length() && isDigit(text.charAt(i)); i++) {
+      if (i > point + 3 && text.charAt(i) != '0') {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** As {@link #parse}, for a constant of the query, which is refused if it isn't a time. */
@@ -62,8 +72,9 @@ public final class Times {
     boolean timed = skip('T') || skip(' ');
     int hour = timed ? digits(1, 2) : 0;
     int minute = timed && skip(':') ? digits(1, 2) : 0;
-    int second = timed && skip(':') ? digits(1, 2) : 0;
-    int millis = timed && skip('.') ? millis() : 0;
+    boolean seconds = timed && skip(':');
+    int second = seconds ? digits(1, 2) : 0;
+    int millis = seconds && skip('.') ? millis() : 0;
     LocalDateTime local = LocalDateTime.of(year, month, day, hour, minute, second);
     if (at < text.length() && !timed) {
       throw new DateTimeException(text);

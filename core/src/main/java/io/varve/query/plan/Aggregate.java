@@ -31,6 +31,11 @@ public record Aggregate(
     return new Aggregate(kind, argument, false, null, 0);
   }
 
+  /** Another aggregate of the same values. */
+  public Aggregate as(Kind other) {
+    return new Aggregate(other, argument, distinct, filter, fraction);
+  }
+
   /** The type of the result. */
   public ColumnType type() {
     return switch (kind) {

@@ -26,6 +26,12 @@ public record Value(ColumnType type, boolean missing, long bits, @Nullable Strin
     return new Value(ColumnType.DOUBLE, false, Double.doubleToLongBits(value), null);
   }
 
+  /** A statement's parameter with a point, which keeps its digits until it is bound. */
+  public static Value ofDigits(String number) {
+    return new Value(
+        ColumnType.DOUBLE, false, Double.doubleToLongBits(Double.parseDouble(number)), number);
+  }
+
   public static Value ofBoolean(boolean value) {
     return new Value(ColumnType.BOOLEAN, false, value ? 1 : 0, null);
   }

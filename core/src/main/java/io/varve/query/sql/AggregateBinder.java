@@ -5,8 +5,10 @@ import io.varve.query.plan.Aggregate.Kind;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlLiteral;
@@ -51,16 +53,37 @@ record AggregateBinder(ExprBinder exprs) {
     SqlLiteral quantifier = call.getFunctionQuantifier();
     boolean distinct = quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT;
     ExprBinder inside = exprs.insideAggregate();
-    return grouping.add(
+    Expr argument = argument(inside, call, kind, distinct);
+    Aggregate aggregate =
         new Aggregate(
             kind,
-            argument(inside, call, kind, distinct),
+            argument,
             distinct && kind != Kind.MIN && kind != Kind.MAX && kind != Kind.APPROX_COUNT_DISTINCT,
             filter == null
                 ? null
                 : TimePredicates.simplify(
                     inside.coercion().condition(inside.bind(filter), "FILTER")),
-            kind == Kind.APPROX_QUANTILE ? fraction(call.operand(1), name) : 0));
+            kind == Kind.APPROX_QUANTILE ? fraction(call.operand(1), name) : 0);
+    return typed(aggregate, grouping::add);
+  }
+
+  /** An aggregate's result with its label. {@code place} computes an aggregate somewhere. */
+  static Expr typed(Aggregate aggregate, Function<Aggregate, Expr> place) {
+    Expr argument = aggregate.argument();
+    if (argument == null || aggregate.kind() == Kind.MIN || aggregate.kind() == Kind.MAX) {
+      return argument == null
+          ? place.apply(aggregate)
+          : Labels.like(argument, place.apply(aggregate));
+    }
+    if (Labels.isDecimal(argument) && aggregate.kind() == Kind.AVG) {
+      return Decimals.arithmetic(
+          Expr.Arithmetic.Op.DIVIDE,
+          typed(aggregate.as(Kind.SUM), place),
+          place.apply(aggregate.as(Kind.COUNT)));
+    }
+    return Labels.isDecimal(argument) && aggregate.kind() == Kind.SUM
+        ? Labels.decimal(place.apply(aggregate), Decimal.ofScale(Decimals.scaleOf(argument)))
+        : place.apply(aggregate);
   }
 
   /** Druid's arguments that size a sketch or a buffer are accepted, and have no effect. */
@@ -78,7 +101,11 @@ record AggregateBinder(ExprBinder exprs) {
     }
     Expr argument = inside.bind(call.operand(0));
     return switch (kind) {
-      case SUM, AVG, APPROX_QUANTILE -> inside.coercion().number(argument, kind.name());
+      case SUM, AVG -> inside.coercion().number(argument, kind.name());
+      case APPROX_QUANTILE ->
+          Labels.isDecimal(argument)
+              ? Decimals.toDouble(argument)
+              : inside.coercion().number(argument, kind.name());
       default -> plainCount && argument instanceof Expr.Param ? null : argument;
     };
   }

@@ -9,16 +9,23 @@ import static io.varve.schema.ColumnType.TIMESTAMP;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
+import java.math.RoundingMode;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 
 /** Adds the casts that SQL leaves implicit. Text and times convert in the query's zone. */
-record Coercion(String zone) {
-  Expr cast(Expr expr, ColumnType type) {
-    if (Exprs.isNull(expr)) {
+record Coercion(String zone, Literals literals) {
+  /** The result has no label. */
+  Expr cast(Expr labelled, ColumnType type) {
+    if (Exprs.isNull(labelled)) {
       return new Expr.Literal(Value.nullOf(type));
     }
+    if (Labels.isDecimal(labelled) || (Decimals.isWritten(labelled) && type == LONG)) {
+      return fromDecimal(labelled, type);
+    }
+    Expr expr = Labels.bare(labelled);
     Expr operand =
         expr.type() != type && Exprs.isLongLike(type) ? Exprs.withoutRelabelling(expr) : expr;
     ColumnType from = operand.type();
@@ -30,31 +37,60 @@ record Coercion(String zone) {
       return Exprs.call(function, TIMESTAMP, operand, Exprs.of(zone));
     }
     if (from == TIMESTAMP && type == STRING) {
-      return Exprs.call(
-          "TIME_FORMAT", STRING, operand, Exprs.of("yyyy-MM-dd HH:mm:ss"), Exprs.of(zone));
+      String pattern = Labels.isDate(labelled) ? "yyyy-MM-dd" : "yyyy-MM-dd HH:mm:ss";
+      return Exprs.call("TIME_FORMAT", STRING, operand, Exprs.of(pattern), Exprs.of(zone));
     }
     return new Expr.Cast(operand, type);
   }
 
-  /** Brings the operands of a comparison to one type. Constants give way to columns if they can. */
-  List<Expr> comparable(List<Expr> operands) {
-    Set<ColumnType> types = typesOf(operands);
-    ColumnType widest = widest(types);
-    ColumnType type = widest == LONG && hasStringColumn(operands) ? DOUBLE : widest;
-    return Exprs.map(
-        operands,
-        operand ->
-            type == LONG && operand.type() == STRING && !Exprs.isNull(operand)
-                ? Exprs.call("$WHOLE", LONG, operand)
-                : cast(operand, type));
+  private Expr fromDecimal(Expr decimal, ColumnType type) {
+    return switch (type) {
+      case DOUBLE -> Decimals.toDouble(decimal);
+      case STRING ->
+          Exprs.call("$DECIMAL_TEXT", STRING, Labels.bare(decimal), Decimals.formOf(decimal));
+      case BOOLEAN -> cast(Labels.bare(decimal), type);
+      case LONG, TIMESTAMP ->
+          cast(Labels.bare(Decimals.rounded(decimal, Decimal.ofScale(0), RoundingMode.DOWN)), type);
+    };
   }
 
-  /** Brings the values that one expression may yield to one type. */
-  List<Expr> alternatives(List<Expr> values) {
-    Set<ColumnType> types = typesOf(values);
-    boolean text =
-        types.contains(STRING) && (!types.contains(TIMESTAMP) || hasStringColumn(values));
-    return Exprs.map(values, value -> cast(value, text ? STRING : widest(types)));
+  /**
+   * A conversion that the user did not ask for fails the query rather than round a whole number.
+   */
+  Expr losslessDouble(Expr expr) {
+    return expr.type() == DOUBLE || Exprs.isNull(expr) || Labels.isDecimal(expr)
+        ? cast(expr, DOUBLE)
+        : Exprs.call("$EXACT_DOUBLE", DOUBLE, Decimals.valueOf(expr), Decimals.formOf(expr));
+  }
+
+  /** Brings the values that one expression may yield to one type, and one label. */
+  List<Expr> alternatives(List<Expr> given) {
+    Set<ColumnType> types = typesOf(given);
+    if (types.contains(STRING) && (!types.contains(TIMESTAMP) || hasStringColumn(given))) {
+      return Exprs.map(given, value -> cast(value, STRING));
+    }
+    List<Expr> values = exactBesideDecimal(given);
+    ColumnType type = widest(typesOf(values));
+    if (type == DOUBLE) {
+      return Exprs.map(values, this::losslessDouble);
+    }
+    if (type == LONG && values.stream().anyMatch(Labels::isDecimal)) {
+      Decimal common = Decimal.ofScale(values.stream().mapToInt(Decimals::scaleOf).max().orElse(0));
+      return Exprs.map(
+          values,
+          value -> Decimals.rounded(number(value, "A choice"), common, RoundingMode.UNNECESSARY));
+    }
+    boolean dates =
+        type == TIMESTAMP
+            && values.stream().allMatch(value -> Labels.isDate(value) || Exprs.isNull(value))
+            && values.stream().anyMatch(Labels::isDate);
+    return Exprs.map(values, value -> dates ? Labels.date(cast(value, type)) : cast(value, type));
+  }
+
+  private List<Expr> exactBesideDecimal(List<Expr> values) {
+    return values.stream().anyMatch(Labels::isDecimal)
+        ? Exprs.map(values, value -> Decimals.exactIfWritten(value, literals))
+        : values;
   }
 
   /** A number for arithmetic: text is read as a double, and a boolean as 0 or 1. */
@@ -65,7 +101,7 @@ record Coercion(String zone) {
     return switch (expr.type()) {
       case LONG, DOUBLE -> expr;
       case BOOLEAN -> cast(expr, LONG);
-      case STRING -> cast(expr, DOUBLE);
+      case STRING -> losslessDouble(expr);
       case TIMESTAMP ->
           throw SqlErrors.invalid(
               use
@@ -75,24 +111,25 @@ record Coercion(String zone) {
 
   Expr arithmetic(Expr.Arithmetic.Op op, Expr left, Expr right) {
     List<Expr> sides =
-        alternatives(List.of(number(left, "Arithmetic"), number(right, "Arithmetic")));
-    ColumnType type = sides.getFirst().type() == DOUBLE ? DOUBLE : LONG;
-    return new Expr.Arithmetic(op, cast(sides.getFirst(), type), cast(sides.getLast(), type), type);
+        exactBesideDecimal(List.of(number(left, "Arithmetic"), number(right, "Arithmetic")));
+    ColumnType type = widest(typesOf(sides)) == DOUBLE ? DOUBLE : LONG;
+    return type == LONG && sides.stream().anyMatch(Labels::isDecimal)
+        ? Decimals.arithmetic(op, sides.getFirst(), sides.getLast())
+        : new Expr.Arithmetic(op, cast(sides.getFirst(), type), cast(sides.getLast(), type), type);
   }
 
   Expr compare(Expr.Compare.Op op, Expr left, Expr right) {
-    List<Expr> sides = comparable(List.of(left, right));
-    return new Expr.Compare(op, sides.getFirst(), sides.getLast());
+    return new Comparisons(this).compare(op, left, right);
   }
 
   Expr condition(Expr expr, String use) {
     if (expr.type() != BOOLEAN && !Exprs.isNull(expr)) {
-      throw SqlErrors.invalid(use + " needs a condition, not a " + SqlTypes.name(expr.type()));
+      throw SqlErrors.invalid(use + " needs a condition, not a " + Labels.typeName(expr));
     }
     return cast(expr, BOOLEAN);
   }
 
-  private static Set<ColumnType> typesOf(List<Expr> exprs) {
+  static Set<ColumnType> typesOf(List<Expr> exprs) {
     Set<ColumnType> types = EnumSet.noneOf(ColumnType.class);
     exprs.stream().filter(expr -> !Exprs.isNull(expr)).forEach(expr -> types.add(expr.type()));
     return types.isEmpty() ? EnumSet.of(exprs.getFirst().type()) : types;

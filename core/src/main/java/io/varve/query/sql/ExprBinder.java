@@ -128,6 +128,9 @@ record ExprBinder(
   }
 
   Expr negate(Expr number) {
+    if (Decimals.isWritten(number)) {
+      return Decimals.written(Exprs.call("$NEGATED", ColumnType.STRING, Decimals.valueOf(number)));
+    }
     return coercion().arithmetic(Expr.Arithmetic.Op.MULTIPLY, number, Exprs.of(-1));
   }
 
@@ -135,7 +138,8 @@ record ExprBinder(
     if (!literal.tag.equals("TIMESTAMP") && !literal.tag.equals("DATE")) {
       throw SqlErrors.unsupported("A literal of the type " + literal.tag);
     }
-    return coercion().cast(slot(Literals.slotOf(literal.getValue())), ColumnType.TIMESTAMP);
+    Expr time = coercion().cast(slot(Literals.slotOf(literal.getValue())), ColumnType.TIMESTAMP);
+    return literal.tag.equals("DATE") ? Labels.date(time) : time;
   }
 
   private static Expr keywordLiteral(SqlLiteral literal) {

@@ -47,7 +47,8 @@ final class Exprs {
   /** References to a stage's outputs, as the next stage sees them. */
   static List<Expr> references(List<Expr> outputs) {
     List<Expr> references = new ArrayList<>();
-    outputs.forEach(output -> references.add(new Expr.ColumnRef(references.size(), output.type())));
+    outputs.forEach(output ->
+        references.add(Labels.like(output, new Expr.ColumnRef(references.size(), output.type()))));
     return references;
   }
 

@@ -2,12 +2,15 @@ package io.varve.query.sql;
 
 import static io.varve.schema.ColumnType.LONG;
 
+import io.varve.query.function.ExactNumbers;
 import io.varve.query.function.Functions;
 import io.varve.query.function.Overload;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Expr.Arithmetic;
 import io.varve.query.plan.Expr.Compare;
+import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +18,7 @@ import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.fun.SqlTrimFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Binds scalar functions: to the engine's own expressions where it has one, else to a call. */
 record FunctionBinder(ExprBinder exprs) {
@@ -29,6 +33,16 @@ record FunctionBinder(ExprBinder exprs) {
           "TRUNC", "TRUNCATE",
           "CEILING", "CEIL",
           "POW", "POWER");
+  private static final Map<String, RoundingMode> ROUNDINGS =
+      Map.of(
+          "ROUND",
+          RoundingMode.HALF_UP,
+          "TRUNCATE",
+          RoundingMode.DOWN,
+          "FLOOR",
+          RoundingMode.FLOOR,
+          "CEIL",
+          RoundingMode.CEILING);
 
   Expr bind(String name, List<SqlNode> operands) {
     Expr special =
@@ -47,8 +61,8 @@ record FunctionBinder(ExprBinder exprs) {
               Arithmetic.Op.DIVIDE,
               Exprs.map(bindAll(name, operands, 2, 2), side -> coercion.cast(side, LONG)));
       case "SAFE_DIVIDE" -> safeDivide(bindAll(name, operands, 2, 2));
-      case "GREATEST", "LEAST" ->
-          call(name, coercion.alternatives(bindAll(name, operands, 1, Integer.MAX_VALUE)));
+      case "GREATEST", "LEAST" -> extreme(name, bindAll(name, operands, 1, Integer.MAX_VALUE));
+      case "STRING_FORMAT" -> format(operands);
       case "POSITION" -> position(bindAll(name, operands, 2, 3));
       case "TRIM" -> trim(operands);
       default -> {
@@ -56,7 +70,9 @@ record FunctionBinder(ExprBinder exprs) {
         if (name.startsWith("$") || Functions.overloads(function).isEmpty()) {
           throw SqlErrors.unsupported("The function " + name);
         }
-        yield call(function, exprs.bindAll(operands));
+        List<Expr> arguments = exprs.bindAll(operands);
+        Expr exact = arguments.isEmpty() ? null : ofDecimal(function, arguments);
+        yield exact != null ? exact : call(function, arguments);
       }
     };
   }
@@ -86,8 +102,11 @@ record FunctionBinder(ExprBinder exprs) {
         arguments,
         widest.required(),
         widest.repeats() ? Integer.MAX_VALUE : widest.parameters().size());
+    Expr leading = arguments.getFirst();
     ColumnType first =
-        arguments.getFirst().type() == ColumnType.BOOLEAN ? LONG : arguments.getFirst().type();
+        Labels.isDecimal(leading)
+            ? ColumnType.DOUBLE
+            : leading.type() == ColumnType.BOOLEAN ? LONG : leading.type();
     Overload chosen =
         overloads.stream().filter(one -> one.parameter(0) == first).findFirst().orElse(widest);
     List<Expr> coerced =
@@ -106,16 +125,71 @@ record FunctionBinder(ExprBinder exprs) {
 
   private Expr coalesce(List<Expr> arguments) {
     List<Expr> choices = exprs.coercion().alternatives(arguments);
-    return new Expr.Coalesce(choices, choices.getFirst().type());
+    return Labels.like(choices.getFirst(), new Expr.Coalesce(choices, choices.getFirst().type()));
+  }
+
+  /** Text is ordered otherwise than numbers are, so the two may not meet. */
+  private Expr extreme(String name, List<Expr> arguments) {
+    List<Expr> choices = exprs.coercion().alternatives(arguments);
+    Expr first = choices.getFirst();
+    for (Expr argument : arguments) {
+      if (first.type() == ColumnType.STRING
+          && argument.type() != ColumnType.STRING
+          && !Exprs.isNull(argument)) {
+        throw Comparisons.textAgainst(argument);
+      }
+    }
+    ColumnType type = first.type() == ColumnType.BOOLEAN ? LONG : first.type();
+    return Labels.like(first, new Expr.Call(name, Exprs.map(choices, Labels::bare), type));
+  }
+
+  /** A function that keeps a decimal exact, or null. Any other takes it as a double. */
+  private @Nullable Expr ofDecimal(String name, List<Expr> arguments) {
+    Expr number = arguments.getFirst();
+    RoundingMode mode = ROUNDINGS.get(name);
+    boolean decimal = Labels.isDecimal(number);
+    if (mode != null && (decimal || Decimals.isQuotient(number))) {
+      checkArity(name, arguments, 1, 2);
+      Expr digits =
+          arguments.size() == 1 ? Exprs.of(0) : exprs.coercion().cast(arguments.getLast(), LONG);
+      if (!Exprs.isConstant(digits)) {
+        throw SqlErrors.invalid("The digits of a DECIMAL's " + name + " must be a constant");
+      }
+      Value count = exprs.binding().literals().pin(digits);
+      return count.missing()
+          ? exprs.coercion().cast(Exprs.NULL, LONG)
+          : Decimals.roundedTo(number, count.bits(), mode);
+    }
+    if (!decimal || !(name.equals("ABS") || name.equals("SIGN"))) {
+      return null;
+    }
+    Expr result = call(name, Exprs.map(arguments, Labels::bare));
+    return name.equals("ABS") ? Labels.like(number, result) : result;
+  }
+
+  private Expr format(List<SqlNode> operands) {
+    checkArity("STRING_FORMAT", operands, 1, Integer.MAX_VALUE);
+    List<Expr> arguments =
+        new ArrayList<>(
+            List.of(
+                Exprs.of(exprs.constantText(operands.getFirst(), "The pattern of STRING_FORMAT"))));
+    for (Expr value : exprs.bindAll(operands.subList(1, operands.size()))) {
+      arguments.add(Labels.bare(value));
+      arguments.add(
+          Decimals.isWritten(value) ? Exprs.of(ExactNumbers.REAL) : Decimals.formOf(value));
+    }
+    return new Expr.Call("$FORMAT", List.copyOf(arguments), ColumnType.STRING);
   }
 
   private Expr nullIf(List<Expr> arguments) {
     Expr value = arguments.getFirst();
-    return new Expr.Case(
-        List.of(exprs.coercion().compare(Compare.Op.EQ, value, arguments.getLast())),
-        List.of(exprs.coercion().cast(Exprs.NULL, value.type())),
+    return Labels.like(
         value,
-        value.type());
+        new Expr.Case(
+            List.of(exprs.coercion().compare(Compare.Op.EQ, value, arguments.getLast())),
+            List.of(exprs.coercion().cast(Exprs.NULL, value.type())),
+            value,
+            value.type()));
   }
 
   private Expr arithmetic(Arithmetic.Op op, List<Expr> sides) {
@@ -147,6 +221,9 @@ record FunctionBinder(ExprBinder exprs) {
           case LEADING -> "LTRIM";
           case TRAILING -> "RTRIM";
         };
-    return call(function, List.of(exprs.bind(operands.get(2)), exprs.bind(operands.get(1))));
+    Expr characters = exprs.bind(operands.get(1));
+    return Exprs.isNull(characters)
+        ? Exprs.NULL
+        : call(function, List.of(exprs.bind(operands.get(2)), characters));
   }
 }

@@ -32,13 +32,21 @@ final class Grouping {
 
   /** TIMESTAMP_TO_MILLIS is taken off a key, so that a projection can match the floor inside. */
   void addKey(Expr expr) {
-    if (Exprs.contains(expr, part -> part instanceof Expr.ColumnRef ref && ref.index() < 0)) {
+    if (aggregates(expr)) {
       throw SqlErrors.invalid("GROUP BY cannot hold an aggregate");
     }
-    Expr key = Exprs.withoutRelabelling(expr);
+    Expr key = Exprs.withoutRelabelling(Labels.bare(expr));
     if (keyIndexes.putIfAbsent(key, keys.size()) == null) {
       keys.add(key);
     }
+  }
+
+  boolean hasKey(Expr expr) {
+    return keyIndexes.containsKey(Exprs.withoutRelabelling(Labels.bare(expr)));
+  }
+
+  static boolean aggregates(Expr expr) {
+    return Exprs.contains(expr, part -> part instanceof Expr.ColumnRef ref && ref.index() < 0);
   }
 
   boolean isEmpty() {
@@ -68,7 +76,7 @@ final class Grouping {
     if (column.index() < 0) {
       return new Expr.ColumnRef(keys.size() - 1 - column.index(), column.type());
     }
-    int named = input.exprs().indexOf(column);
+    int named = Exprs.map(input.exprs(), Labels::bare).indexOf(column);
     throw SqlErrors.invalid(
         (named < 0 ? "An expression" : "Column " + input.names().get(named)) + problem);
   }

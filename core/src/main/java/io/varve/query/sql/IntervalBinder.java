@@ -29,8 +29,12 @@ record IntervalBinder(ExprBinder exprs) {
           TimeUnits.MINUTE,
           TimeUnits.SECOND);
 
-  /** A number of months, or else of milliseconds. */
-  private record Amount(Expr length, boolean months) {}
+  /** A number of months if its finest unit has months, or else of milliseconds. */
+  private record Amount(Expr length, TimeUnits finest) {
+    boolean months() {
+      return finest.months > 0;
+    }
+  }
 
   static boolean isInterval(SqlNode node) {
     return switch (node.getKind()) {
@@ -50,12 +54,12 @@ record IntervalBinder(ExprBinder exprs) {
 
   Expr add(SqlNode time, SqlNode interval, boolean backwards) {
     Amount amount = amount(interval);
-    return shift(exprs.bind(time, TIMESTAMP), backwards ? times(amount, Exprs.of(-1)) : amount);
+    return shift(exprs.bind(time), backwards ? times(amount, Exprs.of(-1)) : amount);
   }
 
   /** TIMESTAMPADD. */
   Expr add(TimeUnits unit, SqlNode count, SqlNode time) {
-    return shift(exprs.bind(time, TIMESTAMP), times(one(unit), exprs.bind(count)));
+    return shift(exprs.bind(time), times(one(unit), exprs.bind(count)));
   }
 
   /** TIMESTAMPDIFF: the whole units from one time to another. */
@@ -71,6 +75,13 @@ record IntervalBinder(ExprBinder exprs) {
   }
 
   private Expr shift(Expr time, Amount amount) {
+    Expr shifted = shiftTime(exprs.coercion().cast(time, TIMESTAMP), amount);
+    return Labels.isDate(time) && amount.finest().compareTo(TimeUnits.DAY) >= 0
+        ? Labels.date(shifted)
+        : shifted;
+  }
+
+  private Expr shiftTime(Expr time, Amount amount) {
     Coercion coercion = exprs.coercion();
     Expr length = coercion.cast(amount.length(), LONG);
     return amount.months()
@@ -109,7 +120,7 @@ record IntervalBinder(ExprBinder exprs) {
     String fields =
         String.valueOf(
             exprs.binding().literals().pin(exprs.coercion().cast(text, ColumnType.STRING)).text());
-    return new Amount(Exprs.of(value.getSign() * length(fields, units)), first.months > 0);
+    return new Amount(Exprs.of(value.getSign() * length(fields, units)), units.getLast());
   }
 
   /** Reads {@code 90}, {@code -1-6} or {@code 1 12:30}, with a field for each unit. */
@@ -127,11 +138,11 @@ record IntervalBinder(ExprBinder exprs) {
   }
 
   private static Amount one(TimeUnits unit) {
-    return new Amount(Exprs.of(unit.length()), unit.months > 0);
+    return new Amount(Exprs.of(unit.length()), unit);
   }
 
   private Amount times(Amount amount, Expr factor) {
     return new Amount(
-        exprs.coercion().arithmetic(Op.MULTIPLY, amount.length(), factor), amount.months());
+        exprs.coercion().arithmetic(Op.MULTIPLY, amount.length(), factor), amount.finest());
   }
 }

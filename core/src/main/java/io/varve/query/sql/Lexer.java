@@ -1,5 +1,6 @@
 package io.varve.query.sql;
 
+import io.varve.query.function.ExactNumbers;
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
 import java.util.ArrayList;
@@ -24,6 +25,9 @@ final class Lexer {
 
   /** The kind of a whole number written out. Only that can be an ordinal. */
   static final char WRITTEN_INTEGER = '#';
+
+  /** The kind of a number with a point or an exponent. Its slot holds its text. */
+  static final char DIGITS = '.';
 
   private static final char NULL = '-';
   private static final String SMALLEST_LONG_DIGITS = "9223372036854775808";
@@ -176,7 +180,7 @@ final class Lexer {
     if (at == wholeEnd) {
       wholeNumber(start);
     } else {
-      addNumber(Value.ofDouble(Double.parseDouble(sql.substring(start, at))));
+      addNumber(Value.ofDigits(sql.substring(start, at)));
     }
   }
 
@@ -250,6 +254,13 @@ final class Lexer {
   }
 
   private void addNumber(Value value) {
+    if (value.type() == ColumnType.DOUBLE && value.text() != null) {
+      if (ExactNumbers.parse(value.text()) == null) {
+        throw SqlErrors.syntax(sql, at, "a number has too many digits");
+      }
+      addSlot(Value.ofString(value.text()), DIGITS, "");
+      return;
+    }
     addSlot(value, value.missing() ? NULL : value.type().name().charAt(0), "");
   }
 

@@ -2,6 +2,7 @@ package io.varve.query.sql;
 
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,14 +16,20 @@ import org.apache.calcite.sql.SqlNumericLiteral;
  * The binder's only way to a statement's values, which records whatever it learns about them.
  *
  * <p>While binding, {@code Param(i)} means slot i. The binder learns either a slot's value, by
- * {@link #pin}, or that two slots are equal, by {@link #shared}. Both become {@link Assumptions},
- * so a plan is reused only where binding again could not prove it wrong.
+ * {@link #pin}, or that two slots are equal, by {@link #shared}, or whether a constant is null, by
+ * {@link #isNull}. All become {@link Assumptions}, so a plan is reused only where binding again
+ * could not prove it wrong.
  */
 final class Literals {
   private final Lexed lexed;
   private final Map<Integer, Value> pinned = new TreeMap<>();
   private final Map<Integer, Integer> twins = new LinkedHashMap<>();
-  private final Map<Value, Integer> firstShared = new HashMap<>();
+  private final Map<Spelling, Integer> firstShared = new HashMap<>();
+  private final List<Nullness> nullness = new ArrayList<>();
+
+  private record Spelling(Value value, boolean number) {}
+
+  private record Nullness(Constants.Recipe constant, boolean missing) {}
 
   /**
    * What must hold of a query's slots for a plan to be right for it.
@@ -30,7 +37,8 @@ final class Literals {
    * @param pinned slots that must have these values
    * @param twins slots that must equal these other slots
    */
-  record Assumptions(Map<Integer, Value> pinned, Map<Integer, Integer> twins) {
+  record Assumptions(
+      Map<Integer, Value> pinned, Map<Integer, Integer> twins, List<Nullness> nullness) {
     boolean holdFor(List<Value> slots) {
       for (Map.Entry<Integer, Value> pin : pinned.entrySet()) {
         if (!slots.get(pin.getKey()).equals(pin.getValue())) {
@@ -39,6 +47,11 @@ final class Literals {
       }
       for (Map.Entry<Integer, Integer> pair : twins.entrySet()) {
         if (!slots.get(pair.getKey()).equals(slots.get(pair.getValue()))) {
+          return false;
+        }
+      }
+      for (Nullness known : nullness) {
+        if (known.constant().apply(slots).missing() != known.missing()) {
           return false;
         }
       }
@@ -75,12 +88,19 @@ final class Literals {
   /** A slot by itself. Its type, and whether it is null, are part of the shape. */
   Expr separate(int slot) {
     Value value = lexed.slots.get(slot);
-    return value.missing() ? Exprs.NULL : new Expr.Param(slot, value.type());
+    Expr param = value.missing() ? Exprs.NULL : new Expr.Param(slot, value.type());
+    return isDigits(slot) ? Decimals.written(param) : param;
+  }
+
+  private boolean isDigits(int slot) {
+    String kinds = lexed.shape.kinds();
+    return slot < kinds.length() && kinds.charAt(slot) == Lexer.DIGITS;
   }
 
   /** The first slot with this one's value, so that SELECT's {@code x + 1} equals GROUP BY's. */
   Expr shared(int slot) {
-    int first = firstShared.computeIfAbsent(lexed.slots.get(slot), _ -> slot);
+    int first =
+        firstShared.computeIfAbsent(new Spelling(lexed.slots.get(slot), isDigits(slot)), _ -> slot);
     if (first != slot) {
       twins.put(slot, first);
     }
@@ -90,7 +110,15 @@ final class Literals {
   /** The value of a constant expression that the plan's structure depends on. */
   Value pin(Expr constant) {
     pinSlotsOf(constant);
-    return Constants.compile(constant).apply(lexed.slots);
+    return Constants.compile(Labels.stripped(constant)).apply(lexed.slots);
+  }
+
+  /** Whether a constant is null. The plan then serves all values for which that is the same. */
+  boolean isNull(Expr constant) {
+    Constants.Recipe recipe = Constants.compile(Labels.stripped(constant));
+    boolean missing = recipe.apply(lexed.slots).missing();
+    nullness.add(new Nullness(recipe, missing));
+    return missing;
   }
 
   private void pinSlotsOf(Expr expr) {
@@ -101,6 +129,6 @@ final class Literals {
   }
 
   Assumptions assumptions() {
-    return new Assumptions(pinned, twins);
+    return new Assumptions(pinned, twins, nullness);
   }
 }

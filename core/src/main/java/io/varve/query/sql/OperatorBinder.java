@@ -7,11 +7,14 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.Expr.Arithmetic;
 import io.varve.query.plan.Expr.Compare;
 import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
+import java.math.RoundingMode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import org.apache.calcite.sql.SqlBasicTypeNameSpec;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCollectionTypeNameSpec;
 import org.apache.calcite.sql.SqlDataTypeSpec;
@@ -24,6 +27,8 @@ import org.apache.calcite.sql.fun.SqlLikeOperator;
 
 /** Binds SQL's operators and special forms. */
 record OperatorBinder(ExprBinder exprs) {
+  private static final int MAX_DECLARED_PRECISION = 38;
+
   Expr bind(SqlCall call) {
     return switch (call.getKind()) {
       case AND -> Exprs.and(chain(call));
@@ -139,10 +144,7 @@ record OperatorBinder(ExprBinder exprs) {
     if (!(call.operand(1) instanceof SqlNodeList candidates)) {
       throw SqlErrors.unsupported("A subquery in IN");
     }
-    List<Expr> all = new ArrayList<>(List.of(operand(call, 0)));
-    all.addAll(exprs.bindAll(candidates));
-    List<Expr> coerced = exprs.coercion().comparable(all);
-    return new Expr.In(coerced.getFirst(), List.copyOf(coerced.subList(1, coerced.size())));
+    return new Comparisons(exprs.coercion()).in(operand(call, 0), exprs.bindAll(candidates));
   }
 
   private Expr like(SqlCall call) {
@@ -170,11 +172,13 @@ record OperatorBinder(ExprBinder exprs) {
     SqlNode otherwise = call.getElseOperand();
     values.add(otherwise == null ? Exprs.NULL : exprs.bind(otherwise));
     List<Expr> results = exprs.coercion().alternatives(values);
-    return new Expr.Case(
-        conditions,
-        List.copyOf(results.subList(0, conditions.size())),
+    return Labels.like(
         results.getLast(),
-        results.getLast().type());
+        new Expr.Case(
+            conditions,
+            List.copyOf(results.subList(0, conditions.size())),
+            results.getLast(),
+            results.getLast().type()));
   }
 
   private Expr cast(SqlCall call) {
@@ -184,9 +188,44 @@ record OperatorBinder(ExprBinder exprs) {
       throw SqlErrors.unsupported("This form of CAST");
     }
     String name = String.join(".", spec.getTypeName().names).toUpperCase(Locale.ROOT);
+    if (name.equals("DECIMAL")
+        && spec.getTypeNameSpec() instanceof SqlBasicTypeNameSpec digits
+        && digits.getPrecision() >= 0) {
+      Expr value = operand(call, 0);
+      return Decimals.rounded(
+          value.type() == STRING ? value : exprs.coercion().number(value, "DECIMAL"),
+          decimal(digits),
+          RoundingMode.HALF_UP);
+    }
     ColumnType type = SqlTypes.named(name);
     Expr value = exprs.bind(call.operand(0), type);
     return name.equals("DATE") ? new TimeBinder(exprs).day(value) : value;
+  }
+
+  /** Other databases allow 38 digits, so that many may be declared, though a long holds fewer. */
+  private Decimal decimal(SqlBasicTypeNameSpec spec) {
+    long precision = digits(spec.getPrecision());
+    long scale = spec.getScale() < 0 ? 0 : digits(spec.getScale());
+    if (precision < 1
+        || precision > MAX_DECLARED_PRECISION
+        || scale > Math.min(precision, Decimal.MAX_PRECISION)) {
+      throw SqlErrors.invalid(
+          "DECIMAL(%d, %d) needs a precision from 1 to %d, and a scale up to that and to %d"
+              .formatted(precision, scale, MAX_DECLARED_PRECISION, Decimal.MAX_PRECISION));
+    }
+    return precision > Decimal.MAX_PRECISION
+        ? Decimal.ofScale((int) scale)
+        : new Decimal((int) precision, (int) scale);
+  }
+
+  private long digits(int placeholder) {
+    Literals literals = exprs.binding().literals();
+    return literals
+        .pin(
+            exprs
+                .coercion()
+                .cast(literals.separate(placeholder - Lexer.FIRST_SLOT), ColumnType.LONG))
+        .bits();
   }
 
   private Expr sum(Arithmetic.Op op, SqlCall call) {

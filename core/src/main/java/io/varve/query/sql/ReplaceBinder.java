@@ -6,7 +6,6 @@ import io.varve.query.plan.Select;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.BoundQuery.Relation;
 import io.varve.schema.Column;
-import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import java.util.HashSet;
@@ -63,9 +62,10 @@ final class ReplaceBinder {
     List<Expr> outputs =
         columns.stream()
             .map(column ->
-                stored(
+                Assignment.of(
                     Objects.requireNonNullElse(rows.scope().find(column.name()), Exprs.NULL),
-                    column))
+                    column,
+                    binding.coercion()))
             .toList();
     Select last =
         new Select(
@@ -87,22 +87,6 @@ final class ReplaceBinder {
     if (!seen.contains(Column.TIME.name())) {
       throw SqlErrors.invalid("The query of a REPLACE must give the column __time");
     }
-  }
-
-  /** Only a conversion that keeps a value's meaning is implicit. */
-  private Expr stored(Expr value, Column column) {
-    ColumnType from = value.type();
-    ColumnType to = column.type();
-    boolean widens =
-        (from == ColumnType.LONG && (to == ColumnType.DOUBLE || to == ColumnType.TIMESTAMP))
-            || (to == ColumnType.LONG
-                && (from == ColumnType.BOOLEAN || from == ColumnType.TIMESTAMP));
-    if (from != to && !widens && !Exprs.isNull(value)) {
-      throw SqlErrors.invalid(
-          "Column %s is a %s, but the query gives a %s: add a CAST"
-              .formatted(column.name(), SqlTypes.name(to), SqlTypes.name(from)));
-    }
-    return binding.coercion().cast(value, to);
   }
 
   private Interval interval(SqlNode overwrite, Granularity granularity) {

@@ -16,16 +16,25 @@ record Scope(List<String> qualifier, List<String> names, List<Expr> exprs) {
 
   static Scope of(List<String> qualifier, List<Column> columns) {
     List<Expr> references = new ArrayList<>();
-    columns.forEach(column -> references.add(new Expr.ColumnRef(references.size(), column.type())));
+    columns.forEach(column -> references.add(Labels.reference(references.size(), column)));
     return new Scope(qualifier, columns.stream().map(Column::name).toList(), references);
   }
 
   @Nullable Expr find(String name) {
     int first = names.indexOf(name);
-    if (first >= 0 && !exprs.get(names.lastIndexOf(name)).equals(exprs.get(first))) {
-      throw SqlErrors.invalid("The name " + name + " is ambiguous");
+    for (int i = first + 1; first >= 0 && i < names.size(); i++) {
+      if (names.get(i).equals(name) && !exprs.get(i).equals(exprs.get(first))) {
+        throw SqlErrors.invalid(
+            "The name "
+                + name
+                + " is ambiguous: qualify it with its table, use its position, or choose another alias");
+      }
     }
     return first < 0 ? null : exprs.get(first);
+  }
+
+  boolean isUnique(String name) {
+    return names.indexOf(name) == names.lastIndexOf(name);
   }
 
   /** Checks the parts of a compound name that come before the column. */

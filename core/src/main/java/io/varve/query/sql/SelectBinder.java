@@ -9,7 +9,9 @@ import io.varve.query.sql.BoundQuery.Relation;
 import io.varve.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -47,11 +49,15 @@ final class SelectBinder {
     Scope items = items(select.getSelectList());
     Select stage = rows(filter(select.getWhere()), items, ending);
     SqlNode havingNode = select.getHaving();
-    Expr having = havingNode == null ? null : binder("HAVING", items).condition(havingNode);
+
     SqlNodeList keys = select.getGroup();
     if (keys != null) {
       keys.forEach(key -> addKey(key, items));
     }
+    Expr having =
+        havingNode == null
+            ? null
+            : binder("HAVING", besideColumns(items, grouping::hasKey)).condition(havingNode);
     if (keys != null || having != null || !grouping.isEmpty()) {
       stage = grouped(stage, having);
     }
@@ -129,16 +135,48 @@ final class SelectBinder {
     };
   }
 
-  /** As in Druid, an alias by itself hides a column; inside a key's expression it does not. */
+  /** Inside a key's expression, a column hides an alias. */
   private void addKey(SqlNode node, Scope items) {
     if (node instanceof SqlNodeList list) {
       list.forEach(key -> addKey(key, items));
     } else if (node.getKind() == SqlKind.ROW) {
       ((SqlCall) node).getOperandList().forEach(key -> addKey(key, items));
     } else {
-      Scope aliases = node instanceof SqlIdentifier ? items : without(items, input.names());
+      Scope aliases =
+          node instanceof SqlIdentifier
+              ? besideColumns(withoutAggregates(items), _ -> true)
+              : without(items, input.names());
       grouping.addKey(itemOrExpr(node, items, binder("GROUP BY", aliases)));
     }
+  }
+
+  /**
+   * The aliases and some columns, so that a name with both meanings is refused. Druid would take
+   * the alias, and other databases the column.
+   */
+  private Scope besideColumns(Scope items, Predicate<Expr> eligible) {
+    List<String> names = new ArrayList<>(items.names());
+    List<Expr> exprs = new ArrayList<>(items.exprs());
+    for (int i = 0; i < input.names().size(); i++) {
+      String name = input.names().get(i);
+      if (items.names().contains(name)
+          && input.isUnique(name)
+          && eligible.test(input.exprs().get(i))) {
+        names.add(name);
+        exprs.add(input.exprs().get(i));
+      }
+    }
+    return new Scope(List.of(), names, exprs);
+  }
+
+  private Scope withoutAggregates(Scope items) {
+    return without(
+        items,
+        IntStream.range(0, items.names().size())
+            .filter(i -> Grouping.aggregates(items.exprs().get(i)))
+            .mapToObj(items.names()::get)
+            .filter(input.names()::contains)
+            .toList());
   }
 
   private static Scope without(Scope items, List<String> hidden) {

@@ -1,5 +1,6 @@
 package io.varve.query.sql;
 
+import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import java.sql.JDBCType;
 
@@ -17,6 +18,14 @@ public final class SqlTypes {
     };
   }
 
+  public static JDBCType jdbc(Column column) {
+    return column.decimal() == null ? jdbc(column.type()) : JDBCType.DECIMAL;
+  }
+
+  public static String name(Column column) {
+    return jdbc(column).getName();
+  }
+
   public static String name(ColumnType type) {
     return jdbc(type).getName();
   }
@@ -25,7 +34,7 @@ public final class SqlTypes {
   public static ColumnType named(String name) {
     return switch (name) {
       case "BIGINT", "INTEGER", "SMALLINT", "TINYINT" -> ColumnType.LONG;
-      case "DOUBLE", "FLOAT", "REAL", "DECIMAL" -> ColumnType.DOUBLE;
+      case "DOUBLE", "FLOAT", "REAL", "DECIMAL", "NUMERIC" -> ColumnType.DOUBLE;
       case "VARCHAR", "CHAR" -> ColumnType.STRING;
       case "BOOLEAN" -> ColumnType.BOOLEAN;
       case "TIMESTAMP", "DATE" -> ColumnType.TIMESTAMP;

@@ -21,11 +21,13 @@ record Template(
   static Template of(BoundQuery query, Binding binding, boolean explain) {
     Constants constants = new Constants();
     List<Select> stages =
-        query.stages().stream().map(stage -> Exprs.map(stage, constants::lift)).toList();
+        query.stages().stream()
+            .map(stage -> Exprs.map(stage, expr -> constants.lift(Labels.stripped(expr))))
+            .toList();
     List<Column> columns =
         IntStream.range(0, query.names().size())
             .mapToObj(
-                i -> new Column(query.names().get(i), stages.getLast().outputs().get(i).type()))
+                i -> Labels.column(query.names().get(i), query.stages().getLast().outputs().get(i)))
             .toList();
     return new Template(
         query.source(),

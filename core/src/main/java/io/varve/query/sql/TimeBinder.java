@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds the time functions. Periods, zones, units and patterns must be constants. */
 record TimeBinder(ExprBinder exprs) {
-  private static final String ISO_PATTERN = "yyyy-MM-dd'T'HH:mm:ss.SSS'Z'";
-  private static final String ISO_OFFSET_PATTERN = "yyyy-MM-dd'T'HH:mm:ss.SSSZZ";
+  private static final String ISO_PATTERN = "yyyy-MM-dd'T'HH:mm:ss.SSSZZ";
   private static final Map<String, String> FIELD_FUNCTIONS =
       Map.of(
           "YEAR",
@@ -54,8 +53,8 @@ record TimeBinder(ExprBinder exprs) {
       case "TIME_FLOOR" -> floor(in);
       case "TIME_CEIL" -> ceil(floor(in));
       case "DATE_TRUNC" -> floor(in.count(2, 2).time(1), in.unit(0));
-      case "FLOOR" -> operands.size() == 2 ? floor(in.time(0), in.unit(1)) : null;
-      case "CEIL", "CEILING" -> operands.size() == 2 ? ceil(floor(in.time(0), in.unit(1))) : null;
+      case "FLOOR" -> operands.size() == 2 ? toUnit(in, false) : null;
+      case "CEIL", "CEILING" -> operands.size() == 2 ? toUnit(in, true) : null;
       case "TIME_SHIFT" ->
           checked(
               name,
@@ -83,7 +82,15 @@ record TimeBinder(ExprBinder exprs) {
   }
 
   Expr day(Expr time) {
-    return floor(time, TimeUnits.DAY);
+    return Labels.date(floor(time, TimeUnits.DAY));
+  }
+
+  /** FLOOR or CEIL, which leave a DATE a DATE. */
+  private Expr toUnit(Operands in, boolean up) {
+    Expr time = exprs.bind(in.nodes().getFirst());
+    Expr.TimeFloor floor = floor(exprs.coercion().cast(time, TIMESTAMP), in.unit(1));
+    Expr result = up ? ceil(floor) : floor;
+    return Labels.isDate(time) ? Labels.date(result) : result;
   }
 
   private String zone() {
@@ -142,8 +149,9 @@ record TimeBinder(ExprBinder exprs) {
 
   private static Expr format(Operands in) {
     String zone = in.zone(2);
-    String iso = zone.equals(SqlQuery.DEFAULT_ZONE) ? ISO_PATTERN : ISO_OFFSET_PATTERN;
-    String pattern = Objects.requireNonNullElse(in.optional(1, STRING, "pattern").text(), iso);
+
+    String pattern =
+        Objects.requireNonNullElse(in.optional(1, STRING, "pattern").text(), ISO_PATTERN);
     return checked("TIME_FORMAT", STRING, in.time(0), Exprs.of(pattern), Exprs.of(zone));
   }
 

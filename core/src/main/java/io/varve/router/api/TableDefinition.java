@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
 import io.varve.schema.Granularity;
 import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
@@ -41,7 +42,11 @@ public record TableDefinition(
   public static TableDefinition of(TableSchema schema) {
     return new TableDefinition(
         new Time(schema.time().field(), label(schema.time().format())),
-        schema.columns().stream().skip(1).map(c -> new Field(c.name(), label(c.type()))).toList(),
+        schema.columns().stream()
+            .skip(1)
+            .map(c ->
+                new Field(c.name(), c.decimal() == null ? label(c.type()) : c.decimal().toString()))
+            .toList(),
         label(schema.segmentGranularity()),
         schema.clusterBy(),
         schema.projections().stream()
@@ -87,7 +92,15 @@ public record TableDefinition(
       if (name.equalsIgnoreCase(Column.TIME.name())) {
         throw badInput("The column __time comes from 'time.field'; leave it out of 'columns'");
       }
-      all.add(new Column(name, choice(ColumnType.values(), field.type(), where + ".type")));
+      String type = requireNonNullElse(field.type(), "");
+      Decimal decimal = Decimal.parse(type);
+      if (decimal == null && type.toLowerCase(Locale.ROOT).startsWith("decimal")) {
+        throw badInput("'" + where + ".type' needs a precision and a scale, as in decimal(18,2)");
+      }
+      all.add(
+          decimal != null
+              ? new Column(name, ColumnType.LONG, decimal)
+              : new Column(name, choice(ColumnType.values(), field.type(), where + ".type")));
     }
     return List.copyOf(all);
   }

@@ -1,6 +1,7 @@
 package io.varve.router.sql;
 
 import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
 import io.varve.segment.RowBatch;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -31,7 +32,13 @@ record JdbcResult(SqlResult result, int rows, ZoneId zone) {
     for (int column = 0; column < result.columns().size(); column++) {
       Object cell = batch.value(column, row);
       boolean time = result.columns().get(column).type() == ColumnType.TIMESTAMP;
-      cells.add(time && cell instanceof Long millis ? JdbcTypes.toWallClock(millis, zone) : cell);
+      Decimal decimal = result.columns().get(column).decimal();
+      cells.add(
+          switch (cell) {
+            case Long millis when time -> JdbcTypes.toWallClock(millis, zone);
+            case Long units when decimal != null -> decimal.valueOf(units);
+            case null, default -> cell;
+          });
     }
     return cells;
   }

@@ -6,6 +6,7 @@ import io.varve.query.plan.Value;
 import io.varve.query.sql.SqlTypes;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
 import java.math.BigDecimal;
 import java.sql.Types;
 import java.time.Duration;
@@ -44,15 +45,24 @@ final class JdbcTypes {
   private static ColumnMetaData describe(Column column, int index) {
     Rep rep =
         switch (column.type()) {
-          case LONG -> Rep.LONG;
+          case LONG -> column.decimal() == null ? Rep.LONG : Rep.NUMBER;
           case DOUBLE -> Rep.DOUBLE;
           case STRING -> Rep.STRING;
           case BOOLEAN -> Rep.BOOLEAN;
           case TIMESTAMP -> Rep.NUMBER;
         };
-    int id = SqlTypes.jdbc(column.type()).getVendorTypeNumber();
-    return MetaImpl.columnMetaData(
-        column.name(), index, ColumnMetaData.scalar(id, SqlTypes.name(column.type()), rep), true);
+    int id = SqlTypes.jdbc(column).getVendorTypeNumber();
+    ColumnMetaData plain =
+        MetaImpl.columnMetaData(
+            column.name(), index, ColumnMetaData.scalar(id, SqlTypes.name(column), rep), true);
+    Decimal decimal = column.decimal();
+    return decimal == null
+        ? plain
+        : ColumnMetaData.fromProto(
+            plain.toProto().toBuilder()
+                .setPrecision(decimal.precision())
+                .setScale(decimal.scale())
+                .build());
   }
 
   static Value parameter(@Nullable TypedValue typed, ZoneId zone) {
@@ -78,7 +88,7 @@ final class JdbcTypes {
       default ->
           new BigDecimal(number.toString()).compareTo(BigDecimal.valueOf(number.longValue())) == 0
               ? Value.ofLong(number.longValue())
-              : Value.ofDouble(number.doubleValue());
+              : Value.ofDigits(number.toString());
     };
   }
 

@@ -7,13 +7,14 @@ import io.netty.buffer.ByteBufUtil;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlTypes;
 import io.varve.schema.Column;
-import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
 import io.varve.segment.RowBatch;
 import io.varve.segment.Vector;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes one result in one of Druid's formats. */
 final class ResultWriter {
@@ -57,7 +58,7 @@ final class ResultWriter {
     writer.header(layout);
     for (int i = 0; i < rows.rows(); i++) {
       int row = i;
-      writer.row(column -> writer.cell(rows.column(column), columns.get(column).type(), row));
+      writer.row(column -> writer.cell(rows.column(column), columns.get(column), row));
     }
     writer.out.put(layout.format().end);
     return writer.out.finish();
@@ -82,22 +83,21 @@ final class ResultWriter {
         textRow(ResultWriter::druidType);
       }
       if (layout.sqlTypes()) {
-        textRow(column -> SqlTypes.name(column.type()));
+        textRow(SqlTypes::name);
       }
     }
   }
 
   private static String description(Column column, Layout layout) {
     String type = layout.types() ? "\"type\":\"" + druidType(column) + "\"" : "";
-    String sqlType =
-        layout.sqlTypes() ? "\"sqlType\":\"" + SqlTypes.name(column.type()) + "\"" : "";
+    String sqlType = layout.sqlTypes() ? "\"sqlType\":\"" + SqlTypes.name(column) + "\"" : "";
     String comma = layout.types() && layout.sqlTypes() ? "," : "";
     return layout.types() || layout.sqlTypes() ? "{" + type + comma + sqlType + "}" : "null";
   }
 
   private static String druidType(Column column) {
     return switch (column.type()) {
-      case LONG, BOOLEAN, TIMESTAMP -> "LONG";
+      case LONG, BOOLEAN, TIMESTAMP -> column.decimal() == null ? "LONG" : "DOUBLE";
       case DOUBLE -> "DOUBLE";
       case STRING -> "STRING";
     };
@@ -119,14 +119,14 @@ final class ResultWriter {
     out.put(rowEnd);
   }
 
-  private void cell(Vector vector, ColumnType type, int row) {
+  private void cell(Vector vector, Column column, int row) {
     if (vector.isNull(row)) {
       out.put(json ? "null" : "");
       return;
     }
     long value = vector.values()[row];
-    switch (type) {
-      case LONG -> out.putLong(value);
+    switch (column.type()) {
+      case LONG -> exact(value, column.decimal());
       case BOOLEAN -> out.put(value != 0 ? "true" : "false");
       case STRING -> text(vector.dictionary().get((int) value));
       case DOUBLE -> real(Double.longBitsToDouble(value));
@@ -135,6 +135,14 @@ final class ResultWriter {
         TimestampWriter.write(value, zone, out);
         quote();
       }
+    }
+  }
+
+  private void exact(long value, @Nullable Decimal decimal) {
+    if (decimal == null) {
+      out.putLong(value);
+    } else {
+      out.put(decimal.valueOf(value).toPlainString());
     }
   }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.varve.base.VarveException;
 import io.varve.http.HttpRequest;
+import io.varve.query.function.ExactNumbers;
 import io.varve.query.function.Times;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.SqlQuery;
@@ -52,7 +53,10 @@ record SqlRequest(
         return switch (SqlTypes.named(type.toUpperCase(Locale.ROOT))) {
           case STRING -> Value.ofString(text);
           case LONG -> Value.ofLong(wholeNumber(value));
-          case DOUBLE -> Value.ofDouble(Double.parseDouble(text));
+          case DOUBLE ->
+              ExactNumbers.parse(text) == null
+                  ? Value.ofDouble(Double.parseDouble(text))
+                  : Value.ofDigits(text.strip().replaceFirst("^\\+", ""));
           case BOOLEAN -> Value.ofBoolean(truth(text));
           case TIMESTAMP ->
               Value.ofTimestamp(
@@ -66,8 +70,8 @@ record SqlRequest(
     }
 
     private static long wholeNumber(Object value) {
-      return value instanceof Double real
-          ? BigDecimal.valueOf(real).longValueExact()
+      return value instanceof BigDecimal number
+          ? number.longValueExact()
           : Long.parseLong(value.toString());
     }
 

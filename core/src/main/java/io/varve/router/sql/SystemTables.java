@@ -100,8 +100,8 @@ final class SystemTables {
         .number("ORDINAL_POSITION", it -> it.index() + 1)
         .text("COLUMN_DEFAULT", _ -> "")
         .text("IS_NULLABLE", it -> it.column().equals(Column.TIME) ? "NO" : "YES")
-        .text("DATA_TYPE", it -> SqlTypes.name(it.column().type()))
-        .number("JDBC_TYPE", it -> SqlTypes.jdbc(it.column().type()).getVendorTypeNumber());
+        .text("DATA_TYPE", it -> SqlTypes.name(it.column()))
+        .number("JDBC_TYPE", it -> SqlTypes.jdbc(it.column()).getVendorTypeNumber());
   }
 
   private record Placed(TableView table, Bucket bucket, Entry entry) {

@@ -73,6 +73,17 @@ class DialectTest {
           REGEXP_LIKE('varve', 'r.e$') => true
           CASE WHEN 0 = 0 THEN 1 ELSE 1 / 0 END => 1
           NULL = NULL => null
+          CAST(100000 * CAST(1.15 AS DECIMAL(5,2)) AS BIGINT) => 115000
+          CAST(CAST(1.23456 AS DECIMAL(18,2)) AS VARCHAR) => 1.23
+          CAST(CAST(-2.675 AS DECIMAL(4,2)) AS VARCHAR) => -2.68
+          CAST(CAST('0.1' AS DECIMAL(3,1)) * 3 + 0.005 AS VARCHAR) => 0.305
+          CAST(CAST(1 AS DECIMAL(3,2)) / 4 AS VARCHAR) => 0.25
+          '' || ROUND(CAST(9007199254740993.01 AS DECIMAL(18,2)) / 3, 2) => 3002399751580331.00
+          '' || CAST(CAST(9e9 AS DECIMAL(18,8)) * CAST(1.5 AS DECIMAL(18,8)) AS DECIMAL(18,2)) => 13500000000.00
+          '' || ROUND(CAST(1250.5 AS DECIMAL(9,1)), -2) => 1300
+          '' || FLOOR(CAST(-1.5 AS DECIMAL(9,1))) => -2
+          '' || COALESCE(NULL, CAST(1 AS DECIMAL(9,1)), 0.25) => 1.00
+          SQRT(CAST(2.25 AS DECIMAL(9,2))) => 1.5
           """)
   void evaluatesInNewYork(String expression, String expected) {
     Lexed query =
@@ -95,7 +106,7 @@ class DialectTest {
           SELECT COUNT(*) FROM t WHERE k = 'All' => [[0]]
           SELECT COUNT(1) FROM "druid"."t" WHERE druid.t.k IN ('0', 2.0); => [[8]]
           SELECT SUM(x) FROM t WHERE s IS NULL GROUP BY k HAVING MAX(NULL) IS NULL => [[0.0]]
-          SELECT UPPER(s) AS s, COUNT(*) FROM t GROUP BY s ORDER BY s => [[null, 1], [A, 5], [B, 6]]
+          SELECT UPPER(s) AS s, COUNT(*) FROM t GROUP BY 1 ORDER BY s => [[null, 1], [A, 5], [B, 6]]
           SELECT k, SUM(x) AS x FROM t GROUP BY k HAVING x > 10 AND SUM(x) < 12 => [[1, 11.0]]
           SELECT k + 1 AS j FROM t GROUP BY j * 2, j ORDER BY SUM(x) DESC LIMIT 1 => [[3]]
           SELECT DISTINCT COUNT(*) FROM t GROUP BY k => [[4]]
@@ -195,13 +206,16 @@ class DialectTest {
           SELECT SUM(x) FROM t GROUP BY 1 => SQL_INVALID => GROUP BY cannot hold an aggregate
           SELECT k FROM t ORDER BY 2 => SQL_INVALID => not a position
           SELECT k FROM t WHERE k => SQL_INVALID => needs a condition
-          SELECT k FROM t WHERE k < '1.5' => SQL_INVALID => without quotes
+          SELECT ABS(k) AS k FROM t GROUP BY k => SQL_INVALID => k is ambiguous
+          SELECT -k AS k FROM t GROUP BY t.k HAVING k > 0 => SQL_INVALID => k is ambiguous
+          SELECT CAST(1000 AS DECIMAL(5,2)) => ARITHMETIC => does not fit in a decimal(5,2)
+          SELECT CAST(1 AS DECIMAL(2,3)) => SQL_INVALID => DECIMAL(2, 3)
           SELECT k FROM t WHERE __time > 'yesterday' => SQL_INVALID => 'yesterday' is not a time
           SELECT __time + 1 FROM t => SQL_INVALID => INTERVAL
           SELECT TIME_FLOOR(__time, 'hour') FROM t => SQL_INVALID => 'hour'
           SELECT TIME_FLOOR(__time, s) FROM t => SQL_INVALID => must be a constant
           SELECT TIME_EXTRACT(__time, 'DAY', 'Mars/Olympus') FROM t => SQL_INVALID => Mars/Olympus
-          SELECT TIME_FORMAT(__time, 'qq') FROM t WHERE FALSE => SQL_INVALID => unknown letter q
+          SELECT TIME_FORMAT(__time, 'qq') FROM t WHERE FALSE => SQL_INVALID => pattern component: qq
           SELECT UPPER(s, s) FROM t => SQL_INVALID => takes 1
           SELECT APPROX_QUANTILE_DS(x, 50) FROM t => SQL_INVALID => from 0 to 1
           SELECT ? => SQL_INVALID => 1 question marks, but 0 parameters

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNumericLiteral;
@@ -147,8 +148,11 @@ class SqlFuzzTest {
       for (var item : ((SqlSelect) SqlParser.create(sql).parseQuery()).getSelectList()) {
         expected.add(valueOf(SqlUtil.stripAs(item)));
       }
-      List<Value> slots = Lexed.of(SampleSql.query(sql)).slots;
-      assertThat(slots.subList(0, slots.size() - 1).stream().map(SqlFuzzTest::asDouble))
+      Lexed lexed = Lexed.of(SampleSql.query(sql));
+      String kinds = lexed.shape.kinds();
+      assertThat(
+              IntStream.range(0, kinds.length())
+                  .mapToObj(i -> asDouble(lexed.slots.get(i), kinds.charAt(i))))
           .as(sql)
           .isEqualTo(expected);
     }
@@ -160,7 +164,10 @@ class SqlFuzzTest {
         : Value.ofString(((SqlCharStringLiteral) literal).getValueAs(String.class));
   }
 
-  private static Value asDouble(Value value) {
+  private static Value asDouble(Value value, char kind) {
+    if (kind == Lexer.DIGITS) {
+      return Value.ofDouble(Double.parseDouble(value.text()));
+    }
     return value.text() == null ? Value.ofDouble(value.asDouble()) : value;
   }
 
