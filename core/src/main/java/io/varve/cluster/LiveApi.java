@@ -7,7 +7,7 @@ import io.varve.rpc.Wire;
 import java.util.ArrayList;
 import java.util.List;
 
-/** How stores follow the rows that a writer's task has read. */
+/** How stores get their share of fresh rows from writers. */
 public final class LiveApi {
   /** The {@code afterSeq} of a first poll, which is answered at once. */
   public static final long FROM_START = -1;
@@ -18,6 +18,26 @@ public final class LiveApi {
           "live.poll",
           Codec.of(LivePoll::write, LivePoll::read),
           Codec.of(LiveReply::write, LiveReply::read));
+
+  /** Gives a run for each segment, or fails with {@code NOT_FOUND} if the rows were freed. */
+  public static final Method<PackRead, LiveChunk> READ_PACK =
+      Method.bulk(
+          "live.pack",
+          Codec.of(PackRead::write, PackRead::read),
+          Codec.of(LiveChunk::write, LiveChunk::read));
+
+  /** Asks for the rows in some slots of the pushed segments at some offsets of an object. */
+  public record PackRead(String key, int keyColumn, long[] offsets, long slots) {
+    void write(ByteBuf out) {
+      Wire.writeString(out, key);
+      Wire.writeLongs(out.writeInt(keyColumn), offsets);
+      out.writeLong(slots);
+    }
+
+    static PackRead read(ByteBuf in) {
+      return new PackRead(Wire.readString(in), in.readInt(), Wire.readLongs(in), in.readLong());
+    }
+  }
 
   /** What a store wants of a task. */
   public enum Need {

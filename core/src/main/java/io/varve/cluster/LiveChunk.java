@@ -14,11 +14,19 @@ import org.jspecify.annotations.Nullable;
  * @param ends run {@code i} is the rows from {@link #start} up to {@code ends[i]}
  * @param totals each run's size before a poll's slots filtered it, which may have left it empty
  * @param encoded its bytes on the wire, if they are known already
+ * @param wireBytes its size on the wire, if it came from there
  */
 public record LiveChunk(
-    long seq, long[] origins, int[] ends, int[] totals, RowBatch rows, byte @Nullable [] encoded) {
+    long seq,
+    long[] origins,
+    int[] ends,
+    int[] totals,
+    RowBatch rows,
+    byte @Nullable [] encoded,
+    int wireBytes) {
+
   public LiveChunk(long seq, long[] origins, int[] ends, int[] totals, RowBatch rows) {
-    this(seq, origins, ends, totals, rows, null);
+    this(seq, origins, ends, totals, rows, null, 0);
   }
 
   /** Reads {@link #encode}'s bytes, and keeps them. */
@@ -34,7 +42,7 @@ public record LiveChunk(
 
   /** The same chunk, which is then sent as these bytes of {@link #encode}. */
   public LiveChunk with(byte[] bytes) {
-    return new LiveChunk(seq, origins, ends, totals, rows, bytes);
+    return new LiveChunk(seq, origins, ends, totals, rows, bytes, bytes.length);
   }
 
   public int start(int run) {
@@ -54,11 +62,14 @@ public record LiveChunk(
   }
 
   static LiveChunk read(ByteBuf in) {
+    int start = in.readerIndex();
     return new LiveChunk(
         Wire.readVarLong(in),
         Wire.readLongs(in),
         Wire.readInts(in),
         Wire.readInts(in),
-        RowBatch.read(in));
+        RowBatch.read(in),
+        null,
+        in.readerIndex() - start);
   }
 }

@@ -10,6 +10,8 @@ import java.util.Arrays;
  * @param tasks ascending
  */
 public record LiveCut(long[] tasks, long[] seqs) {
+  public static final LiveCut NONE = new LiveCut(new long[0], new long[0]);
+
   public long seqOf(long task) {
     int index = Arrays.binarySearch(tasks, task);
     return index < 0 ? 0 : seqs[index];

@@ -5,10 +5,12 @@ import io.varve.rpc.Codec;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Method;
 import io.varve.rpc.Rpc;
+import io.varve.rpc.Wire;
 import io.varve.timeline.Node;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -42,26 +44,66 @@ public final class StoreApi {
 
   private static final Duration WARM_WAIT = Duration.ofSeconds(20);
 
+  /** What keeps a store from its next epoch. */
+  public enum Progress {
+    /** Nothing: it has published all that it has heard of. */
+    CURRENT,
+    LOADING,
+    /** Object storage, which has not answered for a second. */
+    STALLED
+  }
+
+  /**
+   * How far a store has followed the timeline.
+   *
+   * @param held the commits of which it has images, ascending. A late store skips some.
+   * @param strainedTables those of which it can hardly take more fresh rows
+   */
+  public record Epochs(long[] held, Progress progress, long[] strainedTables) {
+    public static Epochs of(long... held) {
+      return new Epochs(held, Progress.CURRENT, new long[0]);
+    }
+
+    void write(ByteBuf out) {
+      Wire.writeLongs(out, held);
+      Wire.writeLongs(out.writeByte(progress.ordinal()), strainedTables);
+    }
+
+    static Epochs read(ByteBuf in) {
+      return new Epochs(Wire.readLongs(in), Progress.values()[in.readByte()], Wire.readLongs(in));
+    }
+  }
+
   /**
    * What a store can answer quickly.
    *
-   * @param commit its latest snapshot, or -1 before its first
    * @param slots the slots that it follows
    * @param warmSlots those of them whose segments it has loaded
    * @param partial whether it has lost touch with a writer
    * @param draining whether it is about to stop
    */
-  public record Status(long commit, long slots, long warmSlots, boolean partial, boolean draining) {
-    public static final Status UNKNOWN = new Status(-1, 0, 0, false, false);
+  public record Status(
+      Epochs epochs, long slots, long warmSlots, boolean partial, boolean draining) {
+    public static final Status UNKNOWN = new Status(Epochs.of(), 0, 0, false, false);
+
+    /** Its latest epoch, or -1 before its first. */
+    public long commit() {
+      return epochs.held.length == 0 ? -1 : epochs.held[epochs.held.length - 1];
+    }
+
+    public boolean holds(long commit) {
+      return Arrays.binarySearch(epochs.held, commit) >= 0;
+    }
 
     void write(ByteBuf out) {
-      out.writeLong(commit).writeLong(slots).writeLong(warmSlots);
+      epochs.write(out);
+      out.writeLong(slots).writeLong(warmSlots);
       out.writeBoolean(partial).writeBoolean(draining);
     }
 
     static Status read(ByteBuf in) {
       return new Status(
-          in.readLong(), in.readLong(), in.readLong(), in.readBoolean(), in.readBoolean());
+          Epochs.read(in), in.readLong(), in.readLong(), in.readBoolean(), in.readBoolean());
     }
   }
 

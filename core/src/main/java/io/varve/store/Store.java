@@ -3,7 +3,7 @@ package io.varve.store;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Timer;
+import io.varve.base.Futures;
 import io.varve.base.Loop;
 import io.varve.cluster.SlotLoad;
 import io.varve.cluster.StoreApi;
@@ -17,7 +17,6 @@ import io.varve.store.cache.SegmentCache;
 import io.varve.store.env.SlotMeter;
 import io.varve.store.env.Surroundings;
 import io.varve.store.image.Images;
-import io.varve.store.replica.Inbox;
 import io.varve.store.replica.Publisher;
 import io.varve.store.replica.Share;
 import io.varve.store.replica.SlotClaim;
@@ -26,7 +25,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 
 /** A store, apart from its threads and sockets. */
 public final class Store {
@@ -44,7 +42,7 @@ public final class Store {
   private final SlotClaim claim;
   private final SlotMeter meter = new SlotMeter();
   private final Publisher publisher;
-  private final Inbox inbox;
+
   private final ScanService scans;
 
   public Store(String name, Surroundings around, RpcServer server) {
@@ -56,7 +54,7 @@ public final class Store {
     claim = new SlotClaim(name);
     scans = new ScanService(around, cache, images);
     publisher = new Publisher(around, cache, inTurn, claim, images, this::scansQueue);
-    inbox = new Inbox(loop, publisher::accept);
+
     server.serve(StoreApi.SCAN, scans::scan);
     server.serve(StoreApi.CANCEL, this::cancel);
     server.serve(
@@ -69,8 +67,7 @@ public final class Store {
 
   /** Takes the feed's next snapshot, on any thread. */
   public void accept(Timeline timeline) {
-    images.expect(timeline.commit());
-    inbox.add(timeline);
+    publisher.hear(timeline);
   }
 
   public StoreApi.Status status() {
@@ -88,18 +85,10 @@ public final class Store {
   }
 
   void export(MeterRegistry metrics) {
-    Timer handoffs =
-        Timer.builder("varve.store.handoff")
-            .description("From hearing of new segments to having loaded them")
-            .serviceLevelObjectives(
-                LongStream.of(1, 10, 30, 100, 300, 1_000, 5_000)
-                    .mapToObj(Duration::ofMillis)
-                    .toArray(Duration[]::new))
-            .register(metrics);
-    publisher.timeHandoffs(handoffs::record);
+    publisher.export(metrics);
     gauge(metrics, "varve.store.cached.bytes", cache::loadedBytes);
     gauge(metrics, "varve.store.cached.segments", cache::loadedSegments);
-    gauge(metrics, "varve.store.tail.bytes", images::tailBytes);
+
     gauge(metrics, "varve.store.scans.running", scans::inFlight);
     FunctionCounter.builder("varve.store.scans.adhoc", scans, ScanService::adHocRequests)
         .register(metrics);
@@ -131,26 +120,28 @@ public final class Store {
         .thenApply(_ -> Empty.INSTANCE);
   }
 
-  private CompletableFuture<Void> load(StoreApi.Warm warm) {
+  private CompletableFuture<?> load(StoreApi.Warm warm) {
     Share share = publisher.shareOf(warm.table());
     List<CachedSegment> files =
         warm.segments().stream()
             .filter(segment -> share != null && share.mayOverlap(segment.summary()))
-            .map(segment -> cache.hold(segment.file()))
+            .map(cache::hold)
             .toList();
     loop.schedule(WARM_HOLD, () -> files.forEach(cache::release));
-    return CompletableFuture.allOf(
-        files.stream()
-            .map(file -> warm.urgent() ? cache.load(file) : inTurn.load(file))
-            .toArray(CompletableFuture<?>[]::new));
+    CompletableFuture<?> now =
+        cache.loadAll(
+            files.stream().filter(file -> warm.urgent() || !BulkLoads.isLarge(file)).toList());
+    return warm.urgent()
+        ? now
+        : now.thenCombine(Futures.allOf(files.stream().map(inTurn::load).toList()), (_, _) -> true);
   }
 
   private void upkeep() {
-    publisher.settle();
+    publisher.upkeep();
     Runnable again = () -> loop.schedule(UPKEEP_EVERY, this::upkeep);
     Runnable tidy =
         () -> {
-          cache.evictReleased();
+          cache.evictReleased(images.oldestPublishedAtNanos());
           cache.scrub(SCRUBBED_BYTES_EACH_UPKEEP);
         };
     loop.await(

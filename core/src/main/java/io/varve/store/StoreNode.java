@@ -23,7 +23,8 @@ import java.util.function.Function;
 
 /** A store process. */
 public final class StoreNode implements RoleNode {
-  private static final int LOADERS = 12;
+  /** They mostly wait, and for long if object storage is slow. */
+  private static final int LOADERS = 48;
 
   private static final int MAX_SUSPENDED_SCANS = 256;
   private static final int SCANS_HEAP_PERCENT = 25;
@@ -37,7 +38,6 @@ public final class StoreNode implements RoleNode {
   /** If it falls behind, fresh rows pile up and must be fetched again, which slows it further. */
   private final ThreadLoop loop = ThreadLoop.favoured("store");
 
-  private final ThreadLoop sideLoop = new ThreadLoop("ad-hoc");
   private final ExecutorService loaders = Pools.fixed("load", LOADERS);
 
   /** Likewise: scans that take their cores would only find more rows unsorted. */
@@ -69,7 +69,6 @@ public final class StoreNode implements RoleNode {
     var around =
         new Surroundings(
             loop,
-            sideLoop,
             node.rpc(),
             node.objects(),
             copies,
@@ -115,7 +114,7 @@ public final class StoreNode implements RoleNode {
     stopGuest.run();
     meta.close();
     loop.close();
-    sideLoop.close();
+
     List.of(loaders, sorters, scanThreads).forEach(ExecutorService::shutdown);
   }
 

@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +63,50 @@ public record Bucket(
 
   static List<Entry> committedOf(List<Bucket> buckets) {
     return buckets.stream().flatMap(bucket -> bucket.committed.stream()).toList();
+  }
+
+  /**
+   * Reports the entries that a bucket has lost, and then those that it has gained, in time
+   * proportional to them. An origin that was committed meanwhile is among both.
+   */
+  public static void compare(
+      @Nullable Bucket before,
+      @Nullable Bucket after,
+      Consumer<Entry> lost,
+      Consumer<Entry> gained) {
+    List<Entry> news = new ArrayList<>();
+    comparePending(before, after, lost, news::add);
+    compare(orEmpty(before).committedIndex(), orEmpty(after).committedIndex(), lost, news::add);
+    news.forEach(gained);
+  }
+
+  /** Reports the pending entries that a bucket has lost and gained, in any order. */
+  public static void comparePending(
+      @Nullable Bucket before,
+      @Nullable Bucket after,
+      Consumer<Entry> lost,
+      Consumer<Entry> gained) {
+    compare(orEmpty(before).pendingIndex(), orEmpty(after).pendingIndex(), lost, gained);
+  }
+
+  private static void compare(
+      Index<Entry.Key, Entry> from,
+      Index<Entry.Key, Entry> to,
+      Consumer<Entry> lost,
+      Consumer<Entry> gained) {
+    from.compareWith(
+        to,
+        (older, newer) -> {
+          if (newer == null) {
+            lost.accept(Objects.requireNonNull(older));
+          } else if (older == null) {
+            gained.accept(newer);
+          }
+        });
+  }
+
+  private static Bucket orEmpty(@Nullable Bucket bucket) {
+    return bucket == null ? empty(0, 0) : bucket;
   }
 
   private int countThrough(long commit) {

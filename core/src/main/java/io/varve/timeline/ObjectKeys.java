@@ -23,6 +23,12 @@ public final class ObjectKeys {
     return PREFIX + session + "-" + number;
   }
 
+  /** The session that made an upload, or 0 for a name that {@link #of} did not make. */
+  public static long sessionOf(String key) {
+    Upload upload = parse(key);
+    return upload == null ? 0 : upload.session();
+  }
+
   /** Null for a name that {@link #of} did not make. */
   static @Nullable Upload parse(String key) {
     int dash = key.indexOf('-');

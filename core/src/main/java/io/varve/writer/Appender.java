@@ -6,6 +6,8 @@ import io.micrometer.core.instrument.Timer;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
+import io.varve.cluster.LiveApi;
+import io.varve.cluster.LiveChunk;
 import io.varve.cluster.WriterApi.Append;
 import io.varve.cluster.WriterApi.Appended;
 import io.varve.input.BatchReader;
@@ -18,6 +20,7 @@ import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -32,12 +35,16 @@ public final class Appender {
   /** Decoded rows exist twice while they are split and sorted. */
   private static final int COPIES_OF_ROWS = 2;
 
+  /** Committed rows that stores may ask for take this part of the memory, besides. */
+  private static final int RECENT_SHARE = 4;
+
   private final Loop loop;
   private final WriterEnv env;
   private final Supplier<CompletableFuture<Timeline>> latest;
   private final Executor decoders;
   private final RandomGenerator random;
   private final MemoryBudget memory;
+  private final RecentPacks recent;
   private final Timer ackTime;
   private final Map<Long, PushQueue> queues = new HashMap<>();
 
@@ -61,6 +68,7 @@ public final class Appender {
     this.decoders = decoders;
     this.random = random;
     memory = new MemoryBudget(memoryBytes);
+    recent = new RecentPacks(loop, memoryBytes / RECENT_SHARE);
     ackTime = TaskMeters.timer("varve.append.ack", Tags.empty(), env.metrics());
     Gauge.builder("varve.append.memory.bytes", memory::used).register(env.metrics());
   }
@@ -106,14 +114,16 @@ public final class Appender {
               .formatted(buckets.size(), MAX_BUCKETS));
     }
     var segments = SegmentPack.encode(schema, buckets);
-    share.shrinkTo(append.body().length + 2 * SegmentPack.size(segments));
-    return new PushQueue.Encoded(append.producer(), append.seq(), batch.digest(), segments);
+    share.shrinkTo(
+        append.body().length + 2 * SegmentPack.size(segments) + batch.rows().heapBytes());
+    return new PushQueue.Encoded(
+        append.producer(), append.seq(), batch.digest(), segments, List.copyOf(buckets));
   }
 
   private PushQueue queueOf(TableView table) {
     queues.values().removeIf(PushQueue::isIdle);
     return queues.computeIfAbsent(
-        table.id(), id -> new PushQueue(loop, env, random, table.name(), id));
+        table.id(), id -> new PushQueue(loop, env, recent, random, table.name(), id));
   }
 
   private Appended acknowledge(TableView table, Outcome.Pushed pushed) {
@@ -123,6 +133,11 @@ public final class Appender {
           .increment((double) pushed.rows());
     }
     return new Appended(pushed.rows(), pushed.commit(), pushed.duplicate());
+  }
+
+  /** A store's share of a pack that was committed a moment ago. For any thread. */
+  public CompletableFuture<LiveChunk> read(LiveApi.PackRead request) {
+    return CompletableFuture.completedFuture(request).thenApply(recent::read);
   }
 
   /** Whether no batch is waiting for its answer. */

@@ -1,28 +1,38 @@
 package io.varve.writer;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import io.varve.cluster.LiveChunk;
 import io.varve.schema.Slots;
+import io.varve.segment.RowBatch;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A published chunk, from which each store takes the rows of its own slots. Stores that take all of
- * it share one encoding, and once it is committed only that is kept, which is a quarter the size.
+ * Rows in runs, from which each store takes those of its own slots. They are ordered by slot once,
+ * so a store's part costs only its own size. Stores that take everything share one encoding, and
+ * once the rows are committed only that is kept, which is a quarter the size.
  */
 final class HeldChunk {
-  private record SlotsOfRows(int keyColumn, byte[] slots) {}
+  /** The rows' numbers by slot, and where each slot's begin. */
+  private record SlotIndex(int keyColumn, int[] rows, int[] starts) {}
 
   private final long seq;
   private @Nullable LiveChunk decoded;
   private byte @Nullable [] encoded;
-  private @Nullable SlotsOfRows known;
+  private @Nullable SlotIndex index;
 
-  HeldChunk(long seq, long[] origins, BucketedRows rows) {
-    int[] totals = new int[origins.length];
-    Arrays.setAll(totals, rows::size);
+  /** {@code names} has one for each run: its origin, or its offset in a pack. */
+  HeldChunk(long seq, long[] names, int[] ends, RowBatch rows) {
+    int[] totals = new int[names.length];
+    Arrays.setAll(totals, run -> ends[run] - (run == 0 ? 0 : ends[run - 1]));
     this.seq = seq;
-    decoded = new LiveChunk(seq, origins, rows.ends(), totals, rows.rows());
+    decoded = new LiveChunk(seq, names, ends, totals, rows);
   }
 
   long seq() {
@@ -32,13 +42,18 @@ final class HeldChunk {
   synchronized void shrink() {
     if (encoded != null) {
       decoded = null;
+      index = null;
     }
   }
 
+  /** Every run, with only its rows in some slots. */
   synchronized LiveChunk select(int keyColumn, long wanted) {
-    LiveChunk whole = decoded != null ? decoded : LiveChunk.decode(Objects.requireNonNull(encoded));
+    LiveChunk whole = whole();
     if (wanted != Slots.ALL) {
-      return select(whole, slotsOfRows(whole, keyColumn), wanted);
+      return take(
+          whole,
+          rowsIn(whole, keyColumn, wanted),
+          IntStream.range(0, whole.ends().length).toArray());
     }
     if (encoded == null) {
       encoded = whole.encode();
@@ -46,34 +61,75 @@ final class HeldChunk {
     return whole.with(encoded);
   }
 
-  private static LiveChunk select(LiveChunk whole, byte[] slots, long wanted) {
-    int[] selected = new int[slots.length];
-    int[] ends = new int[whole.ends().length];
-    int count = 0;
-    for (int run = 0; run < ends.length; run++) {
-      for (int row = whole.start(run); row < whole.ends()[run]; row++) {
-        selected[count] = row;
-        count += Slots.contains(wanted, slots[row]) ? 1 : 0;
-      }
-      ends[run] = count;
+  /** The named runs of a chunk whose names ascend, in the order of {@code names}. */
+  synchronized LiveChunk selectRuns(int keyColumn, long[] names, long wanted) {
+    LiveChunk whole = whole();
+    if (Arrays.equals(names, whole.origins())) {
+      return select(keyColumn, wanted);
     }
-    return new LiveChunk(
-        whole.seq(),
-        whole.origins(),
-        ends,
-        whole.totals(),
-        whole.rows().take(Arrays.copyOf(selected, count)));
+    int[] runs =
+        LongStream.of(names).mapToInt(name -> Arrays.binarySearch(whole.origins(), name)).toArray();
+    if (IntStream.of(runs).anyMatch(run -> run < 0)) {
+      throw new VarveException(ErrorCode.NOT_FOUND, "The pack has no such segment");
+    }
+    return take(whole, rowsIn(whole, keyColumn, wanted), runs);
   }
 
-  private byte[] slotsOfRows(LiveChunk whole, int keyColumn) {
-    SlotsOfRows cached = known;
-    if (cached == null || cached.keyColumn() != keyColumn) {
-      cached =
-          new SlotsOfRows(
-              keyColumn, keyColumn < 0 ? slotsOfOrigins(whole) : whole.rows().slots(keyColumn));
-      known = cached;
+  private LiveChunk whole() {
+    return decoded != null ? decoded : LiveChunk.decode(Objects.requireNonNull(encoded));
+  }
+
+  /** Some runs, with those of their rows that are among the {@code ascending}. */
+  private static LiveChunk take(LiveChunk whole, int[] ascending, int[] runs) {
+    IntArrayList selected = new IntArrayList(ascending.length);
+    long[] names = new long[runs.length];
+    int[] ends = new int[runs.length];
+    int[] totals = new int[runs.length];
+    for (int i = 0; i < runs.length; i++) {
+      int run = runs[i];
+      int from = rank(ascending, whole.start(run));
+      selected.addElements(
+          selected.size(), ascending, from, rank(ascending, whole.ends()[run]) - from);
+      names[i] = whole.origins()[run];
+      ends[i] = selected.size();
+      totals[i] = whole.totals()[run];
     }
-    return cached.slots();
+    return new LiveChunk(
+        whole.seq(), names, ends, totals, whole.rows().take(selected.toIntArray()));
+  }
+
+  private static int rank(int[] ascending, int row) {
+    int found = Arrays.binarySearch(ascending, row);
+    return found < 0 ? -found - 1 : found;
+  }
+
+  private int[] rowsIn(LiveChunk whole, int keyColumn, long wanted) {
+    if (index == null || index.keyColumn != keyColumn) {
+      index = indexOf(whole, keyColumn);
+    }
+    BitSet rows = new BitSet(index.rows.length);
+    for (long left = wanted; left != 0; left &= left - 1) {
+      int slot = Long.numberOfTrailingZeros(left);
+      for (int at = index.starts[slot]; at < index.starts[slot + 1]; at++) {
+        rows.set(index.rows[at]);
+      }
+    }
+    return rows.stream().toArray();
+  }
+
+  private static SlotIndex indexOf(LiveChunk whole, int keyColumn) {
+    byte[] slots = keyColumn < 0 ? slotsOfOrigins(whole) : whole.rows().slots(keyColumn);
+    int[] starts = new int[Slots.COUNT + 1];
+    for (byte slot : slots) {
+      starts[slot + 1]++;
+    }
+    Arrays.parallelPrefix(starts, Integer::sum);
+    int[] next = starts.clone();
+    int[] rows = new int[slots.length];
+    for (int row = 0; row < slots.length; row++) {
+      rows[next[slots[row]]++] = row;
+    }
+    return new SlotIndex(keyColumn, rows, starts);
   }
 
   private static byte[] slotsOfOrigins(LiveChunk whole) {

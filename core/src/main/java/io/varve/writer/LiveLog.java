@@ -83,7 +83,7 @@ final class LiveLog {
 
   void publish(long[] origins, BucketedRows rows) {
     synchronized (this) {
-      chunks.add(new HeldChunk(++seq, origins, rows));
+      chunks.add(new HeldChunk(++seq, origins, rows.ends(), rows.rows()));
     }
     wake(_ -> true);
   }

@@ -4,6 +4,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
 import io.varve.segment.EncodedSegment;
+import io.varve.segment.RowBatch;
 import io.varve.timeline.Command;
 import io.varve.timeline.Outcome;
 import io.varve.timeline.StoredSegment;
@@ -24,20 +25,33 @@ final class PushQueue {
   private static final long MAX_GROUP_BYTES = 16 << 20;
   private static final int MAX_GROUP_SEGMENTS = 2_000;
 
-  /** A batch that is ready to upload. */
-  record Encoded(@Nullable String producer, long seq, long digest, List<EncodedSegment> segments) {}
+  /** A batch that is ready to upload, with the rows of each of its segments. */
+  record Encoded(
+      @Nullable String producer,
+      long seq,
+      long digest,
+      List<EncodedSegment> segments,
+      List<RowBatch> rows) {}
 
   private record Waiting(Encoded batch, CompletableFuture<Outcome> outcome) {}
 
   private final Loop loop;
   private final WriterEnv env;
+  private final RecentPacks recent;
   private final RandomGenerator random;
   private final String table;
   private final long tableId;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private int inFlight;
 
-  PushQueue(Loop loop, WriterEnv env, RandomGenerator random, String table, long tableId) {
+  PushQueue(
+      Loop loop,
+      WriterEnv env,
+      RecentPacks recent,
+      RandomGenerator random,
+      String table,
+      long tableId) {
+    this.recent = recent;
     this.loop = loop;
     this.env = env;
     this.random = random;
@@ -93,6 +107,7 @@ final class PushQueue {
     List<StoredSegment> stored =
         SegmentPack.upload(
             env, batches.stream().flatMap(each -> each.segments().stream()).toList());
+    recent.add(stored, batches.stream().flatMap(each -> each.rows().stream()).toList());
     List<Command.Batch> named = new ArrayList<>();
     int from = 0;
     for (Encoded batch : batches) {

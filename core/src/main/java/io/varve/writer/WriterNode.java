@@ -64,6 +64,7 @@ public final class WriterNode implements RoleNode {
 
   private void serve(NodeContext node) {
     node.rpcServer().serve(LiveApi.POLL, tasks::poll);
+    node.rpcServer().serve(LiveApi.READ_PACK, appender::read);
     node.rpcServer().serve(WriterApi.PROGRESS, tasks::progress);
     node.rpcServer().serve(WriterApi.APPEND, appender::append);
     node.rpcServer().serve(WriterApi.PING, _ -> CompletableFuture.completedFuture(Empty.INSTANCE));

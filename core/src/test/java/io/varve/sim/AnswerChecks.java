@@ -96,15 +96,15 @@ final class AnswerChecks {
   }
 
   private void checkLiveRows(boolean healthy) {
-    Set<Long> endedLanes = new HashSet<>();
+    Set<Integer> endedPartitions = new HashSet<>();
     for (Row row : ledger.rows()) {
       if (row.pushed() || row.committedAt <= commit || !question.selects(row)) {
         continue;
       }
       if (!audit.has(row)) {
-        endedLanes.add(row.lane());
+        endedPartitions.add(row.source);
         checkMissing(row, healthy);
-      } else if (endedLanes.contains(row.lane())) {
+      } else if (endedPartitions.contains(row.source)) {
         audit.fail(Promise.ANSWERS_ARE_PREFIXES, "lacks a row before " + row);
       } else if (row.sighting == null && taskOf(row, commit) == taskOf(row, Long.MAX_VALUE)) {
         row.sighting = new Row.Sighting(taskOf(row, commit), commit, world.now());

@@ -22,8 +22,8 @@ final class BrokenRulesTest {
     RULE_2_A_STORE_READS_ITS_OWN_LATEST_SNAPSHOT(
         Promise.ONE_COMMIT_GIVES_ONE_ANSWER,
         "store/image/Images",
-        "byCommit.getOrDefault(commit,",
-        "byCommit.getOrDefault(status.commit(),"),
+        "byCommit.get(commit)",
+        "byCommit.get(status.commit())"),
     RULE_3_A_STORE_READS_SLOTS_THAT_ANOTHER_WAS_ASKED_FOR(
         Promise.NO_ROW_COUNTS_TWICE,
         "store/scan/Scanner",
@@ -31,6 +31,26 @@ final class BrokenRulesTest {
         ""),
     RULE_3_STORES_ARE_READ_AT_DIFFERENT_CUTS(
         Promise.ANSWERS_ARE_PREFIXES, "router/scatter/Attempt", "gather(cut,", "gather(null,"),
+    RULE_3_A_CUT_PASSES_AN_ORIGIN_THAT_THE_SNAPSHOT_LACKS(
+        Promise.ANSWERS_ARE_PREFIXES,
+        "store/replica/TaskMirror",
+        "openings.getFirst().origin < nextOrigin",
+        "true"),
+    RULE_3_A_STORE_LOSES_A_FILE(
+        Promise.NOTHING_BREAKS_DOWN,
+        "store/image/Shelver",
+        "new FileSet(ids.getAsLong(), files)",
+        "new FileSet(ids.getAsLong(), files.stream().skip(1).toList())"),
+    RULE_3_A_STORE_LOSES_FRESH_ROWS(
+        Promise.NOTHING_BREAKS_DOWN,
+        "store/tail/Tail",
+        "if (slice != null)",
+        "if (slice != null && slices.isEmpty())"),
+    RULE_3_A_SCAN_SKIPS_A_PIECE(
+        Promise.NOTHING_BREAKS_DOWN,
+        "store/scan/Pieces",
+        "return list;",
+        "return list.subList(0, list.size() - 1);"),
     RULE_3_MISSING_LIVE_ROWS_ARE_NOT_MARKED(
         Promise.MISSING_LIVE_ROWS_ARE_MARKED_PARTIAL,
         "router/scatter/Attempt",
@@ -58,8 +78,9 @@ final class BrokenRulesTest {
         "timeline/PushRules",
         "String id = batch.producer();",
         "String id = null;"),
+    // Stores show no live rows of a task that has gone, so none counts twice even then.
     RULE_8_A_HANDOVER_LEAVES_PENDING_ORIGINS(
-        Promise.NO_ROW_COUNTS_TWICE, "timeline/TaskRules", "buckets.dropAllPending(books);", ""),
+        Promise.EVERYTHING_RESUMES, "timeline/TaskRules", "buckets.dropAllPending(books);", ""),
     RULE_9_A_MERGE_TAKES_A_REPLACES_INPUT(
         Promise.NO_ROW_COUNTS_TWICE,
         "timeline/ReplaceLock",

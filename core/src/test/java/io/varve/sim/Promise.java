@@ -13,7 +13,7 @@ enum Promise {
 
   /** No append is refused and no job fails because of the other. */
   APPENDS_AND_REPLACES_COEXIST,
-  /** Unless marked partial, an answer has a prefix of each partition within each hour. */
+  /** Unless marked partial, an answer has a prefix of each partition, across all its hours. */
   ANSWERS_ARE_PREFIXES,
   PUSHED_BATCHES_SHOW_WHOLE_ONCE_COMMITTED,
   COMMIT_NEVER_GOES_BACKWARDS,

@@ -92,8 +92,10 @@ final class QueryRacesTest {
     Set<Long> revisedRows = new TreeSet<>();
     for (int round = 0; round < 50; round++) {
       Answer answer = script.ask(1 + round % 2, Question.EVERYTHING);
-      Script.assertWhole(
-          answer, answer.commit() < cluster.ledger.rows().getLast().committedAt ? 110 : 111);
+      // Object storage takes seconds, so the answer may be of an older commit, and marked stale.
+      assertThat(answer.rows().rows())
+          .isEqualTo(answer.commit() < cluster.ledger.rows().getLast().committedAt ? 110 : 111);
+      assertThat(answer.partial()).isFalse();
       revisedRows.add(Script.revised(answer));
       world.run(60);
     }
@@ -220,7 +222,7 @@ final class QueryRacesTest {
     cluster.objects.setFailing(false);
 
     Answer answer = script.ask(1, Question.EVERYTHING);
-    Script.assertWhole(answer, 110);
+    Script.assertWholeOrMarked(answer, 100, 110);
     assertThat(Script.revised(answer)).isEqualTo(100);
   }
 
@@ -254,8 +256,7 @@ final class QueryRacesTest {
     for (int round = 0; round < HANDED_OFF_MILLIS / 100; round++) {
       Answer answer = script.ask(1, Question.EVERYTHING);
       assertThat(Script.revised(answer)).isEqualTo(100);
-      assertThat(answer.rows().rows()).isEqualTo(110);
-      assertThat(answer.stale()).isFalse();
+      Script.assertWholeOrMarked(answer, 100, 110);
       world.run(100);
     }
     script.watch(1_000, 110);

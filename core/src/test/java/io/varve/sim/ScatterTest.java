@@ -70,12 +70,12 @@ final class ScatterTest {
   }
 
   @Test
-  void onlyTheStoresThatLackACommitBuildAnAdHocImage() {
+  void noQueryPollsAWriter() {
     script.holdFeedTo("store-1");
     script.holdFeedTo("store-2");
     script.commitLiveRows();
     world.run(2_500);
-    // The stores' own polls now hang, so any that follow are for ad hoc images.
+    // The stores' own polls now hang, so any that follow would be for a query.
     script.hold(LiveApi.POLL.name(), Network.Message::reply);
     world.run(400);
     List<Network.Message> polls = record(LiveApi.POLL.name());
@@ -83,7 +83,8 @@ final class ScatterTest {
     Answer answer = script.ask(1, Question.EVERYTHING);
 
     assertThat(answer.nodes()).containsAnyOf("store-3", "store-4");
-    assertThat(polls).map(Network.Message::from).isNotEmpty().isSubsetOf("store-1", "store-2");
+    assertThat(answer.rows().rows()).isEqualTo(110);
+    assertThat(polls).isEmpty();
   }
 
   @Test
@@ -156,7 +157,7 @@ final class ScatterTest {
   void losingBothCopiesOfManySlotsFailsNoneOfABurstOfQueries() {
     List.of("store-1", "store-2", "store-3").forEach(store -> script.host(store).kill());
 
-    burst(100).forEach(answer -> Script.assertWhole(script.await(answer), 110));
+    burst(100).forEach(answer -> Script.assertWholeOrMarked(script.await(answer), 100, 110));
   }
 
   @Test
@@ -170,7 +171,7 @@ final class ScatterTest {
     assertThat(answers.stream().filter(CompletableFuture::isCompletedExceptionally))
         .hasSizeBetween(1, 500)
         .allMatch(answer -> script.failureOf(answer).code().httpStatus() == 429);
-    script.watch(100, 110);
+    Script.assertWholeOrMarked(script.ask(1, Question.EVERYTHING), 100, 110);
   }
 
   @Test

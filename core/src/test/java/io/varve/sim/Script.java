@@ -140,6 +140,16 @@ final class Script {
     assertThat(answer.stale()).as("stale").isFalse();
   }
 
+  /** An answer from files alone has the committed rows, and says that it lacks the live ones. */
+  static void assertWholeOrMarked(Answer answer, int committedRows, int rows) {
+    if (answer.partial()) {
+      assertThat(answer.rows().rows()).isBetween(committedRows, rows);
+      assertThat(answer.stale()).as("stale").isFalse();
+    } else {
+      assertWhole(answer, rows);
+    }
+  }
+
   /** How many of an answer's rows a backfill has changed. */
   static long revised(Answer answer) {
     return IntStream.range(0, answer.rows().rows())

@@ -40,7 +40,6 @@ final class StoreMember extends Member {
         new Surroundings(
             host,
             host,
-            host,
             cluster.objects,
             new HeapCopies(cluster.objects),
             host.blockingPool(),

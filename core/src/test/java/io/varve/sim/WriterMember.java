@@ -41,6 +41,7 @@ final class WriterMember extends Member {
         new Appender(
             host, env, metadata::latest, host.quickPool(), host.world.random.split(), ROOMY_BYTES);
     host.serve(WriterApi.APPEND, appender::append);
+    host.serve(LiveApi.READ_PACK, appender::read);
     host.serve(LiveApi.POLL, this::poll);
     session.subscribe(_ -> reconcile());
     feed.subscribe(_ -> reconcile());

@@ -8,6 +8,7 @@ import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.objects.MemoryObjectStore;
+import io.varve.segment.EncodedSegment;
 import io.varve.segment.PagePool;
 import io.varve.segment.RowBatch;
 import io.varve.segment.SampleRows;
@@ -17,6 +18,7 @@ import io.varve.store.cache.DiskCopies;
 import io.varve.store.scheduler.InlineStart;
 import io.varve.store.scheduler.RunQueue;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.StoredSegment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -50,12 +52,13 @@ final class DamagedCopyTest {
   DamagedCopyTest(@TempDir Path folder) {
     this.folder = folder;
     RowBatch batch = SampleRows.random(new Random(1), 20_000, 0);
-    intact = SegmentWriter.write(SampleRows.schema(List.of("key")), batch).bytes();
+    EncodedSegment encoded = SegmentWriter.write(SampleRows.schema(List.of("key")), batch);
+    intact = encoded.bytes();
     rows = SampleRows.bag(batch);
     file = new FileRef("data/1-1", 0, intact.length);
     objects.put(file.key(), intact);
     copies = new DiskCopies(objects, folder, new PagePool(Long.MAX_VALUE));
-    segment = copies.open(file);
+    segment = copies.open(new StoredSegment(file, encoded.summary()));
   }
 
   @ParameterizedTest
@@ -66,7 +69,7 @@ final class DamagedCopyTest {
     assertThat(readsRight()).isTrue();
     assertThat(cachedFiles())
         .singleElement()
-        .satisfies(path -> assertThat(path).hasBinaryContent(intact));
+        .satisfies(path -> assertThat(Files.readAllBytes(path)).startsWith(intact));
   }
 
   @ParameterizedTest

@@ -51,6 +51,7 @@ import io.varve.store.scheduler.RunQueue;
 import io.varve.store.tail.TailBlock;
 import io.varve.store.tail.TailSlice;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.StoredSegment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -140,7 +141,6 @@ public final class StoreRig {
     var around =
         new Surroundings(
             loop,
-            loop,
             new NoRpc(),
             objects,
             copies,
@@ -163,10 +163,11 @@ public final class StoreRig {
     FileRef ref = new FileRef("data/1-" + commit, 0, encoded.bytes().length);
     objects.put(ref.key(), encoded.bytes());
     SegmentSummary summary = encoded.summary();
-    CachedSegment copy = segments.hold(ref);
+    CachedSegment copy = segments.hold(new StoredSegment(ref, summary));
     segments.load(copy).join();
     var file =
-        new HeldFile(copy, summary.slots(), summary.minTime(), summary.maxTime(), rows.rows());
+        new HeldFile(
+            copy.id, copy, summary.slots(), summary.minTime(), summary.maxTime(), rows.rows());
     buckets.computeIfAbsent(hour, _ -> new ArrayList<>()).add(new Stored(file, rows));
     publish(hour);
   }
@@ -227,9 +228,7 @@ public final class StoreRig {
   private void publish(long hour) {
     Optional<BucketImage> image =
         Optional.ofNullable(buckets.get(hour))
-            .map(held ->
-                new BucketImage(
-                    coverage(held), held.stream().map(Stored::file).toList(), List.of()));
+            .map(held -> new BucketImage(0, held.stream().map(Stored::file).toList()));
     publish(new TreeMap<>(Map.of(hour, image)));
   }
 
@@ -240,10 +239,13 @@ public final class StoreRig {
             Slots.ALL,
             shelver.with(changes, Granularity.HOUR),
             tail,
-            new LiveCut(new long[0], new long[0]),
+            tail.stream().mapToLong(TailSlice::coverage).sum(),
+            LiveCut.NONE,
             Long.MAX_VALUE);
-    var status = new StoreApi.Status(++commit, Slots.ALL, Slots.ALL, false, false);
-    images.publish(status, Map.of(TABLE, image), 0);
+    images.publish(
+        ++commit,
+        Map.of(TABLE, image),
+        _ -> new StoreApi.Status(StoreApi.Epochs.of(commit), Slots.ALL, Slots.ALL, false, false));
   }
 
   private static long coverage(List<Stored> bucket) {

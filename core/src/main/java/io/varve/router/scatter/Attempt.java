@@ -40,7 +40,10 @@ final class Attempt {
 
   private final Plan plan;
   private final List<Leg> legs;
-  private final Predicate<StoreLink> needsView;
+
+  /** Settled at the start: a store that gives a slot up meanwhile should say so, not scan files. */
+  private final List<Leg> adHoc;
+
   private final Limits limits;
   private final QueryMemory.Charge replyCharge;
   private final Consumer<StoreLink> onSilence;
@@ -61,7 +64,7 @@ final class Attempt {
     replyCharge = limits.memory().charge();
     this.plan = plan;
     this.legs = legs;
-    this.needsView = needsView;
+    adHoc = legs.stream().filter(leg -> needsView.test(leg.store()) || !leg.followed()).toList();
     this.onSilence = onSilence;
   }
 
@@ -120,7 +123,7 @@ final class Attempt {
       Want want, @Nullable LiveCut cut, Class<R> expected, Consumer<List<R>> next) {
     List<R> replies = new ArrayList<>(legs.size());
     for (Leg leg : legs) {
-      ScanRequest.View view = needsView.test(leg.store()) || !leg.followed() ? plan.view() : null;
+      ScanRequest.View view = adHoc.contains(leg) ? plan.view() : null;
       leg.store()
           .scan(
               new ScanRequest(plan.query(), leg.slots(), want, cut, view),

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes attempts at one query until one answers: after a failure, or beside a silent store. */
@@ -91,7 +92,7 @@ final class RunningQuery {
     }
     try {
       Plan plan = planner.get();
-      List<Leg> legs = means.stores.route(plan.slots(), plan.snapshot().commit(), avoided);
+      List<Leg> legs = route(plan);
       if (legs == null || (refused() && !promising(plan, legs))) {
         if (attempts.isEmpty()) {
           waitForStores();
@@ -130,6 +131,19 @@ final class RunningQuery {
         return null;
       }
     }
+  }
+
+  /** A store that lacked the commit or the slots is asked again only if no other has them. */
+  private @Nullable List<Leg> route(Plan plan) {
+    long commit = plan.snapshot().commit();
+    if (!lacking.isEmpty()) {
+      List<StoreLink> passedOver = Stream.concat(avoided.stream(), lacking.stream()).toList();
+      List<Leg> elsewhere = means.stores.route(plan.slots(), commit, passedOver);
+      if (elsewhere != null && promising(plan, elsewhere)) {
+        return elsewhere;
+      }
+    }
+    return means.stores.route(plan.slots(), commit, avoided);
   }
 
   private static boolean promising(Plan plan, List<Leg> legs) {

@@ -16,22 +16,27 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the snapshot that queries are planned on: the latest that stores have loaded, which is
- * normally a few milliseconds behind the feed. It goes on without stores that are stuck, but not
- * without those that are only slow: asking them for a commit that they lack would slow them
- * further.
+ * Chooses the snapshot that queries are planned on: the latest epoch that stores have loaded, which
+ * is normally a few milliseconds behind the feed. It goes on without stores that hear nothing from
+ * metadata, but not without those that are slow or wait for object storage: asking them for a
+ * commit that they lack would slow them further, or fail.
  */
 final class Snapshots {
   /** How long to wait for the second copy of each slot, without which there is no hedging. */
   private static final Duration WAIT_FOR_ALL = Duration.ofMillis(60);
 
   private static final Duration WAIT_FOR_ANY = Duration.ofSeconds(1);
+
+  /** Applies only if stores do not hold the snapshot that is being served either. */
   private static final Duration WAIT_FOR_SLOW = Duration.ofSeconds(6);
+
   private static final Duration STALE_AFTER = Duration.ofSeconds(2);
   private static final Duration TICK = Duration.ofMillis(50);
 
   /** A gap this long between ticks means that the process was paused. */
   private static final Duration PAUSE = Duration.ofMillis(500);
+
+  private static final int MAX_ARRIVED = 1_024;
 
   private record Arrived(Timeline timeline, long atNanos) {}
 
@@ -101,7 +106,7 @@ final class Snapshots {
   }
 
   private @Nullable Snapshot usable(long minCommit, long askedAtNanos) {
-    boolean catchingUp = staleFor(askedAtNanos) && mayCatchUp();
+    boolean catchingUp = staleFor(askedAtNanos) && mayCatchUp() && !stores.stalled();
     Snapshot snapshot = serving;
     return snapshot == null || snapshot.commit() < minCommit || catchingUp ? null : snapshot;
   }
@@ -121,6 +126,9 @@ final class Snapshots {
   private void accept(Timeline timeline) {
     stores.follow(timeline);
     arrived.add(new Arrived(timeline, loop.nanos()));
+    if (arrived.size() > MAX_ARRIVED) {
+      arrived.removeFirst();
+    }
     advance();
   }
 
@@ -135,10 +143,7 @@ final class Snapshots {
   }
 
   private void advance() {
-    Timeline next = null;
-    while (!arrived.isEmpty() && due(arrived.getFirst())) {
-      next = arrived.removeFirst().timeline;
-    }
+    Timeline next = takeLatestDue();
     Snapshot snapshot = serving;
     if (next != null) {
       snapshot = (snapshot == null ? Snapshot.EMPTY : snapshot).advancedTo(next);
@@ -168,6 +173,16 @@ final class Snapshots {
     }
   }
 
+  private @Nullable Timeline takeLatestDue() {
+    for (Arrived each : arrived.reversed()) {
+      if (due(each)) {
+        arrived.removeIf(earlier -> earlier.timeline.commit() <= each.timeline.commit());
+        return each.timeline;
+      }
+    }
+    return null;
+  }
+
   private boolean due(Arrived snapshot) {
     long commit = snapshot.timeline.commit();
     long waited = loop.nanos() - snapshot.atNanos;
@@ -175,8 +190,15 @@ final class Snapshots {
     if (slots == Slots.ALL) {
       return waited > WAIT_FOR_ALL.toNanos() || stores.allAt(commit);
     }
+    if (waited <= WAIT_FOR_ANY.toNanos()) {
+      return false;
+    }
     boolean coming = (slots | stores.slotsAdvancing()) == Slots.ALL;
-    return waited > (coming ? WAIT_FOR_SLOW : WAIT_FOR_ANY).toNanos();
+    Snapshot present = serving;
+    if (present != null && stores.slotsAt(present.commit()) == Slots.ALL) {
+      return !coming && !feed.leaderless();
+    }
+    return !coming || waited > WAIT_FOR_SLOW.toNanos();
   }
 
   private void offer(Waiter waiter) {

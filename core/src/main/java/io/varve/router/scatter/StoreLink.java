@@ -115,9 +115,11 @@ final class StoreLink {
     return (int) HashCommon.murmurHash3(slot + name.hashCode()) & Integer.MAX_VALUE;
   }
 
-  /** Whether it has published a new commit lately. For the loop only. */
+  /** Whether it has published a new commit lately, or is loading one. For the loop only. */
   boolean advancing() {
-    return health != Health.UNREACHABLE && loop.nanos() - advancedAtNanos < STUCK.toNanos();
+    return health != Health.UNREACHABLE
+        && (loop.nanos() - advancedAtNanos < STUCK.toNanos()
+            || status.epochs().progress() != StoreApi.Progress.CURRENT);
   }
 
   /**

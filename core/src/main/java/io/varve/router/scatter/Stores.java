@@ -39,7 +39,7 @@ final class Stores {
 
     /** Whether the store could start on them at once. */
     boolean promising(long commit) {
-      return followed() && store.health() == Health.ANSWERING && store.status().commit() >= commit;
+      return followed() && store.health() == Health.ANSWERING && store.status().holds(commit);
     }
   }
 
@@ -84,7 +84,7 @@ final class Stores {
     long slots = 0;
     for (StoreLink link : links) {
       Status status = link.status();
-      slots |= link.health() == Health.ANSWERING && status.commit() >= commit ? status.slots() : 0;
+      slots |= link.health() == Health.ANSWERING && status.holds(commit) ? status.slots() : 0;
     }
     return slots;
   }
@@ -98,13 +98,19 @@ final class Stores {
     return slots;
   }
 
+  /** Whether object storage keeps some store from newer commits. */
+  boolean stalled() {
+    return links.stream()
+        .anyMatch(link ->
+            link.health() != Health.UNREACHABLE
+                && link.status().epochs().progress() == StoreApi.Progress.STALLED);
+  }
+
   /** Whether every answering store that takes queries has published a commit. */
   boolean allAt(long commit) {
     for (StoreLink link : links) {
       Status status = link.status();
-      if (link.health() == Health.ANSWERING
-          && status.warmSlots() != 0
-          && status.commit() < commit) {
+      if (link.health() == Health.ANSWERING && status.warmSlots() != 0 && !status.holds(commit)) {
         return false;
       }
     }
@@ -232,7 +238,7 @@ final class Stores {
     return (link.health() == Health.UNREACHABLE ? 1 << 6 : 0)
         | ((status.slots() & slot) == 0 ? 1 << 5 : 0)
         | (link.health() == Health.SILENT ? 1 << 4 : 0)
-        | (status.commit() < commit ? 1 << 3 : 0)
+        | (status.holds(commit) ? 0 : 1 << 3)
         | (link.lacksLiveRowsAt(commit) ? 1 << 2 : 0)
         | ((status.warmSlots() & slot) == 0 ? 1 << 1 : 0)
         | (status.draining() ? 1 : 0);

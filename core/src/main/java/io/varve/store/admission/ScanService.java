@@ -13,10 +13,13 @@ import io.varve.store.cache.Turnstile;
 import io.varve.store.env.Surroundings;
 import io.varve.store.image.Images;
 import io.varve.store.image.TableImage;
+import io.varve.store.replica.Share;
+import io.varve.store.replica.TableReplica;
 import io.varve.store.scan.ResultCache;
 import io.varve.store.scan.Scanner;
 import io.varve.store.scheduler.InlineStart;
 import io.varve.store.scheduler.RunQueue;
+import io.varve.timeline.TableView;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -29,7 +32,7 @@ public final class ScanService {
   /** Routers' credits keep a store far below this, unless many routers flood it at once. */
   private static final int MAX_IN_FLIGHT = 8_192;
 
-  /** An ad hoc image may hold a copy of every live row. */
+  /** An ad hoc scan may fetch every file that it reads. */
   private static final int MAX_AD_HOC = 16;
 
   /** They come in bursts, as when this store wakes from a pause or a slot loses its copies. */
@@ -38,7 +41,7 @@ public final class ScanService {
   /** How long a request may wait for the feed to bring its commit. */
   private static final Duration COMMIT_WAIT = Duration.ofMillis(400);
 
-  private final Surroundings aside;
+  private final Surroundings around;
   private final SegmentCache cache;
   private final Images images;
   private final Scanner scanner;
@@ -50,7 +53,7 @@ public final class ScanService {
   private final LongAdder adHocRequests = new LongAdder();
 
   public ScanService(Surroundings around, SegmentCache cache, Images images) {
-    aside = around.forAdHocImages();
+    this.around = around;
     this.cache = cache;
     this.images = images;
     var results = new ResultCache(around.bounds().resultBytes());
@@ -58,7 +61,7 @@ public final class ScanService {
     clock = around.loop();
     queue = around.scans();
     inline = new InlineStart(clock, queue);
-    adHoc = new Turnstile(MAX_AD_HOC, MAX_AD_HOC_WAITING, around.sideLoop());
+    adHoc = new Turnstile(MAX_AD_HOC, MAX_AD_HOC_WAITING, around.loaders());
   }
 
   public int inFlight() {
@@ -94,11 +97,16 @@ public final class ScanService {
     if (view != null) {
       adHocRequests.increment();
       return adHoc.pass(() ->
-          AdHocImage.of(aside, cache, request, view)
+          CompletableFuture.supplyAsync(() -> adHocImage(request, view.table()), around.loaders())
               .thenCompose(image -> start(request, image, arrivedAt, false)));
     }
     TableImage held = heldFor(request);
     return held == null ? awaitCommit(request, arrivedAt) : start(request, held, arrivedAt, true);
+  }
+
+  private TableImage adHocImage(ScanRequest request, TableView table) {
+    Share share = new Share(table.schema().keyColumn(), request.slots());
+    return TableReplica.ofCommittedFiles(table, share, cache, around.loop());
   }
 
   /** A store that is only slow lets the request wait: an ad hoc image would slow it further. */

@@ -24,9 +24,13 @@ public final class BulkLoads {
     turns = new Turnstile(atOnce, Integer.MAX_VALUE, starter);
   }
 
+  public static boolean isLarge(CachedSegment entry) {
+    return entry.file.length() >= LARGE_BYTES;
+  }
+
   /** Loads a held segment without waiting to hear how that went. */
   public void preload(CachedSegment entry) {
-    if (entry.file.length() < LARGE_BYTES) {
+    if (!isLarge(entry)) {
       cache.preload(entry);
     } else {
       var _ = load(entry);
@@ -35,7 +39,7 @@ public final class BulkLoads {
 
   /** Ends when a held segment has had its turn. If that failed, a query tries again and reports. */
   public CompletableFuture<?> load(CachedSegment entry) {
-    if (entry.file.length() < LARGE_BYTES) {
+    if (!isLarge(entry)) {
       return cache.load(entry);
     }
     CompletableFuture<Void> over = new CompletableFuture<>();

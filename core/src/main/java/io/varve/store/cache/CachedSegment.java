@@ -2,11 +2,13 @@ package io.varve.store.cache;
 
 import io.varve.segment.Segment;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.StoredSegment;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A segment's place in the {@link SegmentCache}, whose lock guards the fields that change. */
 public final class CachedSegment {
+  final StoredSegment stored;
   final FileRef file;
 
   /** Names the file in cached results. No other file or set of this store ever has it. */
@@ -19,8 +21,9 @@ public final class CachedSegment {
   /** Set once it is loaded and verified. Scans read it without the lock. */
   public volatile @Nullable Segment segment;
 
-  public CachedSegment(FileRef file, long id) {
+  public CachedSegment(StoredSegment stored, long id) {
+    this.stored = stored;
     this.id = id;
-    this.file = file;
+    this.file = stored.file();
   }
 }

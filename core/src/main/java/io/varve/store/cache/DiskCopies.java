@@ -8,6 +8,7 @@ import io.varve.objects.ObjectStore;
 import io.varve.segment.PagePool;
 import io.varve.segment.Segment;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.StoredSegment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -15,10 +16,12 @@ import java.lang.foreign.MemorySegment;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,9 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class DiskCopies implements LocalCopies {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCopies.class);
-
-  /** Smaller segments stay in memory, where they take little more than one page would. */
-  private static final int MIN_FILE_BYTES = 32 << 10;
 
   /**
    * Removed files that may still be open get this many descriptors, and this share of free disk.
@@ -66,19 +66,19 @@ public final class DiskCopies implements LocalCopies {
   }
 
   @Override
-  public Segment open(FileRef file) {
-    if (file.length() < MIN_FILE_BYTES) {
-      byte[] bytes = objects.get(file.key(), file.offset(), (int) file.length());
-      return verified(file, offHeap(bytes));
+  public Segment open(StoredSegment stored) {
+    FileRef file = stored.file();
+    if (file.length() < SMALL_BYTES) {
+      return openSmall(List.of(stored)).getFirst();
     }
     Path path = pathOf(file);
-    DiskCopy copy = new DiskCopy(objects, file, path);
+    DiskCopy copy = new DiskCopy(objects, file, Identity.labelOf(stored), path);
     try {
-      Segment segment = leftovers.remove(path) ? openLeftover(file, copy) : null;
+      Segment segment = leftovers.remove(path) ? openLeftover(stored, copy) : null;
       if (segment == null) {
         copy.download();
         writeBehind.add(path, file.length());
-        segment = paged(file, copy);
+        segment = paged(stored, copy);
       }
       opened.put(file, copy);
       return segment;
@@ -91,9 +91,20 @@ public final class DiskCopies implements LocalCopies {
     }
   }
 
-  private @Nullable Segment openLeftover(FileRef file, DiskCopy copy) {
+  @Override
+  public List<Segment> openSmall(List<StoredSegment> segments) {
+    // Each gets memory of its own, since they will not all go at once.
+    List<MemorySegment> bytes = PackReader.bytesOf(objects, segments, MemorySegment::ofArray);
+    return IntStream.range(0, bytes.size())
+        .mapToObj(i -> Identity.open(segments.get(i), offHeap(bytes.get(i))))
+        .toList();
+  }
+
+  private @Nullable Segment openLeftover(StoredSegment stored, DiskCopy copy) {
+    FileRef file = stored.file();
     try {
-      return paged(file, copy);
+      copy.checkLabel();
+      return paged(stored, copy);
     } catch (IOException | VarveException damage) {
       LOG.warn("The cached copy {} is damaged, and will be fetched again", pathOf(file));
       DiskCopy.delete(pathOf(file));
@@ -101,12 +112,14 @@ public final class DiskCopies implements LocalCopies {
     }
   }
 
-  private Segment paged(FileRef file, DiskCopy copy) throws IOException {
+  private Segment paged(StoredSegment stored, DiskCopy copy) throws IOException {
+    Segment segment;
     try {
-      return pages.open(copy, file.length());
+      segment = pages.open(copy, stored.file().length());
     } catch (VarveException e) {
-      throw e.code() == ErrorCode.DAMAGED ? damaged(file, e) : e;
+      throw e.code() == ErrorCode.DAMAGED ? Identity.damaged(stored.file(), e) : e;
     }
+    return Identity.matching(stored, segment);
   }
 
   @Override
@@ -143,27 +156,9 @@ public final class DiskCopies implements LocalCopies {
     }
   }
 
-  /** Opens a segment's bytes, or fails with the name of the object that they came from. */
-  public static Segment verified(FileRef file, MemorySegment bytes) {
-    try {
-      Segment segment = Segment.open(bytes);
-      segment.verify();
-      return segment;
-    } catch (VarveException e) {
-      throw damaged(file, e);
-    }
-  }
-
-  private static VarveException damaged(FileRef file, VarveException cause) {
-    String message =
-        "The segment at byte %d of object %s is damaged: %s"
-            .formatted(file.offset(), file.key(), cause.getMessage());
-    return new VarveException(ErrorCode.DAMAGED, message, cause);
-  }
-
   /** Kernels compile best when every segment that they meet is native memory. */
-  public static MemorySegment offHeap(byte[] bytes) {
-    return Arena.ofAuto().allocate(bytes.length, Long.BYTES).copyFrom(MemorySegment.ofArray(bytes));
+  public static MemorySegment offHeap(MemorySegment bytes) {
+    return Arena.ofAuto().allocate(bytes.byteSize(), Long.BYTES).copyFrom(bytes);
   }
 
   private Path pathOf(FileRef file) {

@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,7 @@ final class DiskCopy implements PageSource {
 
   private final ObjectStore objects;
   private final FileRef file;
+  private final byte[] label;
   private final Path path;
 
   private volatile boolean retired;
@@ -30,7 +33,8 @@ final class DiskCopy implements PageSource {
   /** The deleted file, for scans that still have the segment. The collector closes it. */
   private volatile @Nullable FileChannel deleted;
 
-  DiskCopy(ObjectStore objects, FileRef file, Path path) {
+  DiskCopy(ObjectStore objects, FileRef file, byte[] label, Path path) {
+    this.label = label;
     this.objects = objects;
     this.file = file;
     this.path = path;
@@ -53,8 +57,22 @@ final class DiskCopy implements PageSource {
     }
   }
 
-  void download() {
-    objects.download(file.key(), file.offset(), file.length(), path);
+  void download() throws IOException {
+    downloadTo(path);
+  }
+
+  private void downloadTo(Path target) throws IOException {
+    objects.download(file.key(), file.offset(), file.length(), target);
+    Files.write(target, label, StandardOpenOption.APPEND);
+  }
+
+  /** Fails unless the file was made for this very segment. */
+  void checkLabel() throws IOException {
+    ByteBuffer found = ByteBuffer.allocate(label.length);
+    read(file.length(), found);
+    if (!Arrays.equals(found.array(), label)) {
+      throw new IOException(path + " is a copy of another segment");
+    }
   }
 
   @Override
@@ -68,7 +86,7 @@ final class DiskCopy implements PageSource {
     try {
       Path fresh = Files.createTempFile(path.getParent(), "fresh", null);
       try {
-        objects.download(file.key(), file.offset(), file.length(), fresh);
+        downloadTo(fresh);
         adopt(fresh);
       } finally {
         Files.deleteIfExists(fresh);

@@ -1,14 +1,17 @@
 package io.varve.store.cache;
 
 import io.varve.base.Clock;
+import io.varve.base.Futures;
 import io.varve.base.VarveException;
 import io.varve.segment.Segment;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.StoredSegment;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class SegmentCache {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentCache.class);
 
-  /** Outlasts the snapshots that still name a segment after its last holder has let go. */
+  /** For scans that are under way, and ad hoc ones that will want it again. */
   private static final Duration KEEP_RELEASED = Duration.ofSeconds(8);
 
   /** Leaves loader threads free for what a query or a commit is waiting for. */
@@ -54,8 +57,9 @@ public final class SegmentCache {
     this.capacityBytes = capacityBytes;
   }
 
-  public synchronized CachedSegment hold(FileRef file) {
-    CachedSegment entry = entries.computeIfAbsent(file, _ -> new CachedSegment(file, nextId()));
+  public synchronized CachedSegment hold(StoredSegment stored) {
+    CachedSegment entry =
+        entries.computeIfAbsent(stored.file(), _ -> new CachedSegment(stored, nextId()));
     entry.holders++;
     released.remove(entry);
     return entry;
@@ -76,16 +80,40 @@ public final class SegmentCache {
   /** Loads a segment now. After a failure, the next call tries again. */
   public synchronized CompletableFuture<Segment> load(CachedSegment entry) {
     if (entries.get(entry.file) != entry) {
-      CachedSegment successor = hold(entry.file);
+      CachedSegment successor = hold(entry.stored);
       release(successor);
       return load(successor);
     }
     CompletableFuture<Segment> loading = entry.loading;
     if (loading == null || loading.isCompletedExceptionally()) {
-      loading = CompletableFuture.supplyAsync(() -> open(entry), loaders);
+      loading =
+          CompletableFuture.supplyAsync(() -> admit(entry, copies.open(entry.stored)), loaders);
       entry.loading = loading;
     }
     return loading;
+  }
+
+  /** Loads held segments now, the small ones with one request for each object. */
+  public synchronized CompletableFuture<?> loadAll(List<CachedSegment> wanted) {
+    Map<String, List<CachedSegment>> packs = new LinkedHashMap<>();
+    for (CachedSegment entry : wanted) {
+      if (entry.loading == null && entry.file.length() < LocalCopies.SMALL_BYTES) {
+        packs.computeIfAbsent(entry.file.key(), _ -> new ArrayList<>()).add(entry);
+      }
+    }
+    packs.values().stream().filter(pack -> pack.size() > 1).forEach(this::loadTogether);
+    return Futures.allOf(wanted.stream().map(this::load).toList());
+  }
+
+  /** After a failure, each is tried again by itself. */
+  private void loadTogether(List<CachedSegment> pack) {
+    List<StoredSegment> stored = pack.stream().map(entry -> entry.stored).toList();
+    CompletableFuture<List<Segment>> all =
+        CompletableFuture.supplyAsync(() -> copies.openSmall(stored), loaders);
+    for (int i = 0; i < pack.size(); i++) {
+      int index = i;
+      pack.get(i).loading = all.thenApply(segments -> admit(pack.get(index), segments.get(index)));
+    }
   }
 
   /** Loads a segment in the background, latest request first, while there is room. */
@@ -112,9 +140,9 @@ public final class SegmentCache {
     return loaded.size();
   }
 
-  /** Frees segments that nothing has held for a while. It blocks. */
-  public void evictReleased() {
-    long horizon = clock.nanos() - KEEP_RELEASED.toNanos();
+  /** Frees segments that nothing has held for a while, nor since the given time. It blocks. */
+  public void evictReleased(long beforeNanos) {
+    long horizon = Math.min(beforeNanos, clock.nanos() - KEEP_RELEASED.toNanos());
     while (evictOneReleasedBefore(horizon)) {}
     copies.reclaim();
   }
@@ -134,15 +162,12 @@ public final class SegmentCache {
     }
   }
 
-  private Segment open(CachedSegment entry) {
-    Segment segment = copies.open(entry.file);
-    synchronized (this) {
-      entry.segment = segment;
-      loaded.add(entry);
-      loadedBytes += entry.file.length();
-      while (loadedBytes > capacityBytes && loaded.getFirst() != entry) {
-        unload(loaded.getFirst());
-      }
+  private synchronized Segment admit(CachedSegment entry, Segment segment) {
+    entry.segment = segment;
+    loaded.add(entry);
+    loadedBytes += entry.file.length();
+    while (loadedBytes > capacityBytes && loaded.getFirst() != entry) {
+      unload(loaded.getFirst());
     }
     return segment;
   }

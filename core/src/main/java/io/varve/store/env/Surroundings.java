@@ -12,7 +12,6 @@ import java.util.concurrent.Executor;
 /**
  * What a store is built on. A process gives it real threads and sockets, and a simulation its own.
  *
- * @param sideLoop builds ad hoc images, which on the main loop would hold up snapshots
  * @param loaders runs what blocks on object storage or the disk
  * @param sorters merges large blocks of fresh rows
  * @param scans shares the cores among scans, and work that can wait for them
@@ -20,7 +19,6 @@ import java.util.concurrent.Executor;
  */
 public record Surroundings(
     Loop loop,
-    Loop sideLoop,
     Rpc rpc,
     ObjectStore objects,
     LocalCopies copies,
@@ -31,26 +29,11 @@ public record Surroundings(
     LivePace pace,
     Bounds bounds) {
 
-  public Surroundings forAdHocImages() {
-    return new Surroundings(
-        sideLoop,
-        sideLoop,
-        new AdHocPolls(rpc),
-        objects,
-        copies,
-        loaders,
-        _ -> {}, // For one scan, sorting would cost more than it saves.
-        scans,
-        lanes,
-        pace,
-        bounds);
-  }
-
   /**
    * How much a store may hold.
    *
    * @param cacheBytes copies of segments
-   * @param tailBytes fresh rows of one table
+   * @param tailBytes fresh rows of all tables together
    * @param loopSortRows a merge of so many fresh rows leaves the loop for the sorters
    * @param scanBytes the working memory of one scan
    * @param allScans that of all scans together

@@ -1,12 +1,12 @@
 package io.varve.store.image;
 
-import io.varve.store.tail.FreshOrigin;
 import java.util.List;
 
 /**
- * Where each origin of a bucket is read: from a file, from the tail, or not at all because it has
- * no rows in this store's slots.
+ * How a bucket is read.
  *
- * @param coverage sums all the origins that were accounted for in one of those ways
+ * @param coverage that of the origins which are in the tail, or have no rows in this store's share.
+ *     Each file accounts for its own.
+ * @param files the same object for as long as they stay the same
  */
-public record BucketImage(long coverage, List<HeldFile> files, List<FreshOrigin> fresh) {}
+public record BucketImage(long coverage, List<HeldFile> files) {}

@@ -1,5 +1,6 @@
 package io.varve.store.image;
 
+import io.varve.cluster.ScanReply;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,9 @@ public final class FileSet {
   /** Beside the files, so that a query on one key passes over the others' without a load. */
   private final long[] slots;
 
+  /** The sum of the coverages of the first so many files. */
+  private final long[] coverageBefore;
+
   /** For each slot that was asked for alone, the ranks of the files that have it. */
   private final Map<Long, int[]> ranksBySlot = new ConcurrentHashMap<>(0);
 
@@ -26,6 +30,15 @@ public final class FileSet {
     this.id = id;
     this.files = files.toArray(HeldFile[]::new);
     slots = files.stream().mapToLong(HeldFile::slots).toArray();
+    coverageBefore = new long[slots.length + 1];
+    for (int i = 0; i < slots.length; i++) {
+      coverageBefore[i + 1] = coverageBefore[i] + ScanReply.coverageOf(this.files[i].origin());
+    }
+  }
+
+  /** The coverage of the files between two ranks. */
+  public long coverage(int from, int to) {
+    return coverageBefore[to] - coverageBefore[from];
   }
 
   public int size() {

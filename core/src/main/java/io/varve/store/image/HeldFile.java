@@ -7,4 +7,5 @@ import io.varve.store.cache.CachedSegment;
  *
  * @param slots those in which it has rows
  */
-public record HeldFile(CachedSegment copy, long slots, long minTime, long maxTime, long rows) {}
+public record HeldFile(
+    long origin, CachedSegment copy, long slots, long minTime, long maxTime, long rows) {}

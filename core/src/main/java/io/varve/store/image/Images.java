@@ -2,50 +2,73 @@ package io.varve.store.image;
 
 import io.varve.base.Loop;
 import io.varve.cluster.StoreApi.Status;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The table images of the last few seconds' commits. The loop publishes, and any thread reads. */
+/** The table images of the last few seconds' epochs. The loop publishes, and any thread reads. */
 public final class Images {
-  /** Longer than a router stays on a snapshot that has a successor, while no store is slow. */
-  private static final Duration KEEP_SUPERSEDED = Duration.ofSeconds(2);
+  /** An epoch is kept for this long after it was last published, or asked for. */
+  private static final Duration KEEP = Duration.ofSeconds(2);
 
-  /** A router that waits for other, slow stores goes on asking this one for an old commit. */
-  private static final Duration KEEP_IN_USE = Duration.ofSeconds(7);
+  /** A router that waits for other, slow stores will ask for the epochs after its own. */
+  private static final Duration KEEP_AHEAD_OF_ROUTER = Duration.ofSeconds(7);
 
-  private record Superseded(long commit, long atNanos) {}
+  private static final class Epoch {
+    final Map<Long, TableImage> tables;
+    final long publishedAtNanos;
+    volatile boolean asked;
+    boolean inUse;
+    long askedAtNanos;
+
+    Epoch(Map<Long, TableImage> tables, long publishedAtNanos) {
+      this.tables = tables;
+      this.publishedAtNanos = publishedAtNanos;
+    }
+
+    void noteAsked() {
+      if (!asked) {
+        asked = true;
+      }
+    }
+
+    boolean inUseAt(long now) {
+      if (asked) {
+        asked = false;
+        inUse = true;
+        askedAtNanos = now;
+      }
+      return inUse && now - askedAtNanos <= KEEP.toNanos();
+    }
+  }
 
   private record Waiter(Predicate<Status> wanted, CompletableFuture<Status> answer) {}
 
   private final Loop loop;
-  private final Map<Long, Map<Long, TableImage>> byCommit = new ConcurrentHashMap<>();
-  private final Deque<Superseded> superseded = new ArrayDeque<>();
+  private final NavigableMap<Long, Epoch> byCommit = new ConcurrentSkipListMap<>();
   private List<Waiter> waiters = new ArrayList<>();
-  private volatile long oldestAsked = Long.MAX_VALUE;
-  private long oldestAskedBefore = Long.MAX_VALUE;
-  private long askedSinceNanos;
+  private long listedFrom;
   private volatile Status status = Status.UNKNOWN;
-  private volatile long tailBytes;
   private volatile long expected = -1;
 
   public Images(Loop loop) {
     this.loop = loop;
-    askedSinceNanos = loop.nanos();
   }
 
   public Status status() {
     return status;
   }
 
-  /** Notes that the feed has brought a commit, which will be published in its turn. */
+  /** Notes that the feed has brought a commit, which will be published or skipped in its turn. */
   public void expect(long commit) {
     expected = commit;
   }
@@ -54,21 +77,27 @@ public final class Images {
     return commit <= expected;
   }
 
-  public long tailBytes() {
-    return tailBytes;
-  }
-
-  /** Keeps a commit's images, and all later ones, for a while longer. */
+  /** Keeps a commit's images for a while longer. */
   public void noteInUse(long commit) {
-    // A lost update only lets an image go early.
-    if (commit < oldestAsked) {
-      oldestAsked = commit;
+    Map.Entry<Long, Epoch> first = byCommit.ceilingEntry(commit);
+    if (first != null) {
+      first.getValue().noteAsked();
     }
   }
 
   public @Nullable TableImage find(long commit, long table) {
-    noteInUse(commit);
-    return byCommit.getOrDefault(commit, Map.of()).get(table);
+    Epoch epoch = byCommit.get(commit);
+    if (epoch == null) {
+      return null;
+    }
+    epoch.noteAsked();
+    return epoch.tables.get(table);
+  }
+
+  /** No image that is kept reads a file that was let go before this time. */
+  public long oldestPublishedAtNanos() {
+    Map.Entry<Long, Epoch> oldest = byCommit.firstEntry();
+    return oldest == null ? loop.nanos() : oldest.getValue().publishedAtNanos;
   }
 
   /** The first status that is wanted, or whatever it is after the wait. */
@@ -84,35 +113,42 @@ public final class Images {
     return answer;
   }
 
-  public void publish(Status next, Map<Long, TableImage> tables, long bytesInTails) {
+  /** Leaves earlier commits out of the status, since they lack some of its slots. */
+  public void listFrom(long commit) {
+    listedFrom = commit;
+  }
+
+  /** {@code describe} is given the commits that are kept now, ascending. */
+  public void publish(
+      long commit, Map<Long, TableImage> tables, Function<long[], Status> describe) {
     long now = loop.nanos();
-    byCommit.put(next.commit(), tables);
-    if (next.commit() != status.commit()) {
-      superseded.add(new Superseded(status.commit(), now));
+    Epoch epoch = new Epoch(tables, now);
+    Epoch earlier = byCommit.put(commit, epoch);
+    if (earlier != null && earlier.inUseAt(now)) {
+      epoch.inUse = true;
+      epoch.askedAtNanos = earlier.askedAtNanos;
     }
-    status = next;
-    tailBytes = bytesInTails;
-    dropSuperseded(now);
+    status = describe.apply(dropUnused(now));
     List<Waiter> waiting = waiters;
     waiters = new ArrayList<>();
     waiting.forEach(this::offer);
   }
 
-  private void dropSuperseded(long now) {
-    if (now - askedSinceNanos > KEEP_SUPERSEDED.toNanos() / 2) {
-      askedSinceNanos = now;
-      oldestAskedBefore = oldestAsked;
-      oldestAsked = Long.MAX_VALUE;
-    }
-    long inUseFrom = Math.min(oldestAsked, oldestAskedBefore);
-    while (!superseded.isEmpty()) {
-      Superseded oldest = superseded.getFirst();
-      Duration keep = oldest.commit >= inUseFrom ? KEEP_IN_USE : KEEP_SUPERSEDED;
-      if (now - oldest.atNanos <= keep.toNanos()) {
-        return;
+  private long[] dropUnused(long now) {
+    LongList kept = new LongArrayList();
+    Duration keep = KEEP;
+    for (var all = byCommit.entrySet().iterator(); all.hasNext(); ) {
+      Map.Entry<Long, Epoch> each = all.next();
+      Epoch epoch = each.getValue();
+      boolean inUse = epoch.inUseAt(now);
+      keep = inUse ? KEEP_AHEAD_OF_ROUTER : keep;
+      if (inUse || now - epoch.publishedAtNanos <= keep.toNanos()) {
+        kept.add(each.getKey().longValue());
+      } else {
+        all.remove();
       }
-      byCommit.remove(superseded.removeFirst().commit);
     }
+    return kept.longStream().filter(commit -> commit >= listedFrom).toArray();
   }
 
   private void offer(Waiter waiter) {

@@ -19,7 +19,7 @@ public record Shelf(
     FileSet loose) {
   public static final int BUCKETS = 64;
 
-  /** The coverage of the buckets that start in an interval. */
+  /** The coverage, apart from their files, of the buckets that start in an interval. */
   public long coverage(Interval buckets) {
     return buckets.encloses(span)
         ? coverageBefore[starts.length]

@@ -48,7 +48,8 @@ public final class Shelver {
   private record Filed(HeldFile file, Tier tier, long round) {}
 
   /** One bucket. */
-  private record Drawer(long coverage, List<Filed> files, long changedAtNanos) {
+  private record Drawer(
+      long coverage, List<HeldFile> listed, List<Filed> files, long changedAtNanos) {
     List<HeldFile> in(Tier tier) {
       return files.stream().filter(filed -> filed.tier == tier).map(Filed::file).toList();
     }
@@ -133,16 +134,23 @@ public final class Shelver {
       files.add(new Filed(filed.file, tier, filed.round));
     }
     if (!files.equals(drawer.files)) {
-      put(start, drawer, new Drawer(drawer.coverage, files, drawer.changedAtNanos));
+      put(start, drawer, new Drawer(drawer.coverage, drawer.listed, files, drawer.changedAtNanos));
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // Files that did not change are the same list.
   private void change(long start, Optional<BucketImage> image) {
-    Drawer old = drawers.getOrDefault(start, new Drawer(0, List.of(), 0));
+    Drawer old = drawers.getOrDefault(start, new Drawer(0, List.of(), List.of(), 0));
+    List<HeldFile> listed = image.map(BucketImage::files).orElse(List.of());
+    if (image.isPresent() && listed == old.listed) {
+      drawers.put(start, new Drawer(image.get().coverage(), listed, old.files, old.changedAtNanos));
+      outdated.computeIfAbsent(start, _ -> noTiers());
+      return;
+    }
     Map<HeldFile, Filed> known = new HashMap<>();
     old.files.forEach(filed -> known.put(filed.file, filed));
     List<Filed> files = new ArrayList<>();
-    for (HeldFile file : image.map(BucketImage::files).orElse(List.of())) {
+    for (HeldFile file : listed) {
       files.add(known.getOrDefault(file, new Filed(file, Tier.LOOSE, round())));
     }
     long changedAt = old.changedAtNanos;
@@ -150,7 +158,10 @@ public final class Shelver {
       changedAt = clock.nanos();
       busy.add(start);
     }
-    put(start, old, new Drawer(image.map(BucketImage::coverage).orElse(0L), files, changedAt));
+    put(
+        start,
+        old,
+        new Drawer(image.map(BucketImage::coverage).orElse(0L), listed, files, changedAt));
     if (image.isEmpty()) {
       drawers.remove(start);
     }

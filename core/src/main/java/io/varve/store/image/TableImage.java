@@ -9,6 +9,7 @@ import java.util.List;
 /**
  * All that a scan needs of one table at one commit. It never changes, so scans take no lock.
  *
+ * @param tailCoverage what the coverages of the slices must add up to
  * @param cut how far each task's live rows reach
  * @param wholeUntilNanos after this time, live rows may be missing
  */
@@ -17,6 +18,7 @@ public record TableImage(
     long slots,
     BucketArray<Shelf> shelves,
     List<TailSlice> tail,
+    long tailCoverage,
     LiveCut cut,
     long wholeUntilNanos) {
 

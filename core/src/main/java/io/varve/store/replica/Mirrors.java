@@ -1,11 +1,10 @@
 package io.varve.store.replica;
 
 import io.varve.cluster.LiveCut;
+import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Node;
 import io.varve.timeline.Task;
-import it.unimi.dsi.fastutil.longs.LongArraySet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -62,12 +61,13 @@ final class Mirrors {
     byTask.values().forEach(TaskMirror::stop);
   }
 
-  /** Notes that a bucket's pending entries have changed. */
-  void exchange(List<Entry> before, List<Entry> after) {
-    if (before != after) {
-      before.forEach(entry -> withOwner(entry, TaskMirror::remove));
-      after.forEach(entry -> withOwner(entry, mirror -> mirror.add(entry.origin())));
-    }
+  /** Notes how a bucket's pending entries have changed. */
+  void exchange(@Nullable Bucket before, @Nullable Bucket after) {
+    Bucket.comparePending(
+        before,
+        after,
+        entry -> withOwner(entry, TaskMirror::remove),
+        entry -> withOwner(entry, mirror -> mirror.add(entry.origin())));
   }
 
   private void withOwner(Entry pending, Consumer<TaskMirror> step) {
@@ -83,25 +83,15 @@ final class Mirrors {
     return mirror != null && mirror.answerComing() ? mirror : null;
   }
 
-  /** The tasks whose writers had freed some of a snapshot's live rows before they were copied. */
-  LongSet withHoles(long commit) {
-    LongSet tasks = new LongArraySet();
-    byTask.forEach((task, mirror) -> {
-      if (!mirror.covers(commit)) {
-        tasks.add(task.longValue());
-      }
-    });
-    return tasks;
-  }
-
   boolean firstAnswerDueSince(long nanos) {
     return byTask.values().stream().anyMatch(mirror -> mirror.firstAnswerDueSince(nanos));
   }
 
-  LiveCut cut() {
+  /** How far an epoch shows each task's live rows. Epochs must be asked about in order. */
+  LiveCut cut(long commit, long nextOrigin) {
     return new LiveCut(
         byTask.keySet().stream().mapToLong(Long::longValue).toArray(),
-        byTask.values().stream().mapToLong(TaskMirror::seq).toArray());
+        byTask.values().stream().mapToLong(mirror -> mirror.seqAt(commit, nextOrigin)).toArray());
   }
 
   /** The time until which answers at a commit hold the live rows of all its tasks. */

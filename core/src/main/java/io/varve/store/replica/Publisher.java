@@ -1,5 +1,9 @@
 package io.varve.store.replica;
 
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import io.varve.base.Futures;
 import io.varve.base.Loop;
 import io.varve.cluster.StoreApi;
@@ -8,8 +12,11 @@ import io.varve.store.cache.SegmentCache;
 import io.varve.store.env.Surroundings;
 import io.varve.store.image.Images;
 import io.varve.store.image.TableImage;
+import io.varve.store.tail.TailMemory;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,20 +27,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns each timeline snapshot into table images, once what it adds has been loaded. Routers plan
+ * Turns epochs of the timeline into table images, once what they add has been loaded. Routers plan
  * on what stores have published, so a commit does not make queries wait for a fetch.
  */
 @SuppressWarnings("ReferenceEquality") // These are things, not values.
 public final class Publisher {
-  /**
-   * A snapshot is published after this long even if its files have not loaded. Scans then fetch.
-   */
-  private static final Duration MAX_LOAD_WAIT = Duration.ofMillis(300);
+  /** Epochs load side by side. Once one has taken this long no more begin, and some are skipped. */
+  private static final Duration LATE = Duration.ofSeconds(1);
+
+  /** For how long an epoch waits for a task's first answer, without which it would be partial. */
+  private static final Duration FIRST_ANSWER_WAIT = Duration.ofMillis(300);
 
   /** Gathers the chunks that writers send at about the same time. */
   private static final Duration NEWS_DELAY = Duration.ofMillis(5);
@@ -42,7 +52,6 @@ public final class Publisher {
       Timeline timeline,
       long slots,
       Map<Long, TableReplica> replicas,
-      CompletableFuture<?> mirrored,
       CompletableFuture<?> loaded,
       long atNanos) {}
 
@@ -53,7 +62,11 @@ public final class Publisher {
   private final Images images;
   private final StagedFiles staged;
   private final Standby standby;
-  private final Deque<Prepared> queue = new ArrayDeque<>();
+  private final StorageReads storage;
+  private final TailMemory tailMemory;
+  private final LongAdder receivedBytes = new LongAdder();
+  private final EpochQueue heard = new EpochQueue();
+  private final Deque<Prepared> loading = new ArrayDeque<>();
   private Map<Long, TableReplica> replicas = Map.of();
   private @Nullable Prepared current;
   private @Nullable Timeline latest;
@@ -75,55 +88,41 @@ public final class Publisher {
     this.cache = cache;
     this.claim = claim;
     this.images = images;
-    standby =
-        new Standby(
-            loop, share -> new TableReplica(around, cache, share, scansQueue, this::republishSoon));
+    storage = new StorageReads(around, () -> current != null, this::republishSoon);
+    tailMemory = new TailMemory(around.bounds().tailBytes());
+    var context =
+        new ReplicaContext(
+            around,
+            cache,
+            tailMemory,
+            storage,
+            scansQueue,
+            receivedBytes::add,
+            this::republishSoon);
+    standby = new Standby(loop, share -> new TableReplica(context, share));
     staged = new StagedFiles(cache, inTurn);
   }
 
-  /** Reports how long each snapshot that brings something new takes to load. */
-  public void timeHandoffs(Consumer<Duration> listener) {
-    handoffs = listener;
+  public void export(MeterRegistry metrics) {
+    handoffs =
+        Timer.builder("varve.store.handoff")
+                .description("From hearing of new segments to having loaded them")
+                .serviceLevelObjectives(
+                    LongStream.of(1, 10, 30, 100, 300, 1_000, 5_000)
+                        .mapToObj(Duration::ofMillis)
+                        .toArray(Duration[]::new))
+                .register(metrics)
+            ::record;
+    Gauge.builder("varve.store.tail.bytes", tailMemory::used).register(metrics);
+    FunctionCounter.builder("varve.store.fresh.received.bytes", receivedBytes, LongAdder::sum)
+        .register(metrics);
   }
 
-  /** {@code goal} is the snapshot itself, or a later one that the store is catching up with. */
-  public void accept(Timeline timeline, Timeline goal) {
-    latest = timeline;
-    long wanted = claim.slotsAt(timeline);
-    if (wanted == slots) {
-      standby.close();
-    } else if (replicas.isEmpty() || standby.follow(timeline, wanted)) {
-      slots = wanted;
-    }
-    Map<Long, TableReplica> next = new LinkedHashMap<>();
-    List<Arrivals.Loading> loads = new ArrayList<>();
-    for (TableView table : timeline.tables()) {
-      Share share = new Share(table.schema().keyColumn(), slots);
-      TableReplica replica = replicas.get(table.id());
-      if (replica == null || !replica.share().equals(share)) {
-        replica = standby.take(table.id(), share);
-      }
-      next.put(table.id(), replica);
-      TableView later = Objects.requireNonNullElse(goal.table(table.name()), table);
-      loads.add(replica.prepare(table, later, timeline::node));
-    }
-    staged.follow(timeline, slots);
-    replicas = next;
-    CompletableFuture<?> mirrored =
-        Futures.allOf(loads.stream().map(Arrivals.Loading::mirrored).toList());
-    CompletableFuture<?> loaded =
-        Futures.allOf(loads.stream().map(Arrivals.Loading::loaded).toList());
-    if (current != null && current.timeline.nextOrigin() != timeline.nextOrigin()) {
-      long heard = loop.nanos();
-      var _ = loaded.thenRun(() -> handoffs.accept(Duration.ofNanos(loop.nanos() - heard)));
-    }
-    queue.add(new Prepared(timeline, slots, next, mirrored, loaded, loop.nanos()));
-    advance();
-    if (!queue.isEmpty()) {
-      loop.await(loaded, _ -> advance(), _ -> advance());
-      loop.await(mirrored, _ -> advance(), _ -> advance());
-      loop.schedule(MAX_LOAD_WAIT, this::advance);
-    }
+  /** Takes the feed's next epoch, on any thread. */
+  public void hear(Timeline epoch) {
+    images.expect(epoch.commit());
+    heard.add(epoch);
+    loop.execute(this::advance);
   }
 
   /** The share of a table that is followed now, or null for a table that is not known. */
@@ -133,22 +132,79 @@ public final class Publisher {
     return replica == null ? null : replica.share();
   }
 
-  /** Upkeep, for once a second. */
-  public void settle() {
-    if (latest != null && claim.slotsAt(latest) != slots) {
-      accept(latest, latest);
+  /** For once a second. */
+  public void upkeep() {
+    if (latest != null && !late() && claim.slotsAt(latest) != slots) {
+      prepare(latest);
     }
-    replicas.values().forEach(TableReplica::settle);
+    if (current != null) {
+      long commit = current.timeline.commit();
+      current.replicas.values().forEach(replica -> replica.upkeep(commit));
+    }
     republishSoon();
   }
 
+  /** Takes one epoch at most, so that writers' chunks get their turns on the loop. */
   private void advance() {
-    while (!queue.isEmpty() && ready(queue.getFirst())) {
-      Prepared previous = current;
-      Prepared next = queue.removeFirst();
+    publishLoaded();
+    Timeline next = late() ? null : heard.take();
+    if (next != null) {
+      prepare(next);
+      loop.execute(this::advance);
+    }
+  }
+
+  private boolean late() {
+    return !loading.isEmpty() && loop.nanos() - loading.getFirst().atNanos > LATE.toNanos();
+  }
+
+  private void prepare(Timeline timeline) {
+    long start = loop.nanos();
+    latest = timeline;
+    long wanted = claim.slotsAt(timeline);
+    if (wanted == slots) {
+      standby.close();
+    } else if (replicas.isEmpty() || standby.follow(timeline, wanted)) {
+      slots = wanted;
+    }
+    Map<Long, TableReplica> next = new LinkedHashMap<>();
+    List<CompletableFuture<?>> loads = new ArrayList<>();
+    for (TableView table : timeline.tables()) {
+      Share share = new Share(table.schema().keyColumn(), slots);
+      TableReplica replica = replicas.get(table.id());
+      if (replica == null || !replica.share().equals(share)) {
+        replica = standby.take(table.id(), share);
+      }
+      next.put(table.id(), replica);
+      loads.add(replica.prepare(table, timeline));
+    }
+    staged.follow(timeline, slots);
+    replicas = next;
+    CompletableFuture<?> loaded = Futures.allOf(loads);
+    if (current != null && current.timeline.nextOrigin() != timeline.nextOrigin()) {
+      var _ = loaded.thenRun(() -> handoffs.accept(Duration.ofNanos(loop.nanos() - start)));
+    }
+    loading.add(new Prepared(timeline, slots, next, loaded, start));
+    publishLoaded();
+    if (!loading.isEmpty()) {
+      loop.await(loaded, _ -> advance(), _ -> advance());
+      loop.schedule(
+          FIRST_ANSWER_WAIT,
+          () -> {
+            if (!loaded.isDone()) {
+              republishSoon(); // Tells routers that it is on its way.
+            }
+            advance();
+          });
+    }
+  }
+
+  private void publishLoaded() {
+    while (!loading.isEmpty() && ready(loading.getFirst())) {
+      Prepared next = loading.removeFirst();
       List<TableReplica> retired = new ArrayList<>();
-      if (previous != null) {
-        previous.replicas.forEach((table, replica) -> {
+      if (current != null) {
+        current.replicas.forEach((table, replica) -> {
           TableReplica successor = next.replicas.get(table);
           if (successor != replica) {
             retired.add(replica);
@@ -163,11 +219,11 @@ public final class Publisher {
     }
   }
 
-  private boolean ready(Prepared snapshot) {
-    long horizon = loop.nanos() - MAX_LOAD_WAIT.toNanos();
-    return (snapshot.atNanos <= horizon && snapshot.mirrored.isDone())
-        || (snapshot.loaded.isDone()
-            && snapshot.replicas.values().stream().noneMatch(r -> r.firstAnswerDueSince(horizon)));
+  private boolean ready(Prepared epoch) {
+    long horizon = loop.nanos() - FIRST_ANSWER_WAIT.toNanos();
+    return epoch.loaded.isDone()
+        && (epoch.atNanos <= horizon
+            || epoch.replicas.values().stream().noneMatch(r -> r.firstAnswerDueSince(horizon)));
   }
 
   private void republishSoon() {
@@ -189,24 +245,41 @@ public final class Publisher {
     newsDue = false;
   }
 
-  private void publish(Prepared snapshot) {
-    current = snapshot;
-    publishedAtNanos = loop.nanos();
-    Timeline timeline = snapshot.timeline;
-    Map<Long, TableImage> tables = new HashMap<>();
-    long tailBytes = 0;
-    for (TableView table : timeline.tables()) {
-      TableReplica replica = Objects.requireNonNull(snapshot.replicas.get(table.id()));
-      tables.put(table.id(), replica.publish(table, timeline.commit(), timeline.nextOrigin()));
-      tailBytes += replica.tailBytes();
+  private StoreApi.Progress progress() {
+    if (storage.stalled()) {
+      return StoreApi.Progress.STALLED;
     }
-    warmSlots = cache.preloading() ? warmSlots & snapshot.slots : snapshot.slots;
+    return loading.isEmpty() ? StoreApi.Progress.CURRENT : StoreApi.Progress.LOADING;
+  }
+
+  private void publish(Prepared epoch) {
+    if (current != null && (epoch.slots & ~current.slots) != 0) {
+      images.listFrom(epoch.timeline.commit());
+    }
+    current = epoch;
+    publishedAtNanos = loop.nanos();
+    Timeline timeline = epoch.timeline;
+    Map<Long, TableImage> tables = new HashMap<>();
+    LongList strained = new LongArrayList(0);
+    for (TableView table : timeline.tables()) {
+      TableReplica replica = Objects.requireNonNull(epoch.replicas.get(table.id()));
+      tables.put(table.id(), replica.publish(table, timeline.commit(), timeline.nextOrigin()));
+      if (replica.strained()) {
+        strained.add(table.id());
+      }
+    }
+    warmSlots = cache.preloading() ? warmSlots & epoch.slots : epoch.slots;
     long now = loop.nanos();
     boolean partial = tables.values().stream().anyMatch(image -> image.partialAt(now));
     images.publish(
-        new StoreApi.Status(
-            timeline.commit(), snapshot.slots, warmSlots, partial, claim.draining()),
+        timeline.commit(),
         tables,
-        tailBytes);
+        held ->
+            new StoreApi.Status(
+                new StoreApi.Epochs(held, progress(), strained.toLongArray()),
+                epoch.slots,
+                warmSlots,
+                partial,
+                claim.draining()));
   }
 }

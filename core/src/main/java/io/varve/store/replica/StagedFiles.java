@@ -34,7 +34,7 @@ final class StagedFiles {
           .flatMap(bucket -> bucket.committed().stream())
           .map(Entry::stored)
           .filter(segment -> share.mayOverlap(segment.summary()))
-          .forEach(segment -> next.add(cache.hold(segment.file())));
+          .forEach(segment -> next.add(cache.hold(segment)));
     }
     next.stream().filter(file -> file.segment == null).forEach(inTurn::preload);
     held.forEach(cache::release);

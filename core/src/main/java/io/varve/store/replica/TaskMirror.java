@@ -4,15 +4,19 @@ import io.varve.base.Loop;
 import io.varve.cluster.LiveApi;
 import io.varve.cluster.LiveApi.LivePoll;
 import io.varve.cluster.LiveApi.LiveReply;
+import io.varve.cluster.LiveChunk;
 import io.varve.cluster.LivePace;
-import io.varve.rpc.Rpc;
 import io.varve.store.tail.Tail;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,15 +28,29 @@ import org.jspecify.annotations.Nullable;
 final class TaskMirror {
   private static final Duration RETRY = Duration.ofMillis(50);
 
-  /** What the mirrors of one table share. {@code onHeard} runs after each answer of a writer. */
+  /**
+   * What the mirrors of one table share.
+   *
+   * @param resumptions a poll that a full tail held back brings seconds of rows, so few may be out
+   * @param onHeard runs after each answer of a writer
+   */
   record Target(
-      Loop loop,
-      Rpc rpc,
-      LivePace pace,
-      Tail tail,
-      Share share,
-      BooleanSupplier scansQueue,
-      Runnable onHeard) {}
+      ReplicaContext context, Tail tail, Share share, Semaphore resumptions, Runnable onHeard) {
+    Target(ReplicaContext context, Tail tail, Share share, Runnable onHeard) {
+      this(context, tail, share, new Semaphore(4), onHeard);
+    }
+
+    Loop loop() {
+      return context.around().loop();
+    }
+
+    LivePace pace() {
+      return context.around().pace();
+    }
+  }
+
+  /** A chunk, and the latest of the origins that it fills. */
+  private record Opening(long seq, long origin) {}
 
   /** {@code afterPolls} had been sent when it began. */
   private record Wait(BooleanSupplier over, long afterPolls, CompletableFuture<Void> ended) {}
@@ -53,6 +71,7 @@ final class TaskMirror {
   private boolean resting;
   private boolean heldBack;
   private final List<Wait> waits = new ArrayList<>();
+  private final Deque<Opening> openings = new ArrayDeque<>();
   private long polls;
   private long askedAtNanos;
   private boolean asking;
@@ -80,7 +99,7 @@ final class TaskMirror {
 
   /** Whether an answer of the writer should be on its way. */
   boolean answerComing() {
-    return asking && !failing && !stopped && target.loop.nanos() - answerDueNanos() < 0;
+    return asking && !failing && !stopped && target.loop().nanos() - answerDueNanos() < 0;
   }
 
   /**
@@ -97,14 +116,16 @@ final class TaskMirror {
   }
 
   private long answerDueNanos() {
-    return askedAtNanos + target.pace.overdue().toNanos();
+    return askedAtNanos + target.pace().overdue().toNanos();
   }
 
   private void watchPoll() {
     long watched = polls;
-    target.loop.schedule(
-        Duration.ofNanos(answerDueNanos() - target.loop.nanos()),
-        () -> endWaits(_ -> polls == watched));
+    target
+        .loop()
+        .schedule(
+            Duration.ofNanos(answerDueNanos() - target.loop().nanos()),
+            () -> endWaits(_ -> polls == watched));
   }
 
   private void endWaits(Predicate<Wait> over) {
@@ -119,7 +140,7 @@ final class TaskMirror {
   void expectRows() {
     if (!heard() && !mayHaveRows) {
       mayHaveRows = true;
-      heardAtNanos = target.loop.nanos();
+      heardAtNanos = target.loop().nanos();
     }
   }
 
@@ -130,7 +151,7 @@ final class TaskMirror {
     expectRows();
     if (resting && wokenBy == NOT_WOKEN) {
       wokenBy = origin;
-      heardAtNanos = target.loop.nanos();
+      heardAtNanos = target.loop().nanos();
       poll();
     }
   }
@@ -149,8 +170,19 @@ final class TaskMirror {
     return commit >= heldFromCommit;
   }
 
-  long seq() {
-    return Math.max(0, seq);
+  /**
+   * The last chunk whose rows an epoch shows. It stops before one that fills an origin which the
+   * epoch does not know: else it would show later rows of a partition in one hour, and lack earlier
+   * ones in another.
+   */
+  long seqAt(long commit, long nextOrigin) {
+    while (!openings.isEmpty() && openings.getFirst().origin < nextOrigin) {
+      openings.removeFirst();
+    }
+    if (!covers(commit)) {
+      return 0;
+    }
+    return openings.isEmpty() ? Math.max(0, seq) : openings.getFirst().seq - 1;
   }
 
   /** The time until which answers at a commit are known to hold this task's live rows. */
@@ -161,7 +193,7 @@ final class TaskMirror {
     if (commit < caughtUpAt || !covers(commit) || wokenBy < nextOrigin) {
       return Long.MIN_VALUE;
     }
-    return resting ? Long.MAX_VALUE : heardAtNanos + target.pace.silence().toNanos();
+    return resting ? Long.MAX_VALUE : heardAtNanos + target.pace().silence().toNanos();
   }
 
   private boolean heard() {
@@ -172,9 +204,9 @@ final class TaskMirror {
     if (stopped || address == null) {
       return;
     }
-    Loop loop = target.loop;
+    Loop loop = target.loop();
     boolean resumes = heldBack;
-    heldBack = target.tail.full() || (resumes && !target.tail.resumptions.tryAcquire());
+    heldBack = target.tail.full() || (resumes && !target.resumptions.tryAcquire());
     if (heldBack) {
       loop.schedule(RETRY, this::poll);
       return;
@@ -189,13 +221,17 @@ final class TaskMirror {
     }
     int permits = resumes ? 1 : 0;
     loop.await(
-        target.rpc.call(address, LiveApi.POLL, poll, target.pace.pollTimeout()),
+        target
+            .context
+            .around()
+            .rpc()
+            .call(address, LiveApi.POLL, poll, target.pace().pollTimeout()),
         reply -> {
-          target.tail.resumptions.release(permits);
+          target.resumptions.release(permits);
           receive(reply);
         },
         _ -> {
-          target.tail.resumptions.release(permits);
+          target.resumptions.release(permits);
           asking = false;
           failing = true;
           endWaits(_ -> true);
@@ -211,7 +247,16 @@ final class TaskMirror {
     if (target.tail.strained()) {
       return LiveApi.Need.RESPITE;
     }
-    return target.scansQueue.getAsBoolean() ? LiveApi.Need.NO_RUSH : LiveApi.Need.MORE;
+    return target.context.scansQueue().getAsBoolean() ? LiveApi.Need.NO_RUSH : LiveApi.Need.MORE;
+  }
+
+  private void take(LiveChunk chunk) {
+    target.tail.addChunk(task, chunk);
+    target.context.received().accept(chunk.wireBytes());
+    long latest = LongStream.of(chunk.origins()).max().orElse(0);
+    if (openings.isEmpty() || latest > openings.getLast().origin) {
+      openings.add(new Opening(chunk.seq(), latest));
+    }
   }
 
   private void receive(LiveReply reply) {
@@ -223,12 +268,12 @@ final class TaskMirror {
     if (reply.gap()) {
       heldFromCommit = reply.heldFromCommit();
     }
-    reply.chunks().forEach(chunk -> target.tail.addChunk(task, chunk));
+    reply.chunks().forEach(this::take);
     seq = reply.seq();
     caughtUpAt = reply.caughtUpAt();
     // A slow answer may have waited in a buffer while this process was paused.
-    long now = target.loop.nanos();
-    heardAtNanos = now - askedAtNanos < target.pace.silence().toNanos() ? now : askedAtNanos;
+    long now = target.loop().nanos();
+    heardAtNanos = now - askedAtNanos < target.pace().silence().toNanos() ? now : askedAtNanos;
     wokenBy = NOT_WOKEN;
     resting = !hadOriginsSinceAsked && reply.chunks().isEmpty() && caughtUpAt != LiveReply.BEHIND;
     long answered = polls;

@@ -13,6 +13,7 @@ import io.varve.store.scan.ScanWork.Piece;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -57,6 +58,7 @@ final class Pieces {
   private final List<Missing> missing = new ArrayList<>();
   private @Nullable List<Segment> prefetched;
   private @Nullable List<Integer> columns;
+  private final AtomicInteger unread = new AtomicInteger();
   private int segments;
   private long knownRows;
 
@@ -79,7 +81,17 @@ final class Pieces {
   }
 
   void add(Piece piece, @Nullable Recording into) {
-    list.add(into == null ? piece : into.include(piece));
+    Piece recorded = into == null ? piece : into.include(piece);
+    unread.incrementAndGet();
+    list.add(scan -> {
+      recorded.addTo(scan);
+      unread.decrementAndGet();
+    });
+  }
+
+  /** How many more pieces and files were planned than have been read. */
+  int unread() {
+    return unread.get() + missing.size();
   }
 
   /** Adds a file's rows within some times. */
@@ -115,14 +127,16 @@ final class Pieces {
   void read(Segment segment, Span times, Supplier<@Nullable Sliver> making) {
     segments++;
     knownRows += segment.rows();
-    list.add(scan -> {
-      Sliver sliver = making.get();
-      if (sliver == null) {
-        scan.add(segment, times, 0, 1);
-      } else {
-        scan.add(sliver, times, 0, 1);
-      }
-    });
+    add(
+        scan -> {
+          Sliver sliver = making.get();
+          if (sliver == null) {
+            scan.add(segment, times, 0, 1);
+          } else {
+            scan.add(sliver, times, 0, 1);
+          }
+        },
+        null);
   }
 
   /** The columns that a sliver of a segment must have, or null if one would be of no use. */

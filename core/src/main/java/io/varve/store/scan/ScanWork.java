@@ -38,7 +38,7 @@ final class ScanWork {
       @Nullable Supplier<Scan> scans) {}
 
   private final Pieces pieces;
-  private final long coverage;
+  private long coverage;
 
   /** {@code scan} only estimates here. */
   ScanWork(
@@ -88,7 +88,9 @@ final class ScanWork {
     List<FreshRead> reusable = new ArrayList<>();
     pieces.add(scan -> scan.prefetchBlocks(plain), null);
     pieces.add(scan -> scan.prefetch(rolled), null);
+    coverage -= image.tailCoverage();
     for (TailSlice slice : image.tail()) {
+      coverage += slice.coverage();
       boolean[] visible = slice.visibleTags(query.live(), request.cut(), originSlots);
       if (!showsAny(visible)) {
         continue;
@@ -121,8 +123,9 @@ final class ScanWork {
     return false;
   }
 
+  /** It matches the timeline's only once every piece has been read exactly once. */
   long coverage() {
-    return coverage;
+    return coverage + pieces.unread();
   }
 
   /** The pieces, which are all of them once nothing {@link #needsFetch}. */

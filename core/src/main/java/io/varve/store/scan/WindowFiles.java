@@ -55,7 +55,7 @@ final class WindowFiles {
     return grid.floor(time + grid.millis() - 1);
   }
 
-  /** The sum of the coverages of the buckets that the window touches. */
+  /** That of the files that were listed or ruled out, and of the buckets' other origins. */
   long coverage() {
     return coverage;
   }
@@ -95,12 +95,14 @@ final class WindowFiles {
           new Interval(
               Math.max(span.start(), enclosed.start()), Math.min(span.end(), enclosed.end()));
       runs.add(new Run(set, from, to, bulk, buckets));
+      coverage += set.coverage(from, to);
       addSingles(set, to, end);
     }
   }
 
   private void addSingles(FileSet set, int from, int to) {
     set.collect(from, to, slots, singles);
+    coverage += set.coverage(from, to);
   }
 
   private static int rank(Shelf shelf, FileSet set, long bucketStart) {

@@ -1,11 +1,13 @@
 package io.varve.store.tail;
 
 import io.varve.timeline.Entry;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A copy of one origin in the tail. Only the store's loop changes it. */
 public final class FreshOrigin {
-  /** How the latest published snapshot counts this copy. */
+  /** How the latest published epoch counts this copy. */
   public enum Visibility {
     HIDDEN,
     LIVE,
@@ -14,28 +16,45 @@ public final class FreshOrigin {
 
   public final long origin;
 
-  /** The task whose chunks fill it, or 0 if it was read whole from its file. */
+  /** The task whose chunks fill it, or 0 if it came whole. */
   final long task;
 
-  /** The rows received so far, counting those in slots that this store does not follow. */
-  public long rows;
+  /** The rows received so far, counting those outside this store's share. */
+  long rows;
 
-  public Visibility visibility = Visibility.HIDDEN;
+  /** Those of them that are in the tail. */
+  long heldRows;
+
+  Visibility visibility = Visibility.HIDDEN;
 
   /** Its entry, once it is known to be committed. */
-  public @Nullable Entry committed;
+  @Nullable Entry committed;
 
-  /** How many rounds of settling have found it committed. */
-  public int age;
-
-  /** Set once its file is loaded, to be read in its place. */
-  public boolean settled;
-
-  /** Set once no later snapshot can count this copy, so that its rows may be freed. */
+  /** Set once no later epoch can count this copy, so that its rows may be freed. */
   volatile boolean dropped;
+
+  private final List<ResidentBlock> blocks = new ArrayList<>(2);
 
   public FreshOrigin(long origin, long task) {
     this.origin = origin;
     this.task = task;
+  }
+
+  /** Notes a block that has rows of this copy, and must hear of its changes. */
+  void liesIn(ResidentBlock block) {
+    if (blocks.isEmpty() || !blocks.getLast().equals(block)) {
+      blocks.removeIf(ResidentBlock::retired);
+      blocks.add(block);
+    }
+  }
+
+  void setVisibility(Visibility next) {
+    visibility = next;
+    blocks.forEach(ResidentBlock::touch);
+  }
+
+  void drop() {
+    dropped = true;
+    blocks.forEach(ResidentBlock::touch);
   }
 }

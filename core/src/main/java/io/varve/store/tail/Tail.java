@@ -1,17 +1,20 @@
 package io.varve.store.tail;
 
 import io.varve.cluster.LiveChunk;
+import io.varve.cluster.LiveCut;
 import io.varve.schema.TableSchema;
 import io.varve.segment.RowBatch;
 import io.varve.store.tail.FreshOrigin.Visibility;
 import io.varve.timeline.Entry;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,32 +26,33 @@ import org.jspecify.annotations.Nullable;
 public final class Tail {
   private static final int USUAL_ROW_BYTES = 128;
 
-  /** Leaves room for what writers have read by the time that they slow down. */
-  private static final double SHORT_OF_ROOM = 0.8;
-
   /** Queries read this many rows unsorted or without rollups before writers are slowed. */
   private static final int MAX_ROWS_MERGING = 500_000;
 
-  /** A poll that a full tail held back brings seconds of rows, so few may be out at once. */
-  public final Semaphore resumptions = new Semaphore(4);
-
-  private final long maxBytes;
-  private final Long2ObjectMap<FreshOrigin> mirrored = new Long2ObjectLinkedOpenHashMap<>();
-  private final Long2ObjectMap<FreshOrigin> fetched = new Long2ObjectLinkedOpenHashMap<>();
+  private final TailMemory memory;
   private final TailBlocks blocks;
+  private final Long2ObjectMap<FreshOrigin> mirrored = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<FreshOrigin> fetched = new Long2ObjectOpenHashMap<>();
+  private final Set<FreshOrigin> hidden = new ReferenceLinkedOpenHashSet<>();
 
-  public Tail(long maxBytes, TailBlocks blocks) {
-    this.maxBytes = maxBytes;
+  /** The copies that count as committed, oldest first. */
+  private final Long2ObjectMap<FreshOrigin> committed = new Long2ObjectLinkedOpenHashMap<>();
+
+  private long coverage;
+  private long charged;
+
+  public Tail(TailMemory memory, TailBlocks blocks) {
+    this.memory = memory;
     this.blocks = blocks;
   }
 
   /** While it is full, writers are not polled and committed origins are served from their files. */
   public boolean full() {
-    return bytes() >= maxBytes;
+    return memory.roomFor(charged) <= 0;
   }
 
   public boolean shortOfRoom() {
-    return bytes() >= maxBytes * SHORT_OF_ROOM;
+    return memory.isShortFor(charged);
   }
 
   /** Whether writers should slow down for it. */
@@ -58,82 +62,146 @@ public final class Tail {
 
   /** About how many more rows it can take. */
   public long roomInRows() {
-    return (maxBytes - bytes()) / USUAL_ROW_BYTES;
+    return memory.roomFor(charged) / USUAL_ROW_BYTES;
   }
 
-  public long bytes() {
-    return blocks.bytes();
+  /** Whether every row of a committed origin has come. */
+  public boolean has(Entry entry) {
+    return whole(entry) != null;
   }
 
-  public List<FreshOrigin> copies() {
-    List<FreshOrigin> copies = new ArrayList<>(mirrored.values());
-    copies.addAll(fetched.values());
-    return copies;
-  }
-
-  /** The copy that a pending origin's chunks fill. */
-  public FreshOrigin live(long origin, long task) {
-    return mirrored.computeIfAbsent(origin, _ -> new FreshOrigin(origin, task));
-  }
-
-  /** A copy of a committed origin to which every one of its rows has come, if there is one. */
-  public @Nullable FreshOrigin whole(Entry entry) {
+  private @Nullable FreshOrigin whole(Entry entry) {
     FreshOrigin copy = mirrored.get(entry.origin());
     boolean whole = copy != null && copy.rows == entry.stored().summary().rows();
     return whole ? copy : fetched.get(entry.origin());
   }
 
+  /** The entries of the committed origins that are read here, oldest first. */
+  public Stream<Entry> committed() {
+    return committed.values().stream().map(copy -> Objects.requireNonNull(copy.committed));
+  }
+
+  /** What the {@link TailSlice#coverage coverages} of the slices add up to if no row is lost. */
+  public long coverage() {
+    return coverage;
+  }
+
   public void addChunk(long task, LiveChunk chunk) {
     List<TailBlock.Tag> tags = new ArrayList<>();
     for (int run = 0; run < chunk.origins().length; run++) {
-      FreshOrigin copy = live(chunk.origins()[run], task);
+      FreshOrigin copy = mirrorOf(chunk.origins()[run], task);
       copy.rows += chunk.totals()[run];
-      int start = chunk.start(run);
-      int rows = chunk.ends()[run] - start;
-      if (rows > 0) {
-        tags.add(new TailBlock.Tag(copy, chunk.seq(), rows, chunk.rows().get(0, start)));
-      }
+      addTag(tags, copy, chunk.seq(), chunk.rows(), chunk.start(run), chunk.ends()[run]);
     }
-    blocks.add(TailBlock.ofRuns(chunk.rows(), tags));
+    add(chunk.rows(), tags);
   }
 
-  /** Takes a committed origin's rows from its file. */
-  public void addWhole(Entry entry, RowBatch rows) {
-    if (whole(entry) == null) {
+  /** Takes this store's rows of some committed origins: one run for each, up to its end. */
+  public void addWhole(List<Entry> entries, RowBatch rows, int[] ends) {
+    List<TailBlock.Tag> tags = new ArrayList<>();
+    for (int run = 0; run < ends.length; run++) {
+      Entry entry = entries.get(run);
       FreshOrigin copy = new FreshOrigin(entry.origin(), 0);
-      copy.rows = entry.stored().summary().rows();
       copy.committed = entry;
-      fetched.put(entry.origin(), copy);
-      long time = entry.stored().summary().minTime();
-      blocks.add(TailBlock.ofRuns(rows, List.of(new TailBlock.Tag(copy, 0, rows.rows(), time))));
+      if (has(entry)) {
+        copy.drop();
+      } else {
+        fetched.put(copy.origin, copy);
+        hidden.add(copy);
+      }
+      addTag(tags, copy, 0, rows, run == 0 ? 0 : ends[run - 1], ends[run]);
+    }
+    add(rows, tags);
+  }
+
+  private static void addTag(
+      List<TailBlock.Tag> tags, FreshOrigin copy, long seq, RowBatch rows, int from, int to) {
+    if (from < to) {
+      copy.heldRows += to - from;
+      tags.add(new TailBlock.Tag(copy, seq, to - from, rows.get(0, from)));
     }
   }
 
-  /** Drops the copies that a snapshot knows of and does not count, since no later one will. */
+  private void add(RowBatch rows, List<TailBlock.Tag> tags) {
+    blocks.add(TailBlock.ofRuns(rows, tags));
+    charge(blocks.bytes());
+  }
+
+  private FreshOrigin mirrorOf(long origin, long task) {
+    FreshOrigin copy = mirrored.get(origin);
+    if (copy == null) {
+      copy = new FreshOrigin(origin, task);
+      mirrored.put(origin, copy);
+      hidden.add(copy);
+    }
+    return copy;
+  }
+
+  /** Counts an entry's rows from now on. Tells whether it could, as it always can if pending. */
+  public boolean show(Entry entry) {
+    boolean pending = entry.data() == null;
+    FreshOrigin copy = pending ? mirrorOf(entry.origin(), entry.owner()) : whole(entry);
+    if (copy == null) {
+      return false;
+    }
+    hidden.remove(copy);
+    copy.setVisibility(pending ? Visibility.LIVE : Visibility.COMMITTED);
+    if (!pending) {
+      copy.committed = entry;
+      committed.put(copy.origin, copy);
+      coverage += TailSlice.coverageOf(copy.origin, copy.heldRows);
+    }
+    return true;
+  }
+
+  /** Stops counting an entry's rows. Tells whether they were counted here. */
+  public boolean hide(Entry entry) {
+    boolean pending = entry.data() == null;
+    FreshOrigin copy = pending ? mirrored.get(entry.origin()) : committed.remove(entry.origin());
+    if (copy == null) {
+      return false;
+    }
+    hidden.add(copy);
+    copy.setVisibility(Visibility.HIDDEN);
+    if (!pending) {
+      coverage -= TailSlice.coverageOf(copy.origin, copy.heldRows);
+    }
+    return true;
+  }
+
+  /** Drops the copies that an epoch knows of and does not count, since no later one will. */
   public void dropHidden(long commit, long nextOrigin) {
-    mirrored.values().removeIf(copy -> dropIfHidden(copy, copy.origin < nextOrigin));
-    fetched
-        .values()
-        .removeIf(copy ->
-            dropIfHidden(copy, Objects.requireNonNull(copy.committed).lastCommit() <= commit));
+    hidden.removeIf(copy -> {
+      Entry entry = copy.committed;
+      boolean known = entry == null ? copy.origin < nextOrigin : entry.lastCommit() <= commit;
+      if (known) {
+        copy.drop();
+        (copy.task == 0 ? fetched : mirrored).remove(copy.origin);
+      }
+      return known;
+    });
   }
 
-  private static boolean dropIfHidden(FreshOrigin copy, boolean known) {
-    if (known && copy.visibility == Visibility.HIDDEN) {
-      copy.dropped = true;
-    }
-    return copy.dropped;
-  }
-
-  /** Freezes what is visible now. */
-  public List<TailSlice> freeze(TableSchema schema, LongSet tasksWithHoles) {
+  /** Freezes what is visible now, with each task's live rows up to a cut. */
+  public List<TailSlice> freeze(TableSchema schema, LiveCut cut) {
     List<TailSlice> slices = new ArrayList<>();
-    for (TailBlock block : blocks.tidy(schema)) {
-      TailSlice slice = TailSlice.of(block, tasksWithHoles);
+    for (ResidentBlock block : blocks.tidy(schema)) {
+      TailSlice slice = block.slice(cut);
       if (slice != null) {
         slices.add(slice);
       }
     }
+    charge(blocks.bytes());
     return slices;
+  }
+
+  /** Gives its memory back. Nothing may be added afterwards. */
+  public void close() {
+    charge(0);
+  }
+
+  private void charge(long bytes) {
+    memory.add(bytes - charged);
+    charged = bytes;
   }
 }

@@ -139,6 +139,10 @@ public record TailBlock(
     return false;
   }
 
+  boolean hasLiveRows() {
+    return tags.stream().anyMatch(tag -> tag.origin.visibility == FreshOrigin.Visibility.LIVE);
+  }
+
   public long minTime() {
     return rows.min(TIME);
   }

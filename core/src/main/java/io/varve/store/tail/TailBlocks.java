@@ -2,12 +2,10 @@ package io.varve.store.tail;
 
 import io.varve.base.Loop;
 import io.varve.schema.TableSchema;
-import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -40,9 +38,9 @@ public final class TailBlocks {
   private final Executor sorters;
   private final int loopSortRows;
   private final Runnable onMerged;
-  private final List<TailBlock> arrived = new ArrayList<>();
-  private final List<TailBlock> idle = new ArrayList<>();
-  private final List<TailBlock> merging = new ArrayList<>();
+  private final List<ResidentBlock> arrived = new ArrayList<>();
+  private final List<ResidentBlock> idle = new ArrayList<>();
+  private final List<ResidentBlock> merging = new ArrayList<>();
   private long bytes;
 
   /** {@code onMerged} is told when {@link #tidy} would give better blocks than it last did. */
@@ -64,21 +62,21 @@ public final class TailBlocks {
 
   void add(TailBlock block) {
     if (block.size() > 0) {
-      arrived.add(block);
+      arrived.add(new ResidentBlock(block));
       bytes += block.bytes();
     }
   }
 
   /** Starts the merges that are due, and gives blocks that hold every kept row once. */
-  List<TailBlock> tidy(TableSchema schema) {
+  List<ResidentBlock> tidy(TableSchema schema) {
     mergeInGroups(arrived, schema);
     arrived.clear();
-    List<TailBlock> candidates = List.copyOf(idle);
+    List<ResidentBlock> candidates = List.copyOf(idle);
     idle.clear();
     mergeAlike(candidates, schema);
-    List<TailBlock> all = new ArrayList<>(idle);
+    List<ResidentBlock> all = new ArrayList<>(idle);
     all.addAll(merging);
-    bytes = all.stream().mapToLong(TailBlock::bytes).sum();
+    bytes = all.stream().mapToLong(each -> each.block().bytes()).sum();
     return all;
   }
 
@@ -86,21 +84,21 @@ public final class TailBlocks {
    * Merges blocks of like size. Dropped rows are freed once they are most of a block, or at once if
    * they keep its rollups from answering and no other worker is about to take more of it.
    */
-  private void mergeAlike(List<TailBlock> blocks, TableSchema schema) {
-    Map<Tier, List<TailBlock>> tiers = new LinkedHashMap<>();
-    for (TailBlock block : blocks) {
-      int kept = block.keptRows();
+  private void mergeAlike(List<ResidentBlock> blocks, TableSchema schema) {
+    Map<Tier, List<ResidentBlock>> tiers = new LinkedHashMap<>();
+    for (ResidentBlock resident : blocks) {
+      TailBlock block = resident.block();
+      int kept = resident.keptRows();
+      boolean wantsRollups = kept < block.size() && block.rolled() != null && !resident.leaving();
       if (kept == 0) {
-        continue;
-      }
-      boolean wantsRollups = kept < block.size() && block.rolled() != null && !block.leaving();
-      if (wantsRollups || kept * 2 < block.size()) {
-        merge(List.of(block), schema);
+        resident.retire();
+      } else if (wantsRollups || kept * 2 < block.size()) {
+        merge(List.of(resident), schema);
       } else if (kept >= TailBlock.FINAL_ROWS) {
-        idle.add(block);
+        idle.add(resident);
       } else {
-        Tier tier = new Tier(block.bucket(), block.leaving(), level(kept));
-        tiers.computeIfAbsent(tier, _ -> new ArrayList<>()).add(block);
+        Tier tier = new Tier(block.bucket(), resident.leaving(), level(kept));
+        tiers.computeIfAbsent(tier, _ -> new ArrayList<>()).add(resident);
       }
     }
     tiers.forEach((tier, alike) -> {
@@ -116,9 +114,9 @@ public final class TailBlocks {
    * A block is copied when one of its origins leaves, and older images keep the older copies. So
    * even a backlog of millions of rows must become small blocks.
    */
-  private void mergeInGroups(List<TailBlock> parts, TableSchema schema) {
+  private void mergeInGroups(List<ResidentBlock> parts, TableSchema schema) {
     for (int from = 0, to = 0, rows = 0; to < parts.size(); ) {
-      rows += parts.get(to++).size();
+      rows += parts.get(to++).block().size();
       if (rows >= FAN_IN * TailBlock.FINAL_ROWS || to == parts.size()) {
         merge(List.copyOf(parts.subList(from, to)), schema);
         from = to;
@@ -127,30 +125,35 @@ public final class TailBlocks {
     }
   }
 
-  private void merge(List<TailBlock> parts, TableSchema schema) {
+  private void merge(List<ResidentBlock> parts, TableSchema schema) {
+    List<TailBlock> blocks = parts.stream().map(ResidentBlock::block).toList();
     if (rowsOf(parts) < loopSortRows) {
-      idle.addAll(TailBlock.merge(parts, schema));
+      install(parts, TailBlock.merge(blocks, schema));
       return;
     }
     merging.addAll(parts);
     loop.await(
-        CompletableFuture.supplyAsync(() -> TailBlock.merge(parts, schema), sorters),
-        merged -> replace(parts, merged),
+        CompletableFuture.supplyAsync(() -> TailBlock.merge(blocks, schema), sorters),
+        merged -> finish(parts, merged),
         failure -> {
           LOG.error("Cannot sort fresh rows, so queries will read them as they are", failure);
-          replace(parts, parts);
+          finish(parts, blocks);
         });
   }
 
-  private void replace(List<TailBlock> parts, List<TailBlock> merged) {
-    Set<TailBlock> done = new ReferenceOpenHashSet<>(parts);
-    merging.removeIf(done::contains);
-    idle.addAll(merged);
+  private void finish(List<ResidentBlock> parts, List<TailBlock> merged) {
+    install(parts, merged);
+    merging.removeIf(ResidentBlock::retired);
     onMerged.run();
   }
 
-  private static long rowsOf(List<TailBlock> blocks) {
-    return blocks.stream().mapToLong(TailBlock::size).sum();
+  private void install(List<ResidentBlock> parts, List<TailBlock> merged) {
+    parts.forEach(ResidentBlock::retire);
+    merged.forEach(block -> idle.add(new ResidentBlock(block)));
+  }
+
+  private static long rowsOf(List<ResidentBlock> blocks) {
+    return blocks.stream().mapToLong(each -> each.block().size()).sum();
   }
 
   private static int level(int rows) {

@@ -1,32 +1,54 @@
 package io.varve.store.tail;
 
 import io.varve.cluster.LiveCut;
+import io.varve.cluster.ScanReply;
 import io.varve.schema.Slots;
-import io.varve.store.tail.FreshOrigin.Visibility;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
 
-/** A tail block as one snapshot sees it: which tags count, with live rows and without. */
-public record TailSlice(TailBlock block, boolean[] withLive, boolean[] committed) {
+/**
+ * A tail block as one epoch sees it: which tags count, with live rows and without.
+ *
+ * @param coverage the sum of {@link #coverageOf} over the tags that count as committed
+ */
+public record TailSlice(TailBlock block, boolean[] withLive, boolean[] committed, long coverage) {
+  public TailSlice(TailBlock block, boolean[] withLive, boolean[] committed) {
+    this(block, withLive, committed, coverageOf(block, committed));
+  }
 
-  /**
-   * Freezes the visibility of a block's origins, or gives null if none of them shows.
-   *
-   * @param tasksWithHoles tasks whose live rows here are no prefix, and so must not show
-   */
-  static @Nullable TailSlice of(TailBlock block, LongSet tasksWithHoles) {
+  /** Freezes the visibility of a block's origins, or gives null if none of them shows. */
+  static @Nullable TailSlice of(TailBlock block, LiveCut cut) {
     boolean[] withLive = new boolean[block.tags().size()];
     boolean[] committed = new boolean[withLive.length];
-    boolean any = false;
-    for (int tag = 0; tag < withLive.length; tag++) {
-      FreshOrigin copy = block.tags().get(tag).origin();
-      committed[tag] = copy.visibility == Visibility.COMMITTED;
-      withLive[tag] =
-          committed[tag]
-              || (copy.visibility == Visibility.LIVE && !tasksWithHoles.contains(copy.task));
-      any |= withLive[tag];
+    boolean anyCommitted = false;
+    boolean anyLive = false;
+    for (int i = 0; i < withLive.length; i++) {
+      TailBlock.Tag tag = block.tags().get(i);
+      FreshOrigin copy = tag.origin();
+      boolean live =
+          copy.visibility == FreshOrigin.Visibility.LIVE && tag.seq() <= cut.seqOf(copy.task);
+      committed[i] = copy.visibility == FreshOrigin.Visibility.COMMITTED;
+      withLive[i] = committed[i] || live;
+      anyCommitted |= committed[i];
+      anyLive |= live;
     }
-    return any ? new TailSlice(block, withLive, committed) : null;
+    if (!anyLive) {
+      return anyCommitted ? new TailSlice(block, committed, committed) : null;
+    }
+    return new TailSlice(block, withLive, committed);
+  }
+
+  /** Stands for some rows of an origin, in a sum that does not depend on how they are divided. */
+  static long coverageOf(long origin, long rows) {
+    return ScanReply.coverageOf(origin) * rows;
+  }
+
+  private static long coverageOf(TailBlock block, boolean[] counted) {
+    long sum = 0;
+    for (int i = 0; i < counted.length; i++) {
+      TailBlock.Tag tag = block.tags().get(i);
+      sum += counted[i] ? coverageOf(tag.origin().origin, tag.rows()) : 0;
+    }
+    return sum;
   }
 
   /**
@@ -34,9 +56,10 @@ public record TailSlice(TailBlock block, boolean[] withLive, boolean[] committed
    *
    * @param originSlots in a table without a key, the slots of the origins to read
    */
+  @SuppressWarnings("ReferenceEquality") // Without live rows, the two masks are one.
   public boolean[] visibleTags(boolean live, @Nullable LiveCut cut, long originSlots) {
     boolean[] shown = live ? withLive : committed;
-    if (cut == null && originSlots == Slots.ALL) {
+    if ((cut == null || shown == committed) && originSlots == Slots.ALL) {
       return shown;
     }
     boolean[] visible = new boolean[shown.length];

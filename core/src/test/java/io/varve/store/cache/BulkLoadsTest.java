@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Clock;
 import io.varve.segment.Segment;
+import io.varve.store.HeapCopies;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.StoredSegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -18,9 +20,14 @@ final class BulkLoadsTest {
   private final LocalCopies failing =
       new LocalCopies() {
         @Override
-        public Segment open(FileRef file) {
-          fetched.add(file.key());
+        public Segment open(StoredSegment segment) {
+          fetched.add(segment.file().key());
           throw new IllegalStateException("a load that fails must end its turn too");
+        }
+
+        @Override
+        public List<Segment> openSmall(List<StoredSegment> segments) {
+          return segments.stream().map(this::open).toList();
         }
 
         @Override
@@ -36,7 +43,7 @@ final class BulkLoadsTest {
     loads.preload(large("first"));
     loads.preload(second);
     CompletableFuture<?> askedAgain = loads.load(second);
-    loads.preload(cache.hold(new FileRef("small", 0, 100)));
+    loads.preload(cache.hold(HeapCopies.named("small", 100)));
 
     assertThat(loaders).hasSize(2);
     runLoaders();
@@ -58,7 +65,7 @@ final class BulkLoadsTest {
   }
 
   private CachedSegment large(String key) {
-    return cache.hold(new FileRef(key, 0, BulkLoads.LARGE_BYTES));
+    return cache.hold(HeapCopies.named(key, BulkLoads.LARGE_BYTES));
   }
 
   private void runLoaders() {

@@ -7,17 +7,20 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.base.VirtualLoop;
 import io.varve.objects.MemoryObjectStore;
+import io.varve.segment.EncodedSegment;
 import io.varve.segment.PagePool;
 import io.varve.segment.RowBatch;
 import io.varve.segment.SampleRows;
 import io.varve.segment.Segment;
 import io.varve.segment.SegmentWriter;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.StoredSegment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,7 +68,7 @@ final class SegmentCacheTest {
 
   @Test
   void aRestartKeepsWholeCopiesAndFetchesDamagedOnes() throws IOException {
-    List<FileRef> files = List.of(upload("data/1-1"), upload("data/1-2"), upload("data/1-3"));
+    List<StoredSegment> files = List.of(upload("data/1-1"), upload("data/1-2"), upload("data/1-3"));
     loadAll(start(ROOMY), files);
     flipAByte(cachedFiles().get(1));
     Files.write(cachedFiles().get(2), new byte[0]);
@@ -77,8 +80,33 @@ final class SegmentCacheTest {
   }
 
   @Test
+  void aWholeCopyOfAnotherSegmentDoesNotPassForThisOne() throws IOException {
+    StoredSegment first = upload("data/1-1");
+    // Nothing but its name tells the twin from the first.
+    var twin =
+        new StoredSegment(new FileRef("data/1-2", 0, first.file().length()), first.summary());
+    objects.put("data/1-2", objects.get("data/1-1"));
+    loadAll(start(ROOMY), List.of(first, twin));
+    Files.copy(cachedFiles().get(0), cachedFiles().get(1), StandardCopyOption.REPLACE_EXISTING);
+    downloads.clear();
+
+    loadAll(start(ROOMY), List.of(first, twin));
+
+    assertThat(downloads).containsExactly("data/1-2");
+  }
+
+  @Test
+  void anObjectWithOtherRowsThanWereCommittedIsDamaged() {
+    var mistaken = new StoredSegment(upload("data/1-1").file(), upload("data/1-2").summary());
+    SegmentCache cache = start(ROOMY);
+
+    assertThatThrownBy(() -> load(cache, cache.hold(mistaken)))
+        .hasMessageContaining("other rows than were committed");
+  }
+
+  @Test
   void copiesThatARestartDoesNotAskForAreRemoved() throws IOException {
-    FileRef kept = upload("data/1-1");
+    StoredSegment kept = upload("data/1-1");
     loadAll(start(ROOMY), List.of(kept, upload("data/1-2")));
 
     DiskCopies restarted = new DiskCopies(objects, folder, new PagePool(Long.MAX_VALUE));
@@ -90,11 +118,11 @@ final class SegmentCacheTest {
 
   @Test
   void aDamagedObjectIsNamedAndNeverCached() throws IOException {
-    FileRef file = upload("data/1-1");
-    byte[] whole = objects.get(file.key());
+    StoredSegment file = upload("data/1-1");
+    byte[] whole = objects.get(file.file().key());
     byte[] damaged = whole.clone();
     damaged[damaged.length / 2] ^= 1;
-    objects.put(file.key(), damaged);
+    objects.put(file.file().key(), damaged);
     SegmentCache cache = start(ROOMY);
 
     assertThatThrownBy(() -> load(cache, cache.hold(file)))
@@ -105,14 +133,14 @@ final class SegmentCacheTest {
         .hasMessageContaining("data/1-1");
     assertThat(cachedFiles()).isEmpty();
 
-    objects.put(file.key(), whole);
+    objects.put(file.file().key(), whole);
     assertThat(load(cache, cache.hold(file)).rows()).isEqualTo(ROWS);
   }
 
   @Test
   void pastItsCapacityTheOldestMakesWayYetStaysReadable() throws IOException {
-    List<FileRef> files = List.of(upload("data/1-1"), upload("data/1-2"), upload("data/1-3"));
-    long capacity = files.getFirst().length() * 5 / 2;
+    List<StoredSegment> files = List.of(upload("data/1-1"), upload("data/1-2"), upload("data/1-3"));
+    long capacity = files.getFirst().file().length() * 5 / 2;
     SegmentCache cache = start(capacity);
     Segment inUse = load(cache, cache.hold(files.getFirst()));
 
@@ -127,8 +155,8 @@ final class SegmentCacheTest {
 
   @Test
   void preloadingStopsAtTheCapacity() {
-    FileRef first = upload("data/1-1");
-    SegmentCache cache = start(first.length() * 3 / 2);
+    StoredSegment first = upload("data/1-1");
+    SegmentCache cache = start(first.file().length() * 3 / 2);
     loadAll(cache, List.of(first));
 
     cache.preload(cache.hold(upload("data/1-2")));
@@ -142,14 +170,18 @@ final class SegmentCacheTest {
     SegmentCache cache = start(ROOMY);
     CachedSegment entry = cache.hold(upload("data/1-1"));
     load(cache, entry);
+    long imageKeptSince = loop.nanos() - 1;
     cache.release(entry);
 
     loop.run(3_000);
-    cache.evictReleased();
+    cache.evictReleased(loop.nanos());
     assertThat(cachedFiles()).hasSize(1);
 
     loop.run(60_000);
-    cache.evictReleased();
+    cache.evictReleased(imageKeptSince);
+    assertThat(cachedFiles()).as("while an image from before is kept").hasSize(1);
+
+    cache.evictReleased(loop.nanos());
     assertThat(cachedFiles()).isEmpty();
     assertThat(load(cache, entry).rows()).as("for a query on an old image").isEqualTo(ROWS);
   }
@@ -159,11 +191,11 @@ final class SegmentCacheTest {
         new DiskCopies(objects, folder, new PagePool(Long.MAX_VALUE)), loop, loop, capacity);
   }
 
-  private FileRef upload(String key) {
+  private StoredSegment upload(String key) {
     RowBatch rows = SampleRows.random(new Random(key.hashCode()), ROWS, 0);
-    byte[] bytes = SegmentWriter.write(SampleRows.schema(List.of("key")), rows).bytes();
-    objects.put(key, bytes);
-    return new FileRef(key, 0, bytes.length);
+    EncodedSegment encoded = SegmentWriter.write(SampleRows.schema(List.of("key")), rows);
+    objects.put(key, encoded.bytes());
+    return new StoredSegment(new FileRef(key, 0, encoded.bytes().length), encoded.summary());
   }
 
   private Segment load(SegmentCache cache, CachedSegment entry) {
@@ -172,7 +204,7 @@ final class SegmentCacheTest {
     return segment.join();
   }
 
-  private void loadAll(SegmentCache cache, List<FileRef> files) {
+  private void loadAll(SegmentCache cache, List<StoredSegment> files) {
     files.forEach(file -> assertThat(load(cache, cache.hold(file)).rows()).isEqualTo(ROWS));
   }
 

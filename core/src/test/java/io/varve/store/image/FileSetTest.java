@@ -3,8 +3,8 @@ package io.varve.store.image;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.schema.Slots;
+import io.varve.store.HeapCopies;
 import io.varve.store.cache.CachedSegment;
-import io.varve.timeline.FileRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -17,10 +17,10 @@ class FileSetTest {
   @Test
   void anyRangeGivesExactlyTheFilesOfTheWantedSlots() {
     SplittableRandom random = new SplittableRandom(1);
-    CachedSegment copy = new CachedSegment(new FileRef("file", 0, 1), 1);
+    CachedSegment copy = new CachedSegment(HeapCopies.named("file", 1), 1);
     List<HeldFile> files =
         IntStream.range(0, FILES)
-            .mapToObj(i -> new HeldFile(copy, random.nextLong(), i, i, 1))
+            .mapToObj(i -> new HeldFile(i, copy, random.nextLong(), i, i, 1))
             .toList();
     FileSet set = new FileSet(2, files);
 

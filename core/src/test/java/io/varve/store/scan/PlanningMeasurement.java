@@ -5,12 +5,12 @@ import io.varve.base.Interval;
 import io.varve.cluster.BucketArray;
 import io.varve.schema.Granularity;
 import io.varve.schema.Slots;
+import io.varve.store.HeapCopies;
 import io.varve.store.cache.CachedSegment;
 import io.varve.store.image.BucketImage;
 import io.varve.store.image.HeldFile;
 import io.varve.store.image.Shelf;
 import io.varve.store.image.Shelver;
-import io.varve.timeline.FileRef;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -56,12 +56,12 @@ public final class PlanningMeasurement {
       List<HeldFile> files =
           IntStream.range(0, filesAnHour)
               .mapToObj(i -> {
-                var copy = new CachedSegment(new FileRef("file", 0, 1), ids.incrementAndGet());
+                var copy = new CachedSegment(HeapCopies.named("file", 1), ids.incrementAndGet());
                 int slot = i == 0 ? 0 : 1 + i % (Slots.COUNT - 1);
-                return new HeldFile(copy, Slots.only(slot), time, time, 1);
+                return new HeldFile(0, copy, Slots.only(slot), time, time, 1);
               })
               .toList();
-      buckets.put(time, Optional.of(new BucketImage(0, files, List.of())));
+      buckets.put(time, Optional.of(new BucketImage(0, files)));
     }
     return new Shelver(Clock.SYSTEM, ids::incrementAndGet).with(buckets, Granularity.HOUR);
   }

@@ -20,16 +20,21 @@ import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.RowBatch;
 import io.varve.segment.SampleRows;
+import io.varve.segment.SegmentSummary;
 import io.varve.store.tail.FreshOrigin.Visibility;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import io.varve.timeline.Entry;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.StoredSegment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,29 +58,56 @@ class TailTest {
           "SELECT text, COUNT(amount) FROM t WHERE key = -3 AND text > 'a' GROUP BY 1 ORDER BY 1",
           "SELECT __time, text, wide FROM t WHERE key = 40 ORDER BY 1, 2, 3");
 
-  private record Run(FreshOrigin origin, long bucket, long seq, RowBatch rows) {}
+  /** What the timeline says of an origin. */
+  private static final class Origin {
+    final long id;
+    final long task;
+    long rows;
+    Visibility visibility = Visibility.HIDDEN;
+
+    Origin(long id, long task) {
+      this.id = id;
+      this.task = task;
+    }
+
+    Entry entry() {
+      var summary = new SegmentSummary(rows, 0, 0, -1, Slots.ALL, 0, new byte[0]);
+      var stored = new StoredSegment(new FileRef("file", 0, 1), summary);
+      return new Entry(
+          id,
+          0,
+          Entry.Source.STREAM,
+          task,
+          visibility == Visibility.COMMITTED ? stored : null,
+          0,
+          0);
+    }
+  }
+
+  private record Run(Origin origin, long bucket, long seq, RowBatch rows) {}
 
   private record Target(long task, long bucket) {}
 
-  private record View(boolean live, @Nullable LiveCut cut, LongSet tasksWithHoles) {
+  private record View(boolean live, @Nullable LiveCut cut, LiveCut published) {
     boolean shows(Run run) {
       long task = run.origin.task;
       return switch (run.origin.visibility) {
         case HIDDEN -> false;
         case COMMITTED -> true;
         case LIVE ->
-            live && !tasksWithHoles.contains(task) && (cut == null || run.seq <= cut.seqOf(task));
+            live && run.seq <= published.seqOf(task) && (cut == null || run.seq <= cut.seqOf(task));
       };
     }
   }
 
   private final VirtualLoop loop = new VirtualLoop();
   private final List<Runnable> merges = new ArrayList<>();
+  private final TailMemory memory = new TailMemory(1L << 40);
   private final Tail tail =
-      new Tail(Long.MAX_VALUE, new TailBlocks(loop, merges::add, TailBlock.FINAL_ROWS, () -> {}));
+      new Tail(memory, new TailBlocks(loop, merges::add, TailBlock.FINAL_ROWS, () -> {}));
   private final SqlPlanner planner = new SqlPlanner();
   private final List<Run> model = new ArrayList<>();
-  private final Map<Target, FreshOrigin> pending = new HashMap<>();
+  private final Map<Target, Origin> pending = new HashMap<>();
   private final long[] seqs = new long[TASKS];
   private long nextOrigin = 1;
   private long knownOrigins = 1;
@@ -100,17 +132,18 @@ class TailTest {
       finishMerges(() -> random.nextInt(3) == 0);
       advanceTimeline(random);
       View view = randomView(random);
-      List<TailSlice> slices = tail.freeze(schema, view.tasksWithHoles);
+      List<TailSlice> slices = tail.freeze(schema, view.published);
+      assertThat(slices.stream().mapToLong(TailSlice::coverage).sum()).isEqualTo(tail.coverage());
       String sql = QUERIES.get(random.nextInt(QUERIES.size()));
       projectionRows += check(schema, sql, slices, view, "seed " + seed + ", step " + step);
     }
     assertThat(projectionRows).isPositive();
 
-    model.forEach(run -> run.origin.visibility = Visibility.HIDDEN);
+    model.forEach(run -> set(run.origin, Visibility.HIDDEN));
     tail.dropHidden(0, nextOrigin);
     finishMerges(() -> true);
-    assertThat(tail.freeze(schema, LongSet.of())).isEmpty();
-    assertThat(tail.bytes()).isZero();
+    assertThat(tail.freeze(schema, everything())).isEmpty();
+    assertThat(memory.used()).isZero();
   }
 
   @Test
@@ -120,14 +153,32 @@ class TailTest {
     for (int chunk = 0; chunk < 250; chunk++) {
       addChunk(random, chunk % TASKS);
     }
-    model.forEach(run -> run.origin.visibility = Visibility.LIVE);
+    model.forEach(run -> set(run.origin, Visibility.LIVE));
 
-    assertThat(tail.freeze(schema, LongSet.of())).hasSizeGreaterThan(200);
+    assertThat(tail.freeze(schema, everything())).hasSizeGreaterThan(200);
     assertThat(tail.strained()).isTrue();
 
     finishMerges(() -> true);
-    assertThat(tail.freeze(schema, LongSet.of())).hasSizeLessThan(20);
+    assertThat(tail.freeze(schema, everything())).hasSizeLessThan(20);
     assertThat(tail.strained()).isFalse();
+  }
+
+  @Test
+  void floodedTablesShareOneBoundAndLeaveRoomForAnother() {
+    TailMemory shared = new TailMemory(4 << 20);
+    Supplier<Tail> tails =
+        () -> new Tail(shared, new TailBlocks(loop, merges::add, TailBlock.FINAL_ROWS, () -> {}));
+    int[] size = {100};
+    var chunk =
+        new LiveChunk(1, new long[] {1}, size, size, SampleRows.random(new Random(1), 100, 0));
+    List<Tail> flooded = Stream.generate(tails).limit(6).toList();
+
+    while (!flooded.stream().allMatch(Tail::full)) {
+      flooded.stream().filter(each -> !each.full()).forEach(each -> each.addChunk(1, chunk));
+    }
+
+    assertThat(shared.used()).isLessThan(4 << 20);
+    assertThat(tails.get().strained()).isFalse();
   }
 
   private void finishMerges(BooleanSupplier chosen) {
@@ -145,11 +196,12 @@ class TailTest {
     int[] totals = new int[BUCKETS];
     List<RowBatch> runs = new ArrayList<>();
     for (int bucket = 0, end = 0; bucket < BUCKETS; bucket++) {
-      FreshOrigin origin =
-          pending.computeIfAbsent(new Target(task, bucket), _ -> tail.live(nextOrigin++, task));
+      Origin origin =
+          pending.computeIfAbsent(new Target(task, bucket), _ -> new Origin(nextOrigin++, task));
       totals[bucket] = random.nextInt(bucket == 0 ? 5_000 : bucket == 1 ? 300 : 3);
       end += totals[bucket];
-      origins[bucket] = origin.origin;
+      origins[bucket] = origin.id;
+      origin.rows += totals[bucket];
       ends[bucket] = end;
       runs.add(SampleRows.random(random, totals[bucket], bucket * HOUR));
       model.add(new Run(origin, bucket, seq, runs.getLast()));
@@ -165,13 +217,13 @@ class TailTest {
     long committing = random.nextInt(4 * TASKS);
     long merging = random.nextInt(8 * BUCKETS);
     for (Run run : model) {
-      FreshOrigin origin = run.origin;
-      if (origin.origin >= knownOrigins) {
-        origin.visibility = Visibility.LIVE;
+      Origin origin = run.origin;
+      if (origin.id >= knownOrigins) {
+        set(origin, Visibility.LIVE);
       } else if (origin.visibility == Visibility.COMMITTED && run.bucket == merging) {
-        origin.visibility = Visibility.HIDDEN;
+        set(origin, Visibility.HIDDEN);
       } else if (origin.visibility == Visibility.LIVE && origin.task == committing) {
-        origin.visibility = Visibility.COMMITTED;
+        set(origin, Visibility.COMMITTED);
         pending.remove(new Target(origin.task, run.bucket), origin);
       }
     }
@@ -185,7 +237,23 @@ class TailTest {
     return new View(
         random.nextInt(6) > 0,
         random.nextInt(3) == 0 ? new LiveCut(LongStream.range(0, TASKS).toArray(), reached) : null,
-        random.nextInt(8) == 0 ? LongSet.of(random.nextInt(TASKS)) : LongSet.of());
+        new LiveCut(
+            LongStream.range(0, TASKS).toArray(),
+            LongStream.of(seqs).map(seq -> random.nextInt(8) == 0 ? 0 : seq).toArray()));
+  }
+
+  private LiveCut everything() {
+    return new LiveCut(LongStream.range(0, TASKS).toArray(), seqs.clone());
+  }
+
+  private void set(Origin origin, Visibility next) {
+    if (origin.visibility != Visibility.HIDDEN) {
+      assertThat(tail.hide(origin.entry())).isTrue();
+    }
+    origin.visibility = next;
+    if (next != Visibility.HIDDEN) {
+      assertThat(tail.show(origin.entry())).isTrue();
+    }
   }
 
   /** Returns how many rows of projections the tail read. */

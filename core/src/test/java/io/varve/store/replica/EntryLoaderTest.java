@@ -2,7 +2,10 @@ package io.varve.store.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import io.varve.base.VirtualLoop;
+import io.varve.cluster.LiveApi;
 import io.varve.cluster.LiveApi.LiveReply;
 import io.varve.cluster.LiveChunk;
 import io.varve.cluster.LivePace;
@@ -21,6 +24,7 @@ import io.varve.store.cache.SegmentCache;
 import io.varve.store.env.Surroundings;
 import io.varve.store.scheduler.RunQueue;
 import io.varve.store.tail.TailBlock;
+import io.varve.store.tail.TailMemory;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
@@ -28,6 +32,7 @@ import io.varve.timeline.Node;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
+import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -36,12 +41,15 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** A store reads an append's object only if the writer's chunks will not come. */
-class ArrivalsTest implements Rpc {
+/** A store reads an append's object only if the rows will not come from its writer. */
+class EntryLoaderTest implements Rpc {
   private static final long ROOMY = 1 << 30;
   private static final long ORIGIN = 7;
   private static final Task TASK = new Task(3, "log", 2, List.of(0), false, null);
   private static final Node WRITER = new Node(2, "writer-1", Node.WRITER, "w:1", "w:2", false);
+
+  private static final Timeline EPOCH =
+      new Timeline(5, ORIGIN + 1, List.of(), List.of(WRITER), List.of(), List.of(), List.of());
 
   private final VirtualLoop loop = new VirtualLoop();
   private final TableSchema schema = SampleRows.schema(List.of("key"));
@@ -51,47 +59,52 @@ class ArrivalsTest implements Rpc {
       new MemoryObjectStore() {
         @Override
         public byte[] get(String key, long offset, int length) {
+          if (storageDown) {
+            throw new VarveException(ErrorCode.UNAVAILABLE, "down");
+          }
           reads++;
           return super.get(key, offset, length);
         }
       };
   private final TableReplica replica = replica();
-  private final TableView committed = view(List.of(append()), List.of());
+  private final TableView committed = view(List.of(append(Entry.Source.STREAM)), List.of());
+  private final CompletableFuture<LiveChunk> packRead = new CompletableFuture<>();
+  private boolean storageDown;
   private int reads;
   private long seq;
 
-  ArrivalsTest() {
+  EntryLoaderTest() {
     Entry pending = new Entry(ORIGIN, 1, Entry.Source.STREAM, TASK.id(), null, 0, 0);
     TableView live = view(List.of(), List.of(pending));
-    replica.prepare(live, live, _ -> WRITER);
+    var _ = replica.prepare(live, EPOCH);
     answer(0);
   }
 
   @Test
   void lateChunksAreWaitedFor() {
-    Arrivals.Loading loading = replica.prepare(committed, committed, _ -> WRITER);
+    CompletableFuture<?> loading = replica.prepare(committed, EPOCH);
     loop.run(600);
     answer(4);
     loop.run(600);
-    assertThat(loading.mirrored()).isNotDone();
+    assertThat(loading).isNotDone();
 
     answer(6);
 
-    assertThat(loading.loaded()).isCompleted();
+    assertThat(loading).isCompleted();
     assertThat(reads).isZero();
     assertThat(freshRows()).isEqualTo(10);
   }
 
   @Test
   void aSilentWriterIsNotWaitedForLong() {
-    Arrivals.Loading loading = replica.prepare(committed, committed, _ -> WRITER);
+    CompletableFuture<?> loading = replica.prepare(committed, EPOCH);
     loop.run(LivePace.USUAL.overdue().toMillis());
     assertReadFromItsObject(loading);
   }
 
   @Test
   void aDeadWriterIsNotWaitedFor() {
-    Arrivals.Loading loading = replica.prepare(committed, committed, _ -> WRITER);
+    CompletableFuture<?> loading = replica.prepare(committed, EPOCH);
     polls.remove().completeExceptionally(new IllegalStateException("connection reset"));
     loop.run(1);
     assertReadFromItsObject(loading);
@@ -99,28 +112,69 @@ class ArrivalsTest implements Rpc {
 
   @Test
   void chunksThatALaterPollDoesNotBringWillNeverCome() {
-    Arrivals.Loading loading = replica.prepare(committed, committed, _ -> WRITER);
+    CompletableFuture<?> loading = replica.prepare(committed, EPOCH);
     answer(0);
     answer(4);
     assertReadFromItsObject(loading);
   }
 
   @Test
-  void aStoreThatIsCatchingUpSkipsWhatHasSinceGone() {
-    Arrivals.Loading loading = replica.prepare(committed, view(List.of(), List.of()), _ -> WRITER);
-    loop.run(1_000);
-    assertThat(loading.loaded()).isCompleted();
+  void pushedRowsComeFromTheirWriter() {
+    TableView pushed = view(List.of(append(Entry.Source.PUSH)), List.of());
+    CompletableFuture<?> loading = replica.prepare(pushed, EPOCH);
+    int[] size = {rows.rows()};
+    packRead.complete(new LiveChunk(0, new long[] {0}, size, size, rows));
+    loop.run(1);
+
+    assertThat(loading).isCompleted();
     assertThat(reads).isZero();
+    assertThat(freshRows(pushed)).isEqualTo(10);
   }
 
-  private void assertReadFromItsObject(Arrivals.Loading loading) {
-    assertThat(loading.loaded()).isCompleted();
+  @Test
+  void pushedRowsThatTheirWriterHasFreedComeFromTheirObject() {
+    TableView pushed = view(List.of(append(Entry.Source.PUSH)), List.of());
+    CompletableFuture<?> loading = replica.prepare(pushed, EPOCH);
+    packRead.completeExceptionally(new VarveException(ErrorCode.NOT_FOUND, "freed"));
+    loop.run(1);
+
+    assertThat(loading).isCompleted();
+    assertThat(freshRows(pushed)).isEqualTo(10);
+  }
+
+  @Test
+  void anEpochWaitsForStorageThatIsDown() {
+    storageDown = true;
+    CompletableFuture<?> loading = replica.prepare(committed, EPOCH);
+    loop.run(60_000);
+    assertThat(loading).isNotDone();
+
+    storageDown = false;
+    loop.run(1_000);
+    assertThat(loading).isCompleted();
+    assertThat(freshRows()).isEqualTo(10);
+  }
+
+  @Test
+  void anEpochDoesNotWaitForAnObjectThatIsGone() {
+    objects.delete("data/2-1");
+    CompletableFuture<?> loading = replica.prepare(committed, EPOCH);
+    loop.run(LivePace.USUAL.overdue().toMillis());
+    assertThat(loading).isCompleted();
+  }
+
+  private void assertReadFromItsObject(CompletableFuture<?> loading) {
+    assertThat(loading).isCompleted();
     assertThat(reads).isOne();
     assertThat(freshRows()).isEqualTo(10);
   }
 
   private int freshRows() {
-    return replica.publish(committed, 5, ORIGIN + 1).tail().stream()
+    return freshRows(committed);
+  }
+
+  private int freshRows(TableView table) {
+    return replica.publish(table, 5, ORIGIN + 1).tail().stream()
         .mapToInt(slice -> slice.block().size())
         .sum();
   }
@@ -133,12 +187,12 @@ class ArrivalsTest implements Rpc {
     loop.run(1);
   }
 
-  private Entry append() {
+  private Entry append(Entry.Source source) {
     EncodedSegment encoded = SegmentWriter.write(schema, rows);
-    FileRef file = new FileRef("data/1-1", 0, encoded.bytes().length);
+    FileRef file = new FileRef("data/2-1", 0, encoded.bytes().length);
     objects.put(file.key(), encoded.bytes());
     var stored = new StoredSegment(file, encoded.summary());
-    return new Entry(ORIGIN, 1, Entry.Source.STREAM, TASK.id(), stored, 5, 5);
+    return new Entry(ORIGIN, 1, source, TASK.id(), stored, 5, 5);
   }
 
   private TableView view(List<Entry> entries, List<Entry> pending) {
@@ -154,7 +208,6 @@ class ArrivalsTest implements Rpc {
     var around =
         new Surroundings(
             loop,
-            loop,
             this,
             objects,
             copies,
@@ -165,13 +218,19 @@ class ArrivalsTest implements Rpc {
             LivePace.USUAL,
             bounds);
     var cache = new SegmentCache(copies, loop, loop, ROOMY);
-    return new TableReplica(
-        around, cache, new Share(schema.keyColumn(), Slots.ALL), () -> false, () -> {});
+    var storage = new StorageReads(around, () -> true, () -> {});
+    var context =
+        new ReplicaContext(
+            around, cache, new TailMemory(ROOMY), storage, () -> false, _ -> {}, () -> {});
+    return new TableReplica(context, new Share(schema.keyColumn(), Slots.ALL));
   }
 
   @Override
-  @SuppressWarnings("unchecked") // A replica calls nothing but the poll.
+  @SuppressWarnings("unchecked") // A replica calls nothing else.
   public <Q, R> CompletableFuture<R> call(String to, Method<Q, R> method, Q ask, Duration wait) {
+    if (method.equals(LiveApi.READ_PACK)) {
+      return (CompletableFuture<R>) packRead;
+    }
     polls.add(new CompletableFuture<>());
     return (CompletableFuture<R>) polls.getLast();
   }

@@ -1,0 +1,230 @@
+package io.varve.store.replica;
+
+import io.varve.base.Futures;
+import io.varve.base.Loop;
+import io.varve.cluster.LiveApi;
+import io.varve.schema.Slots;
+import io.varve.segment.RowBatch;
+import io.varve.store.cache.CachedSegment;
+import io.varve.store.cache.PackReader;
+import io.varve.store.cache.SegmentCache;
+import io.varve.store.env.Surroundings;
+import io.varve.store.tail.Tail;
+import io.varve.timeline.Entry;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.Node;
+import io.varve.timeline.ObjectKeys;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.Timeline;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings a table's committed origins to where they are best read: small appends into the tail, and
+ * all else into the cache.
+ *
+ * <p>An append's object has the rows of every slot, so it is the last resort. A stream's rows come
+ * in chunks, which are waited for if they are late, and pushed rows are asked of their writer.
+ */
+final class EntryLoader {
+  /** Bounds what may be on its way to the tail, as from a store's first epoch. */
+  private static final int MAX_ROWS_AT_ONCE = 2_000_000;
+
+  /** A file that is held until the epoch that brought it has been published. */
+  private record Pin(long commit, CachedSegment file) {}
+
+  /** Some entries' rows in the share, in one run for each. */
+  private record Runs(RowBatch rows, int[] ends) {}
+
+  private final ReplicaContext context;
+  private final Surroundings around;
+  private final Loop loop;
+  private final SegmentCache cache;
+  private final Tail tail;
+  private final Mirrors mirrors;
+  private final Share share;
+  private final List<Pin> pins = new ArrayList<>();
+  private long rowsOnTheirWay;
+  private long lastAppend;
+  private boolean closed;
+
+  EntryLoader(ReplicaContext context, Tail tail, Mirrors mirrors, Share share) {
+    this.context = context;
+    this.around = context.around();
+    this.loop = around.loop();
+    this.cache = context.cache();
+    this.tail = tail;
+    this.mirrors = mirrors;
+    this.share = share;
+  }
+
+  /**
+   * Starts on an epoch's new entries. The future never fails.
+   *
+   * @param cold whether there may be so many files that nothing should wait for them
+   */
+  CompletableFuture<?> load(List<Entry> entries, Timeline epoch, boolean cold) {
+    Map<TaskMirror, List<Entry>> late = new LinkedHashMap<>();
+    Map<String, List<Entry>> pushed = new LinkedHashMap<>();
+    List<Entry> rest = new ArrayList<>();
+    for (Entry entry : entries) {
+      if (tail.has(entry)) {
+        continue;
+      }
+      TaskMirror mirror = mirrorDueToBring(entry);
+      if (mirror != null) {
+        late.computeIfAbsent(mirror, _ -> new ArrayList<>()).add(entry);
+      } else if (entry.source() == Entry.Source.PUSH && !cold && entry.fresh()) {
+        pushed.computeIfAbsent(entry.stored().file().key(), _ -> new ArrayList<>()).add(entry);
+      } else {
+        rest.add(entry);
+      }
+    }
+    entries.forEach(entry -> lastAppend = Math.max(lastAppend, entry.lastCommit()));
+    Function<List<Entry>, CompletableFuture<?>> orElse =
+        some -> fromStorage(some, epoch.commit(), cold);
+    List<CompletableFuture<?>> loads = new ArrayList<>(List.of(orElse.apply(rest)));
+    late.forEach((mirror, awaited) ->
+        loads.add(
+            mirror
+                .await(() -> awaited.stream().allMatch(tail::has))
+                .thenCompose(_ -> orElse.apply(awaited))));
+    pushed
+        .values()
+        .forEach(pack -> loads.add(fromWriter(pack, epoch).thenCompose(_ -> orElse.apply(pack))));
+    return Futures.allOf(loads);
+  }
+
+  /** Lets go of the files that a published epoch has taken over. */
+  void published(long commit) {
+    pins.removeIf(pin -> {
+      if (pin.commit <= commit) {
+        cache.release(pin.file);
+      }
+      return pin.commit <= commit;
+    });
+  }
+
+  void close() {
+    closed = true;
+    published(Long.MAX_VALUE);
+  }
+
+  private @Nullable TaskMirror mirrorDueToBring(Entry entry) {
+    return entry.source() == Entry.Source.STREAM && entry.lastCommit() > lastAppend
+        ? mirrors.expecting(entry.owner())
+        : null;
+  }
+
+  /** Ends on the loop, whether or not the writer still had the pack. */
+  private CompletableFuture<?> fromWriter(List<Entry> pack, Timeline epoch) {
+    String key = pack.getFirst().stored().file().key();
+    Node writer = epoch.node(ObjectKeys.sessionOf(key));
+    if (writer == null || rowsOf(pack) > room()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    var request =
+        new LiveApi.PackRead(
+            key,
+            share.keyColumn(),
+            pack.stream().mapToLong(entry -> entry.stored().file().offset()).toArray(),
+            share.keyColumn() < 0 ? Slots.ALL : share.slots());
+    return intoTail(
+            pack,
+            around
+                .rpc()
+                .call(writer.rpc(), LiveApi.READ_PACK, request, around.pace().overdue())
+                .thenApply(chunk -> {
+                  context.received().accept(chunk.wireBytes());
+                  return new Runs(chunk.rows(), chunk.ends());
+                }))
+        .exceptionally(_ -> false);
+  }
+
+  private CompletableFuture<?> fromStorage(List<Entry> entries, long commit, boolean cold) {
+    Map<String, List<Entry>> packs = new LinkedHashMap<>();
+    List<CachedSegment> files = new ArrayList<>();
+    FileRef sample = null;
+    long room = room();
+    for (Entry entry : entries) {
+      if (tail.has(entry) || closed) {
+        continue;
+      }
+      sample = entry.stored().file();
+      if (entry.fresh() && rowsOf(entry) <= room) {
+        room -= rowsOf(entry);
+        packs.computeIfAbsent(sample.key(), _ -> new ArrayList<>()).add(entry);
+      } else {
+        files.add(cache.hold(entry.stored()));
+        pins.add(new Pin(commit, files.getLast()));
+        context.received().accept(entry.appended() ? sample.length() : 0);
+      }
+    }
+    if (cold) {
+      files.forEach(cache::preload);
+      files.clear();
+    }
+    files.removeIf(file -> file.segment != null);
+    return sample == null || (packs.isEmpty() && files.isEmpty())
+        ? CompletableFuture.completedFuture(true)
+        : context.storage().await(() -> read(packs.values(), files), sample);
+  }
+
+  private CompletableFuture<?> read(Collection<List<Entry>> packs, List<CachedSegment> files) {
+    List<CompletableFuture<?>> reads = new ArrayList<>(List.of(cache.loadAll(files)));
+    for (List<Entry> pack : packs) {
+      if (!pack.stream().allMatch(tail::has)) {
+        reads.add(
+            intoTail(pack, CompletableFuture.supplyAsync(() -> readPack(pack), around.loaders())));
+      }
+    }
+    return Futures.allOf(reads);
+  }
+
+  /** It blocks. */
+  private Runs readPack(List<Entry> pack) {
+    List<StoredSegment> stored = pack.stream().map(Entry::stored).toList();
+    List<RowBatch> runs =
+        PackReader.read(around.objects(), stored).stream()
+            .map(segment -> share.select(segment.toBatch()))
+            .toList();
+    context.received().accept(stored.stream().mapToLong(each -> each.file().length()).sum());
+    int[] ends = runs.stream().mapToInt(RowBatch::rows).toArray();
+    Arrays.parallelPrefix(ends, Integer::sum);
+    return new Runs(RowBatch.concat(runs), ends);
+  }
+
+  private CompletableFuture<Boolean> intoTail(List<Entry> pack, CompletableFuture<Runs> coming) {
+    long rows = rowsOf(pack);
+    rowsOnTheirWay += rows;
+    return coming
+        .whenCompleteAsync(
+            (runs, failure) -> {
+              rowsOnTheirWay -= rows;
+              if (failure == null && !closed) {
+                tail.addWhole(pack, runs.rows, runs.ends);
+              }
+            },
+            loop)
+        .thenApply(_ -> true);
+  }
+
+  private long room() {
+    return Math.min(MAX_ROWS_AT_ONCE, tail.roomInRows()) - rowsOnTheirWay;
+  }
+
+  private static long rowsOf(List<Entry> entries) {
+    return entries.stream().mapToLong(EntryLoader::rowsOf).sum();
+  }
+
+  private static long rowsOf(Entry entry) {
+    return entry.stored().summary().rows();
+  }
+}

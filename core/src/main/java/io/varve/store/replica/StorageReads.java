@@ -1,0 +1,117 @@
+package io.varve.store.replica;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.Loop;
+import io.varve.store.env.Surroundings;
+import io.varve.timeline.FileRef;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Decides how long an epoch waits for object storage.
+ *
+ * <p>While storage is out of reach, an epoch that lacks a file would fail queries, so it waits, and
+ * routers stay on the one before. While storage answers, a file that is slow to load, missing or
+ * damaged must not hold up every table, so it is left to the scans that need it. Reading one byte
+ * tells the two apart.
+ */
+final class StorageReads {
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  private final Surroundings around;
+  private final Loop loop;
+  private final BooleanSupplier hasEarlierEpoch;
+  private final Runnable onStall;
+  private int stalled;
+
+  /** Without an earlier epoch to serve, a store does better to publish what it has. */
+  StorageReads(Surroundings around, BooleanSupplier hasEarlierEpoch, Runnable onStall) {
+    this.onStall = onStall;
+    this.around = around;
+    this.loop = around.loop();
+    this.hasEarlierEpoch = hasEarlierEpoch;
+  }
+
+  /** Whether some epoch is waiting for storage that does not answer. */
+  boolean stalled() {
+    return stalled > 0;
+  }
+
+  /**
+   * Ends when the reads have, or are not worth waiting for. It never fails.
+   *
+   * @param reads starts those that have not succeeded yet
+   * @param sample one of their files
+   */
+  CompletableFuture<?> await(Supplier<CompletableFuture<?>> reads, FileRef sample) {
+    Wait wait = new Wait(reads, sample);
+    wait.read();
+    loop.schedule(PATIENCE, wait::look);
+    return wait.over;
+  }
+
+  private final class Wait {
+    private final Supplier<CompletableFuture<?>> reads;
+    private final FileRef sample;
+    private final CompletableFuture<Boolean> over = new CompletableFuture<>();
+    private boolean failed;
+    private boolean overdue;
+    private boolean probing;
+
+    Wait(Supplier<CompletableFuture<?>> reads, FileRef sample) {
+      this.reads = reads;
+      this.sample = sample;
+    }
+
+    void read() {
+      failed = false;
+      loop.await(
+          reads.get(),
+          _ -> end(),
+          _ -> {
+            failed = true;
+            probe();
+          });
+    }
+
+    void look() {
+      if (over.isDone()) {
+        return;
+      }
+      stalled += overdue ? 0 : 1;
+      overdue = true;
+      onStall.run();
+      if (failed) {
+        read();
+      } else {
+        probe();
+      }
+      loop.schedule(PATIENCE, this::look);
+    }
+
+    private void probe() {
+      if (!hasEarlierEpoch.getAsBoolean()) {
+        end();
+      } else if (!probing && !over.isDone()) {
+        probing = true;
+        loop.await(
+            CompletableFuture.supplyAsync(
+                () -> around.objects().get(sample.key(), sample.offset(), 1), around.loaders()),
+            _ -> end(),
+            failure -> {
+              probing = false;
+              if (failure.code() != ErrorCode.UNAVAILABLE) {
+                end();
+              }
+            });
+      }
+    }
+
+    private void end() {
+      stalled -= overdue && !over.isDone() ? 1 : 0;
+      over.complete(true);
+    }
+  }
+}
