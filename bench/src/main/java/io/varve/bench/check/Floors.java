@@ -1,20 +1,33 @@
 package io.varve.bench.check;
 
-import java.util.HashMap;
+import java.time.Duration;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** For each answer, the index below which it must hold every event. */
 final class Floors {
   private static final long GRACE = Ledger.VISIBLE_WITHIN.toNanos();
 
+  /** An answer that is not marked stale rests on a snapshot that was current this long before. */
+  private static final long STALE_AFTER = Duration.ofSeconds(2).toNanos();
+
   private final Ledger ledger;
-  private final Map<Long, Long> firstAskedAt = new HashMap<>();
+
+  /** The latest query that got an unmarked answer from each commit or an earlier one. */
+  private final NavigableMap<Long, Long> lastUnmarkedAt = new TreeMap<>();
 
   Floors(Ledger ledger) {
     this.ledger = ledger;
     Stream.concat(ledger.answers().stream().map(Answer::receipt), ledger.probeReceipts().stream())
-        .forEach(receipt -> firstAskedAt.merge(receipt.commit(), receipt.sent(), Math::min));
+        .filter(receipt -> !receipt.stale() && !receipt.failed())
+        .forEach(receipt -> lastUnmarkedAt.merge(receipt.commit(), receipt.sent(), Math::max));
+    long latest = 0;
+    for (Map.Entry<Long, Long> entry : lastUnmarkedAt.entrySet()) {
+      latest = Math.max(latest, entry.getValue());
+      entry.setValue(latest);
+    }
   }
 
   /** Below this an answer is late. */
@@ -24,10 +37,15 @@ final class Floors {
 
   /**
    * Below this an answer is wrong, even one marked partial: those rows were committed. A stale
-   * answer is held to what was committed when its snapshot was first served.
+   * answer is held to what was committed when its snapshot, or an earlier one, was last known to be
+   * current. When it was first served says nothing, since a router may get it late from a peer.
    */
   int firm(Receipt receipt) {
-    long asOf = receipt.stale() ? firstAskedAt.getOrDefault(receipt.commit(), 0L) : receipt.sent();
-    return ledger.committed().at(asOf - GRACE);
+    if (!receipt.stale()) {
+      return ledger.committed().at(receipt.sent() - GRACE);
+    }
+    Map.Entry<Long, Long> unmarked = lastUnmarkedAt.floorEntry(receipt.commit());
+    long asked = unmarked == null ? 0 : Math.min(unmarked.getValue(), receipt.sent());
+    return ledger.committed().at(asked - STALE_AFTER);
   }
 }
