@@ -69,6 +69,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean keepAlive = true;
   private boolean stopping;
   private boolean advancing;
+
+  /** Whether the last request that reached its handler got 429. */
+  private boolean refused;
+
   private long discarded;
   private int idleChecks;
 
@@ -136,6 +140,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     keepAlive = HttpUtil.isKeepAlive(head);
     discarded = 0;
     boolean waitsForContinue = HttpUtil.is100ContinueExpected(head);
+    byte[] shed = admission.routes().refusalOf(head.uri());
+    if (shed != null && !waitsForContinue && !LoadShedder.admits(channel.eventLoop(), refused)) {
+      int status = HttpResponseStatus.TOO_MANY_REQUESTS.code();
+      respond(new Outgoing(HttpResponse.of(status, HttpResponse.JSON, shed), 0), State.DISCARDING);
+      return;
+    }
     try {
       exchange = admission.admit(head);
     } catch (VarveException refusal) {
@@ -208,6 +218,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void respond(Outgoing outgoing, State next) {
     HttpResponse response = outgoing.response();
+    if (state == State.HANDLING) {
+      refused = response.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code();
+    }
     endExchange();
     state = State.SENDING;
     keepAlive &= !stopping;

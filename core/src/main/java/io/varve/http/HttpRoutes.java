@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The endpoints of one node. The first route added wins when several match. */
 public final class HttpRoutes {
   private final List<Route> routes = new CopyOnWriteArrayList<>();
+  private final Map<String, byte[]> refusals = new ConcurrentHashMap<>();
   private volatile boolean complete;
 
   /** Answers a whole request. */
@@ -68,6 +70,19 @@ public final class HttpRoutes {
   public void addUpload(
       String verb, String pattern, Access access, Function<HttpRequest, Handler> opener) {
     routes.add(new Route(verb, List.of(split(pattern)), access, opener));
+  }
+
+  /**
+   * Lets the server refuse requests to a path unread, when it has more than it can even parse.
+   *
+   * @param refusal the JSON body of that 429
+   */
+  public void shedWith(String path, byte[] refusal) {
+    refusals.put(path, refusal);
+  }
+
+  byte @Nullable [] refusalOf(String path) {
+    return refusals.get(path);
   }
 
   /** Until this is called, an unknown path gets 503 and not 404: its route may be yet to come. */

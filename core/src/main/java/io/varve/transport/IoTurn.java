@@ -30,6 +30,11 @@ public final class IoTurn implements Runnable {
     }
   }
 
+  /** How many this round has had. */
+  public static int requests() {
+    return CURRENT.get().requests;
+  }
+
   /** The time since this round's first request, or 0 on any other thread. */
   public static long nanos() {
     IoTurn turn = CURRENT.get();

@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.varve.http.RawClient.Reply;
 import io.varve.transport.Transport;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -97,6 +98,44 @@ final class HttpServerTest {
     for (int i = 0; i < 1000; i += 2) {
       assertThat(client.reply().body()).isEqualTo(i + " null");
       assertThat(client.reply().status()).isEqualTo(404);
+    }
+  }
+
+  @Test
+  void aThreadWithMoreRequestsThanCreditsRefusesTheRestUnread() throws IOException {
+    routes.shedWith("/hash", "busy".getBytes(StandardCharsets.UTF_8));
+    routes.add(
+        "GET",
+        "/stall",
+        Access.OPEN,
+        request -> {
+          held.complete(request);
+          return CompletableFuture.completedFuture(release.join());
+        });
+    List<RawClient> crowd = new ArrayList<>();
+    for (int i = 0; i < 1_200; i++) {
+      crowd.add(new RawClient(server.port()));
+      assertThat(crowd.getLast().ask("POST /hash", "a").status()).isEqualTo(200);
+    }
+    client.head("GET /stall", 0);
+    held.join();
+    for (RawClient each : crowd) {
+      each.head("POST /hash", 1).send("a");
+    }
+    release.complete(HttpResponse.text(200, ""));
+
+    List<RawClient.Reply> replies = new ArrayList<>();
+    for (RawClient each : crowd) {
+      replies.add(each.reply());
+    }
+    assertThat(replies)
+        .filteredOn(reply -> reply.status() != 200)
+        .isNotEmpty()
+        .hasSizeLessThan(1_150)
+        .allMatch(reply -> reply.status() == 429 && reply.body().equals("busy"));
+    for (RawClient each : crowd) {
+      assertThat(each.ask("POST /hash", "a").body()).isEqualTo("128");
+      each.close();
     }
   }
 

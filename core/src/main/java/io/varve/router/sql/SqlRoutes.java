@@ -1,5 +1,6 @@
 package io.varve.router.sql;
 
+import io.netty.buffer.ByteBufUtil;
 import io.varve.base.ErrorCode;
 import io.varve.base.Pools;
 import io.varve.base.VarveException;
@@ -39,12 +40,20 @@ public final class SqlRoutes {
     HttpRoutes routes = node.routes();
     routes.add("POST", "/v1/sql", Access.READ, http -> queries.query(http, ErrorStyle.VARVE));
     routes.add("POST", "/druid/v2/sql", Access.READ, http -> queries.query(http, ErrorStyle.DRUID));
+    routes.shedWith("/v1/sql", refusal(ErrorStyle.VARVE));
+    routes.shedWith("/druid/v2/sql", refusal(ErrorStyle.DRUID));
     routes.add("DELETE", "/v1/sql/{id}", Access.READ, queries::cancel);
     routes.add("DELETE", "/druid/v2/sql/{id}", Access.READ, queries::cancel);
     routes.add("POST", "/v1/sql/task", Access.WRITE, tasks::submit);
     routes.add("POST", "/druid/v2/sql/task", Access.WRITE, tasks::submit);
     routes.add(
         "POST", "/druid/v2/sql/avatica", Access.READ, new JdbcEndpoint(service, metrics)::handle);
+  }
+
+  private static byte[] refusal(ErrorStyle style) {
+    String message = "This router gets more queries than it can read. Try again shortly.";
+    return ByteBufUtil.getBytes(
+        style.respond(new VarveException(ErrorCode.OVERLOADED, message)).body());
   }
 
   private static Executor pool() {
