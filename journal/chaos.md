@@ -70,6 +70,21 @@ one, from a peer or once its wait for stores ends, and we think that it did so h
 We did not change the check on a guess. A replacement that is as strict would hold a stale answer to the rows of its own commit, as
 [the audit](../docs/audit.md) does with `WHOLE_SNAPSHOT`, which has not failed.
 
+**Seed 203, shown.** The guess was right, and the check was wrong.
+
+1. We ran the seed again at ce3d4bf and kept its record. It passed, but the same storm came at 946 s: router-2, one replica and two stores went unheard by
+   the rest. That router served commit 31,825 until 950.2 s, and then moved to 31,827, which it got from the replica on its side. The other router had
+   served 31,971 by then for 4.3 s. The delay is made of timeouts of 2 s: one for the leader, one for the replicas, and two more each time a peer is silent.
+   The check allowed 5 s.
+2. So we made one peer silent. Routers were cut from the replicas and the worker, and half a second later the stores were cut from the replicas, for 18 s.
+   At ce3d4bf this broke the same check in the same way: the routers first served the stores' commit 10 s after it was superseded, and 205 stale answers "lacked" rows
+   of later commits. Without the silent worker the delay was 5.9 s from the cut, which commit lag kept just inside the check.
+
+No system could pass that check, short of never taking a newer snapshot from a peer. A stale answer is now held to what was committed 2 s before the last
+query that got an unmarked answer from its commit or an earlier one, which is what the mark promises. Both rules ran side by side in the second experiment:
+884 probe groups failed the old one and none the new. For a snapshot that was served fresh, which is nearly all, the new floor is at least 3 s tighter. It is looser only for
+a snapshot that no router ever served unmarked. The audit's `WHOLE_SNAPSHOT` holds those to their own commit.
+
 **Seeds 207 and 209.** A few queries got 429 in the second in which the cluster was called healthy after every node had been killed. In 209 that was before the next
 fault. Three stores and two routers had just warmed up at once on 8 cores, and those warm-ups overran their time, since each closed its made-up
 broker too early (fixed in fe118e7). Queries had queued all the while. That fix was not enough. With it 209 passed, but 207 had 13 such refusals, again
