@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,7 +93,15 @@ final class FeedRelay {
             .flatMap(step -> step.changes.deltas().stream())
             .toList();
     Changes last = steps.getLast().changes;
-    return new Changes(false, last.commit(), last.nextOrigin(), Changes.UNCONFIRMED, deltas);
+    long[] epochs =
+        steps.stream()
+            .flatMapToLong(step -> LongStream.of(step.changes.epochs()))
+            .filter(epoch -> epoch > after)
+            .distinct()
+            .sorted()
+            .toArray();
+    return new Changes(
+        false, last.commit(), last.nextOrigin(), Changes.UNCONFIRMED, deltas, epochs);
   }
 
   /** Follows peers from now until the leader is heard again. */

@@ -8,6 +8,7 @@ import io.varve.timeline.Delta;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,6 +31,10 @@ final class FeedState implements TimelineFeed {
   private final List<Consumer<Timeline>> listeners = new ArrayList<>();
   private final Set<Waiter> waiters = new HashSet<>();
   private volatile @Nullable Timeline current;
+
+  /** The current snapshot, or a later one that no listener hears of since it ends no epoch. */
+  private volatile @Nullable Timeline applied;
+
   private volatile long confirmedAtNanos;
   private volatile boolean leaderless;
 
@@ -47,9 +52,9 @@ final class FeedState implements TimelineFeed {
     return current;
   }
 
-  /** The current commit, or -1. */
+  /** The commit after which the next poll should ask, or -1. */
   long commit() {
-    Timeline timeline = current;
+    Timeline timeline = applied;
     return timeline == null ? -1 : timeline.commit();
   }
 
@@ -115,7 +120,7 @@ final class FeedState implements TimelineFeed {
 
   /** Applies the answer to a poll that was made at or before our commit. */
   void apply(Changes changes, long askedNanos) {
-    Timeline timeline = current;
+    Timeline timeline = applied;
     if (timeline == null || changes.gap()) {
       return;
     }
@@ -123,10 +128,15 @@ final class FeedState implements TimelineFeed {
       Delta delta = Delta.decode(encoded);
       if (delta.to() > timeline.commit()) {
         timeline = at(timeline, delta.from(), timeline.nextOrigin()).apply(delta);
-        offer(timeline);
+        if (Arrays.binarySearch(changes.epochs(), timeline.commit()) >= 0) {
+          offer(timeline);
+        }
+        applied = timeline;
       }
     }
-    offer(at(timeline, changes.commit(), changes.nextOrigin()));
+    if (changes.commit() >= timeline.commit()) {
+      offer(at(timeline, changes.commit(), changes.nextOrigin()));
+    }
     long confirmed = askedNanos + changes.confirmedNanos();
     if (changes.confirmedNanos() != Changes.UNCONFIRMED && confirmed - confirmedAtNanos > 0) {
       confirmedAtNanos = confirmed;
@@ -148,9 +158,11 @@ final class FeedState implements TimelineFeed {
 
   /** Moves on to a snapshot, if it is newer. */
   void offer(Timeline timeline) {
-    if (timeline.commit() <= commit()) {
+    Timeline present = current;
+    if (present != null && timeline.commit() <= present.commit()) {
       return;
     }
+    applied = timeline.commit() > commit() ? timeline : applied;
     current = timeline;
     listeners.forEach(listener -> listener.accept(timeline));
     waiters.removeIf(this::satisfy);

@@ -144,14 +144,21 @@ public final class MetaApi {
    * @param confirmedNanos when these were last known to be all, counted from the poll's arrival; or
    *     {@link #UNCONFIRMED}
    * @param deltas each from {@code Delta.encode}
+   * @param epochs the commits up to {@code commit} that listeners should hear of, ascending
    */
   public record Changes(
-      boolean gap, long commit, long nextOrigin, long confirmedNanos, List<byte[]> deltas) {
+      boolean gap,
+      long commit,
+      long nextOrigin,
+      long confirmedNanos,
+      List<byte[]> deltas,
+      long[] epochs) {
     public static final long UNCONFIRMED = Long.MIN_VALUE;
-    public static final Changes GAP = new Changes(true, 0, 0, UNCONFIRMED, List.of());
+    public static final Changes GAP = new Changes(true, 0, 0, UNCONFIRMED, List.of(), new long[0]);
 
     private void write(ByteBuf out) {
       out.writeBoolean(gap).writeLong(commit).writeLong(nextOrigin).writeLong(confirmedNanos);
+      Wire.writeLongs(out, epochs);
       Wire.writeVarInt(out, deltas.size());
       deltas.forEach(delta -> Wire.writeBytes(out, delta));
     }
@@ -159,7 +166,12 @@ public final class MetaApi {
     private static Changes read(ByteBuf in) {
       Changes changes =
           new Changes(
-              in.readBoolean(), in.readLong(), in.readLong(), in.readLong(), new ArrayList<>());
+              in.readBoolean(),
+              in.readLong(),
+              in.readLong(),
+              in.readLong(),
+              new ArrayList<>(),
+              Wire.readLongs(in));
       for (int left = Wire.readCount(in); left > 0; left--) {
         changes.deltas.add(Wire.readBytes(in));
       }

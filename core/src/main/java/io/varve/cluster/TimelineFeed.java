@@ -12,7 +12,7 @@ public interface TimelineFeed {
   @Nullable Timeline current();
 
   /**
-   * Hands over the current snapshot and each later one, in order and on one thread, which the
+   * Hands over the current snapshot and each later epoch, in order and on one thread, which the
    * listener should not hold up. {@link #current} has moved by then.
    */
   void subscribe(Consumer<Timeline> listener);

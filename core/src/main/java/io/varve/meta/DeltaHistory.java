@@ -49,8 +49,10 @@ final class DeltaHistory {
     }
   }
 
-  /** The deltas after a commit, oldest first, or null if some of them are gone. */
-  @Nullable List<Item> after(long commit) {
+  /**
+   * The deltas after a commit and through another, oldest first, or null if some of them are gone.
+   */
+  @Nullable List<Item> between(long commit, long last) {
     if (commit < floor) {
       return null;
     }
@@ -59,7 +61,9 @@ final class DeltaHistory {
       if (item.to() <= commit) {
         break;
       }
-      newestFirst.add(item);
+      if (item.to() <= last) {
+        newestFirst.add(item);
+      }
     }
     return newestFirst.reversed();
   }

@@ -10,7 +10,10 @@ import io.varve.meta.log.Log;
 import io.varve.timeline.CatalogImage;
 import io.varve.timeline.Delta;
 import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -21,15 +24,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * The catalog as far as anyone may know it, and the polls that wait for it to change. Every replica
  * keeps the history, so that followers carry on with deltas after an election.
+ *
+ * <p>Followers of the whole timeline hear of commits in <i>epochs</i>, the same for them all. What
+ * a store or a router does for each snapshot then does not grow with the rate of commits.
  */
 final class Feed {
   /** A reply takes no more deltas once it has this many bytes. */
   private static final int FULL_REPLY_BYTES = 1 << 20;
 
+  /** The least time between epochs. A commit after a longer silence ends one at once. */
+  static final Duration EPOCH = Duration.ofMillis(50);
+
+  /** A follower that is further behind is told of only so many, and skips the rest. */
+  private static final int MAX_EPOCHS_A_REPLY = 16;
+
   private record Held(Poll poll, long arrivedNanos, CompletableFuture<Changes> reply) {}
 
-  /** A timeline, and the deltas that lead to it from a poll's commit if they are all still held. */
-  private record Span(Timeline end, @Nullable List<DeltaHistory.Item> deltas) {}
+  /**
+   * A timeline, and the deltas that lead to it from a poll's commit if they are all still held.
+   *
+   * @param wholeAtNanos it has every commit that was acknowledged before this time
+   */
+  private record Span(
+      Timeline end, @Nullable List<DeltaHistory.Item> deltas, long[] epochs, long wholeAtNanos) {}
 
   /** The whole timeline's feed, or the outline's. */
   private static final class Channel {
@@ -43,11 +60,21 @@ final class Feed {
   private final Channel outlines = new Channel();
   private volatile @Nullable CatalogImage image;
   private Timeline outline = Timeline.EMPTY;
+
+  /** The outlines of the latest epochs. */
+  private final Deque<Timeline> epochs = new ArrayDeque<>(List.of(outline));
+
+  private long epochAtNanos;
+
+  /** When the first commit after the latest epoch came, if there is one. */
+  private long openSinceNanos;
+
   private volatile boolean withdrawn;
 
   Feed(Log log, Loop loop) {
     this.log = log;
     this.loop = loop;
+    epochAtNanos = loop.nanos() - EPOCH.toNanos();
   }
 
   /** The acknowledged catalog, or {@code NO_QUORUM} if this replica has none yet. */
@@ -76,22 +103,45 @@ final class Feed {
     outline = loaded.timeline().outline();
     whole.history.reset(outline.commit());
     outlines.history.reset(outline.commit());
+    epochs.clear();
+    epochs.add(outline);
   }
 
   synchronized void publish(CatalogImage next, Delta delta) {
     image = next;
-    add(whole, delta);
+    if (!epochIsOpen()) {
+      openSinceNanos = loop.nanos();
+      loop.schedule(EPOCH.minusNanos(openSinceNanos - epochAtNanos), this::endEpoch);
+    }
+    whole.history.add(delta);
     Timeline nextOutline = next.timeline().outline();
     Delta outlineDelta = Delta.between(outline, nextOutline);
     outline = nextOutline;
     if (!outlineDelta.changesNothing()) {
-      add(outlines, outlineDelta);
+      outlines.history.add(outlineDelta);
+      loop.execute(() -> wake(outlines));
     }
   }
 
-  private void add(Channel channel, Delta delta) {
-    channel.history.add(delta);
-    loop.execute(() -> List.copyOf(channel.held).forEach(this::answerIfChanged));
+  private boolean epochIsOpen() {
+    return outline.commit() > epochs.getLast().commit();
+  }
+
+  private void endEpoch() {
+    synchronized (this) {
+      if (epochIsOpen()) {
+        epochAtNanos = loop.nanos();
+        epochs.add(outline);
+      }
+      if (epochs.size() > MAX_EPOCHS_A_REPLY) {
+        epochs.removeFirst();
+      }
+    }
+    wake(whole);
+  }
+
+  private void wake(Channel channel) {
+    List.copyOf(channel.held).forEach(this::answerIfChanged);
   }
 
   /** Whether a follower of the whole timeline at that commit can go on with deltas. */
@@ -128,15 +178,16 @@ final class Feed {
     // Read first, so that the span holds all that was acknowledged before this moment.
     OptionalLong confirmed = log.confirmedAtNanos();
     if (confirmed.isPresent()) {
-      held.reply().complete(changes(held.poll(), confirmed.getAsLong() - held.arrivedNanos()));
+      held.reply().complete(changes(held, confirmed));
     } else if (held.poll().mode() == PollMode.UNCONFIRMED) {
-      held.reply().complete(changes(held.poll(), Changes.UNCONFIRMED));
+      held.reply().complete(changes(held, OptionalLong.empty()));
     } else {
       held.reply().completeExceptionally(Proposer.notLeading());
     }
   }
 
-  private Changes changes(Poll poll, long confirmedNanos) {
+  private Changes changes(Held held, OptionalLong confirmed) {
+    Poll poll = held.poll();
     Span span = span(poll);
     if (span.deltas() == null || withdrawn) {
       return Changes.GAP;
@@ -145,17 +196,35 @@ final class Feed {
     long bytes = 0;
     for (DeltaHistory.Item item : span.deltas()) {
       if (bytes >= FULL_REPLY_BYTES) {
-        return new Changes(false, poll.after(), 0, Changes.UNCONFIRMED, encoded);
+        return new Changes(false, poll.after(), 0, Changes.UNCONFIRMED, encoded, span.epochs());
       }
       encoded.add(item.encoded());
       bytes += encoded.getLast().length;
     }
+    long confirmedNanos =
+        confirmed.isEmpty()
+            ? Changes.UNCONFIRMED
+            : Math.min(confirmed.getAsLong(), span.wholeAtNanos()) - held.arrivedNanos();
     return new Changes(
-        false, span.end().commit(), span.end().nextOrigin(), confirmedNanos, encoded);
+        false,
+        span.end().commit(),
+        span.end().nextOrigin(),
+        confirmedNanos,
+        encoded,
+        span.epochs());
   }
 
   private synchronized Span span(Poll poll) {
-    return new Span(outline, channelOf(poll).history.after(poll.after()));
+    boolean paced = !poll.outline() && poll.mode() == PollMode.HELD && epochIsOpen();
+    Timeline end = paced ? epochs.getLast() : outline;
+    return new Span(
+        end,
+        channelOf(poll).history.between(poll.after(), end.commit()),
+        epochs.stream()
+            .mapToLong(Timeline::commit)
+            .filter(commit -> commit > poll.after())
+            .toArray(),
+        paced ? openSinceNanos : loop.nanos());
   }
 
   private Channel channelOf(Poll poll) {

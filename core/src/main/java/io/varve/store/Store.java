@@ -53,7 +53,7 @@ public final class Store {
     images = new Images(loop);
     claim = new SlotClaim(name);
     scans = new ScanService(around, cache, images);
-    publisher = new Publisher(around, cache, inTurn, claim, images, this::scansQueue);
+    publisher = new Publisher(around, cache, inTurn, claim, images, meter, this::scansQueue);
 
     server.serve(StoreApi.SCAN, scans::scan);
     server.serve(StoreApi.CANCEL, this::cancel);

@@ -12,6 +12,7 @@ import io.varve.cluster.WriterApi.Append;
 import io.varve.cluster.WriterApi.Appended;
 import io.varve.input.BatchReader;
 import io.varve.input.TimeWindow;
+import io.varve.rpc.Rpc;
 import io.varve.schema.TableSchema;
 import io.varve.segment.RowBatch;
 import io.varve.timeline.Outcome;
@@ -22,7 +23,9 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -38,6 +41,9 @@ public final class Appender {
   /** Committed rows that stores may ask for take this part of the memory, besides. */
   private static final int RECENT_SHARE = 4;
 
+  /** While a batch has waited this long for a thread, others are refused and do not queue up. */
+  private static final Duration MAX_DECODE_WAIT = Duration.ofMillis(200);
+
   private final Loop loop;
   private final WriterEnv env;
   private final Supplier<CompletableFuture<Timeline>> latest;
@@ -45,6 +51,11 @@ public final class Appender {
   private final RandomGenerator random;
   private final MemoryBudget memory;
   private final RecentPacks recent;
+  private final PushThrottle throttle;
+
+  /** When each batch that waits for a decoder began to. */
+  private final Queue<Long> undecoded = new ConcurrentLinkedQueue<>();
+
   private final Timer ackTime;
   private final Map<Long, PushQueue> queues = new HashMap<>();
 
@@ -57,6 +68,7 @@ public final class Appender {
    */
   public Appender(
       Loop loop,
+      Rpc rpc,
       WriterEnv env,
       Supplier<CompletableFuture<Timeline>> latest,
       Executor decoders,
@@ -67,6 +79,7 @@ public final class Appender {
     this.latest = latest;
     this.decoders = decoders;
     this.random = random;
+    throttle = new PushThrottle(loop, rpc);
     memory = new MemoryBudget(memoryBytes);
     recent = new RecentPacks(loop, memoryBytes / RECENT_SHARE);
     ackTime = TaskMeters.timer("varve.append.ack", Tags.empty(), env.metrics());
@@ -77,9 +90,9 @@ public final class Appender {
   public CompletableFuture<Appended> append(Append append) {
     long start = loop.nanos();
     MemoryBudget.Share share = memory.newShare();
-    return CompletableFuture.runAsync(() -> share.grow(append.body().length), Runnable::run)
+    return CompletableFuture.runAsync(() -> admit(append, share), Runnable::run)
         .thenCompose(_ -> latest.get())
-        .thenCompose(timeline -> append(append, timeline.requireTable(append.table()), share))
+        .thenCompose(timeline -> append(append, timeline, share))
         .whenComplete((_, failure) -> {
           share.release();
           if (failure == null) {
@@ -91,9 +104,26 @@ public final class Appender {
         });
   }
 
+  private void admit(Append append, MemoryBudget.Share share) {
+    Long oldest = undecoded.peek();
+    if (oldest != null && loop.nanos() - oldest > MAX_DECODE_WAIT.toNanos()) {
+      throw new VarveException(
+          ErrorCode.OVERLOADED, "The writer is busy with other batches: retry shortly");
+    }
+    share.grow(append.body().length);
+  }
+
   private CompletableFuture<Appended> append(
-      Append append, TableView table, MemoryBudget.Share share) {
-    return CompletableFuture.supplyAsync(() -> encode(append, table.schema(), share), decoders)
+      Append append, Timeline timeline, MemoryBudget.Share share) {
+    TableView table = timeline.requireTable(append.table());
+    throttle.admit(table, timeline);
+    undecoded.add(loop.nanos());
+    return CompletableFuture.supplyAsync(
+            () -> {
+              undecoded.remove();
+              return encode(append, table.schema(), share);
+            },
+            decoders)
         .thenComposeAsync(batch -> queueOf(table).add(batch), loop)
         .thenApply(outcome -> acknowledge(table, outcome.expect(Outcome.Pushed.class)));
   }
@@ -128,6 +158,7 @@ public final class Appender {
 
   private Appended acknowledge(TableView table, Outcome.Pushed pushed) {
     if (!pushed.duplicate()) {
+      throttle.acknowledged(pushed.commit());
       env.metrics()
           .counter("varve.append.rows", "table", table.name())
           .increment((double) pushed.rows());

@@ -43,6 +43,7 @@ public final class WriterNode implements RoleNode {
     appender =
         new Appender(
             appendLoop,
+            node.rpc(),
             env,
             meta::latest,
             decoders,

@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FeedStateTest {
@@ -27,7 +29,13 @@ class FeedStateTest {
     Command open = new Command.OpenSession(n, "store-" + n, Node.STORE, "h:1", "h:2");
     deltas.add(Mappers.BINARY.writeValueAsBytes(catalog.apply(0, List.of(open)).delta()));
     Timeline now = catalog.timeline();
-    return new Changes(false, now.commit(), now.nextOrigin(), confirmedNanos, List.copyOf(deltas));
+    return new Changes(
+        false,
+        now.commit(),
+        now.nextOrigin(),
+        confirmedNanos,
+        List.copyOf(deltas),
+        LongStream.rangeClosed(1, now.commit()).toArray());
   }
 
   @Test
@@ -44,6 +52,22 @@ class FeedStateTest {
 
     assertThat(seen).containsExactly(0L, 1L, 2L, 3L);
     assertThat(feed.current()).isEqualTo(catalog.timeline());
+  }
+
+  @Test
+  void listenersHearOnlyOfEpochsAlsoWhenABacklogComesInParts() {
+    List<Long> seen = new ArrayList<>();
+    feed.offer(catalog.timeline());
+    feed.subscribe(timeline -> seen.add(timeline.commit()));
+    loop.run(0);
+    long nextOrigin = Stream.generate(() -> commit(0)).limit(5).toList().getLast().nextOrigin();
+    long[] epochs = {2, 5};
+
+    feed.apply(new Changes(false, 0, 0, Changes.UNCONFIRMED, deltas.subList(0, 3), epochs), 0);
+    assertThat(feed.commit()).isEqualTo(3);
+    feed.apply(new Changes(false, 5, nextOrigin, 0, deltas.subList(3, 5), epochs), 0);
+
+    assertThat(seen).containsExactly(0L, 2L, 5L);
   }
 
   @Test

@@ -36,6 +36,24 @@ class FeedTest {
   }
 
   @Test
+  void commitsInQuickSuccessionComeAsOneEpochAndAreNotVouchedForBeforeIt() {
+    long first = leader.run(new Command.RenewLeases());
+    long second = leader.run(new Command.RenewLeases());
+    long third = leader.run(new Command.RenewLeases());
+    CompletableFuture<Changes> next = poll(first, false, PollMode.HELD);
+    Changes late = poll(0, false, PollMode.HELD).resultNow();
+
+    assertThat(next).isNotDone();
+    assertThat(late.commit()).isEqualTo(first).isLessThan(second);
+    assertThat(late.confirmedNanos()).isNegative();
+
+    leader.loop.run(Feed.EPOCH.toMillis());
+    assertThat(next.resultNow().deltas()).hasSize(2);
+    assertThat(next.resultNow().epochs()).containsExactly(third);
+    assertThat(poll(0, false, PollMode.HELD).resultNow().epochs()).containsExactly(first, third);
+  }
+
+  @Test
   void anOutlinesPollSleepsThroughCommitsThatLeaveItAlone() {
     CompletableFuture<Changes> quiet = poll(0, true, PollMode.HELD);
     long commit = leader.run(new Command.RenewLeases());

@@ -39,7 +39,13 @@ final class WriterMember extends Member {
             host.blockingPool(), cluster.objects, metadata, session::nextObjectKey, metrics);
     Appender appender =
         new Appender(
-            host, env, metadata::latest, host.quickPool(), host.world.random.split(), ROOMY_BYTES);
+            host,
+            host,
+            env,
+            metadata::latest,
+            host.quickPool(),
+            host.world.random.split(),
+            ROOMY_BYTES);
     host.serve(WriterApi.APPEND, appender::append);
     host.serve(LiveApi.READ_PACK, appender::read);
     host.serve(LiveApi.POLL, this::poll);

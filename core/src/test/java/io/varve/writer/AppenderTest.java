@@ -10,8 +10,11 @@ import io.varve.base.VarveException;
 import io.varve.cluster.WriterApi.Append;
 import io.varve.cluster.WriterApi.Appended;
 import io.varve.input.InputFormat;
+import io.varve.rpc.Method;
+import io.varve.rpc.Rpc;
 import io.varve.timeline.Command;
 import io.varve.writer.FakeMetadata.Fate;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +28,13 @@ class AppenderTest {
   private final Appender appender =
       new Appender(
           rig.loop,
+          new Rpc() {
+            @Override
+            public <Q, R> CompletableFuture<R> call(
+                String to, Method<Q, R> method, Q ask, Duration wait) {
+              throw new UnsupportedOperationException("There are no stores");
+            }
+          },
           rig.env(),
           () -> CompletableFuture.completedFuture(rig.meta.timeline()),
           rig.loop,

@@ -54,16 +54,18 @@ final class AppendForwarder {
     return present.thenCompose(there ->
         !there
             ? attempt(append, others)
-            : send(append, writer)
-                .exceptionallyCompose(failure ->
-                    mayRepeat(append, VarveException.of(failure).code())
-                        ? attempt(append, others)
-                        : CompletableFuture.failedFuture(failure)));
+            : send(append, writer).exceptionallyCompose(failure -> retry(append, others, failure)));
   }
 
-  private static boolean mayRepeat(Append append, ErrorCode failure) {
-    return failure == ErrorCode.OVERLOADED
-        || (failure == ErrorCode.UNAVAILABLE && append.producer() != null);
+  /** If two writers are overloaded then most are, and the others should be spared the batch. */
+  private CompletableFuture<Appended> retry(Append append, List<Node> others, Throwable failure) {
+    ErrorCode code = VarveException.of(failure).code();
+    if (code == ErrorCode.OVERLOADED) {
+      return attempt(append, others.subList(0, 1));
+    }
+    return code == ErrorCode.UNAVAILABLE && append.producer() != null
+        ? attempt(append, others)
+        : CompletableFuture.failedFuture(failure);
   }
 
   private CompletableFuture<Appended> send(Append append, Node writer) {

@@ -142,7 +142,7 @@ final class EntryLoader {
                 .rpc()
                 .call(writer.rpc(), LiveApi.READ_PACK, request, around.pace().overdue())
                 .thenApply(chunk -> {
-                  context.received().accept(chunk.wireBytes());
+                  context.intake().count(chunk, share.keyColumn());
                   return new Runs(chunk.rows(), chunk.ends());
                 }))
         .exceptionally(_ -> false);
@@ -164,7 +164,7 @@ final class EntryLoader {
       } else {
         files.add(cache.hold(entry.stored()));
         pins.add(new Pin(commit, files.getLast()));
-        context.received().accept(entry.appended() ? sample.length() : 0);
+        context.intake().countBytes(entry.appended() ? sample.length() : 0);
       }
     }
     if (cold) {
@@ -195,7 +195,7 @@ final class EntryLoader {
         PackReader.read(around.objects(), stored).stream()
             .map(segment -> share.select(segment.toBatch()))
             .toList();
-    context.received().accept(stored.stream().mapToLong(each -> each.file().length()).sum());
+    context.intake().countBytes(stored.stream().mapToLong(each -> each.file().length()).sum());
     int[] ends = runs.stream().mapToInt(RowBatch::rows).toArray();
     Arrays.parallelPrefix(ends, Integer::sum);
     return new Runs(RowBatch.concat(runs), ends);

@@ -9,6 +9,7 @@ import io.varve.base.Loop;
 import io.varve.cluster.StoreApi;
 import io.varve.store.cache.BulkLoads;
 import io.varve.store.cache.SegmentCache;
+import io.varve.store.env.SlotMeter;
 import io.varve.store.env.Surroundings;
 import io.varve.store.image.Images;
 import io.varve.store.image.TableImage;
@@ -27,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -64,7 +64,7 @@ public final class Publisher {
   private final Standby standby;
   private final StorageReads storage;
   private final TailMemory tailMemory;
-  private final LongAdder receivedBytes = new LongAdder();
+  private final Intake intake;
   private final EpochQueue heard = new EpochQueue();
   private final Deque<Prepared> loading = new ArrayDeque<>();
   private Map<Long, TableReplica> replicas = Map.of();
@@ -82,6 +82,7 @@ public final class Publisher {
       BulkLoads inTurn,
       SlotClaim claim,
       Images images,
+      SlotMeter meter,
       BooleanSupplier scansQueue) {
     this.loop = around.loop();
     newsSpacing = around.pace().gathering();
@@ -90,6 +91,7 @@ public final class Publisher {
     this.images = images;
     storage = new StorageReads(around, () -> current != null, this::republishSoon);
     tailMemory = new TailMemory(around.bounds().tailBytes());
+    intake = new Intake(meter);
     var context =
         new ReplicaContext(
             around,
@@ -97,7 +99,8 @@ public final class Publisher {
             tailMemory,
             storage,
             scansQueue,
-            receivedBytes::add,
+            this::late,
+            intake,
             this::republishSoon);
     standby = new Standby(loop, share -> new TableReplica(context, share));
     staged = new StagedFiles(cache, inTurn);
@@ -114,7 +117,7 @@ public final class Publisher {
                 .register(metrics)
             ::record;
     Gauge.builder("varve.store.tail.bytes", tailMemory::used).register(metrics);
-    FunctionCounter.builder("varve.store.fresh.received.bytes", receivedBytes, LongAdder::sum)
+    FunctionCounter.builder("varve.store.fresh.received.bytes", intake, Intake::bytes)
         .register(metrics);
   }
 

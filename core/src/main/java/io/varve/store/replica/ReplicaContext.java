@@ -4,12 +4,11 @@ import io.varve.store.cache.SegmentCache;
 import io.varve.store.env.Surroundings;
 import io.varve.store.tail.TailMemory;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
 
 /**
  * What the replicas of all a store's tables share.
  *
- * @param received counts the bytes of fresh rows that are taken in
+ * @param late whether epochs are queueing up
  * @param onNews is told when publishing the same epoch again would show more
  */
 record ReplicaContext(
@@ -18,5 +17,6 @@ record ReplicaContext(
     TailMemory tailMemory,
     StorageReads storage,
     BooleanSupplier scansQueue,
-    LongConsumer received,
+    BooleanSupplier late,
+    Intake intake,
     Runnable onNews) {}

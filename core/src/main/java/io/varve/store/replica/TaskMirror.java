@@ -244,7 +244,7 @@ final class TaskMirror {
     if (wokenBy != NOT_WOKEN) {
       return LiveApi.Need.ANSWER;
     }
-    if (target.tail.strained()) {
+    if (target.tail.strained() || target.context.late().getAsBoolean()) {
       return LiveApi.Need.RESPITE;
     }
     return target.context.scansQueue().getAsBoolean() ? LiveApi.Need.NO_RUSH : LiveApi.Need.MORE;
@@ -252,7 +252,7 @@ final class TaskMirror {
 
   private void take(LiveChunk chunk) {
     target.tail.addChunk(task, chunk);
-    target.context.received().accept(chunk.wireBytes());
+    target.context.intake().count(chunk, target.share.keyColumn());
     long latest = LongStream.of(chunk.origins()).max().orElse(0);
     if (openings.isEmpty() || latest > openings.getLast().origin) {
       openings.add(new Opening(chunk.seq(), latest));

@@ -21,6 +21,7 @@ import io.varve.segment.SampleRows;
 import io.varve.segment.SegmentWriter;
 import io.varve.store.HeapCopies;
 import io.varve.store.cache.SegmentCache;
+import io.varve.store.env.SlotMeter;
 import io.varve.store.env.Surroundings;
 import io.varve.store.scheduler.RunQueue;
 import io.varve.store.tail.TailBlock;
@@ -221,7 +222,14 @@ class EntryLoaderTest implements Rpc {
     var storage = new StorageReads(around, () -> true, () -> {});
     var context =
         new ReplicaContext(
-            around, cache, new TailMemory(ROOMY), storage, () -> false, _ -> {}, () -> {});
+            around,
+            cache,
+            new TailMemory(ROOMY),
+            storage,
+            () -> false,
+            () -> false,
+            new Intake(new SlotMeter()),
+            () -> {});
     return new TableReplica(context, new Share(schema.keyColumn(), Slots.ALL));
   }
 
