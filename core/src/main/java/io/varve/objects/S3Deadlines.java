@@ -16,7 +16,8 @@ record S3Deadlines(Duration slack, long slowestBytesASecond) {
   /** Amazon advises trying a small request again after 2 s, and again after 4 s more. */
   static final S3Deadlines USUAL = new S3Deadlines(Duration.ofSeconds(2), 256 << 10);
 
-  private static final int TRIES = 3;
+  /** They add up to 30 s. SeaweedFS holds writes for 15 s after it starts. */
+  private static final int TRIES = 4;
 
   /** Makes a request, which must pass on the configuration that it is given. */
   <T> T send(long bytes, Function<AwsRequestOverrideConfiguration, T> request) {

@@ -15,7 +15,6 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** A real S3 server on loopback, with one bucket. */
@@ -95,11 +94,7 @@ final class SeaweedFs implements AutoCloseable {
     try (S3Client s3 = S3ObjectStore.client(location(""), CREDENTIALS)) {
       while (true) {
         try {
-          if (s3.listBuckets().buckets().isEmpty()) {
-            s3.createBucket(request -> request.bucket(BUCKET));
-          }
-          // It answers long before its volume server has joined, and holds writes until then.
-          s3.putObject(request -> request.bucket(BUCKET).key("ready"), RequestBody.fromString("x"));
+          s3.createBucket(request -> request.bucket(BUCKET));
           return;
         } catch (SdkException starting) {
           if (!process.isAlive() || Instant.now().isAfter(deadline)) {
