@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import io.varve.bench.workload.Dimension;
 import io.varve.bench.workload.Events;
 import io.varve.bench.workload.QueryShape;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,8 +47,7 @@ final class AnswerCheck {
   }
 
   private void checkSplitBy(Optional<Dimension> dimension, List<Answer> some) {
-    long since = some.stream().mapToLong(answer -> answer.query().from()).min().orElseThrow();
-    int[][] shards = Shard.split(events, dimension.orElse(null), ledger.sent(), since);
+
     // A query that draws no value concerns every shard, and is listed under -1.
     Map<Integer, List<Answer>> byShard =
         some.stream()
@@ -56,21 +56,38 @@ final class AnswerCheck {
                   int[] values = answer.query().values();
                   return values.length == 0 ? -1 : Shard.of(values[0]);
                 }));
-    List<ForkJoinTask<?>> tasks = new ArrayList<>();
-    for (int i = 0; i < (dimension.isPresent() ? Shard.COUNT : 1); i++) {
-      int number = i;
-      tasks.add(ForkJoinTask.adapt(() -> checkShard(number, shards[number], byShard)).fork());
+    int shards = dimension.isPresent() ? Shard.COUNT : 1;
+    int rounds = Math.ceilDiv(ledger.sent(), eventsPerRound());
+    for (int i = 0; i < Math.min(rounds, shards); i++) {
+      int round = i;
+      var parts =
+          Shard.split(
+              events, dimension.orElse(null), ledger.sent(), shard -> shard % rounds == round);
+      List<ForkJoinTask<?>> tasks = new ArrayList<>();
+      for (int shard = round; shard < shards; shard += rounds) {
+        int number = shard;
+        tasks.add(ForkJoinTask.adapt(() -> checkShard(number, parts.get(number), byShard)).fork());
+      }
+      tasks.forEach(ForkJoinTask::join);
     }
-    tasks.forEach(ForkJoinTask::join);
   }
 
-  private void checkShard(int number, int[] indexes, Map<Integer, List<Answer>> byShard) {
+  /**
+   * The indexes of one round's shards take a sixth of the heap at most, as far as those are even.
+   */
+  private static int eventsPerRound() {
+    return (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / 6 / Integer.BYTES);
+  }
+
+  private void checkShard(
+      int number, List<IntArrayList> parts, Map<Integer, List<Answer>> byShard) {
+
     Map<String, List<Answer>> byShape =
         Stream.of(number, -1)
             .flatMap(key -> byShard.getOrDefault(key, List.of()).stream())
             .collect(groupingBy(answer -> answer.query().shape().name()));
     if (!byShape.isEmpty()) {
-      Shard shard = new Shard(events, indexes);
+      Shard shard = new Shard(events, parts);
       List.copyOf(byShape.values()).parallelStream()
           .forEach(same -> new ShapeCheck(ledger, shard, number, same).run(edges));
     }

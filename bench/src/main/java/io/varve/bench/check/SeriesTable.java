@@ -1,24 +1,25 @@
 package io.varve.bench.check;
 
-import io.varve.bench.workload.Dimension;
-import io.varve.bench.workload.Events;
 import io.varve.bench.workload.Query;
 import io.varve.bench.workload.QueryShape;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
-import java.util.function.IntToLongFunction;
-import java.util.function.IntUnaryOperator;
+import java.util.stream.LongStream;
 
 /**
  * A shard's rows laid out for one query shape. A <i>series</i> is the rows that agree on all of the
- * shape's filter and group values. Rows are placed by series and then by time, so that each cell of
- * any answer is one range of places.
+ * shape's filter and group values. Folds of history and live rows are placed by series and then by
+ * time, so that each cell of any answer is one range of places.
  */
 final class SeriesTable {
-  /** Each row's place, or -1 if no query can count it. */
+  final Folds folds;
+
+  /** Each fold's place. */
+  final int[] foldPlaces;
+
+  /** Each live row's place, or -1 if no query can count it. */
   final int[] places;
 
   /** Each series' filter and group values as the digits of one number, in ascending order. */
@@ -29,35 +30,55 @@ final class SeriesTable {
   private final long[] times;
   private final long groupSpace;
 
-  SeriesTable(Events events, Shard shard, QueryShape shape, List<Answer> answers) {
-    groupSpace = space(shape.groups());
-    long[] codeOfRow = codesOfRows(events, shard, shape, answers);
+  SeriesTable(Ledger ledger, Shard shard, QueryShape shape, List<Answer> answers) {
+    SeriesCodes numbering = new SeriesCodes(ledger.events(), shape);
+    groupSpace = numbering.groupSpace;
+    folds = new Folds(ledger, shard.history, numbering, answers);
+    long[] codeOfRow = codesOfRows(numbering, shard, answers);
     Long2IntOpenHashMap sizes = new Long2IntOpenHashMap();
-    Arrays.stream(codeOfRow).filter(code -> code >= 0).forEach(code -> sizes.addTo(code, 1));
+    LongStream.concat(folds.codes.longStream(), Arrays.stream(codeOfRow))
+        .filter(code -> code >= 0)
+        .forEach(code -> sizes.addTo(code, 1));
     codes = sizes.keySet().toLongArray();
     Arrays.sort(codes);
     starts = new int[codes.length + 1];
     for (int series = 0; series < codes.length; series++) {
       starts[series + 1] = starts[series] + sizes.put(codes[series], series);
     }
+    foldPlaces = new int[folds.size()];
     places = new int[codeOfRow.length];
     totals = new long[codes.length];
     times = new long[starts[codes.length]];
-    int[] next = starts.clone();
     Arrays.fill(places, -1);
-    for (int row : shard.byTime) {
-      if (codeOfRow[row] >= 0) {
-        int series = sizes.get(codeOfRow[row]);
-        places[row] = next[series]++;
-        times[places[row]] = shard.times[row];
-        totals[series] += shard.measures[row];
+    placeInOrderOfTime(shard, codeOfRow, sizes);
+  }
+
+  private void placeInOrderOfTime(Shard shard, long[] codeOfRow, Long2IntOpenHashMap seriesOfCode) {
+    int[] next = starts.clone();
+    int[] foldsByTime = Shard.inOrder(folds.times.toLongArray());
+    int rows = 0;
+    for (int nth = 0; nth <= foldsByTime.length; nth++) {
+      long until =
+          nth < foldsByTime.length ? folds.times.getLong(foldsByTime[nth]) : Long.MAX_VALUE;
+      for (; rows < places.length && shard.times[shard.byTime[rows]] < until; rows++) {
+        int row = shard.byTime[rows];
+        if (codeOfRow[row] >= 0) {
+          places[row] =
+              put(next, seriesOfCode.get(codeOfRow[row]), shard.times[row], shard.measures[row]);
+        }
+      }
+      if (nth < foldsByTime.length) {
+        int fold = foldsByTime[nth];
+        foldPlaces[fold] =
+            put(next, seriesOfCode.get(folds.codes.getLong(fold)), until, folds.sums.getLong(fold));
       }
     }
   }
 
-  /** How many combinations of values these dimensions have. */
-  static long space(List<Dimension> dimensions) {
-    return dimensions.stream().mapToLong(Dimension::size).reduce(1, Math::multiplyExact);
+  private int put(int[] next, int series, long time, long sum) {
+    times[next[series]] = time;
+    totals[series] += sum;
+    return next[series]++;
   }
 
   int rows() {
@@ -66,17 +87,17 @@ final class SeriesTable {
 
   /** The first series that a query's filter matches. */
   int first(Query query) {
-    return atOrAfter(filterCode(query) * groupSpace);
+    return atOrAfter(SeriesCodes.filter(query) * groupSpace);
   }
 
   /** The series after the last that a query's filter matches. */
   int end(Query query) {
-    return atOrAfter((filterCode(query) + 1) * groupSpace);
+    return atOrAfter((SeriesCodes.filter(query) + 1) * groupSpace);
   }
 
   /** The series of a query's group, or a negative number if it has no rows. */
   int find(Query query, long group) {
-    return Arrays.binarySearch(codes, filterCode(query) * groupSpace + group);
+    return Arrays.binarySearch(codes, SeriesCodes.filter(query) * groupSpace + group);
   }
 
   long group(int series) {
@@ -108,54 +129,18 @@ final class SeriesTable {
     return found >= 0 ? found : -found - 1;
   }
 
-  private long[] codesOfRows(Events events, Shard shard, QueryShape shape, List<Answer> answers) {
+  private long[] codesOfRows(SeriesCodes numbering, Shard shard, List<Answer> answers) {
     LongOpenHashSet asked = new LongOpenHashSet();
-    answers.forEach(answer -> asked.add(filterCode(answer.query())));
+    answers.forEach(answer -> asked.add(SeriesCodes.filter(answer.query())));
     long since = answers.stream().mapToLong(answer -> answer.query().from()).min().orElseThrow();
-    IntToLongFunction filters = combined(events, shape.drawn());
-    IntToLongFunction groups = combined(events, shape.groups());
-    IntPredicate meetsFixed = meets(events, shape);
     long[] codeOfRow = new long[shard.indexes.length];
     Arrays.setAll(
         codeOfRow,
         row -> {
           int index = shard.indexes[row];
-          if (shard.times[row] < since || !meetsFixed.test(index)) {
-            return -1;
-          }
-          long filter = filters.applyAsLong(index);
-          return asked.contains(filter) ? filter * groupSpace + groups.applyAsLong(index) : -1;
+          long filter = shard.times[row] < since ? -1 : numbering.filter(index);
+          return asked.contains(filter) ? filter * groupSpace + numbering.group(index) : -1;
         });
     return codeOfRow;
-  }
-
-  private static IntPredicate meets(Events events, QueryShape shape) {
-    QueryShape.Condition fixed = shape.fixed();
-    if (fixed == null) {
-      return _ -> true;
-    }
-    IntUnaryOperator codes = events.codes(fixed.dimension());
-    return index -> fixed.accepts().test(codes.applyAsInt(index));
-  }
-
-  private static IntToLongFunction combined(Events events, List<Dimension> dimensions) {
-    IntUnaryOperator[] digits =
-        dimensions.stream().map(events::codes).toArray(IntUnaryOperator[]::new);
-    int[] sizes = dimensions.stream().mapToInt(Dimension::size).toArray();
-    return index -> {
-      long code = 0;
-      for (int i = 0; i < digits.length; i++) {
-        code = code * sizes[i] + digits[i].applyAsInt(index);
-      }
-      return code;
-    };
-  }
-
-  private static long filterCode(Query query) {
-    long code = 0;
-    for (int i = 0; i < query.values().length; i++) {
-      code = code * query.shape().drawn().get(i).size() + query.values()[i];
-    }
-    return code;
   }
 }

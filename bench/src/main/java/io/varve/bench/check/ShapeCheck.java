@@ -35,7 +35,7 @@ final class ShapeCheck {
     this.shardNumber = shardNumber;
     this.answers = answers;
     this.shape = answers.getFirst().query().shape();
-    this.table = new SeriesTable(ledger.events(), shard, shape, answers);
+    this.table = new SeriesTable(ledger, shard, shape, answers);
   }
 
   void run(Edges edges) {

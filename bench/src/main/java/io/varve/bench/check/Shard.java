@@ -7,16 +7,23 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The events with some of one dimension's values, made again. Its rows are in order of index. */
+/**
+ * The events with some of one dimension's values. Its <i>rows</i> are the live ones, made again, in
+ * order of index.
+ */
 final class Shard {
   static final int COUNT = 251;
 
   private static final int EVENTS_PER_TASK = 1 << 21;
   private static final int ROW_BITS = 30;
+
+  /** The indexes of its events in history. */
+  final int[] history;
 
   final int[] indexes;
   final long[] times;
@@ -28,48 +35,67 @@ final class Shard {
   private final Events events;
   private final Map<Edge, long[]> zeroings = new HashMap<>();
 
-  Shard(Events events, int[] indexes) {
+  Shard(Events events, List<IntArrayList> parts) {
     this.events = events;
-    this.indexes = indexes;
+    int firstLive = events.layout().historyRows();
+    history = join(parts.stream().filter(part -> part.getInt(0) < firstLive).toList());
+    indexes = join(parts.stream().filter(part -> part.getInt(0) >= firstLive).toList());
     times = new long[indexes.length];
     measures = new int[indexes.length];
     Arrays.parallelSetAll(times, row -> events.time(indexes[row]));
     Arrays.parallelSetAll(measures, row -> events.measure(indexes[row]));
-    long earliest = events.span(0).start();
-    long[] order = new long[indexes.length];
+    byTime = inOrder(times);
+  }
+
+  /** The positions of these times, earliest first. */
+  static int[] inOrder(long[] times) {
+    long earliest = Arrays.stream(times).min().orElse(0);
+    long[] order = new long[times.length];
     Arrays.setAll(order, row -> (times[row] - earliest) << ROW_BITS | row);
     Arrays.parallelSort(order);
-    byTime = new int[indexes.length];
-    Arrays.setAll(byTime, i -> (int) (order[i] & ((1 << ROW_BITS) - 1)));
+    return Arrays.stream(order).mapToInt(key -> (int) (key & ((1 << ROW_BITS) - 1))).toArray();
   }
 
   static int of(int code) {
     return code % COUNT;
   }
 
-  /** The indexes in each shard, of the events below {@code limit} from time {@code since} on. */
-  static int[][] split(Events events, @Nullable Dimension by, int limit, long since) {
+  /**
+   * For each wanted shard, the indexes of its events below {@code limit}, in parts. No part is
+   * empty, or has both history and live events.
+   */
+  static List<List<IntArrayList>> split(
+      Events events, @Nullable Dimension by, int limit, IntPredicate wanted) {
     IntUnaryOperator codes = by == null ? _ -> 0 : events.codes(by);
+    int firstLive = events.layout().historyRows();
+    int[] starts =
+        IntStream.concat(
+                IntStream.of(firstLive, limit),
+                IntStream.range(0, Math.ceilDiv(limit, EVENTS_PER_TASK))
+                    .map(task -> task * EVENTS_PER_TASK))
+            .distinct()
+            .sorted()
+            .toArray();
     List<IntArrayList[]> parts =
-        IntStream.range(0, Math.ceilDiv(limit, EVENTS_PER_TASK))
+        IntStream.range(1, starts.length)
             .parallel()
             .mapToObj(task -> {
               IntArrayList[] shards = new IntArrayList[COUNT];
               Arrays.setAll(shards, _ -> new IntArrayList());
-              int first = task * EVENTS_PER_TASK;
-              int end = first + Math.min(EVENTS_PER_TASK, limit - first);
-              for (int index = first; index < end; index++) {
-                if (events.time(index) >= since) {
-                  shards[of(codes.applyAsInt(index))].add(index);
+              for (int index = starts[task - 1]; index < starts[task]; index++) {
+                int shard = of(codes.applyAsInt(index));
+                if (wanted.test(shard)) {
+                  shards[shard].add(index);
                 }
               }
+              Arrays.stream(shards).forEach(IntArrayList::trim);
               return shards;
             })
             .toList();
     return IntStream.range(0, COUNT)
-        .parallel()
-        .mapToObj(shard -> join(parts.stream().map(part -> part[shard]).toList()))
-        .toArray(int[][]::new);
+        .mapToObj(shard ->
+            parts.stream().map(part -> part[shard]).filter(part -> !part.isEmpty()).toList())
+        .toList();
   }
 
   /** The rows that backfills set to 0, each as {@code mark << 32 | row}, in ascending order. */
@@ -90,6 +116,6 @@ final class Shard {
   private static int[] join(List<IntArrayList> parts) {
     IntArrayList all = new IntArrayList(parts.stream().mapToInt(IntArrayList::size).sum());
     parts.forEach(all::addAll);
-    return all.toIntArray();
+    return all.elements();
   }
 }

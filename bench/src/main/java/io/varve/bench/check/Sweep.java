@@ -1,6 +1,7 @@
 package io.varve.bench.check;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Counts and sums over any range of places in a {@link SeriesTable}, of the events below a mark
@@ -14,12 +15,17 @@ final class Sweep {
   private final Shard shard;
   private final int[] places;
   private final long[] zeroings;
+  private final SeriesTable table;
+
+  /** As {@link Shard#zeroings}, for folds. */
+  private final long[] foldZeroings;
 
   /** For each level, each node's count followed by its sum. */
   private final long[][] levels;
 
   private int nextRow;
   private int nextZeroing;
+  private int nextFoldZeroing;
 
   Sweep(Shard shard, SeriesTable table, Edge edge) {
     this.shard = shard;
@@ -28,6 +34,19 @@ final class Sweep {
     int bits = Integer.SIZE - Integer.numberOfLeadingZeros(table.rows());
     levels = new long[Math.ceilDiv(bits, BLOCK_BITS)][];
     Arrays.setAll(levels, level -> new long[2 * ((table.rows() >> (level * BLOCK_BITS)) + 1)]);
+    this.table = table;
+    Folds folds = table.folds;
+    for (int fold = 0; fold < folds.size(); fold++) {
+      add(table.foldPlaces[fold], folds.counts.getInt(fold), folds.sums.getLong(fold));
+    }
+    // A backfill reads all of history, so the first index stands for any.
+    foldZeroings =
+        IntStream.range(0, folds.size())
+            .filter(fold -> folds.flagged.getLong(fold) > 0)
+            .mapToLong(fold -> (long) edge.zeroedAt(0, folds.times.getLong(fold)) << 32 | fold)
+            .filter(zeroing -> zeroing >>> 32 != Integer.MAX_VALUE)
+            .sorted()
+            .toArray();
   }
 
   void advanceTo(int mark) {
@@ -37,6 +56,10 @@ final class Sweep {
     for (; nextZeroing < zeroings.length && zeroings[nextZeroing] >>> 32 <= mark; nextZeroing++) {
       int row = (int) zeroings[nextZeroing];
       add(places[row], 0, -shard.measures[row]);
+    }
+    while (nextFoldZeroing < foldZeroings.length && foldZeroings[nextFoldZeroing] >>> 32 <= mark) {
+      int fold = (int) foldZeroings[nextFoldZeroing++];
+      add(table.foldPlaces[fold], 0, -table.folds.flagged.getLong(fold));
     }
   }
 

@@ -11,6 +11,7 @@ import io.varve.bench.workload.Sql;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,6 +27,10 @@ public final class VarveTarget implements Target {
   private static final int MAX_BATCH_ROWS = 250_000;
 
   private static final int MAX_LOADERS = 24;
+
+  /** One listing is bounded, and thinly spread pushes can leave thousands of segments an hour. */
+  private static final int HOURS_LISTED = 24;
+
   private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(12);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration BULK_TIMEOUT = Duration.ofMinutes(2);
@@ -121,13 +126,18 @@ public final class VarveTarget implements Target {
 
   @Override
   public List<JsonNode> segments(Interval hours) {
-    return control
-        .get(tablePath + "/timeline?interval=" + hours)
-        .json()
-        .path("segments")
-        .valueStream()
-        .filter(segment -> segment.path("state").asString().equals("committed"))
-        .toList();
+    List<JsonNode> segments = new ArrayList<>();
+    for (long start = hours.start(); start < hours.end(); start += HOURS_LISTED * Layout.HOUR) {
+      var some = new Interval(start, Math.min(hours.end(), start + HOURS_LISTED * Layout.HOUR));
+      control
+          .get(tablePath + "/timeline?interval=" + some)
+          .json()
+          .path("segments")
+          .valueStream()
+          .filter(segment -> segment.path("state").asString().equals("committed"))
+          .forEach(segments::add);
+    }
+    return segments;
   }
 
   private Rewritten await(Reply submitted, Interval hours) {

@@ -1,7 +1,10 @@
 package io.varve.bench.workload;
 
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A column with a finite set of values. The generator and the checker know a value by its code. */
@@ -13,6 +16,7 @@ public final class Dimension {
   private final String type;
   private final Distribution distribution;
   private final boolean perKey;
+  private final @Nullable Dimension listed;
   private final @Nullable String[] texts;
   private final Object2IntOpenHashMap<@Nullable String> codes = new Object2IntOpenHashMap<>();
 
@@ -21,12 +25,14 @@ public final class Dimension {
       String type,
       Distribution distribution,
       boolean perKey,
+      @Nullable Dimension listed,
       int size,
       IntFunction<@Nullable String> text) {
     this.name = name;
     this.type = type;
     this.distribution = distribution;
     this.perKey = perKey;
+    this.listed = listed;
     this.texts = new String[size];
     codes.defaultReturnValue(-1);
     for (int code = 0; code < size; code++) {
@@ -38,19 +44,48 @@ public final class Dimension {
   /** A column of the given table type. Its texts are distinct, and need no escaping. */
   public static Dimension of(
       String name, String type, Distribution values, IntFunction<@Nullable String> text) {
-    return new Dimension(name, type, values, false, values.size(), text);
+    return new Dimension(name, type, values, false, null, values.size(), text);
   }
 
   /** The column that tells one customer's rows from another's. */
   public static Dimension key(
       String name, String type, Distribution values, IntFunction<@Nullable String> text) {
-    return new Dimension(name, type, values, false, values.size() + PROBE_KEYS, text);
+    return new Dimension(name, type, values, false, null, values.size() + PROBE_KEYS, text);
   }
 
   /** A long column in which each key has values of its own, as an advertiser has campaigns. */
   public static Dimension perKey(String name, Dimension key, Distribution values) {
     int size = key.size() * values.size();
-    return new Dimension(name, "long", values, true, size, code -> Integer.toString(code + 1));
+    return new Dimension(
+        name, "long", values, true, null, size, code -> Integer.toString(code + 1));
+  }
+
+  /**
+   * Lists of another dimension's values, for a query to draw: list n has the codes that leave n
+   * when divided by the number of lists. It is no column of its own.
+   */
+  public static Dimension listsOf(Dimension listed, Distribution lists) {
+    IntFunction<@Nullable String> text =
+        list ->
+            IntStream.iterate(list, code -> code < listed.choices(), code -> code + lists.size())
+                .mapToObj(listed::sqlLiteral)
+                .collect(Collectors.joining(", "));
+    return new Dimension(listed.name, listed.type, lists, false, listed, lists.size() + 1, text);
+  }
+
+  /** The dimension that this has lists of, if any. */
+  @Nullable Dimension listed() {
+    return listed;
+  }
+
+  /** The list that has a code. Probe keys are in one that no query draws. */
+  int listOf(int code) {
+    return code < Objects.requireNonNull(listed).choices() ? code % choices() : choices();
+  }
+
+  /** The SQL that selects the rows with this code. */
+  public String condition(int code) {
+    return listed == null ? name + " = " + sqlLiteral(code) : name + " IN (" + texts[code] + ")";
   }
 
   public String name() {

@@ -104,7 +104,11 @@ public final class Events {
   /** The code that a dimension has in each event. */
   public IntUnaryOperator codes(Dimension dimension) {
     int stream = DIMENSIONS + workload.dimensions().indexOf(dimension);
-    if (dimension.equals(key)) {
+    Dimension listed = dimension.listed();
+    if (listed != null) {
+      IntUnaryOperator codes = codes(listed);
+      return index -> dimension.listOf(codes.applyAsInt(index));
+    } else if (dimension.equals(key)) {
       return this::key;
     } else if (dimension.equals(workload.columns().flag())) {
       return index -> isProbe(index) ? 1 : dimension.draw(bits(stream, index), 0);

@@ -1,5 +1,6 @@
 package io.varve.bench.workload;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.time.ZoneId;
 import java.util.List;
 
@@ -33,12 +34,10 @@ public record Query(QueryShape shape, int[] values, long from, long to, ZoneId z
     StringBuilder sql = new StringBuilder();
     List<Dimension> drawn = shape.drawn();
     for (int i = 0; i < values.length; i++) {
-      Dimension dimension = drawn.get(i);
-      sql.append(dimension.name()).append(" = ").append(dimension.sqlLiteral(values[i]));
-      sql.append(" AND ");
+      sql.append(drawn.get(i).condition(values[i])).append(" AND ");
     }
     if (shape.fixed() != null) {
-      sql.append(shape.fixed().sql()).append(" AND ");
+      sql.append(shape.fixed().sql(HashCommon.murmurHash3(31 * from + to))).append(" AND ");
     }
     return sql.toString();
   }

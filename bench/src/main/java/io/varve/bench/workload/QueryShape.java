@@ -3,6 +3,7 @@ package io.varve.bench.workload;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -53,8 +54,17 @@ public record QueryShape(
     }
   }
 
-  /** A condition on one dimension, as SQL and as the codes that meet it. */
-  public record Condition(Dimension dimension, String sql, IntPredicate accepts) {}
+  /**
+   * A condition on one dimension, as SQL and as the codes that meet it.
+   *
+   * @param spelling the SQL, for some random bits. Every spelling selects the same rows
+   */
+  public record Condition(
+      Dimension dimension, LongFunction<String> spelling, IntPredicate accepts) {
+    public String sql(long bits) {
+      return spelling.apply(bits);
+    }
+  }
 
   public static QueryShape of(String name, double share, Window window) {
     return new QueryShape(name, share, window, List.of(), null, null, List.of(), 0);
@@ -69,6 +79,10 @@ public record QueryShape(
   }
 
   public QueryShape where(Dimension dimension, String sql, IntPredicate accepts) {
+    return where(dimension, _ -> sql, accepts);
+  }
+
+  public QueryShape where(Dimension dimension, LongFunction<String> sql, IntPredicate accepts) {
     Condition condition = new Condition(dimension, sql, accepts);
     return new QueryShape(name, share, window, drawn, condition, bucket, groups, top);
   }

@@ -18,8 +18,10 @@ import io.varve.bench.workload.Workload.Measure;
 import io.varve.bench.workload.Workload.Rollup;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
 
-/** The standard workload, and three made-up ones that keep the product from fitting only that. */
+/** The standard workload, and made-up ones that keep the product from fitting only that. */
 public enum Workloads {
   /** Advertisers' spend dashboards: the standard. */
   CLICKS,
@@ -28,7 +30,16 @@ public enum Workloads {
   /** Meter readings: very many keys without skew, much lateness, and queries across keys. */
   METERS,
   /** A shop's orders: a few very skewed keys, wide groupings, and no {@code clusterBy}. */
-  ORDERS;
+  ORDERS,
+  /**
+   * Card payments: string keys and lists of them, windows of seconds to weeks, filters that never
+   * repeat.
+   */
+  PAYMENTS,
+  /** Video plays: very many long string keys, and dashboards over weeks of local days. */
+  PLAYS;
+
+  private static final long BANK_GAP = 100_000;
 
   public Workload create() {
     return create("long");
@@ -41,6 +52,8 @@ public enum Workloads {
       case REQUESTS -> requests();
       case METERS -> meters(numericKeyType);
       case ORDERS -> orders();
+      case PAYMENTS -> payments();
+      case PLAYS -> plays();
     };
   }
 
@@ -170,6 +183,91 @@ public enum Workloads {
                 .forOne(shop, category)
                 .by(product)
                 .top(10)));
+  }
+
+  private static Workload payments() {
+    var merchant = Dimension.key("merchant", "string", zipf(30_000, 0.9), i -> "m_" + scrambled(i));
+    var terminal = Dimension.perKey("terminal", merchant, zipf(6, 0.7));
+    var bank = Dimension.of("bank", "long", zipf(3_000, 1.1), i -> "" + BANK_GAP * i);
+    var currency = Dimension.of("currency", "string", zipf(40, 1.5), Workloads::letters);
+    var outcome =
+        choice("outcome", "string", weighted(90, 7, 2, 1), "paid", "declined", "expired", "error");
+    var disputed = flag("is_disputed", 0.01);
+    var chain = Dimension.listsOf(merchant, zipf(6_000, 0.7));
+    var reseller = Dimension.listsOf(merchant, zipf(500, 0.5));
+    // The two bounds fall between the same two banks, so they vary and the rows do not.
+    LongFunction<String> someBanks =
+        bits ->
+            "bank BETWEEN %d AND %d"
+                .formatted(3 * BANK_GAP - (bits & 0xFFFF), 800 * BANK_GAP + (bits >>> 48));
+    IntPredicate inBanks = code -> code >= 3 && code <= 800;
+    return new Workload(
+        "payments",
+        new Columns("paid_at", "payment_id", "card_id", 20_000_000, disputed, "revision"),
+        List.of(merchant, terminal, bank, currency, outcome, disputed),
+        new Measure("cents", 3_000, 1.3),
+        new Lateness(ofSeconds(2), 0.01, ofMinutes(30), ofHours(5), 0.0005, 0),
+        true,
+        List.of(Rollup.of(HOUR, merchant, currency, outcome)),
+        List.of(
+            QueryShape.of("ticker", 25, last(ofSeconds(3), ofMinutes(2), MINUTE))
+                .forOne(merchant)
+                .by(outcome),
+            QueryShape.of("takings", 20, last(ofDays(2), ofDays(28), DAY))
+                .forOne(merchant)
+                .by(DAY)
+                .by(currency),
+            QueryShape.of("chain", 20, last(ofDays(7), ofDays(21), DAY)).forOne(chain).by(DAY),
+            QueryShape.of("terminals", 15, last(ofHours(2), ofDays(2), HOUR))
+                .forOne(merchant)
+                .by(terminal, outcome),
+            QueryShape.of("banks", 12, last(ofHours(1), ofDays(7), HOUR))
+                .forOne(merchant)
+                .where(bank, someBanks, inBanks)
+                .by(currency),
+            QueryShape.of("reseller", 8, last(ofMinutes(10), ofDays(1), MINUTE))
+                .forOne(reseller)
+                .by(merchant)
+                .top(10)));
+  }
+
+  private static Workload plays() {
+    var channel =
+        Dimension.key(
+            "channel",
+            "string",
+            zipf(200_000, 1.05),
+            i -> "channel/" + scrambled(i) + "/" + scrambled(i + 7));
+    var video = Dimension.perKey("video", channel, zipf(4, 1));
+    var country = Dimension.of("country", "string", zipf(150, 1), Workloads::letters);
+    var player = choice("player", "string", weighted(5, 3, 1, 1), "app", "web", "tv", "embed");
+    var muted = choice("muted", "boolean", weighted(4, 1), "false", "true");
+    var bot = flag("is_bot", 0.04);
+    var network = Dimension.listsOf(channel, zipf(10_000, 0.8));
+    return new Workload(
+        "plays",
+        new Columns("started", "play_id", "viewer_id", 80_000_000, bot, "revision"),
+        List.of(channel, video, country, player, muted, bot),
+        new Measure("watched_millis", 90_000, 1.1),
+        new Lateness(ofSeconds(20), 0.05, ofHours(2), ofHours(12), 0, 0),
+        true,
+        List.of(),
+        List.of(
+            QueryShape.of("month", 35, last(ofDays(28), DAY)).forOne(channel).by(DAY),
+            QueryShape.of("two-days", 20, last(ofDays(2), HOUR))
+                .forOne(channel)
+                .by(HOUR)
+                .by(player),
+            QueryShape.of("audience", 20, last(ofDays(1), ofDays(28), DAY))
+                .forOne(channel)
+                .where(bot, "is_bot = 0", code -> code == 0)
+                .by(country)
+                .top(5),
+            QueryShape.of("video", 15, last(ofDays(14), DAY))
+                .forOne(channel, video)
+                .by(DAY)
+                .by(muted),
+            QueryShape.of("network", 10, last(ofDays(7), DAY)).forOne(network).by(channel).top(5)));
   }
 
   private static Dimension flag(String name, double share) {

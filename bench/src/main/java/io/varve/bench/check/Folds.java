@@ -1,0 +1,137 @@
+package io.varve.bench.check;
+
+import io.varve.bench.workload.Events;
+import io.varve.bench.workload.Grain;
+import io.varve.bench.workload.Query;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+
+/**
+ * A shard's history, added up as far as the answers of one shape allow. Every answer holds all of
+ * history, so rows of one series that no window, bucket or backfill parts can count as one
+ * <i>fold</i>. The memory that this takes follows the answers, not the rows.
+ */
+final class Folds {
+  /** For each fold: its series, as in {@link SeriesTable}. */
+  final LongArrayList codes = new LongArrayList();
+
+  /** A time that is on the same side of every cut as its rows are. */
+  final LongArrayList times = new LongArrayList();
+
+  final IntArrayList counts = new IntArrayList();
+  final LongArrayList sums = new LongArrayList();
+
+  /** The part of the sum that a backfill sets to 0. */
+  final LongArrayList flagged = new LongArrayList();
+
+  /** The times that part the rows of one filter. A <i>stretch</i> runs from one to the next. */
+  private static final class Cuts {
+    final long[] times;
+
+    /** The number of its first stretch among those of all filters. */
+    final long first;
+
+    private int last;
+
+    Cuts(long[] times, long first) {
+      this.times = times;
+      this.first = first;
+    }
+
+    /** The stretch with this time, or -1 if no query covers it. Rows mostly come in order. */
+    int stretchOf(long time) {
+      if (time < times[0] || time >= times[times.length - 1]) {
+        return -1;
+      } else if (time < times[last] || time >= times[last + 1]) {
+        int found = Arrays.binarySearch(times, time);
+        last = found >= 0 ? found : -found - 2;
+      }
+      return last;
+    }
+  }
+
+  Folds(Ledger ledger, int[] history, SeriesCodes series, List<Answer> answers) {
+    Events events = ledger.events();
+    IntUnaryOperator flags = events.codes(events.workload().columns().flag());
+    Long2ObjectOpenHashMap<Cuts> cutsOfFilter = cuts(answers, ledger.backfills());
+    Long2IntOpenHashMap folds = new Long2IntOpenHashMap();
+    folds.defaultReturnValue(-1);
+    for (int index : history) {
+      long filter = series.filter(index);
+      Cuts cuts = cutsOfFilter.get(filter);
+      int stretch = cuts == null ? -1 : cuts.stretchOf(events.time(index));
+      if (cuts == null || stretch < 0) {
+        continue;
+      }
+      long group = series.group(index);
+      int fold = folds.putIfAbsent((cuts.first + stretch) * series.groupSpace + group, size());
+      if (fold < 0) {
+        fold = open(filter * series.groupSpace + group, cuts.times[stretch]);
+      }
+      int measure = events.measure(index);
+      counts.elements()[fold]++;
+      sums.elements()[fold] += measure;
+      if (flags.applyAsInt(index) == 1) {
+        flagged.elements()[fold] += measure;
+      }
+    }
+  }
+
+  int size() {
+    return codes.size();
+  }
+
+  private int open(long code, long time) {
+    codes.add(code);
+    times.add(time);
+    counts.add(0);
+    sums.add(0);
+    flagged.add(0);
+    return size() - 1;
+  }
+
+  private static Long2ObjectOpenHashMap<Cuts> cuts(List<Answer> answers, List<Backfill> backfills) {
+    Map<Long, List<Query>> byFilter =
+        answers.stream().map(Answer::query).collect(Collectors.groupingBy(SeriesCodes::filter));
+    Long2ObjectOpenHashMap<Cuts> cuts = new Long2ObjectOpenHashMap<>();
+    long stretches = 0;
+    for (Map.Entry<Long, List<Query>> its : byFilter.entrySet()) {
+      long[] times = cutTimes(its.getValue(), backfills);
+      cuts.put((long) its.getKey(), new Cuts(times, stretches));
+      stretches += times.length;
+    }
+    return cuts;
+  }
+
+  private static long[] cutTimes(List<Query> queries, List<Backfill> backfills) {
+    long from = queries.stream().mapToLong(Query::from).min().orElseThrow();
+    long to = queries.stream().mapToLong(Query::to).max().orElseThrow();
+    LongOpenHashSet times = new LongOpenHashSet();
+    for (Query query : queries) {
+      times.add(query.from());
+      times.add(query.to());
+    }
+    for (Backfill backfill : backfills) {
+      times.add(Math.clamp(backfill.hours().start(), from, to));
+      times.add(Math.clamp(backfill.hours().end(), from, to));
+    }
+    Grain grain = queries.getFirst().shape().bucket();
+    if (grain != null) {
+      for (ZoneId zone : queries.stream().map(Query::zone).distinct().toList()) {
+        for (long time = grain.next(from, zone); time < to; time = grain.next(time, zone)) {
+          times.add(time);
+        }
+      }
+    }
+    return times.longStream().sorted().toArray();
+  }
+}
