@@ -14,6 +14,7 @@ import io.varve.bench.report.Report;
 import io.varve.bench.report.ReportText;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Rig;
+import io.varve.bench.rig.StorageLatency;
 import io.varve.bench.workload.Bursts;
 import io.varve.bench.workload.Events;
 import io.varve.bench.workload.Layout;
@@ -204,6 +205,9 @@ final class BenchCommand implements Callable<Integer> {
 
   private Report run(Rig rig, List<Events> tables, Benchmark.Schedule schedule, PrintWriter out) {
     String kafka = pushes() ? null : broker != null ? broker : rig.startKafka();
+    if (variant == Variant.S3) {
+      rig.startS3(StorageLatency.AMAZON);
+    }
     if (startsCluster()) {
       rig.startCluster(shape());
     }
@@ -231,9 +235,9 @@ final class BenchCommand implements Callable<Integer> {
       return new DruidTarget(
           events, urls.isEmpty() ? List.of(druid) : urls, druid, rig.dir().resolve("history"));
     } else if (!urls.isEmpty()) {
-      return new VarveTarget(events, urls, urls);
+      return new VarveTarget(events, urls, urls).withoutUndo();
     }
-    return new VarveTarget(events, rig.addresses("router"), rig.addresses("writer"));
+    return new VarveTarget(events, rig.addresses("router"), rig.addresses("writer")).withoutUndo();
   }
 
   private boolean startsCluster() {
@@ -309,8 +313,8 @@ final class BenchCommand implements Callable<Integer> {
                 && !surges.excesses.equals(List.of(SurgeOptions.Excess.QUERIES)))
             || (variant == Variant.NEIGHBOURS
                 && surges.neighbours.contains(SurgeOptions.Neighbour.TABLE));
-    if (variant == Variant.FAULTS && !startsCluster()) {
-      throw new IllegalArgumentException("the faults variant needs a cluster of its own");
+    if ((variant == Variant.FAULTS || variant == Variant.S3) && !startsCluster()) {
+      throw new IllegalArgumentException("the faults and s3 variants need a cluster of their own");
     } else if ((pushes() || floods) && druid != null) {
       throw new IllegalArgumentException("Druid takes no pushed batches");
     } else if ((layout.filledMinutes() > 0 || variant.tables() > 1) && druid != null) {

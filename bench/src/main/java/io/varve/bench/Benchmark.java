@@ -204,10 +204,10 @@ final class Benchmark {
       return;
     }
     setRate(schedule.rate());
-    if (schedule.variant() == Variant.OVERLOAD) {
-      surges().overload();
-    } else {
-      surges().neighbours();
+    switch (schedule.variant()) {
+      case OVERLOAD -> surges().overload();
+      case NEIGHBOURS -> surges().neighbours();
+      default -> surges().failStorage(rig.s3().orElseThrow());
     }
     drain();
     seen.surges.forEach(surge -> progress(surge.name(), surge.span()));

@@ -7,7 +7,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options of the variants whose load comes in surges: burst, overload and neighbours. */
+/**
+ * The options of the variants whose trouble comes in surges: burst, overload, neighbours and s3.
+ */
 final class SurgeOptions {
   private static final int BURST_EVENT_FACTOR = 3;
 
@@ -25,7 +27,7 @@ final class SurgeOptions {
     HEAVY
   }
 
-  @Option(names = "--surge", description = "Seconds of each surge. Default: 30; burst 10.")
+  @Option(names = "--surge", description = "Seconds of each surge. Default: 30; burst 10; s3 60.")
   @Nullable Integer surgeSeconds;
 
   @Option(names = "--calm", description = "Seconds of the usual load after each surge.")
@@ -50,7 +52,7 @@ final class SurgeOptions {
   List<Neighbour> neighbours = List.of(Neighbour.values());
 
   Duration surge(Variant variant) {
-    int seconds = Objects.requireNonNullElse(surgeSeconds, variant == Variant.BURST ? 10 : 30);
+    int seconds = Objects.requireNonNullElse(surgeSeconds, variant.surgeSeconds());
     if (seconds <= 0
         || calmSeconds <= 0
         || Math.min(queryCapacity, eventCapacity) <= 0
@@ -83,6 +85,7 @@ final class SurgeOptions {
         switch (variant) {
           case OVERLOAD -> excesses.size() * times.size();
           case NEIGHBOURS -> neighbours.size();
+          case S3 -> 2;
           default -> 0;
         };
     return surge(variant).plus(calm()).multipliedBy(count);

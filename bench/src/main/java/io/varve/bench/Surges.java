@@ -8,6 +8,8 @@ import io.varve.bench.load.Load;
 import io.varve.bench.load.QueryDriver;
 import io.varve.bench.load.Span;
 import io.varve.bench.report.Observations.Surge;
+import io.varve.bench.rig.S3Server;
+import io.varve.bench.rig.StorageLatency;
 import io.varve.bench.workload.Bursts;
 import io.varve.bench.workload.Dimension;
 import io.varve.bench.workload.Events;
@@ -22,10 +24,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
 
-/** Raises the load for a while, and notes each time for the report. */
+/** Raises the load, or hampers the cluster, for a while, and notes each time for the report. */
 final class Surges {
   private static final int BURST_QUERY_FACTOR = 5;
   private static final int HEAVY_CLIENTS = 12;
+  private static final StorageLatency SLOW_STORAGE = StorageLatency.fixed(Duration.ofMillis(500));
 
   /** For a flood to make its batches and open its first connections. */
   private static final Duration PREPARATION = Duration.ofSeconds(1);
@@ -119,6 +122,24 @@ final class Surges {
       seen.add(
           new Surge(neighbour.name().toLowerCase(Locale.ROOT), span, calmEnd, 0, 0, othersLight));
     }
+  }
+
+  /** Makes object storage slow, and then takes it away. */
+  void failStorage(S3Server storage) {
+    endure(
+        "s3 500 ms",
+        () -> storage.setLatency(SLOW_STORAGE),
+        () -> storage.setLatency(StorageLatency.AMAZON));
+    endure("s3 down", storage::cutAll, () -> storage.heal(false));
+  }
+
+  private void endure(String name, Runnable start, Runnable end) {
+    Span span = next(Variant.S3);
+    runUntil(span.start());
+    start.run();
+    runUntil(span.end());
+    end.run();
+    seen.add(new Surge(name, span, calm(), 0, 0, _ -> true));
   }
 
   private long floodQueries(Load on, QueryMix mix, Span span) {

@@ -17,6 +17,7 @@ enum Variant {
   BURST,
   OVERLOAD,
   NEIGHBOURS,
+  S3,
   PUSH,
   FAULTS,
   SCATTERED,
@@ -57,6 +58,14 @@ enum Variant {
     return switch (this) {
       case BURST -> 15;
       case SOAK -> 600;
+      default -> 30;
+    };
+  }
+
+  int surgeSeconds() {
+    return switch (this) {
+      case BURST -> 10;
+      case S3 -> 60;
       default -> 30;
     };
   }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ForkJoinTask;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -88,8 +89,13 @@ final class AnswerCheck {
             .collect(groupingBy(answer -> answer.query().shape().name()));
     if (!byShape.isEmpty()) {
       Shard shard = new Shard(events, parts);
-      List.copyOf(byShape.values()).parallelStream()
-          .forEach(same -> new ShapeCheck(ledger, shard, number, same).run(edges));
+      List<List<Answer>> shapes = List.copyOf(byShape.values());
+      List<Folds> folds = shapes.stream().map(same -> new Folds(same, ledger.backfills())).toList();
+      shard.foldHistory(folds);
+      IntStream.range(0, shapes.size())
+          .parallel()
+          .forEach(
+              i -> new ShapeCheck(ledger, shard, number, folds.get(i), shapes.get(i)).run(edges));
     }
   }
 }

@@ -1,8 +1,8 @@
 package io.varve.bench.check;
 
-import io.varve.bench.workload.Events;
 import io.varve.bench.workload.Grain;
 import io.varve.bench.workload.Query;
+import io.varve.bench.workload.QueryShape;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -12,7 +12,6 @@ import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -32,6 +31,13 @@ final class Folds {
 
   /** The part of the sum that a backfill sets to 0. */
   final LongArrayList flagged = new LongArrayList();
+
+  private final QueryShape shape;
+  private final long groupSpace;
+  private final Long2ObjectOpenHashMap<Cuts> cutsOfFilter;
+
+  /** The fold of each stretch and group. */
+  private final Long2IntOpenHashMap numbers = new Long2IntOpenHashMap();
 
   /** The times that part the rows of one filter. A <i>stretch</i> runs from one to the next. */
   private static final class Cuts {
@@ -59,29 +65,32 @@ final class Folds {
     }
   }
 
-  Folds(Ledger ledger, int[] history, SeriesCodes series, List<Answer> answers) {
-    Events events = ledger.events();
-    IntUnaryOperator flags = events.codes(events.workload().columns().flag());
-    Long2ObjectOpenHashMap<Cuts> cutsOfFilter = cuts(answers, ledger.backfills());
-    Long2IntOpenHashMap folds = new Long2IntOpenHashMap();
-    folds.defaultReturnValue(-1);
-    for (int index : history) {
-      long filter = series.filter(index);
-      Cuts cuts = cutsOfFilter.get(filter);
-      int stretch = cuts == null ? -1 : cuts.stretchOf(events.time(index));
+  /** Starts empty, for these answers of one shape. */
+  Folds(List<Answer> answers, List<Backfill> backfills) {
+    shape = answers.getFirst().query().shape();
+    groupSpace = SeriesCodes.groupSpace(shape);
+    cutsOfFilter = cuts(answers, backfills);
+    numbers.defaultReturnValue(-1);
+  }
+
+  void add(Block block) {
+    long[] filters = SeriesCodes.filters(shape, block);
+    long[] groups = SeriesCodes.groups(shape, block);
+    int[] flags = block.flags();
+    for (int row = 0; row < filters.length; row++) {
+      Cuts cuts = cutsOfFilter.get(filters[row]);
+      int stretch = cuts == null ? -1 : cuts.stretchOf(block.times[row]);
       if (cuts == null || stretch < 0) {
         continue;
       }
-      long group = series.group(index);
-      int fold = folds.putIfAbsent((cuts.first + stretch) * series.groupSpace + group, size());
+      int fold = numbers.putIfAbsent((cuts.first + stretch) * groupSpace + groups[row], size());
       if (fold < 0) {
-        fold = open(filter * series.groupSpace + group, cuts.times[stretch]);
+        fold = open(filters[row] * groupSpace + groups[row], cuts.times[stretch]);
       }
-      int measure = events.measure(index);
       counts.elements()[fold]++;
-      sums.elements()[fold] += measure;
-      if (flags.applyAsInt(index) == 1) {
-        flagged.elements()[fold] += measure;
+      sums.elements()[fold] += block.measures[row];
+      if (flags[row] == 1) {
+        flagged.elements()[fold] += block.measures[row];
       }
     }
   }

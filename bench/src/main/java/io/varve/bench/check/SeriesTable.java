@@ -30,11 +30,11 @@ final class SeriesTable {
   private final long[] times;
   private final long groupSpace;
 
-  SeriesTable(Ledger ledger, Shard shard, QueryShape shape, List<Answer> answers) {
-    SeriesCodes numbering = new SeriesCodes(ledger.events(), shape);
-    groupSpace = numbering.groupSpace;
-    folds = new Folds(ledger, shard.history, numbering, answers);
-    long[] codeOfRow = codesOfRows(numbering, shard, answers);
+  SeriesTable(Shard shard, Folds folds, QueryShape shape, List<Answer> answers) {
+    this.folds = folds;
+    groupSpace = SeriesCodes.groupSpace(shape);
+    long[] codeOfRow = codesOfRows(shard.live, shape, answers);
+
     Long2IntOpenHashMap sizes = new Long2IntOpenHashMap();
     LongStream.concat(folds.codes.longStream(), Arrays.stream(codeOfRow))
         .filter(code -> code >= 0)
@@ -60,11 +60,15 @@ final class SeriesTable {
     for (int nth = 0; nth <= foldsByTime.length; nth++) {
       long until =
           nth < foldsByTime.length ? folds.times.getLong(foldsByTime[nth]) : Long.MAX_VALUE;
-      for (; rows < places.length && shard.times[shard.byTime[rows]] < until; rows++) {
+      for (; rows < places.length && shard.live.times[shard.byTime[rows]] < until; rows++) {
         int row = shard.byTime[rows];
         if (codeOfRow[row] >= 0) {
           places[row] =
-              put(next, seriesOfCode.get(codeOfRow[row]), shard.times[row], shard.measures[row]);
+              put(
+                  next,
+                  seriesOfCode.get(codeOfRow[row]),
+                  shard.live.times[row],
+                  shard.live.measures[row]);
         }
       }
       if (nth < foldsByTime.length) {
@@ -129,18 +133,18 @@ final class SeriesTable {
     return found >= 0 ? found : -found - 1;
   }
 
-  private long[] codesOfRows(SeriesCodes numbering, Shard shard, List<Answer> answers) {
+  private long[] codesOfRows(Block live, QueryShape shape, List<Answer> answers) {
     LongOpenHashSet asked = new LongOpenHashSet();
     answers.forEach(answer -> asked.add(SeriesCodes.filter(answer.query())));
     long since = answers.stream().mapToLong(answer -> answer.query().from()).min().orElseThrow();
-    long[] codeOfRow = new long[shard.indexes.length];
+    long[] filters = SeriesCodes.filters(shape, live);
+    long[] codeOfRow = SeriesCodes.groups(shape, live);
     Arrays.setAll(
         codeOfRow,
-        row -> {
-          int index = shard.indexes[row];
-          long filter = shard.times[row] < since ? -1 : numbering.filter(index);
-          return asked.contains(filter) ? filter * groupSpace + numbering.group(index) : -1;
-        });
+        row ->
+            live.times[row] >= since && asked.contains(filters[row])
+                ? filters[row] * groupSpace + codeOfRow[row]
+                : -1);
     return codeOfRow;
   }
 }

@@ -29,13 +29,13 @@ final class ShapeCheck {
   private final QueryShape shape;
   private final SeriesTable table;
 
-  ShapeCheck(Ledger ledger, Shard shard, int shardNumber, List<Answer> answers) {
+  ShapeCheck(Ledger ledger, Shard shard, int shardNumber, Folds folds, List<Answer> answers) {
     this.ledger = ledger;
     this.shard = shard;
     this.shardNumber = shardNumber;
     this.answers = answers;
     this.shape = answers.getFirst().query().shape();
-    this.table = new SeriesTable(ledger, shard, shape, answers);
+    this.table = new SeriesTable(shard, folds, shape, answers);
   }
 
   void run(Edges edges) {

@@ -21,30 +21,38 @@ final class Shard {
 
   private static final int EVENTS_PER_TASK = 1 << 21;
   private static final int ROW_BITS = 30;
-
-  /** The indexes of its events in history. */
-  final int[] history;
+  private static final int EVENTS_PER_BLOCK = 1 << 17;
 
   final int[] indexes;
-  final long[] times;
-  final int[] measures;
+  final Block live;
 
   /** The rows in order of time. */
   final int[] byTime;
 
   private final Events events;
+  private final List<IntArrayList> history;
   private final Map<Edge, long[]> zeroings = new HashMap<>();
 
   Shard(Events events, List<IntArrayList> parts) {
     this.events = events;
     int firstLive = events.layout().historyRows();
-    history = join(parts.stream().filter(part -> part.getInt(0) < firstLive).toList());
-    indexes = join(parts.stream().filter(part -> part.getInt(0) >= firstLive).toList());
-    times = new long[indexes.length];
-    measures = new int[indexes.length];
-    Arrays.parallelSetAll(times, row -> events.time(indexes[row]));
-    Arrays.parallelSetAll(measures, row -> events.measure(indexes[row]));
-    byTime = inOrder(times);
+    history = parts.stream().filter(part -> part.getInt(0) < firstLive).toList();
+    indexes = join(parts.subList(history.size(), parts.size()));
+    live = new Block(events, indexes);
+    byTime = inOrder(live.times);
+  }
+
+  /** Makes its history again, a block at a time, and adds that to the folds of each shape. */
+  void foldHistory(List<Folds> folds) {
+    IntArrayList next = new IntArrayList();
+    for (int part = 0; part < history.size(); part++) {
+      next.addAll(history.get(part));
+      if (next.size() >= EVENTS_PER_BLOCK || part == history.size() - 1) {
+        Block block = new Block(events, next.toIntArray());
+        folds.parallelStream().forEach(its -> its.add(block));
+        next.clear();
+      }
+    }
   }
 
   /** The positions of these times, earliest first. */
@@ -104,10 +112,10 @@ final class Shard {
   }
 
   private long[] findZeroings(Edge edge) {
-    IntUnaryOperator flags = events.codes(events.workload().columns().flag());
+    int[] flags = live.flags();
     return IntStream.range(0, indexes.length)
-        .filter(row -> flags.applyAsInt(indexes[row]) == 1)
-        .mapToLong(row -> (long) edge.zeroedAt(indexes[row], times[row]) << 32 | row)
+        .filter(row -> flags[row] == 1)
+        .mapToLong(row -> (long) edge.zeroedAt(indexes[row], live.times[row]) << 32 | row)
         .filter(zeroing -> zeroing >>> 32 != Integer.MAX_VALUE)
         .sorted()
         .toArray();

@@ -51,11 +51,11 @@ final class Sweep {
 
   void advanceTo(int mark) {
     for (; nextRow < places.length && shard.indexes[nextRow] < mark; nextRow++) {
-      add(places[nextRow], 1, shard.measures[nextRow]);
+      add(places[nextRow], 1, shard.live.measures[nextRow]);
     }
     for (; nextZeroing < zeroings.length && zeroings[nextZeroing] >>> 32 <= mark; nextZeroing++) {
       int row = (int) zeroings[nextZeroing];
-      add(places[row], 0, -shard.measures[row]);
+      add(places[row], 0, -shard.live.measures[row]);
     }
     while (nextFoldZeroing < foldZeroings.length && foldZeroings[nextFoldZeroing] >>> 32 <= mark) {
       int fold = (int) foldZeroings[nextFoldZeroing++];

@@ -134,7 +134,7 @@ public final class FrozenData implements AutoCloseable {
   }
 
   private static String listed(Stream<Dimension> dimensions) {
-    return dimensions.map(dimension -> dimension.name() + ",").collect(joining());
+    return dimensions.map(dimension -> dimension.name() + ",").distinct().collect(joining());
   }
 
   private static Set<Dimension> dimensionsOf(QueryShape shape) {

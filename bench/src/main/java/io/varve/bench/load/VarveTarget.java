@@ -1,6 +1,7 @@
 package io.varve.bench.load;
 
 import io.varve.base.Interval;
+import io.varve.base.Mappers;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
 import io.varve.bench.rig.VarveClient.Reply;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A Varve cluster, driven through its public API. */
 public final class VarveTarget implements Target {
@@ -42,6 +44,7 @@ public final class VarveTarget implements Target {
   private final Endpoints control;
   private final Endpoints watcher;
   private final String tablePath;
+  private boolean withoutUndo;
 
   public VarveTarget(Events events, List<URI> routers, List<URI> appenders) {
     this.events = events;
@@ -50,6 +53,14 @@ public final class VarveTarget implements Target {
     this.control = new Endpoints(routers, 0, CONTROL_TIMEOUT);
     this.watcher = new Endpoints(routers, 0, PROGRESS_TIMEOUT);
     this.tablePath = "/v1/tables/" + events.workload().table();
+  }
+
+  /**
+   * Has the table keep no replaced rows for an undo: a day of them would fill one machine's disk.
+   */
+  public VarveTarget withoutUndo() {
+    withoutUndo = true;
+    return this;
   }
 
   @Override
@@ -78,6 +89,12 @@ public final class VarveTarget implements Target {
       throw new IllegalStateException(tablePath + " exists already: name another with --table");
     }
     control.call(client -> client.send("PUT", tablePath, events.workload().tableSpec()));
+    if (withoutUndo) {
+      // The first release has no undo, and refuses the field.
+      ObjectNode spec =
+          Mappers.JSON.readTree(events.workload().tableSpec()).asObject().put("undoFor", "PT0S");
+      control.once(client -> client.send("PUT", tablePath, spec.toString()));
+    }
     long commit = appendHistory();
     if (events.layout().denseRows() > 0) {
       Rewritten compacted = compact(events.layout().denseHour());

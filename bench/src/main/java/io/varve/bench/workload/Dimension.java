@@ -74,7 +74,7 @@ public final class Dimension {
   }
 
   /** The dimension that this has lists of, if any. */
-  @Nullable Dimension listed() {
+  public @Nullable Dimension listed() {
     return listed;
   }
 

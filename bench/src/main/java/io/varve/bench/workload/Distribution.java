@@ -6,14 +6,18 @@ import java.util.stream.IntStream;
 
 /** A weighted choice among 0 to n - 1 that costs one table lookup (Walker's alias method). */
 public final class Distribution {
-  private final float[] keep;
+  private static final int COIN_BITS = 24;
+
+  /** A column stands for itself if the coin is below this. */
+  private final int[] keep;
+
   private final int[] alias;
 
   private Distribution(double[] weights) {
     int size = weights.length;
     double mean = Arrays.stream(weights).sum() / size;
     double[] fill = Arrays.stream(weights).map(weight -> weight / mean).toArray();
-    keep = new float[size];
+    keep = new int[size];
     alias = IntStream.range(0, size).toArray();
     IntArrayList under = new IntArrayList();
     IntArrayList over = new IntArrayList();
@@ -23,7 +27,7 @@ public final class Distribution {
     while (!under.isEmpty() && !over.isEmpty()) {
       int small = under.popInt();
       int large = over.popInt();
-      keep[small] = (float) fill[small];
+      keep[small] = (int) Math.ceil(Math.scalb((float) fill[small], COIN_BITS));
       alias[small] = large;
       fill[large] -= 1 - fill[small];
       (fill[large] < 1 ? under : over).push(large);
@@ -47,6 +51,9 @@ public final class Distribution {
   /** The choice that these 64 random bits stand for. */
   public int draw(long bits) {
     int column = (int) (((bits >>> 32) * keep.length) >>> 32);
-    return (bits & 0xFFFFFF) * 0x1p-24f < keep[column] ? column : alias[column];
+    int coin = (int) bits & ((1 << COIN_BITS) - 1);
+    // Without a branch, which no processor could predict.
+    int kept = (coin - keep[column]) >> 31;
+    return (column & kept) | (alias[column] & ~kept);
   }
 }

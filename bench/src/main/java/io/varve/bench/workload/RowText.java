@@ -7,11 +7,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Spells events as lines of JSON or CSV, with no allocation for a row. It is thread-safe. */
 public final class RowText {
   private static final int MAX_ROW_BYTES = 1024;
+  private static final byte[] PAIRS =
+      IntStream.range(100, 200)
+          .mapToObj(n -> Integer.toString(n).substring(1))
+          .collect(Collectors.joining())
+          .getBytes(UTF_8);
 
   /** A growing run of bytes, for one thread at a time. */
   public static final class Buffer {
@@ -46,8 +52,14 @@ public final class RowText {
         digits++;
       }
       long rest = positive;
-      for (int at = size + digits - 1; at >= size; at--, rest /= 10) {
-        bytes[at] = (byte) ('0' + rest % 10);
+      int at = size + digits;
+      for (; rest >= 10; rest /= 100) {
+        int pair = 2 * (int) (rest % 100);
+        bytes[--at] = PAIRS[pair + 1];
+        bytes[--at] = PAIRS[pair];
+      }
+      if (at > size) {
+        bytes[size] = (byte) ('0' + rest);
       }
       size += digits;
     }

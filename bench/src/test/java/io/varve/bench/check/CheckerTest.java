@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
 import io.varve.bench.check.ModelStore.Row;
-import io.varve.bench.workload.Bursts;
 import io.varve.bench.workload.Dimension;
 import io.varve.bench.workload.Events;
 import io.varve.bench.workload.Layout;
@@ -37,7 +36,7 @@ class CheckerTest {
   private static final long NOW = Instant.parse("2027-03-14T15:00:00Z").toEpochMilli();
 
   private static final Interval BACKFILLED = new Interval(NOW - 2 * HOUR, NOW + HOUR);
-  private static final Layout LAYOUT = new Layout(NOW, 40, 200, 0, 600, 3, 40, 1, Bursts.NONE);
+  private static final Layout LAYOUT = new Layout(NOW, 40, 200, 0, 600, 3, 40);
   private static final int[] CUT =
       IntStream.range(0, 3).map(lane -> LAYOUT.dueBy(LOCK - lane * STEP)).toArray();
 

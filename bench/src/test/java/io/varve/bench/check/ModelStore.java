@@ -129,6 +129,11 @@ final class ModelStore {
   }
 
   private static boolean has(Row row, Dimension dimension, int code) {
+    Dimension listed = dimension.listed();
+    if (listed != null) {
+      int its = code(row, listed);
+      return its < listed.choices() && its % dimension.choices() == code;
+    }
     return code(row, dimension) == code;
   }
 

@@ -76,4 +76,17 @@ class EventsTest {
   private static double share(IntPredicate some) {
     return (double) live().filter(some).count() / live().count();
   }
+
+  @Test
+  void burstsTripleTheRateOfEventsAndNothingBetweenThem() {
+    long second = 1_000_000_000L;
+    Bursts bursts = new Bursts(5 * second, 2 * second, 10 * second, 2, 3);
+    Layout layout = new Layout(500_000 * HOUR, 1, 100, 0, 1_000, 4, 20, 0, bursts);
+    for (int at = 0; at < 40; at++) {
+      int first = layout.dueBy(at * second);
+      boolean inBurst = at == 5 || at == 6 || at == 15 || at == 16;
+      assertThat(layout.dueBy((at + 1) * second) - first).isEqualTo(inBurst ? 3_000 : 1_000);
+      assertThat(layout.dueAt(first)).isEqualTo(at * second);
+    }
+  }
 }
