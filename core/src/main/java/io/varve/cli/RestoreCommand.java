@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "restore",
-    description = "Puts metadata back to a backup, and reports what that loses.")
+    description = "Rebuilds metadata from object storage, and reports what that loses.")
 final class RestoreCommand implements Callable<Integer> {
   @Mixin final MetaTarget target = new MetaTarget();
 
@@ -25,7 +25,7 @@ final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--backup",
       paramLabel = "COMMIT",
-      description = "The backup to use (default: the newest that can be read).")
+      description = "Go back to this backup, and drop what was committed after it.")
   @Nullable Long backup;
 
   @Option(
@@ -34,13 +34,15 @@ final class RestoreCommand implements Callable<Integer> {
       description = "Make a new cluster in this empty object storage, and leave the old one alone.")
   @Nullable String to;
 
-  @Option(names = "--force", description = "Even if a replica may have lost nothing.")
+  @Option(
+      names = "--force",
+      description = "Go back to the backup, even if the replicas have lost nothing.")
   boolean force;
 
   @Override
   public Integer call() {
     return target.connect((_, objects, metadata) -> {
-      Restore restore = new Restore(objects, backup);
+      Restore restore = new Restore(objects, backup, backup == null && !force);
       if (dryRun) {
         StoredImages.backups(objects)
             .list()

@@ -5,6 +5,7 @@ import io.varve.base.Loop;
 import io.varve.base.VarveException;
 import io.varve.cluster.StoredImages;
 import io.varve.cluster.StoredImages.Stored;
+import io.varve.meta.log.Archive;
 import io.varve.timeline.CatalogImage;
 import io.varve.timeline.Command;
 import java.io.IOException;
@@ -23,6 +24,7 @@ final class Backups {
 
   private final Leader leader;
   private final StoredImages stored;
+  private final Archive archive;
   private final Path scratch;
   private final Duration every;
   private final long kept;
@@ -30,9 +32,17 @@ final class Backups {
   private volatile long takenNanos;
   private volatile boolean knowsLatest;
 
-  Backups(Leader leader, StoredImages stored, Path scratch, Duration every, long kept, Loop loop) {
+  Backups(
+      Leader leader,
+      StoredImages stored,
+      Archive archive,
+      Path scratch,
+      Duration every,
+      long kept,
+      Loop loop) {
     this.leader = leader;
     this.stored = stored;
+    this.archive = archive;
     this.scratch = scratch;
     this.every = every;
     this.kept = kept;
@@ -92,6 +102,7 @@ final class Backups {
     List<Long> keep = all.reversed().stream().filter(pinned::contains).limit(kept).toList();
     if (!keep.isEmpty()) {
       all.stream().filter(n -> n <= through && !keep.contains(n)).forEach(stored::delete);
+      archive.deleteThrough(keep.getLast());
     }
     pinned.stream()
         .filter(commit -> commit <= through && !keep.contains(commit))

@@ -11,6 +11,7 @@ import io.varve.cluster.NodeContext;
 import io.varve.cluster.ReplicaAddresses;
 import io.varve.cluster.RoleNode;
 import io.varve.cluster.StoredImages;
+import io.varve.meta.log.Archive;
 import io.varve.meta.log.LogSettings;
 import io.varve.meta.log.ReplicatedLog;
 import io.varve.meta.log.Witness;
@@ -73,6 +74,7 @@ public final class MetaNode implements RoleNode {
         new Backups(
             new Leader(log, feed, proposer),
             StoredImages.backups(node.objects()),
+            new Archive(node.objects()),
             config.dataDir().resolve("backup.draft"),
             Duration.ofSeconds(positive(config, "meta.backupSeconds", 60)),
             positive(config, "meta.backupsKept", 2),

@@ -21,11 +21,17 @@ class RestoreTest extends OnReplicas {
       Map.of("meta.backupSeconds", "3600");
 
   @Test
-  void afterEveryDiskIsLostARestoreSaysWhatWentAndRunningNodesFollow() throws Exception {
+  void afterEveryDiskIsLostARestoreLosesNothingAndRunningNodesFollow() throws Exception {
     start(3, BACKUPS_ON_REQUEST);
     producer.push(5);
     assertThat(varve("backup").output()).contains("Backed up commit");
-    List<String> backedUp = producer.acknowledged();
+    producer.push(5);
+    String leader = cluster.awaitLeader();
+    cluster.kill(leader);
+    producer.push(5);
+    cluster.start(leader);
+    Processes.await(
+        "an archive", MetaCluster.PATIENCE, () -> !cluster.objects().list("meta/log/").isEmpty());
     producer.push(5);
     Timeline before = router.awaitCommit(producer.commit());
     long session = router.awaitSession();
@@ -38,10 +44,11 @@ class RestoreTest extends OnReplicas {
     Ran restore = varve("restore");
 
     assertThat(restore.exit()).as(restore.output()).isZero();
-    assertThat(restore.output()).contains("Lost: commits", "must send again from seq 5");
+    assertThat(restore.output())
+        .contains("Replayed: commits", "Lost: no commit", "must send again from seq 20");
     Processes.await("a new session", MetaCluster.PATIENCE, () -> router.awaitSession() > session);
     Timeline after = router.meta().latest().join();
-    assertThat(Producer.filesOf(after)).isEqualTo(backedUp);
+    assertThat(Producer.filesOf(after)).isEqualTo(producer.acknowledged());
     assertThat(after.commit()).isGreaterThan(before.commit());
     assertThat(after.nextOrigin()).isGreaterThan(before.nextOrigin());
   }
@@ -56,7 +63,8 @@ class RestoreTest extends OnReplicas {
     String late = cluster.othersThan(cluster.awaitLeader()).getFirst();
     cluster.kill(late);
 
-    assertThat(varve("restore", "--force").exit()).isZero();
+    assertThat(varve("restore", "--force").output())
+        .contains("Lost: commits", "must send again from seq 5");
     cluster.start(late);
 
     cluster.awaitLeader();

@@ -178,7 +178,7 @@ class WholeClusterTest {
 
     try (LocalCluster copy = LocalCluster.up(drill, new LocalCluster.Shape(1, 0, 1, 1, 0))) {
       assertThat(totalIn(copy.client().sql("SELECT SUM(amount) AS total FROM t", Map.of())))
-          .isEqualTo(1);
+          .isEqualTo(11);
     }
   }
 
@@ -191,7 +191,7 @@ class WholeClusterTest {
 
     REPLICAS.forEach(cluster::kill);
     REPLICAS.forEach(name -> Processes.deleteTree(cluster.node(name).dataDir()));
-    cluster.varve("restore");
+    cluster.varve("restore", "--force");
     cluster.resumeAll();
     Processes.await("the router to notice", MetaCluster.PATIENCE, () -> total() == 1);
 

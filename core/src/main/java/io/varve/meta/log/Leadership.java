@@ -17,7 +17,10 @@ final class Leadership implements AutoCloseable {
   private static final Duration SWEEP_EVERY = Duration.ofMillis(500);
   private static final Duration INSPECT_EVERY = Duration.ofSeconds(5);
 
-  /** A mark that takes longer is looked into, and a probe that does counts as lost. */
+  /** A mark that takes longer is looked into, which costs a few requests. */
+  private static final Duration SLOW = Duration.ofMillis(500);
+
+  /** A mark that takes longer is reported, and a probe that does counts as lost. */
   private static final Duration OVERDUE = Duration.ofSeconds(1);
 
   private static final String ON_A_COPY =
@@ -33,6 +36,7 @@ final class Leadership implements AutoCloseable {
   private final Curtain curtain;
   private final Dependency storage;
   private final Runnable onDeposed;
+  private final Unwitnessed unwitnessed = new Unwitnessed();
   private final ThreadLoop recorder = new ThreadLoop("meta-witness");
   private final ThreadLoop sweeper = new ThreadLoop("meta-witness-sweep");
   private final AtomicReference<Witness.@Nullable Claim> claim = new AtomicReference<>();
@@ -82,10 +86,14 @@ final class Leadership implements AutoCloseable {
 
   /** Whether an entry has been waiting too long for its mark. */
   boolean isStalled() {
+    return hasWaited(OVERDUE);
+  }
+
+  private boolean hasWaited(Duration time) {
     Wait wait = waiting;
     return wait != null
         && wait.claim().equals(claim.get())
-        && recorder.nanos() - wait.sinceNanos() > OVERDUE.toNanos();
+        && recorder.nanos() - wait.sinceNanos() > time.toNanos();
   }
 
   /** Blocks, and is for one thread at a time. */
@@ -105,7 +113,7 @@ final class Leadership implements AutoCloseable {
   /** Gives up the term if it alone can't reach storage. Call this regularly, from one thread. */
   void yieldIfCutOff() {
     Wait wait = waiting;
-    if (wait != null && isStalled() && !comparing) {
+    if (wait != null && hasWaited(SLOW) && !comparing) {
       comparing = true;
       var _ =
           storage
@@ -122,7 +130,8 @@ final class Leadership implements AutoCloseable {
   }
 
   /** Records an entry, if it is of our term. Entries applied meanwhile share the next mark. */
-  void applied(Position position, long commit) {
+  void applied(Position position, long commit, byte[] entry) {
+    unwitnessed.add(position, commit, entry, curtain.witnessed());
     applied = new Progress(position, commit);
     if (holds(position.term())) {
       recorder.execute(this::record);
@@ -144,7 +153,8 @@ final class Leadership implements AutoCloseable {
       waiting = new Wait(held, recorder.nanos());
     }
     try {
-      boolean recorded = held.advance(position, next.commit());
+      boolean recorded =
+          held.advance(position, next.commit(), unwitnessed.between(curtain.witnessed(), position));
       waiting = null;
       lastFailure = null;
       if (recorded) {
@@ -154,7 +164,9 @@ final class Leadership implements AutoCloseable {
         giveUp(held, "another replica or a restore has taken the witness");
       }
     } catch (VarveException e) {
-      retryLater(e);
+      if (holds(held.term())) {
+        retryLater(e);
+      }
     }
   }
 

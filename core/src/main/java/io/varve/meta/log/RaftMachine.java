@@ -39,7 +39,8 @@ final class RaftMachine extends BaseStateMachine {
 
   /** What the replica around this machine needs to hear, all on the applying thread. */
   interface Events {
-    void applied(Position position, Change change);
+    /** The entry has no bytes if the change is a whole state. */
+    void applied(Position position, Change change, byte[] entry);
 
     /** This replica leads, and has applied all that earlier leaders committed. */
     void elected();
@@ -113,7 +114,7 @@ final class RaftMachine extends BaseStateMachine {
 
   private void load(@Nullable SingleFileSnapshotInfo snapshot) throws IOException {
     if (snapshot == null) {
-      events.applied(Position.NONE, machine.begin(incarnation));
+      events.applied(Position.NONE, machine.begin(incarnation), new byte[0]);
       return;
     }
     try (InputStream in = SnapshotFiles.open(snapshot)) {
@@ -122,7 +123,7 @@ final class RaftMachine extends BaseStateMachine {
       bytesSinceSnapshot = 0;
       setLastAppliedTermIndex(snapshot.getTermIndex());
       applied = Position.of(snapshot.getTermIndex());
-      events.applied(applied, change);
+      events.applied(applied, change, new byte[0]);
     }
   }
 
@@ -134,7 +135,7 @@ final class RaftMachine extends BaseStateMachine {
 
     applied = Position.of(TermIndex.valueOf(entry));
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-    events.applied(applied, change);
+    events.applied(applied, change, bytes);
     bytesSinceSnapshot += bytes.length + ENTRY_OVERHEAD_BYTES;
     long due = Math.max(settings.snapshotEveryBytes(), snapshotBytes / SNAPSHOT_TO_LOG_RATIO);
     if (bytesSinceSnapshot >= due * dueShare && !snapshotting) {

@@ -275,9 +275,9 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
   }
 
   @Override
-  public void applied(Position position, Machine.Change change) {
+  public void applied(Position position, Machine.Change change, byte[] entry) {
     curtain.hold(position, change.reveal());
-    leadership.applied(position, change.commit());
+    leadership.applied(position, change.commit(), entry);
   }
 
   @Override

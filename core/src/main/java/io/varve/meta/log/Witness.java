@@ -2,21 +2,24 @@ package io.varve.meta.log;
 
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
-import io.varve.base.Mappers;
 import io.varve.base.VarveException;
 import io.varve.cluster.Probes;
 import io.varve.meta.log.Mark.Kind;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStore.ObjectInfo;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 
 /**
  * What object storage knows of the log: a chain of numbered {@link Mark}s, each created with {@code
@@ -27,8 +30,9 @@ import tools.jackson.core.JacksonException;
  * would use next, so one put both records an entry and proves that nobody has taken over. Votes are
  * thus never trusted for safety, and a replica that has forgotten its log or its vote does no harm.
  *
- * <p>Progress marks are deleted {@link #KEEP} after their successor is written. Other marks stay,
- * since each may be what stops a paused leader. All methods block.
+ * <p>A progress mark carries its entries, and goes to the {@link Archive} {@link #KEEP} after its
+ * successor is written. Other marks stay, since each may be what stops a paused leader. All methods
+ * block.
  */
 public final class Witness {
   static final Duration KEEP = Duration.ofSeconds(5);
@@ -37,15 +41,26 @@ public final class Witness {
   /** A slower reader may have missed the last mark, or filled the place of a deleted one. */
   private static final Duration MAX_VISIT = KEEP.minusSeconds(1);
 
+  private static final int PARALLEL_READS = 16;
   private static final String PREFIX = "meta/witness/";
 
   private final ObjectStore objects;
+  private final Archive archive;
   private final Clock clock;
 
-  private record Link(long number, Mark mark) {}
+  private record Link(long number, Witnessed stored) {
+    Link(long number, Mark mark) {
+      this(number, new Witnessed(mark, List.of()));
+    }
+
+    Mark mark() {
+      return stored.mark();
+    }
+  }
 
   public Witness(ObjectStore objects, Clock clock) {
     this.objects = objects;
+    this.archive = new Archive(objects);
     this.clock = clock;
   }
 
@@ -55,6 +70,41 @@ public final class Witness {
     Mark mark = head().mark();
     visit.end();
     return mark;
+  }
+
+  /**
+   * The entries of an incarnation that go past a commit, by the commit that each starts from. A
+   * damaged object leaves a gap.
+   */
+  public Map<Long, Witnessed.Entry> entriesAfter(long commit, long incarnation) {
+    Map<Long, Witnessed.Entry> entries = new HashMap<>();
+    // The marks come first, since each is in the archive before it is deleted.
+    List<Witnessed> found = new ArrayList<>(readAll(objects.list(PREFIX)));
+    found.addAll(readAll(archive.after(commit)));
+    found.stream()
+        .filter(each -> each.mark().incarnation() == incarnation)
+        .forEach(each -> each.entries().forEach(entry -> entries.put(entry.before(), entry)));
+    return entries;
+  }
+
+  private List<Witnessed> readAll(List<ObjectInfo> stored) {
+    return stored.stream()
+        .gather(Gatherers.mapConcurrent(PARALLEL_READS, this::readIfWhole))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private Optional<Witnessed> readIfWhole(ObjectInfo object) {
+    try {
+      return Optional.of(
+          Witnessed.decode(
+              object.key(), objects.get(object.key(), 0, Math.toIntExact(object.size()))));
+    } catch (VarveException e) {
+      if (e.code() == ErrorCode.UNAVAILABLE) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   /** Fails unless this replica can write to object storage. */
@@ -109,7 +159,7 @@ public final class Witness {
     Visit visit = new Visit();
     Link last = head();
     for (Mark next; (next = successor.apply(last.mark())) != null; ) {
-      last = occupy(last.number() + 1, next);
+      last = occupy(new Link(last.number() + 1, next));
       visit.end();
       if (last.mark().equals(next)) {
         return last;
@@ -119,26 +169,23 @@ public final class Witness {
   }
 
   /** Returns whichever mark has that number afterwards. */
-  private Link occupy(long number, Mark mark) {
-    boolean created = objects.putIfAbsent(key(number), Mappers.JSON.writeValueAsBytes(mark));
-    return new Link(number, created ? mark : get(key(number)));
+  private Link occupy(Link link) {
+    String key = key(link.number());
+    return objects.putIfAbsent(key, link.stored().encode())
+        ? link
+        : new Link(link.number(), Witnessed.decode(key, objects.get(key)));
   }
 
+  /** Leaves the entries out, which may be too large to read in an election's time. */
   private Link head() {
     List<ObjectInfo> marks = objects.list(PREFIX);
     if (marks.isEmpty()) {
       return new Link(0, Mark.NEW_CLUSTER);
     }
     String key = marks.getLast().key();
-    return new Link(Long.parseLong(key.substring(PREFIX.length())), get(key));
-  }
-
-  private Mark get(String key) {
-    try {
-      return Mappers.JSON.readValue(objects.get(key), Mark.class);
-    } catch (JacksonException e) {
-      throw new VarveException(ErrorCode.DAMAGED, "The object " + key + " is damaged", e);
-    }
+    byte[] head = objects.get(key, 0, (int) Math.min(marks.getLast().size(), Witnessed.HEAD_BYTES));
+    return new Link(
+        Long.parseLong(key.substring(PREFIX.length())), Witnessed.decodeMark(key, head));
   }
 
   private static String key(long number) {
@@ -162,12 +209,13 @@ public final class Witness {
 
   /** The right to extend the chain. One thread may advance it while another sweeps. */
   final class Claim {
-    private record Superseded(long number, long atNanos) {}
+    private record Superseded(Link link, long atNanos) {}
 
     private final Link claim;
     private final long claimedAt = clock.nanos();
     private final Queue<Superseded> superseded = new ConcurrentLinkedQueue<>();
     private Link last;
+    private long archivedThrough;
     private boolean sweptPredecessors;
 
     private Claim(Link claim) {
@@ -184,17 +232,17 @@ public final class Witness {
     }
 
     /** Records a committed entry of this term. False means that another has taken over for good. */
-    boolean advance(Position position, long commit) {
+    boolean advance(Position position, long commit, List<Witnessed.Entry> entries) {
       Mark own = claim.mark();
       Mark mark =
           new Mark(Kind.PROGRESS, own.incarnation(), term(), position, commit, own.writer());
       while (!last.mark().equals(mark)) {
-        Link next = occupy(last.number() + 1, mark);
+        Link next = occupy(new Link(last.number() + 1, new Witnessed(mark, entries)));
         if (!next.mark().writer().equals(own.writer())) {
           return false;
         }
         if (last.mark().kind() == Kind.PROGRESS) {
-          superseded.add(new Superseded(last.number(), clock.nanos()));
+          superseded.add(new Superseded(last, clock.nanos()));
         }
         last = next;
       }
@@ -204,7 +252,12 @@ public final class Witness {
     /** Deletes the marks that no reader needs any more. */
     void sweep() {
       for (Superseded old; (old = superseded.peek()) != null && isOld(old.atNanos()); ) {
-        objects.delete(key(old.number()));
+        if (old.link().number() > archivedThrough) {
+          List<Link> due = superseded.stream().map(Superseded::link).toList();
+          archive.add(due.stream().map(Link::stored).toList());
+          archivedThrough = due.getLast().number();
+        }
+        objects.delete(key(old.link().number()));
         superseded.remove();
       }
       if (!sweptPredecessors && isOld(claimedAt)) {
@@ -216,13 +269,21 @@ public final class Witness {
     private void sweepPredecessors() {
       long horizon = clock.wallMillis() - KEEP_CLAIMS.toMillis();
       String own = key(claim.number());
+      List<Witnessed> progress = new ArrayList<>();
+      List<String> needless = new ArrayList<>();
       for (ObjectInfo info : objects.list(PREFIX)) {
-        if (info.key().compareTo(own) < 0
-            && (info.modified().toEpochMilli() < horizon
-                || get(info.key()).kind() == Kind.PROGRESS)) {
-          objects.delete(info.key());
+        if (info.key().compareTo(own) < 0) {
+          var stored = readIfWhole(info).filter(each -> each.mark().kind() == Kind.PROGRESS);
+          stored
+              .filter(each -> each.mark().incarnation() == claim.mark().incarnation())
+              .ifPresent(progress::add);
+          if (stored.isPresent() || info.modified().toEpochMilli() < horizon) {
+            needless.add(info.key());
+          }
         }
       }
+      archive.add(progress);
+      needless.forEach(objects::delete);
     }
 
     private boolean isOld(long nanos) {

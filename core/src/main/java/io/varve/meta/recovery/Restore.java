@@ -6,6 +6,7 @@ import io.varve.base.VarveException;
 import io.varve.cluster.Identity;
 import io.varve.cluster.StoredImages;
 import io.varve.cluster.StoredImages.Stored;
+import io.varve.meta.Replay;
 import io.varve.meta.log.Mark;
 import io.varve.meta.log.Witness;
 import io.varve.objects.ObjectStore;
@@ -21,8 +22,9 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts a new incarnation of metadata from a backup. It works on object storage alone: replicas
- * find the new incarnation there, whether or not they are running.
+ * Starts a new incarnation of metadata from a backup, and the log that the witness has kept since.
+ * It works on object storage alone: replicas find the new incarnation there, whether or not they
+ * are running.
  */
 public final class Restore {
   private static final int PARALLEL_COPIES = 8;
@@ -30,14 +32,17 @@ public final class Restore {
   private final ObjectStore objects;
   private final Witness witness;
   private final @Nullable Long wanted;
+  private final boolean replays;
 
   /** A backup, and why each newer one was passed over. */
   private record Choice(Stored backup, CatalogImage image, List<String> skipped) {}
 
   /**
    * @param wanted the commit of the backup to use, or null for the newest that can be read
+   * @param replays whether to apply what was committed after it, and not go back
    */
-  public Restore(ObjectStore objects, @Nullable Long wanted) {
+  public Restore(ObjectStore objects, @Nullable Long wanted, boolean replays) {
+    this.replays = replays;
     this.wanted = wanted;
     this.objects = objects;
     this.witness = new Witness(objects, Clock.SYSTEM);
@@ -45,15 +50,18 @@ public final class Restore {
 
   /** What a restore would lose if it ran now. Changes nothing. */
   public RestoreReport preview() {
-    return report(objects, choose(), witness.read());
+    Mark last = witness.read();
+    return report(objects, bringUpTo(last, choose()), last);
   }
 
   /** May be run again if it is cut short. */
   public RestoreReport run() {
     choose(); // Without a backup, the old incarnation must be left alone.
     Mark seal = witness.seal();
-    Choice choice = choose(); // Its leader may have replaced the backup meanwhile.
+    Choice choice = bringUpTo(seal, choose()); // Its leader may have replaced the backup meanwhile.
     RestoreReport report = report(objects, choice, seal);
+    // The new incarnation keeps the files of this state alone, so it must be a backup too.
+    write(StoredImages.backups(objects), choice.image().timeline().commit(), choice.image());
     begin(objects, seal, choice.image().restored(seal.commit()));
     return report;
   }
@@ -66,9 +74,9 @@ public final class Restore {
     if (!target.list("meta/").isEmpty()) {
       throw new VarveException(ErrorCode.CONFLICT, "The other location already holds a cluster");
     }
-    Choice choice = choose();
-    CatalogImage image = choice.image();
     Mark last = witness.read();
+    Choice choice = bringUpTo(last, choose());
+    CatalogImage image = choice.image();
     objects.list(ObjectKeys.PREFIX).stream()
         .filter(object -> !image.unaccounted(object.key()))
         .gather(Gatherers.mapConcurrent(PARALLEL_COPIES, object -> copy(object, target)))
@@ -77,10 +85,10 @@ public final class Restore {
     if (!report.faults().isEmpty()) {
       throw new VarveException(
           ErrorCode.DAMAGED,
-          "The copy lacks %d segments, such as %s. If a running cluster has dropped that backup meanwhile, run this again."
+          "The copy lacks %d segments, such as %s. If a running cluster has deleted them meanwhile, run this again."
               .formatted(report.faults().size(), report.faults().getFirst()));
     }
-    write(StoredImages.backups(target), choice.backup().number(), image);
+    write(StoredImages.backups(target), image.timeline().commit(), image);
     begin(target, new Witness(target, Clock.SYSTEM).seal(), image.restored(last.commit()));
     Identity.establishIn(target);
     return report;
@@ -133,6 +141,20 @@ public final class Restore {
         ErrorCode.UNAVAILABLE, "Cannot use a temporary file: " + cause, cause);
   }
 
+  /** A state short of the last may name files that are gone, and the backup is then the better. */
+  private Choice bringUpTo(Mark last, Choice choice) {
+    if (!replays) {
+      return choice;
+    }
+    CatalogImage image =
+        Replay.onto(
+            choice.image(), witness.entriesAfter(choice.backup().number(), last.incarnation()));
+    boolean usable =
+        image.timeline().commit() >= last.commit()
+            || new Verify(objects, false).run(image::timeline).faults().isEmpty();
+    return usable ? new Choice(choice.backup(), image, choice.skipped()) : choice;
+  }
+
   private Choice choose() {
     StoredImages backups = StoredImages.backups(objects);
     List<Stored> all = backups.list().reversed();
@@ -166,7 +188,7 @@ public final class Restore {
         objects.list(ObjectKeys.PREFIX).stream().filter(o -> image.unaccounted(o.key())).toList();
     return new RestoreReport(
         image,
-        choice.backup().taken(),
+        choice.backup(),
         last.commit(),
         choice.skipped(),
         unnamed,

@@ -8,6 +8,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.base.VirtualLoop;
 import io.varve.objects.MemoryObjectStore;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WitnessTest {
@@ -39,7 +40,12 @@ class WitnessTest {
 
   private static void advance(Witness.Claim claim, long from, long to) {
     for (long index = from; index <= to; index++) {
-      assertThat(claim.advance(new Position(claim.term(), index), index)).isTrue();
+      assertThat(
+              claim.advance(
+                  new Position(claim.term(), index),
+                  index,
+                  List.of(new Witnessed.Entry(index - 1, index, new byte[] {7}))))
+          .isTrue();
     }
   }
 
@@ -71,7 +77,7 @@ class WitnessTest {
     next.sweep();
 
     assertThat(objects.list("meta/witness/")).hasSize(3); // Two claims, and the last mark.
-    assertThat(old.advance(new Position(1, 4), 4)).isFalse();
+    assertThat(old.advance(new Position(1, 4), 4, List.of())).isFalse();
     assertThat(witness.read().position()).isEqualTo(new Position(2, 100));
   }
 
@@ -105,10 +111,42 @@ class WitnessTest {
   void aLeaderRecognizesItsOwnMarkAfterALostReply() {
     Witness.Claim leader = lead(1, Position.NONE);
     loseNextReply = true;
-    assertThatThrownBy(() -> leader.advance(new Position(1, 1), 1)).hasMessage("timed out");
+    assertThatThrownBy(() -> leader.advance(new Position(1, 1), 1, List.of()))
+        .hasMessage("timed out");
 
     advance(leader, 2, 2);
     assertThat(witness.read().commit()).isEqualTo(2);
+  }
+
+  @Test
+  void everyEntryOutlivesItsMarkAndItsLeaderUntilABackupHoldsIt() {
+    Witness.Claim first = lead(1, Position.NONE);
+    advance(first, 1, 20);
+    clock.run(PAST_KEEP);
+    advance(first, 21, 30);
+    first.sweep();
+    advance(first, 31, 40);
+    Witness.Claim second = lead(2, new Position(1, 40));
+    advance(second, 41, 50);
+    clock.run(PAST_KEEP);
+    second.sweep();
+
+    assertThat(objects.list("meta/witness/")).hasSize(3);
+    assertThat(witness.entriesAfter(0, 0)).hasSize(50);
+    assertThat(witness.entriesAfter(0, 1)).isEmpty();
+    new Archive(objects).deleteThrough(40);
+    assertThat(witness.entriesAfter(0, 0)).hasSize(10).containsKeys(40L, 49L);
+  }
+
+  @Test
+  void aChangeToAnyByteOfAMarkIsNoticed() {
+    advance(lead(1, Position.NONE), 1, 1);
+    String key = objects.list("meta/witness/").getLast().key();
+    for (int at = 0; at < objects.get(key).length; at++) {
+      byte[] bytes = objects.get(key);
+      bytes[at] ^= 1;
+      assertThatThrownBy(() -> Witnessed.decode(key, bytes)).hasMessageContaining("damaged");
+    }
   }
 
   @Test
@@ -118,7 +156,7 @@ class WitnessTest {
 
     Mark seal = witness.seal();
     assertThat(seal.commit()).isEqualTo(3);
-    assertThat(leader.advance(new Position(1, 4), 4)).isFalse();
+    assertThat(leader.advance(new Position(1, 4), 4, List.of())).isFalse();
     assertThat(witness.claim(0, 2, new Position(1, 4), false)).isNull();
 
     witness.reopen(seal, 1000);

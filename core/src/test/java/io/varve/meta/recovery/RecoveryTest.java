@@ -111,9 +111,9 @@ class RecoveryTest {
     backUp(dir);
     flipAByte(objects.list("meta/backups/").getLast().key());
 
-    RestoreReport report = new Restore(objects, null).run();
+    RestoreReport report = new Restore(objects, null, true).run();
 
-    assertThat(report.backup().timeline().commit()).isEqualTo(older);
+    assertThat(report.state().timeline().commit()).isEqualTo(older);
     assertThat(report.unnamed()).hasSize(1);
     assertThat(String.join("\n", report.lines()))
         .contains("Skipped a newer backup", "Table t: 100 rows", "p must send again from seq 1");
@@ -129,7 +129,7 @@ class RecoveryTest {
     List<ObjectInfo> before = objects.list("");
     MemoryObjectStore elsewhere = new MemoryObjectStore();
 
-    new Restore(objects, older).copyTo(elsewhere);
+    new Restore(objects, older, true).copyTo(elsewhere);
 
     assertThat(objects.list("")).isEqualTo(before);
     assertThat(elsewhere.list(ObjectKeys.PREFIX)).extracting(ObjectInfo::key).containsExactly(kept);
@@ -139,9 +139,9 @@ class RecoveryTest {
                 .run(StoredImages.beginnings(elsewhere).read(1)::timeline)
                 .segments())
         .isEqualTo(1);
-    assertThatThrownBy(() -> new Restore(objects, null).copyTo(elsewhere))
+    assertThatThrownBy(() -> new Restore(objects, null, true).copyTo(elsewhere))
         .hasMessageContaining("already holds a cluster");
-    assertThatThrownBy(new Restore(objects, newer + 1)::run)
+    assertThatThrownBy(new Restore(objects, newer + 1, true)::run)
         .hasMessageContaining(List.of(newer, older).toString());
   }
 
@@ -158,15 +158,16 @@ class RecoveryTest {
     StoredImages.backups(express)
         .write(catalog.timeline().commit(), catalog.image(), dir.resolve("scratch"));
 
-    assertThat(new Restore(express, null).run().backup().timeline().tables()).hasSize(1);
+    assertThat(new Restore(express, null, true).run().state().timeline().tables()).hasSize(1);
   }
 
   @Test
   void aPreviewOrAMissingBackupChangesNothing(@TempDir Path dir) throws IOException {
     Mark before = witness.read();
-    assertThatThrownBy(new Restore(objects, null)::run).hasMessageContaining("no readable backup");
+    assertThatThrownBy(new Restore(objects, null, true)::run)
+        .hasMessageContaining("no readable backup");
     backUp(dir);
-    new Restore(objects, null).preview();
+    new Restore(objects, null, true).preview();
 
     assertThat(witness.read()).isEqualTo(before);
   }
@@ -176,9 +177,9 @@ class RecoveryTest {
       throws IOException {
     backUp(dir);
     witness.seal();
-    new Restore(objects, null).run();
+    new Restore(objects, null, true).run();
     Timeline first = StoredImages.beginnings(objects).read(1).timeline();
-    new Restore(objects, null).run();
+    new Restore(objects, null, true).run();
     Timeline second = StoredImages.beginnings(objects).read(2).timeline();
 
     assertThat(second.commit()).isGreaterThan(first.commit());
