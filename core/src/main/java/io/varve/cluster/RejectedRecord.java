@@ -7,7 +7,8 @@ import java.util.List;
  * A stream's record that was not a row. Writers store these with the commit that skips them, and
  * routers list them.
  *
- * @param value the record's first {@link #MAX_KEPT_BYTES}, of {@code size} in all
+ * @param value all {@code size} bytes, or the first {@link #MAX_KEPT_BYTES} of a record that is too
+ *     long to be a row
  */
 public record RejectedRecord(int partition, long offset, String reason, byte[] value, int size) {
   public static final int MAX_KEPT_BYTES = 1 << 20;

@@ -21,6 +21,10 @@ public final class WriterApi {
   public static final Method<Append, Appended> APPEND =
       Method.bulk("writer.append", Codec.of(Append::write, Append::read), Codec.of(Appended.class));
 
+  /** Reads the next few of a stream's rejected records again. {@code CONFLICT} if a merge won. */
+  public static final Method<Replay, Replayed> REPLAY =
+      new Method<>("writer.replay", Codec.of(Replay.class), Codec.of(Replayed.class));
+
   /** Shows that the writer is there. */
   public static final Method<Empty, Empty> PING =
       new Method<>("writer.ping", Empty.CODEC, Empty.CODEC);
@@ -88,6 +92,17 @@ public final class WriterApi {
           Wire.readBytes(in));
     }
   }
+
+  /** Asks for the records that were rejected after a commit. */
+  public record Replay(String table, String stream, long after) {}
+
+  /**
+   * One step of a replay.
+   *
+   * @param rejected the records that were rejected once more
+   * @param through where to go on
+   */
+  public record Replayed(long rows, long rejected, long through, long commit) {}
 
   /** The acknowledgement, exactly as the client gets it. */
   public record Appended(long rows, long commit, boolean duplicate) {}

@@ -64,10 +64,7 @@ final class AppendRules {
     command.advances().forEach(advance -> advance(book.table(), task, advance));
     Outcome outcome =
         new Edit(book).apply(command.successors(), command.segments(), command.unused());
-    if (command.rejected() > 0) {
-      streams.countRejected(
-          book.table(), task.stream(), command.rejected(), command.rejectedFile());
-    }
+    streams.committed(book.table(), task.stream(), command);
     flushes.acknowledge(book.table(), task.id(), command.flushed());
     return outcome;
   }

@@ -23,6 +23,7 @@ public final class Catalog {
   private final State state;
   private final FileRules files;
   private final TaskRules tasks;
+  private final RejectRules rejects;
   private final StreamRules streams;
   private final FlushRules flushes;
   private final AppendRules appends;
@@ -49,10 +50,12 @@ public final class Catalog {
     state = from.thaw();
     files = new FileRules(state);
     tasks = new TaskRules(state);
-    streams = new StreamRules(state, tasks, files);
+    pushes = new PushRules(state, files);
+    rejects = new RejectRules(state, files, pushes);
+    streams = new StreamRules(state, tasks, files, rejects);
     flushes = new FlushRules(state);
     appends = new AppendRules(state, tasks, streams, flushes, files);
-    pushes = new PushRules(state, files);
+
     merges = new MergeRules(state, files);
     records = new JobRecords(state, files);
     locks = new LockRules(state, files, records);
@@ -130,6 +133,8 @@ public final class Catalog {
       case Command.DeleteStream delete -> streams.delete(delete.table(), delete.stream());
       case Command.ResetStream reset ->
           streams.reset(reset.table(), reset.stream(), reset.offsets());
+      case Command.RewriteRejects rewrite -> rejects.rewrite(rewrite);
+      case Command.DiscardRejects discard -> rejects.discard(discard);
       case Command.OpenSession open -> sessions.open(open);
       case Command.DrainSession drain -> sessions.drain(drain.session());
       case Command.CloseSession close -> sessions.close(close.session());
@@ -169,6 +174,9 @@ public final class Catalog {
     boolean more = false;
     for (TableView table : state.tables) {
       flushes.expire(table);
+      if (state.rules.since(Rules.V2)) {
+        rejects.tick(table.name());
+      }
       pushes.forgetIdle(table.name());
       more |= tables.applyRetention(table);
     }
@@ -179,7 +187,8 @@ public final class Catalog {
 
   /** See {@link CatalogImage#restored}. */
   CatalogImage reincarnate(long commitFloor) {
-    // The lost history may have dropped any other backup, and deleted files of rejected records.
+    // The lost history may have dropped any other backup, and, under the first rules,
+    // deleted files of rejected records.
     state.files.backups =
         Index.empty(state.files.backups.order())
             .with(new FileBook.Hold(state.commit, state.nextId));

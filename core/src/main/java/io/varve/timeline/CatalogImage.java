@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog at one commit. It never changes, so any thread may read it or write it out. */
@@ -97,16 +98,17 @@ public final class CatalogImage {
     return kept == null ? null : kept.positions();
   }
 
-  /** What a stream has committed, or {@code NOT_FOUND}. */
+  /** What a stream has committed, or {@code NOT_FOUND}. A deleted one may have rejected records. */
   public StreamProgress progress(String table, String name) {
     StreamView stream = timeline.requireTable(table).stream(name);
-    if (stream == null) {
+    List<RejectFile> kept = RejectBook.of(state, table, name).files();
+    if (stream == null && kept.isEmpty()) {
       throw new VarveException(
           ErrorCode.NOT_FOUND, "Table " + table + " has no stream named " + name);
     }
     TableBook book = state.book(table);
     return new StreamProgress(
-        book.offsets(stream), book.rejects(name).count(), book.rejects(name).files());
+        stream == null ? Map.of() : book.offsets(stream), book.rejects(name).count(), kept);
   }
 
   /**

@@ -45,6 +45,26 @@ public sealed interface Command {
     public static final long EARLIEST = -2;
   }
 
+  /**
+   * Swaps files of rejected records for the rows that they have now given, and one file of the
+   * rest. With no rows, it is a merge. {@link Outcome.Done}.
+   *
+   * @param records how many the output holds
+   */
+  record RewriteRejects(
+      long request,
+      String table,
+      String stream,
+      List<RejectFile> inputs,
+      @Nullable FileRef output,
+      long records,
+      List<StoredSegment> segments)
+      implements Identified {}
+
+  /** Drops the records that were rejected up to a commit. {@link Outcome.Done}. */
+  record DiscardRejects(long request, String table, String stream, long through)
+      implements Identified {}
+
   // Sessions
 
   /**

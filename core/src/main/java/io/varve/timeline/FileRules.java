@@ -81,6 +81,19 @@ final class FileRules {
     queue(FileBook.NO_HOLDER, state.commit, List.of(new Use(0, upload.session(), upload.number())));
   }
 
+  /** Files of rejected records wait like segments, for a listing under way or for a backup. */
+  void hideRejects(List<RejectFile> rejects) {
+    queue(
+        FileBook.NO_HOLDER,
+        state.commit,
+        rejects.stream()
+            .map(each -> {
+              Upload upload = uploadOf(each.file());
+              return new Use(each.origin(), upload.session(), upload.number());
+            })
+            .toList());
+  }
+
   /** Queues any number of entries in constant time. The list must not change. */
   void hideInBulk(List<Entry> entries) {
     queue(FileBook.NO_HOLDER, state.commit, new Uses(entries));

@@ -90,6 +90,7 @@ final class Snapshots {
     // Format version 1 ends here.
     state.rules = channel.value(state.rules, Rules.class);
     state.placement = channel.index(state.placement, Assignment.class);
+    state.rejectBooks = channel.index(state.rejectBooks, RejectBook.class);
     return state;
   }
 

@@ -50,6 +50,7 @@ final class State {
   Index<String, Node> lost = Index.empty(Order.by(Node::name));
 
   Index<String, TableBook> tableBooks = Index.empty(TableBook.ORDER);
+  Index<String, RejectBook> rejectBooks = Index.empty(RejectBook.ORDER);
   Index<Long, TaskBook> taskBooks = Index.empty(TaskBook.ORDER);
   Index<Long, LockBook> lockBooks = Index.empty(LockBook.ORDER);
   Index<Long, LockPositions> lockPositions = Index.empty(LockPositions.ORDER);
@@ -85,6 +86,7 @@ final class State {
     locks = other.locks;
     placement = other.placement;
     tableBooks = other.tableBooks;
+    rejectBooks = other.rejectBooks;
     taskBooks = other.taskBooks;
     lockBooks = other.lockBooks;
     lockPositions = other.lockPositions;

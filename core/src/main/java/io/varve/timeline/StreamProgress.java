@@ -8,7 +8,7 @@ import java.util.Map;
  *
  * @param committed for each partition, the next offset; negative while a reset is unresolved
  * @param rejected how many bad records it has skipped
- * @param rejectedFiles the latest files of those records, oldest first
+ * @param rejectedFiles those that are still kept, oldest first
  */
 public record StreamProgress(
-    Map<Integer, Long> committed, long rejected, List<FileRef> rejectedFiles) {}
+    Map<Integer, Long> committed, long rejected, List<RejectFile> rejectedFiles) {}

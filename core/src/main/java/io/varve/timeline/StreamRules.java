@@ -21,8 +21,10 @@ final class StreamRules {
   private final State state;
   private final TaskRules tasks;
   private final FileRules files;
+  private final RejectRules rejects;
 
-  StreamRules(State state, TaskRules tasks, FileRules files) {
+  StreamRules(State state, TaskRules tasks, FileRules files, RejectRules rejects) {
+    this.rejects = rejects;
     this.state = state;
     this.tasks = tasks;
     this.files = files;
@@ -42,6 +44,9 @@ final class StreamRules {
       throw Refusal.invalid("A stream needs a topic and at least one task");
     }
     StreamView old = state.table(table).stream(name);
+    if (state.rules.since(Rules.V2)) {
+      rejects.requireRoomFor(table, name);
+    }
     if (old == null || !old.spec().equals(spec)) {
       // The topic's id is kept, so that a namesake in another cluster is noticed.
       String topicId =
@@ -58,7 +63,11 @@ final class StreamRules {
     tasks.retireIf(name, task -> task.stream().equals(stream));
     TableView table = state.table(name);
     state.put(table.withStreams(table.streamIndex().without(stream)));
-    dropRejectFiles(name, stream);
+    if (state.rules.since(Rules.V2)) {
+      rejects.adopt(name, state.book(name).rejects(stream));
+    } else {
+      dropRejectFiles(name, stream);
+    }
     TableBook book = state.book(name);
     state.put(book.withRejects(book.rejectIndex().without(stream)));
     tasks.balance();
@@ -197,7 +206,23 @@ final class StreamRules {
     return positions;
   }
 
-  void countRejected(String table, String stream, long count, @Nullable FileRef file) {
+  void committed(String table, String stream, Command.CommitAppend command) {
+    boolean keptByAge = state.rules.since(Rules.V2);
+    if (command.rejected() > 0) {
+      countRejected(table, stream, command.rejected(), keptByAge ? null : command.rejectedFile());
+    }
+    if (keptByAge) {
+      rejects.committed(table, stream, command);
+    }
+  }
+
+  void tableDropped(String table) {
+    state.table(table).streams().forEach(stream -> delete(table, stream.name()));
+    rejects.tableDropped(table);
+  }
+
+  /** Only the first rules list files here. */
+  private void countRejected(String table, String stream, long count, @Nullable FileRef file) {
     TableBook book = state.book(table);
     TableBook.Rejects old = book.rejects(stream);
     List<FileRef> kept = new ArrayList<>(old.files());
@@ -236,6 +261,9 @@ final class StreamRules {
   private void update(String name, StreamView stream, Predicate<Task> stale) {
     TableView table = state.table(name);
     state.put(table.withStreams(table.streamIndex().with(stream)));
+    if (state.rules.since(Rules.V2)) {
+      rejects.streamChanged(name, stream.name());
+    }
     Set<List<Integer>> missing = partitionGroups(stream);
     boolean inherits =
         tasks.retireIf(

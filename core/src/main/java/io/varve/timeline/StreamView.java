@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
  * A stream, and what writers have found out about its topic.
  *
  * @param topicId null until a writer has looked the topic up
+ * @param rejecting null while rejected records are no trouble
  * @param error set when the state is {@code FAILED}. See also {@link Task#error}.
  */
 public record StreamView(
@@ -14,8 +15,31 @@ public record StreamView(
     State state,
     @Nullable String topicId,
     int partitions,
-    @Nullable String error) {
+    @Nullable String error,
+    @Nullable Rejecting rejecting) {
   static final Order<String, StreamView> ORDER = Order.by(StreamView::name);
+
+  StreamView(
+      String name,
+      StreamSpec spec,
+      State state,
+      @Nullable String topicId,
+      int partitions,
+      @Nullable String error) {
+    this(name, spec, state, topicId, partitions, error, null);
+  }
+
+  StreamView with(@Nullable Rejecting now) {
+    return new StreamView(name, spec, state, topicId, partitions, error, now);
+  }
+
+  /** What an operator must know about a stream's rejected records. */
+  public enum Rejecting {
+    /** Lately it has rejected more records than it has taken. */
+    MOST,
+    /** No more can be kept, so its tasks read nothing. */
+    FULL
+  }
 
   /** Where a stream is in its life. */
   public enum State {

@@ -60,7 +60,7 @@ final class TableRules {
   }
 
   Outcome drop(String name) {
-    state.table(name).streams().forEach(stream -> streams.delete(name, stream.name()));
+    streams.tableDropped(name);
     jobs.tableDropped(name);
     state.table(name).buckets().forEach(bucket -> files.hideInBulk(bucket.committed()));
     state.tables = state.tables.without(name);

@@ -24,8 +24,10 @@ record Chunk(BucketedRows rows, List<RejectedRecord> rejects) {
       String problem = addRow(record, reader);
       if (problem != null) {
         byte[] kept =
-            Arrays.copyOf(
-                record.value(), Math.min(record.value().length, RejectedRecord.MAX_KEPT_BYTES));
+            record.size() > BatchReader.MAX_ROW_BYTES
+                    && record.value().length > RejectedRecord.MAX_KEPT_BYTES
+                ? Arrays.copyOf(record.value(), RejectedRecord.MAX_KEPT_BYTES)
+                : record.value();
         rejects.add(
             new RejectedRecord(record.partition(), record.offset(), problem, kept, record.size()));
       }

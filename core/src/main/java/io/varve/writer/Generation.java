@@ -54,7 +54,7 @@ final class Generation {
   Uploaded upload(WriterEnv env, TableSchema schema, List<Long> origins) {
     return new Uploaded(
         batches.isEmpty() ? List.of() : uploadRows(env, schema, origins),
-        rejects.isEmpty() ? null : uploadRejects(env));
+        rejects.isEmpty() ? null : env.uploadRejects(rejects));
   }
 
   private List<Sealed> uploadRows(WriterEnv env, TableSchema schema, List<Long> origins) {
@@ -69,10 +69,5 @@ final class Generation {
     return IntStream.range(0, stored.size())
         .mapToObj(run -> new Sealed(origins.get(run), stored.get(run)))
         .toList();
-  }
-
-  private FileRef uploadRejects(WriterEnv env) {
-    byte[] file = RejectedRecord.toFile(rejects);
-    return new FileRef(env.upload(file), 0, file.length);
   }
 }

@@ -12,6 +12,7 @@ import io.varve.timeline.Command.Advance;
 import io.varve.timeline.Flush;
 import io.varve.timeline.LogPosition;
 import io.varve.timeline.Outcome;
+import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
 import io.varve.writer.source.RecordSource;
@@ -45,11 +46,12 @@ public final class StreamTask {
   static final int MAX_BUCKETS = 1_000;
 
   /** Short records make big rows in a wide table, so a fetch's size in bytes is no bound. */
-  private static final int MAX_CHUNK_CELLS = 1 << 19;
+  static final int MAX_CHUNK_CELLS = 1 << 19;
 
   private static final Duration WAIT_FOR_STORES = Duration.ofMillis(20);
 
   private final Loop loop;
+  private final String stream;
   private final TaskLimits limits;
   private final TaskChannel channel;
   private final PartitionReader reader;
@@ -72,6 +74,8 @@ public final class StreamTask {
   private long flushCut;
   private boolean commitDue;
   private boolean paused;
+  private boolean rejectsFull;
+  private volatile boolean stalled;
 
   /** The caller closes the source once the task has {@link #ended}. */
   public StreamTask(
@@ -83,6 +87,7 @@ public final class StreamTask {
       Task task) {
     this.loop = loop;
     this.limits = limits;
+    stream = task.stream();
     schema = table.schema();
     json = new JsonRowReader(schema, TimeWindow.ANY);
     channel = new TaskChannel(task.id(), task.error(), loop, env.metadata());
@@ -118,6 +123,9 @@ public final class StreamTask {
         schema = table.schema();
         json = new JsonRowReader(schema, TimeWindow.ANY);
       }
+      StreamView view = table.stream(stream);
+      rejectsFull = view != null && view.rejecting() == StreamView.Rejecting.FULL;
+      stalled = rejectsFull || channel.hasProblems();
       for (Flush flush : table.flushes()) {
         if (flush.tasks().contains(channel.task())) {
           flushSeen = Math.max(flushSeen, flush.id());
@@ -136,6 +144,11 @@ public final class StreamTask {
     return offsets.progress();
   }
 
+  /** Whether it has stopped hearing where its partitions end. */
+  boolean isStalled() {
+    return stalled;
+  }
+
   public void stop() {
     channel.execute(channel::end);
   }
@@ -151,7 +164,11 @@ public final class StreamTask {
   }
 
   private void readOn() {
-    paused = uncommittedBytes() >= memoryBytes() || origins.openCount() >= MAX_BUCKETS;
+    paused =
+        uncommittedBytes() >= memoryBytes()
+            || origins.openCount() >= MAX_BUCKETS
+            // The rows that a predecessor showed are read again in any case.
+            || (rejectsFull && live.caughtUp());
     if (paused) {
       return;
     }

@@ -111,6 +111,10 @@ final class TaskChannel {
     sendReport();
   }
 
+  boolean hasProblems() {
+    return !problems.isEmpty();
+  }
+
   boolean hasProblem(String subject) {
     return problems.containsKey(subject);
   }

@@ -132,6 +132,10 @@ final class TaskRunner implements AutoCloseable {
     found.loop().schedule(MAX_WAIT_FOR_ENDS, () -> ends.complete(Map.of()));
     return ends.thenApply(known -> {
       TaskProgress progress = found.core().progress();
+      if (found.core().isStalled()) {
+        // Its own ends would show no lag, however much is waiting.
+        progress.ends().clear();
+      }
       progress.ends().putAll(known);
       return progress;
     });

@@ -2,7 +2,10 @@ package io.varve.writer;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.cluster.CommandSink;
+import io.varve.cluster.RejectedRecord;
 import io.varve.objects.ObjectStore;
+import io.varve.timeline.FileRef;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
@@ -24,5 +27,11 @@ public record WriterEnv(
     String key = objectKeys.get();
     objects.put(key, contents);
     return key;
+  }
+
+  /** It blocks. */
+  FileRef uploadRejects(List<RejectedRecord> records) {
+    byte[] file = RejectedRecord.toFile(records);
+    return new FileRef(upload(file), 0, file.length);
   }
 }

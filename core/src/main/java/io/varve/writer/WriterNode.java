@@ -13,8 +13,10 @@ import io.varve.cluster.WriterApi;
 import io.varve.http.Access;
 import io.varve.http.HttpResponse;
 import io.varve.rpc.Empty;
+import io.varve.writer.kafka.KafkaSource;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 
@@ -32,10 +34,13 @@ public final class WriterNode implements RoleNode {
   private final MetaClient meta;
   private final Appender appender;
   private final TaskRunner tasks;
+  private final RejectService rejects;
 
   private WriterNode(NodeContext node) {
     NodeConfig config = node.config();
     long heap = Runtime.getRuntime().maxMemory();
+    Optional.ofNullable(config.settings().get("writer.oauthUrls"))
+        .ifPresent(KafkaSource::allowOauthUrls);
     meta = MetaClient.connect(node);
     WriterEnv env =
         new WriterEnv(
@@ -49,6 +54,7 @@ public final class WriterNode implements RoleNode {
             decoders,
             new SecureRandom(),
             config.setting("writer.appendBytes", heap / 2));
+    rejects = new RejectService(meta, env);
     tasks =
         new TaskRunner(
             env,
@@ -66,6 +72,7 @@ public final class WriterNode implements RoleNode {
   private void serve(NodeContext node) {
     node.rpcServer().serve(LiveApi.POLL, tasks::poll);
     node.rpcServer().serve(LiveApi.READ_PACK, appender::read);
+    node.rpcServer().serve(WriterApi.REPLAY, rejects::replay);
     node.rpcServer().serve(WriterApi.PROGRESS, tasks::progress);
     node.rpcServer().serve(WriterApi.APPEND, appender::append);
     node.rpcServer().serve(WriterApi.PING, _ -> CompletableFuture.completedFuture(Empty.INSTANCE));
@@ -109,6 +116,7 @@ public final class WriterNode implements RoleNode {
   @Override
   public void close() {
     tasks.close();
+    rejects.close();
     meta.close();
     appendLoop.close();
     decoders.shutdownNow();

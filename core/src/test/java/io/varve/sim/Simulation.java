@@ -132,7 +132,7 @@ final class Simulation {
     meta.read(image -> image.progress(Table.NAME, Table.STREAM))
         .resultNow()
         .rejectedFiles()
-        .forEach(file -> left.remove(file.key()));
+        .forEach(each -> left.remove(each.file().key()));
     if (!left.isEmpty() || meta.timeline().pendingSegments() > 0) {
       world.broken(
           Promise.UNNEEDED_FILES_ARE_DELETED,

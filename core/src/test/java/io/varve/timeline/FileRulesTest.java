@@ -113,7 +113,7 @@ final class FileRulesTest extends RaceSetting {
   }
 
   @Test
-  void onlyTheLatestFilesOfRejectedRecordsAreKept() {
+  void rejectedRecordsAreKeptForSevenDaysThoughTheirStreamIsDeleted() {
     for (int seq = 1; seq <= 103; seq++) {
       FileRef file = new FileRef(world.newObject(writer.task.session()), 0, 9);
       CommitAppend commit =
@@ -122,9 +122,19 @@ final class FileRulesTest extends RaceSetting {
       writer.send(commit);
       writer.send(commit);
     }
-    StreamProgress progress = world.catalog.image().progress(TABLE, World.STREAM);
-    assertThat(progress.rejected()).isEqualTo(206);
-    assertThat(progress.rejectedFiles()).hasSize(100);
-    assertThat(world.catalog.image().condemned(9)).hasSize(3);
+    assertThat(world.catalog.image().progress(TABLE, World.STREAM).rejected()).isEqualTo(206);
+    world.done(new Command.DeleteStream(world.request(), TABLE, World.STREAM));
+
+    Catalog catalog = new Catalog(world.catalog.image());
+    long wall = 0;
+    for (; wall < RejectRules.KEPT_MILLIS - 10_000; wall += Catalog.MAX_CLOCK_STEP_MILLIS) {
+      catalog.apply(wall, List.of(new Command.Tick()));
+    }
+    assertThat(catalog.image().progress(TABLE, World.STREAM).rejectedFiles()).hasSize(103);
+    assertThat(catalog.image().condemned(200)).isEmpty();
+    for (; wall < RejectRules.KEPT_MILLIS + 100_000; wall += Catalog.MAX_CLOCK_STEP_MILLIS) {
+      catalog.apply(wall, List.of(new Command.Tick()));
+    }
+    assertThat(catalog.image().condemned(200)).hasSize(103);
   }
 }

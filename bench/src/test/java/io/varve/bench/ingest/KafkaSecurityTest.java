@@ -3,11 +3,13 @@ package io.varve.bench.ingest;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -70,6 +72,7 @@ class KafkaSecurityTest extends OnStreams {
     keytool.addAll(List.of("-keystore", keys.toString()));
     Processes.run(new ProcessBuilder(keytool), dir.resolve("keytool.log"), PATIENCE);
     firstPort = Processes.freePorts(Listener.values().length);
+
     kafka = KafkaBroker.start(dir.resolve("kafka"), firstPort, brokerSettings());
     try (Admin admin = kafka.admin()) {
       var scram = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_512, 4_096);
@@ -100,7 +103,10 @@ class KafkaSecurityTest extends OnStreams {
     listener.name.sasl_ssl.sasl.enabled.mechanisms=SCRAM-SHA-512
     listener.name.sasl_ssl.scram-sha-512.sasl.jaas.config=\
     org.apache.kafka.common.security.scram.ScramLoginModule required;
-    listener.name.sasl_plaintext.sasl.enabled.mechanisms=PLAIN
+    listener.name.sasl_plaintext.sasl.enabled.mechanisms=PLAIN,OAUTHBEARER
+    listener.name.sasl_plaintext.oauthbearer.sasl.jaas.config=\
+    org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule required unsecuredLoginStringClaim_sub=broker;
+    listener.name.sasl_plaintext.oauthbearer.sasl.server.callback.handler.class=%7$s
     listener.name.sasl_plaintext.plain.sasl.jaas.config=\
     org.apache.kafka.common.security.plain.PlainLoginModule required user_reader="%5$s";
     connections.max.reauth.ms=%6$d
@@ -113,7 +119,8 @@ class KafkaSecurityTest extends OnStreams {
             Listener.NOWHERE.address(),
             keys,
             PASSWORD,
-            LOGIN_LIFE.toMillis());
+            LOGIN_LIFE.toMillis(),
+            TokenChecker.class.getName());
   }
 
   @AfterAll
@@ -152,6 +159,49 @@ class KafkaSecurityTest extends OnStreams {
       assertThat(varve.stream(name, "s").path("state").asString()).isEqualTo("running");
     }
     awaitExactRows();
+  }
+
+  @Test
+  void anOauthLoginNeedsItsUrlInTheWritersSetting() throws Exception {
+    HttpServer tokens =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), tokenPort), 0);
+    tokens.createContext(
+        "/token",
+        exchange -> {
+          byte[] body =
+              ("{\"access_token\": \"" + TokenChecker.token("reader") + "\"}").getBytes(US_ASCII);
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    tokens.start();
+    try {
+      startStream(oauth("/other"));
+      awaitError("writer.oauthUrls");
+      allowReading();
+      startStream(oauth("/token"));
+      produce(0, 100);
+      awaitExactRows();
+    } finally {
+      tokens.stop(0);
+    }
+  }
+
+  private static Map<String, String> oauth(String path) {
+    return Map.of(
+        "bootstrap.servers",
+        Listener.SASL_PLAINTEXT.address(),
+        "security.protocol",
+        "SASL_PLAINTEXT",
+        "sasl.mechanism",
+        "OAUTHBEARER",
+        "sasl.oauthbearer.token.endpoint.url",
+        "http://127.0.0.1:" + tokenPort + path,
+        "sasl.login.callback.handler.class",
+        "org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginCallbackHandler",
+        "sasl.jaas.config",
+        "org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule required clientId=reader clientSecret=%s;"
+            .formatted(PASSWORD));
   }
 
   @Test

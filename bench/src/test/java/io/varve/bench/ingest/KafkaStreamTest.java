@@ -192,14 +192,50 @@ class KafkaStreamTest extends OnStreams {
     startStream();
     awaitExactRows();
     JsonNode listing = varve.get(stream() + "/rejected");
-    assertThat(listing.path("rejected").asLong()).isEqualTo(5);
+    assertThat(listing.path("rejected").asLong()).as("the tombstone is no error").isEqualTo(4);
     assertThat(
             listing.path("records").valueStream().map(record -> record.path("reason").asString()))
         .zipSatisfy(
-            List.of("4 MiB", "1900 to 2199", "cut short", "empty", "empty"),
+            List.of("4 MiB", "1900 to 2199", "cut short", "empty"),
             (reason, cause) -> assertThat(reason).contains(cause));
     assertThat(varve.get(stream() + "/rejected?skip=2&limit=1").at("/records/0/value").asString())
         .isEqualTo("{\"ts\":");
+  }
+
+  @Test
+  void aStreamThatRejectsEverythingIsReportedAndStallsAndItsRecordsAreReadInAgain() {
+    String table =
+        "{\"time\": {\"field\": \"ts\", \"format\": \"millis\"}, \"columns\": [{\"name\": \"id\", \"type\": \"long\"}]%s}";
+    varve.putTable(name, table.formatted(", \"retention\": \"P1D\""));
+    varve.send("PUT", stream(), spec("", ", \"maxRejectedBytes\": 20000")).orThrow();
+    produceOld(0, 10);
+    await("a warning", status -> status.path("warning").asString("").contains("Most"));
+    assertThat(varve.status().path("problem").asString()).contains(name, "Most of its");
+    produceOld(10, 1_000);
+    awaitError("maxRejectedBytes");
+    assertThat(varve.status().path("problem").asString()).contains(name, "stalled");
+    varve.send("DELETE", stream(), "").orThrow();
+    assertThat(varve.get(stream() + "/rejected").at("/records/0/reason").asString())
+        .contains("retention");
+
+    varve.putTable(name, table.formatted(""));
+    startStream();
+    JsonNode replayed = varve.send("POST", stream() + "/rejected/replay", "").orThrow().json();
+
+    assertThat(replayed.path("rows").asLong()).isGreaterThan(10);
+    assertThat(varve.send("POST", stream() + "/rejected/replay", "").json().path("rows").asLong())
+        .isZero();
+    awaitExactRows();
+    assertThat(varve.status().path("problem").asString("")).doesNotContain(name);
+  }
+
+  private void produceOld(long fromId, long toId) {
+    try (Producer<String, String> producer = producer(Map.of())) {
+      for (long id = fromId; id < toId; id++) {
+        var _ = producer.send(new ProducerRecord<>(name, 0, "key", "{\"ts\":5,\"id\":" + id + "}"));
+        expected.add(id);
+      }
+    }
   }
 
   @Test

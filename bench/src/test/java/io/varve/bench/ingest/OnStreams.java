@@ -31,6 +31,10 @@ abstract class OnStreams {
 
   static LocalCluster cluster;
   static VarveClient varve;
+
+  /** Where a test may hand out OAuth tokens. */
+  static int tokenPort;
+
   private static int tests;
 
   /** The ids that the table should hold, in order. */
@@ -44,7 +48,10 @@ abstract class OnStreams {
 
   @BeforeAll
   static void startCluster(@TempDir Path dir) {
-    cluster = LocalCluster.up(dir.resolve("varve"), new LocalCluster.Shape(1, 2, 1, 1, 1));
+    tokenPort = Processes.freePorts(1);
+    var settings = Map.of("writer.oauthUrls", "http://127.0.0.1:" + tokenPort + "/token");
+    cluster =
+        LocalCluster.up(dir.resolve("varve"), new LocalCluster.Shape(1, 2, 1, 1, 1, settings));
     varve = cluster.client();
   }
 

@@ -8,7 +8,7 @@ import io.varve.cluster.RejectedRecord;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.objects.ObjectStore;
-import io.varve.timeline.FileRef;
+import io.varve.timeline.RejectFile;
 import io.varve.timeline.StreamProgress;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,9 +28,10 @@ final class RejectedListing {
   /**
    * One page.
    *
+   * @param through names the records that are kept now, for discarding them
    * @param next the {@code skip} that gives the following page, if there is one
    */
-  record Page(long rejected, List<Shown> records, @Nullable Long next) {}
+  record Page(long rejected, long through, List<Shown> records, @Nullable Long next) {}
 
   /** {@code base64} holds the exact bytes when they are not text. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -68,10 +69,17 @@ final class RejectedListing {
     List<Shown> shown = new ArrayList<>();
     long passed = 0;
     long bytes = 0;
-    for (FileRef file : progress.rejectedFiles().reversed()) {
-      for (RejectedRecord record : RejectedRecord.fromFile(objects.get(file.key())).reversed()) {
+    List<RejectFile> files = progress.rejectedFiles();
+    long through = files.isEmpty() ? 0 : files.getLast().commit();
+    for (RejectFile file : files.reversed()) {
+      if (file.records() > 0 && passed + file.records() <= skip) {
+        passed += file.records();
+        continue;
+      }
+      for (RejectedRecord record :
+          RejectedRecord.fromFile(objects.get(file.file().key())).reversed()) {
         if (shown.size() == limit || bytes > MAX_PAGE_BYTES) {
-          return new Page(progress.rejected(), shown, passed);
+          return new Page(progress.rejected(), through, shown, passed);
         }
         if (passed++ >= skip) {
           shown.add(show(record));
@@ -79,7 +87,7 @@ final class RejectedListing {
         }
       }
     }
-    return new Page(progress.rejected(), shown, null);
+    return new Page(progress.rejected(), through, shown, null);
   }
 
   private static Shown show(RejectedRecord record) {

@@ -21,7 +21,10 @@ final class StreamRequests {
       @Nullable Map<String, JsonNode> consumer,
       @Nullable String format,
       @Nullable Integer tasks,
-      StreamSpec.@Nullable StartAt startAt) {
+      StreamSpec.@Nullable StartAt startAt,
+      @Nullable Long maxRejectedBytes) {
+    /** The catalog lists a file for every few MiB. */
+    private static final long LARGEST_REJECTED_BYTES = 16L << 30;
 
     StreamSpec toSpec() {
       if (topic == null || !topic.matches("[A-Za-z0-9._-]{1,249}")) {
@@ -29,6 +32,11 @@ final class StreamRequests {
       }
       if (format != null && !format.equals("json")) {
         throw VarveException.badInput("'format' must be json, not '" + format + "'");
+      }
+      if (maxRejectedBytes != null
+          && (maxRejectedBytes < 1 || maxRejectedBytes > LARGEST_REJECTED_BYTES)) {
+        throw VarveException.badInput(
+            "'maxRejectedBytes' must be from 1 to " + LARGEST_REJECTED_BYTES);
       }
       Map<String, String> settings = new TreeMap<>();
       if (consumer != null) {
@@ -40,7 +48,8 @@ final class StreamRequests {
           settings,
           "json",
           requireNonNullElse(tasks, 1),
-          requireNonNullElse(startAt, StreamSpec.StartAt.EARLIEST));
+          requireNonNullElse(startAt, StreamSpec.StartAt.EARLIEST),
+          maxRejectedBytes);
     }
 
     private static String text(String key, JsonNode value) {

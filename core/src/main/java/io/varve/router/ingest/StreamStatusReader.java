@@ -20,9 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a stream's state together from metadata and from the writers that read it. */
@@ -36,7 +34,10 @@ final class StreamStatusReader {
   record Status(
       String state,
       @Nullable String error,
+      @Nullable String warning,
       long rejected,
+      long rejectedBytes,
+      long maxRejectedBytes,
       List<Partition> partitions,
       String topic,
       Map<String, String> consumer,
@@ -68,12 +69,16 @@ final class StreamStatusReader {
           List<Task> tasks =
               view.tasks().stream().filter(task -> task.stream().equals(stream)).toList();
           return meta.progress(table, stream)
-              .thenCompose(progress -> askWriters(timeline, found, tasks, progress));
+              .thenCompose(progress -> askWriters(timeline, view, found, tasks, progress));
         });
   }
 
   private CompletableFuture<Status> askWriters(
-      Timeline timeline, StreamView stream, List<Task> tasks, StreamProgress progress) {
+      Timeline timeline,
+      TableView table,
+      StreamView stream,
+      List<Task> tasks,
+      StreamProgress progress) {
     CompletableFuture<List<Partition>> partitions =
         CompletableFuture.completedFuture(new ArrayList<>());
     for (Task task : tasks) {
@@ -95,7 +100,7 @@ final class StreamStatusReader {
             .forEach(number -> all.add(partition(number, progress, UNKNOWN, null)));
       }
       all.sort(Comparator.comparingInt(Partition::partition));
-      return status(stream, problem(stream, tasks), progress, all);
+      return status(table, stream, progress, all);
     });
   }
 
@@ -119,24 +124,9 @@ final class StreamStatusReader {
         writer == null ? null : writer.name());
   }
 
-  private static @Nullable String problem(StreamView stream, List<Task> tasks) {
-    if (stream.error() != null) {
-      return stream.error();
-    }
-    String problems =
-        tasks.stream()
-            .map(task -> task.session() == 0 ? "No writer is running." : task.error())
-            .filter(Objects::nonNull)
-            .distinct()
-            .collect(Collectors.joining(" "));
-    return problems.isEmpty() ? null : problems;
-  }
-
   private static Status status(
-      StreamView stream,
-      @Nullable String problem,
-      StreamProgress progress,
-      List<Partition> partitions) {
+      TableView table, StreamView stream, StreamProgress progress, List<Partition> partitions) {
+    String problem = StreamProblems.obstacle(table, stream);
     String state =
         switch (stream.state()) {
           case FAILED -> "failed";
@@ -147,7 +137,10 @@ final class StreamStatusReader {
     return new Status(
         state,
         problem,
+        StreamProblems.warning(table, stream),
         progress.rejected(),
+        progress.rejectedFiles().stream().mapToLong(each -> each.file().length()).sum(),
+        spec.rejectedBytesBound(),
         partitions,
         spec.topic(),
         KafkaSettings.masked(spec.consumer()),

@@ -43,6 +43,8 @@ public final class KafkaSource implements RecordSource {
   /** How soon new partitions are noticed. */
   private static final Duration REFRESH_PERIOD = Duration.ofSeconds(6);
 
+  private static final String ALLOWED_URLS = "org.apache.kafka.sasl.oauthbearer.allowed.urls";
+
   private final StreamSpec spec;
   private final Duration chunkPeriod;
   private final ExecutorService thread;
@@ -55,6 +57,11 @@ public final class KafkaSource implements RecordSource {
   private volatile boolean struggling;
   private boolean quiet;
   private long readAtNanos = System.nanoTime();
+
+  /** Kafka's client asks for OAuth tokens only at URLs that the process has listed, with commas. */
+  public static void allowOauthUrls(String urls) {
+    System.setProperty(ALLOWED_URLS, urls);
+  }
 
   /** Takes over an executor of one thread. */
   public KafkaSource(ExecutorService thread, StreamSpec spec, Duration chunkPeriod) {
@@ -226,6 +233,9 @@ public final class KafkaSource implements RecordSource {
     Throwable deeper = failure.getCause();
     if (failure instanceof UnknownTopicOrPartitionException) {
       return "it does not exist.";
+    }
+    if (String.valueOf(failure.getMessage()).contains(ALLOWED_URLS)) {
+      return "its OAuth URL is not in the writers' setting writer.oauthUrls.";
     }
     if (deeper != null) {
       return why(deeper);

@@ -1,0 +1,66 @@
+package io.varve.router.ingest;
+
+import io.varve.timeline.StreamView;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** What is wrong with streams, as the timeline shows it. */
+public final class StreamProblems {
+  private StreamProblems() {}
+
+  /** A sentence or more for each stream that does not run, or that rejects most of its records. */
+  public static List<String> of(Timeline timeline) {
+    List<String> problems = new ArrayList<>();
+    for (TableView table : timeline.tables()) {
+      for (StreamView stream : table.streams()) {
+        String name = "Stream " + stream.name() + " of table " + table.name();
+        String obstacle = obstacle(table, stream);
+        String warning = warning(table, stream);
+        if (obstacle != null) {
+          problems.add(
+              name
+                  + (stream.state() == StreamView.State.FAILED ? " has failed: " : " is stalled: ")
+                  + obstacle);
+        } else if (warning != null) {
+          problems.add(name + ": " + warning);
+        }
+      }
+    }
+    return problems;
+  }
+
+  /** Why some or all of a stream is not being read. */
+  static @Nullable String obstacle(TableView table, StreamView stream) {
+    if (stream.error() != null) {
+      return stream.error();
+    }
+    if (stream.rejecting() == StreamView.Rejecting.FULL) {
+      return "No more rejected records can be kept, so reading has stopped. Replay or discard those at %s, or raise maxRejectedBytes."
+          .formatted(listing(table, stream));
+    }
+    String problems =
+        table.tasks().stream()
+            .filter(task -> task.stream().equals(stream.name()))
+            .map(task -> task.session() == 0 ? "No writer is running." : task.error())
+            .filter(Objects::nonNull)
+            .distinct()
+            .collect(Collectors.joining(" "));
+    return problems.isEmpty() ? null : problems;
+  }
+
+  static @Nullable String warning(TableView table, StreamView stream) {
+    return stream.rejecting() == StreamView.Rejecting.MOST
+        ? "Most of its latest records were rejected. See why at %s, then replay or discard them."
+            .formatted(listing(table, stream))
+        : null;
+  }
+
+  private static String listing(TableView table, StreamView stream) {
+    return "/v1/tables/" + table.name() + "/streams/" + stream.name() + "/rejected";
+  }
+}
