@@ -1,6 +1,8 @@
 package io.varve.cluster;
 
 import io.varve.base.Mappers;
+import io.varve.objects.ObjectStore;
+import io.varve.timeline.FileRef;
 import java.util.List;
 
 /**
@@ -17,7 +19,9 @@ public record RejectedRecord(int partition, long offset, String reason, byte[] v
     return Mappers.BINARY.writeValueAsBytes(records);
   }
 
-  public static List<RejectedRecord> fromFile(byte[] file) {
+  /** It blocks. */
+  public static List<RejectedRecord> load(ObjectStore objects, FileRef stored) {
+    byte[] file = objects.get(stored.key(), stored.offset(), Math.toIntExact(stored.length()));
     return List.of(Mappers.BINARY.readValue(file, RejectedRecord[].class));
   }
 }

@@ -139,8 +139,7 @@ final class RejectRewriter {
     return files.stream()
         .gather(
             Gatherers.mapConcurrent(
-                PARALLEL_READS,
-                each -> RejectedRecord.fromFile(env.objects().get(each.file().key()))))
+                PARALLEL_READS, each -> RejectedRecord.load(env.objects(), each.file())))
         .flatMap(List::stream)
         .toList();
   }

@@ -49,7 +49,8 @@ abstract class OnStreams {
   @BeforeAll
   static void startCluster(@TempDir Path dir) {
     tokenPort = Processes.freePorts(1);
-    var settings = Map.of("writer.oauthUrls", "http://127.0.0.1:" + tokenPort + "/token");
+    var settings =
+        Map.of("warmUpMillis", "0", "writer.oauthUrls", "http://127.0.0.1:" + tokenPort + "/token");
     cluster =
         LocalCluster.up(dir.resolve("varve"), new LocalCluster.Shape(1, 2, 1, 1, 1, settings));
     varve = cluster.client();

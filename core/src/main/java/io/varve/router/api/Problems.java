@@ -1,15 +1,12 @@
 package io.varve.router.api;
 
 import io.varve.cluster.MetaStatus;
+import io.varve.router.ingest.StreamProblems;
 import io.varve.timeline.Job;
 import io.varve.timeline.Node;
-import io.varve.timeline.StreamView;
-import io.varve.timeline.TableView;
-import io.varve.timeline.Task;
 import io.varve.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +29,7 @@ final class Problems {
           "Dead, or cut off from metadata, object storage or Kafka: %s."
               .formatted(some(meta.lost().stream().map(Node::name).toList(), ", ")));
     }
-    List<String> streams =
-        timeline.tables().stream()
-            .flatMap(table ->
-                table.streams().stream().flatMap(stream -> whyStuck(table, stream).stream()))
-            .toList();
+    List<String> streams = StreamProblems.of(timeline);
     if (!streams.isEmpty()) {
       problems.add(some(streams, " "));
     }
@@ -57,21 +50,6 @@ final class Problems {
 
   private static boolean lacks(Timeline timeline, String role) {
     return timeline.nodes().stream().noneMatch(node -> node.role().equals(role));
-  }
-
-  private static Optional<String> whyStuck(TableView table, StreamView stream) {
-    Stream<Task> tasks = table.tasks().stream().filter(task -> task.stream().equals(stream.name()));
-    return Stream.concat(
-            Stream.ofNullable(stream.error()),
-            tasks.flatMap(task -> Stream.ofNullable(task.error())))
-        .findFirst()
-        .map(error ->
-            "Stream %s of table %s has %s: %s"
-                .formatted(
-                    stream.name(),
-                    table.name(),
-                    stream.state() == StreamView.State.FAILED ? "failed" : "stalled",
-                    error));
   }
 
   private static String some(List<String> all, String separator) {

@@ -24,7 +24,7 @@ public final class StreamProblems {
         if (obstacle != null) {
           problems.add(
               name
-                  + (stream.state() == StreamView.State.FAILED ? " has failed: " : " is stalled: ")
+                  + (stream.state() == StreamView.State.FAILED ? " has failed: " : " has stalled: ")
                   + obstacle);
         } else if (warning != null) {
           problems.add(name + ": " + warning);

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -36,7 +37,9 @@ import org.jspecify.annotations.Nullable;
  * is down holds up no other. Fetches name the topic by its id, and never reach a recreated one.
  */
 final class Fetcher implements AutoCloseable {
-  private static final short LAST_VERSION_BY_NAME = 12;
+  /** Earlier ones name the topic, so a recreated one would be read from the old one's offsets. */
+  private static final short FIRST_VERSION_BY_ID = 13;
+
   private static final Duration SLOW_ANSWER = Duration.ofSeconds(1);
 
   /** How long a broker holds a fetch, unless it has that many bytes. */
@@ -203,10 +206,11 @@ final class Fetcher implements AutoCloseable {
             .setIsolationLevel(IsolationLevel.READ_COMMITTED.id())
             .setRackId(config.getString(ConsumerConfig.CLIENT_RACK_CONFIG))
             .setTopics(List.of(topic));
-    short latest =
-        topicId.equals(Uuid.ZERO_UUID) ? LAST_VERSION_BY_NAME : ApiKeys.FETCH.latestVersion();
+    if (topicId.equals(Uuid.ZERO_UUID)) {
+      throw new KafkaException("its brokers give it no id, as Kafka 3.1 and later do.");
+    }
     return new AbstractRequest.Builder<FetchRequest>(
-        ApiKeys.FETCH, ApiKeys.FETCH.oldestVersion(), latest) {
+        ApiKeys.FETCH, FIRST_VERSION_BY_ID, ApiKeys.FETCH.latestVersion()) {
       @Override
       public FetchRequest build(short version) {
         return new FetchRequest(request, version);
