@@ -13,4 +13,8 @@ final class UploadOptions extends TransferOptions {
       paramLabel = "FILE",
       description = "NDJSON, CSV or Parquet, gzipped or not.")
   List<Path> files = new ArrayList<>();
+
+  UploadOptions() {
+    super(16);
+  }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.input.ColumnBatch;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
@@ -43,6 +44,8 @@ public final class Api {
   static {
     // Otherwise the JDK repeats a POST by itself after a broken connection.
     System.setProperty("sun.net.http.retryPost", "false");
+    // It would keep only five connections between requests.
+    System.setProperty("http.maxConnections", "64");
   }
 
   /** A whole answer, with the marks that a query's may bear. */
@@ -102,8 +105,10 @@ public final class Api {
     return patiently(() -> send("GET", path, null)).json();
   }
 
-  Json postCsv(String path, byte[] rows) {
-    return patiently(() -> exchange("POST", path, "text/csv", rows, Integer.MAX_VALUE)).json();
+  Json postRows(String path, byte[] rows) {
+    return patiently(
+            () -> exchange("POST", path, ColumnBatch.CONTENT_TYPE, rows, Integer.MAX_VALUE))
+        .json();
   }
 
   Reply send(String verb, String path, @Nullable Map<String, ?> json) {

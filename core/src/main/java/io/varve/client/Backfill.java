@@ -70,7 +70,7 @@ public record Backfill(
   /** A part cannot be taken back, so every file is checked before the first is sent. */
   private FileBatches checked(Interval interval) {
     FileBatches batches = new FileBatches(api.schema(table), TimeWindow.replacing(interval));
-    var _ = batches.check(FileBatches.realPaths(files), parallel, output);
+    var _ = batches.check(FileBatches.realPaths(files), output);
     return batches;
   }
 
@@ -130,16 +130,16 @@ public record Backfill(
             new InFlight<Batch>(
                 parallel,
                 sent -> {
-                  rows.add(sent.rows().rows());
-                  progress.advance(sent.fileBytes(), sent.rows().rows());
+                  rows.add(sent.rows());
+                  progress.advance(sent.fileBytes(), sent.rows());
                 })) {
       parts =
           eachPart(
               batches,
               log,
-              (part, batch, body) ->
+              (part, batch) ->
                   sending.start(() -> {
-                    api.postCsv(lock.path("data?part=" + part), body);
+                    api.postRows(lock.path("data?part=" + part), batch.body());
                     return batch;
                   }));
       sending.finish();
@@ -171,7 +171,7 @@ public record Backfill(
   }
 
   private interface Parts {
-    void accept(int part, Batch batch, byte[] body);
+    void accept(int part, Batch batch);
   }
 
   /** The cluster keeps the first copy of a part, so an earlier run's parts must be the same now. */
@@ -180,12 +180,12 @@ public record Backfill(
     for (Path file : files) {
       batches.read(
           file,
+          1,
           batch -> {
-            byte[] body = batches.body(batch);
-            if (!log.admit(count.get(), body)) {
+            if (!log.admit(count.get(), batch.digest())) {
               throw changed();
             }
-            parts.accept(count.getAndIncrement(), batch, body);
+            parts.accept(count.getAndIncrement(), batch);
           });
     }
     if (count.get() < log.batches()) {
@@ -205,7 +205,7 @@ public record Backfill(
       throw new VarveException(ErrorCode.CONFLICT, end + ". Export the rows again, with --lock");
     }
     int sent = log.batches();
-    if (eachPart(batches, log, (_, _, _) -> {}) != sent) {
+    if (eachPart(batches, log, (_, _) -> {}) != sent) {
       log.restart("unknown");
       throw changed();
     }

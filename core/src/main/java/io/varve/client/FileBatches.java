@@ -1,6 +1,9 @@
 package io.varve.client;
 
+import io.varve.base.Interval;
+import io.varve.base.Pools;
 import io.varve.base.VarveException;
+import io.varve.input.ColumnBatch;
 import io.varve.input.RowFile;
 import io.varve.input.TimeWindow;
 import io.varve.schema.Column;
@@ -19,14 +22,29 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** Cuts files into the batches that are sent, the same way every time. */
 final class FileBatches {
   /** Well under the most buckets that a batch may touch. */
   private static final int MAX_BUCKETS = 2_000;
 
-  /** Rows, and the bytes of their file that they stand for. */
-  record Batch(RowBatch rows, double fileBytes) {}
+  /** Only long strings come near it. */
+  private static final int MAX_BODY_BYTES = 8 << 20;
+
+  /** Reading a slice takes up to about this much heap. */
+  private static final long HEAP_A_READER = 80 << 20;
+
+  /** Several files at a time hide the wait for each one's answer, when they are small. */
+  private static final int MAX_FILES_AT_A_TIME = 4;
+
+  /**
+   * What one request sends.
+   *
+   * @param digest of the body
+   * @param fileBytes the bytes of its file that it stands for
+   */
+  record Batch(byte[] body, String digest, int rows, Interval times, double fileBytes) {}
 
   private final TableSchema schema;
   private final TimeWindow window;
@@ -58,44 +76,92 @@ final class FileBatches {
     return files.stream().mapToLong(file -> Disk.at(file, () -> Files.size(file))).sum();
   }
 
-  byte[] body(Batch batch) {
-    return TextRows.csv(schema, batch.rows(), true);
+  byte[] emptyBody() {
+    return ColumnBatch.write(schema, RowBatch.empty(schema.types()));
   }
 
-  void read(Path file, Consumer<Batch> batches) {
+  static int filesAtATime(List<Path> files) {
+    return Math.clamp(files.size(), 1, Math.min(MAX_FILES_AT_A_TIME, readers()));
+  }
+
+  private static int readers() {
+    return Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_A_READER, 1, Pools.CORES);
+  }
+
+  /**
+   * Hands over the file's batches in order, and none after a bad row.
+   *
+   * @param files how many are being read at a time, and share the cores
+   */
+  void read(Path file, int files, Consumer<Batch> batches) {
     long size = size(List.of(file));
     double[] lastShare = {0};
+    Set<Integer> named = ConcurrentHashMap.newKeySet();
     emptyFiles.add(file);
-    Set<Integer> unnamed =
-        RowFile.read(
-            file,
-            schema,
-            window,
-            (piece, share) -> {
-              emptyFiles.remove(file);
-              noteFilledColumns(piece);
-              List<RowBatch> parts = withFewBuckets(piece);
-              double bytes = (share - lastShare[0]) * size / parts.size();
-              lastShare[0] = share;
-              parts.forEach(part -> batches.accept(new Batch(part, bytes)));
+    try (var reading =
+        new InFlight<List<Batch>>(readers() / files, ready -> ready.forEach(batches))) {
+      RowFile.slice(
+          file,
+          schema,
+          window,
+          (slice, share) -> {
+            double fileBytes = (share - lastShare[0]) * size;
+            lastShare[0] = share;
+            reading.start(() -> {
+              RowFile.Rows rows = slice.get();
+              named.addAll(rows.named());
+              return batchesOf(file, rows.batch(), fileBytes);
             });
-    if (!emptyFiles.contains(file)) {
-      unnamed.forEach(column -> unnamedColumns.putIfAbsent(column, file));
+          });
+      reading.finish();
+    }
+    for (int column = 0; column < schema.columns().size(); column++) {
+      if (!named.contains(column) && !emptyFiles.contains(file)) {
+        unnamedColumns.putIfAbsent(column, file);
+      }
     }
   }
 
+  private List<Batch> batchesOf(Path file, RowBatch rows, double fileBytes) {
+    if (rows.rows() == 0) {
+      return List.of();
+    }
+    emptyFiles.remove(file);
+    noteFilledColumns(rows);
+    return withFewBuckets(rows).stream()
+        .flatMap(part -> encode(part, fileBytes * part.rows() / rows.rows()))
+        .toList();
+  }
+
+  private Stream<Batch> encode(RowBatch rows, double fileBytes) {
+    byte[] body = ColumnBatch.write(schema, rows);
+    if (body.length > MAX_BODY_BYTES && rows.rows() > 1) {
+      int half = rows.rows() / 2;
+      return Stream.of(rows.slice(0, half), rows.slice(half, rows.rows()))
+          .flatMap(part -> encode(part, fileBytes / 2));
+    }
+    return Stream.of(
+        new Batch(
+            body,
+            Disk.digest(body),
+            rows.rows(),
+            new Interval(rows.min(0), rows.max(0) + 1),
+            fileBytes));
+  }
+
   /** Reads the files without sending them, and counts their rows. */
-  long check(List<Path> files, int parallel, Output output) {
+  long check(List<Path> files, Output output) {
     LongAdder rows = new LongAdder();
     try (var progress = new Progress(output, "Checking", size(files));
-        var reading = new InFlight<Path>(parallel, _ -> {})) {
+        var reading = new InFlight<Path>(filesAtATime(files), _ -> {})) {
       for (Path file : files) {
         reading.start(() -> {
           read(
               file,
+              filesAtATime(files),
               batch -> {
-                rows.add(batch.rows().rows());
-                progress.advance(batch.fileBytes(), batch.rows().rows());
+                rows.add(batch.rows());
+                progress.advance(batch.fileBytes(), batch.rows());
               });
           return file;
         });
@@ -118,10 +184,8 @@ final class FileBatches {
 
   private void noteFilledColumns(RowBatch piece) {
     for (int column = 0; column < piece.width(); column++) {
-      for (int row = 0; row < piece.rows() && !filledColumns.contains(column); row++) {
-        if (!piece.isNull(column, row)) {
-          filledColumns.add(column);
-        }
+      if (piece.min(column) <= piece.max(column)) {
+        filledColumns.add(column);
       }
     }
   }

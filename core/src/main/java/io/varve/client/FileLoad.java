@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
  * attempt. The cluster says what it has, and a {@link SentLog} says what that was.
  */
 final class FileLoad {
-  private static final int LANES = 8;
+  private static final int LANES = 32;
 
   /** A day less than the cluster remembers a producer. */
   private static final Duration REMEMBERED = Duration.ofDays(6);
@@ -34,6 +34,8 @@ final class FileLoad {
       String table,
       String label,
       FileBatches batches,
+      int files,
+      int parallel,
       Semaphore requests,
       Progress progress,
       LongAdder added,
@@ -42,7 +44,7 @@ final class FileLoad {
   /** A file's rows, the times that they span, and whether an earlier run had sent any. */
   record Loaded(Path file, long rows, Interval times, boolean skipped) {}
 
-  private record Numbered(int index, Batch batch, byte[] body) {}
+  private record Numbered(int index, Batch batch) {}
 
   private final Job job;
   private final SentLog log;
@@ -65,7 +67,7 @@ final class FileLoad {
 
   static Loaded run(Job job, Path file) {
     try (SentLog log = SentLog.open(Disk.stateFile("load", job.table(), file, job.label()));
-        var sending = new InFlight<Boolean>(LANES, _ -> {})) {
+        var sending = new InFlight<Boolean>(Math.min(LANES, job.parallel()), _ -> {})) {
       return new FileLoad(job, log, sending).load(file);
     }
   }
@@ -76,13 +78,13 @@ final class FileLoad {
       log.restart(producer + " " + Instant.now());
     }
     resumedAt = log.batches();
-    job.batches().read(file, this::offer);
+    job.batches().read(file, job.files(), this::offer);
     if (count < log.batches()) {
       throw changed();
     }
     sending.finish();
     return new Loaded(
-        file, rows, rows == 0 ? Interval.ALL : new Interval(earliest, latest + 1), skipped);
+        file, rows, rows == 0 ? Interval.ALL : new Interval(earliest, latest), skipped);
   }
 
   /** Whether this table holds any of an earlier attempt. */
@@ -108,7 +110,7 @@ final class FileLoad {
   /** A batch that skips ahead is refused with the number that was expected. */
   private long nextSeq(int lane) {
     try {
-      job.api().postCsv(path(lane, Integer.MAX_VALUE), new byte[0]);
+      job.api().postRows(path(lane, Integer.MAX_VALUE), job.batches().emptyBody());
     } catch (VarveException refusal) {
       Matcher expected = EXPECTED_SEQ.matcher(refusal.getMessage());
       if (expected.find()) {
@@ -121,12 +123,12 @@ final class FileLoad {
 
   /** Nothing is sent until every batch that an earlier run may have sent has proved unchanged. */
   private void offer(Batch batch) {
-    var next = new Numbered(count++, batch, job.batches().body(batch));
-    rows += batch.rows().rows();
-    earliest = Math.min(earliest, batch.rows().min(0));
-    latest = Math.max(latest, batch.rows().max(0));
+    var next = new Numbered(count++, batch);
+    rows += batch.rows();
+    earliest = Math.min(earliest, batch.times().start());
+    latest = Math.max(latest, batch.times().end());
     sending.makeRoom();
-    if (!log.admit(next.index(), next.body())) {
+    if (!log.admit(next.index(), batch.digest())) {
       throw changed();
     }
     if (next.index() / LANES < nextSeqs[next.index() % LANES]) {
@@ -136,11 +138,17 @@ final class FileLoad {
     }
     if (count >= log.batches()) {
       held.forEach(each -> sending.start(() -> send(each)));
-      if (next.index() < resumedAt) {
+      if (next.index() == 0 || next.index() < resumedAt) {
+        // The first batch shows whether the cluster has this file cut in another way.
         // With batches skipped between them, the window would no longer keep a lane in order.
         sending.finish();
       }
       held.clear();
+    }
+    if (next.index() == 0 && resumedAt == 0 && skipped) {
+      // These bytes were loaded from elsewhere. Only a producer's latest batches can be sent again.
+      Arrays.setAll(nextSeqs, this::nextSeq);
+      resumedAt = Math.toIntExact(LANES * Arrays.stream(nextSeqs).max().orElseThrow());
     }
   }
 
@@ -148,7 +156,7 @@ final class FileLoad {
     job.requests().acquireUninterruptibly();
     try {
       Json answer =
-          job.api().postCsv(path(next.index() % LANES, next.index() / LANES), next.body());
+          job.api().postRows(path(next.index() % LANES, next.index() / LANES), next.batch().body());
       count(next.batch(), answer.get("duplicate").text().equals("true"));
       return true;
     } finally {
@@ -160,8 +168,8 @@ final class FileLoad {
     if (present) {
       skipped = true;
     }
-    (present ? job.present() : job.added()).add(batch.rows().rows());
-    job.progress().advance(batch.fileBytes(), batch.rows().rows());
+    (present ? job.present() : job.added()).add(batch.rows());
+    job.progress().advance(batch.fileBytes(), batch.rows());
   }
 
   private String path(int lane, int seq) {

@@ -28,7 +28,7 @@ public final class Load {
   }
 
   public void check(List<Path> files) {
-    long rows = batches.check(FileBatches.realPaths(files), parallel, output);
+    long rows = batches.check(FileBatches.realPaths(files), output);
     batches.warnOfGaps(output);
     output.result(
         "The files hold " + Output.rows(rows) + " that fit " + table + ". Nothing was loaded.");
@@ -45,10 +45,19 @@ public final class Load {
     LongAdder added = new LongAdder();
     LongAdder present = new LongAdder();
     try (var progress = new Progress(output, "Loading", FileBatches.size(real));
-        var loading = new InFlight<FileLoad.Loaded>(parallel, loaded::add)) {
+        var loading = new InFlight<FileLoad.Loaded>(FileBatches.filesAtATime(real), loaded::add)) {
       var job =
           new FileLoad.Job(
-              api, table, label, batches, new Semaphore(parallel), progress, added, present);
+              api,
+              table,
+              label,
+              batches,
+              FileBatches.filesAtATime(real),
+              parallel,
+              new Semaphore(parallel),
+              progress,
+              added,
+              present);
       for (Path file : real) {
         loading.start(() -> FileLoad.run(job, file));
       }

@@ -63,8 +63,7 @@ final class SentLog implements AutoCloseable {
   }
 
   /** Records the next batch, or says whether an earlier one has the contents that it had then. */
-  boolean admit(int index, byte[] batch) {
-    String digest = Disk.digest(batch);
+  boolean admit(int index, String digest) {
     if (index < batches()) {
       return lines.get(index + 1).equals(digest);
     }

@@ -6,6 +6,7 @@ import io.varve.segment.RowBatch;
 import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /** Reads a whole batch of NDJSON or CSV, gzipped or not. One bad row refuses all of it. */
 public final class BatchReader {
@@ -39,16 +40,7 @@ public final class BatchReader {
       TableSchema schema,
       TimeWindow window,
       LongConsumer onGrowth) {
-    return read(
-        body,
-        format,
-        new RowAssembler(
-            schema,
-            window,
-            piece -> {
-              onGrowth.accept(piece.heapBytes());
-              return true;
-            }));
+    return read(body, format, schema, window, onGrowth, _ -> true);
   }
 
   /** Hands the rows over a few thousand at a time, so some may come before a bad row is met. */
@@ -58,27 +50,52 @@ public final class BatchReader {
       TableSchema schema,
       TimeWindow window,
       Consumer<RowBatch> sink) {
-    RowAssembler row =
-        new RowAssembler(
+    var _ =
+        read(
+            body,
+            format,
             schema,
             window,
+            _ -> {},
             piece -> {
               sink.accept(piece);
               return false;
             });
-    read(body, format, row);
   }
 
-  private static Batch read(byte[] body, InputFormat format, RowAssembler row) {
+  private static Batch read(
+      byte[] body,
+      InputFormat format,
+      TableSchema schema,
+      TimeWindow window,
+      LongConsumer onGrowth,
+      Predicate<RowBatch> keep) {
     try (BatchStream text = new BatchStream(body)) {
-      switch (format) {
-        case NDJSON -> new NdjsonReader(row).read(text);
-        case CSV -> CsvRowReader.read(text, row);
+      if (format == InputFormat.COLUMNS) {
+        RowBatch rows = ColumnBatch.read(text.readAllBytes(), schema, window, onGrowth);
+        return new Batch(keep.test(rows) ? rows : RowBatch.empty(schema.types()), text.digest());
+      }
+      RowAssembler row =
+          new RowAssembler(
+              schema,
+              window,
+              piece -> {
+                onGrowth.accept(piece.heapBytes());
+                return keep.test(piece);
+              });
+      if (format == InputFormat.NDJSON) {
+        new NdjsonReader(row, 1).read(text);
+      } else {
+        CsvRowReader.read(text, row);
       }
       return new Batch(row.finish(), text.digest());
     } catch (IOException damaged) {
       throw VarveException.badInput("The gzip data is damaged or cut short: " + damaged);
     }
+  }
+
+  static VarveException badRow(long number, String problem) {
+    return VarveException.badInput("Bad row number " + number + ": " + problem);
   }
 
   static VarveException badLine(long line, String problem) {

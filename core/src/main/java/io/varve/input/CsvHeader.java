@@ -1,9 +1,13 @@
 package io.varve.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import java.io.BufferedInputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,11 +26,29 @@ record CsvHeader(char separator, boolean padded, long line, int[] columns) {
   static final int UNKNOWN = -1;
 
   private static final char[] SEPARATORS = {',', ';', '\t', '|'};
+  private static final int SEARCH_BYTES = 64 << 10;
   private static final int MAX_TITLE_ROWS = 10;
   private static final Pattern WORD_BREAK = Pattern.compile("[\\h\"_-]+");
 
-  /** Finds the header in the start of a file. The time field is the first of the field names. */
-  static CsvHeader find(String start, List<String> fieldNames) {
+  /**
+   * Finds the header of a text that has any rows, and takes only a byte-order mark from the stream.
+   * The time field is the first of the field names.
+   */
+  static @Nullable CsvHeader peek(BufferedInputStream text, List<String> fieldNames)
+      throws IOException {
+    text.mark(SEARCH_BYTES);
+    byte[] bytes = text.readNBytes(SEARCH_BYTES);
+    text.reset();
+    int mark = JsonRowReader.byteOrderMarkLength(bytes, 0, bytes.length);
+    text.skipNBytes(mark);
+    String start = new String(bytes, mark, bytes.length - mark, UTF_8);
+    if (start.indexOf(0) >= 0 && start.charAt(0) == '\uFFFD') {
+      throw BatchReader.badLine(1, "the text is not UTF-8: save it as UTF-8");
+    }
+    return bytes.length < SEARCH_BYTES && start.isBlank() ? null : find(start, fieldNames);
+  }
+
+  private static CsvHeader find(String start, List<String> fieldNames) {
     CsvHeader best = null;
     for (char separator : SEPARATORS) {
       CsvHeader header = find(start, separator, fieldNames);

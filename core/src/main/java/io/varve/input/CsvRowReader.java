@@ -4,10 +4,10 @@ import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import io.varve.base.VarveException;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.io.PushbackInputStream;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
@@ -18,14 +18,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads CSV cells straight into columns, without making a string of each. */
 final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
-  private static final int HEADER_SEARCH_BYTES = 64 << 10;
 
   private final RowAssembler row;
   private final CsvHeader header;
+  private final long firstLine;
   private boolean blank;
   private @Nullable BadValue badCell;
 
-  private CsvRowReader(RowAssembler row, CsvHeader header) {
+  private CsvRowReader(RowAssembler row, CsvHeader header, long firstLine) {
+    this.firstLine = firstLine;
     this.row = row;
     this.header = header;
     IntStream.of(header.columns())
@@ -34,19 +35,18 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
   }
 
   static void read(InputStream input, RowAssembler row) throws IOException {
-    byte[] start = input.readNBytes(HEADER_SEARCH_BYTES);
-    int mark = JsonRowReader.byteOrderMarkLength(start, 0, start.length);
-    String startText = new String(start, mark, start.length - mark, StandardCharsets.UTF_8);
-    if (start.length < HEADER_SEARCH_BYTES && startText.isBlank()) {
-      return;
+    BufferedInputStream text = new BufferedInputStream(input);
+    CsvHeader header = CsvHeader.peek(text, row.fieldNames());
+    if (header != null) {
+      read(text, header, 1, row);
     }
-    if (startText.indexOf(0) >= 0 && startText.charAt(0) == '\uFFFD') {
-      throw BatchReader.badLine(1, "the text is not UTF-8: save it as UTF-8");
-    }
-    PushbackInputStream whole = new PushbackInputStream(input, start.length);
-    whole.unread(start, mark, start.length - mark);
-    new CsvRowReader(row, CsvHeader.find(startText, row.fieldNames()))
-        .readRows(new InputStreamReader(whole, StandardCharsets.UTF_8.newDecoder()));
+  }
+
+  /** Reads part of a file, which starts with a row. */
+  static void read(InputStream text, CsvHeader header, long firstLine, RowAssembler row)
+      throws IOException {
+    new CsvRowReader(row, header, firstLine)
+        .readRows(new InputStreamReader(text, StandardCharsets.UTF_8.newDecoder()));
   }
 
   private void readRows(Reader text) throws IOException {
@@ -58,8 +58,7 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
     } catch (UncheckedIOException failure) {
       if (failure.getCause() instanceof CharacterCodingException) {
         throw BatchReader.badLine(
-            Math.max(1, getStartingLineNumber()),
-            "the text here or soon after is not UTF-8: save it as UTF-8");
+            line(), "the text here or soon after is not UTF-8: save it as UTF-8");
       }
       throw failure.getCause();
     } catch (CsvParseException malformed) {
@@ -68,11 +67,15 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
         throw refusal;
       }
       throw BatchReader.badLine(
-          getStartingLineNumber(),
+          line(),
           String.valueOf(cause.getMessage()).startsWith("The maximum buffer size")
               ? BatchReader.ROW_TOO_LONG + ", or a quote is never closed"
               : "malformed CSV: " + cause.getMessage());
     }
+  }
+
+  private long line() {
+    return firstLine + Math.max(0, getStartingLineNumber() - 1);
   }
 
   @Override
@@ -88,7 +91,7 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
   }
 
   private void readCell(int cell, char[] text, int offset, int length, boolean quoted) {
-    if (getStartingLineNumber() <= header.line() || (length == 0 && !quoted)) {
+    if (line() <= header.line() || (length == 0 && !quoted)) {
       return;
     }
     blank = blank && isBlank(text, offset, length);
@@ -131,7 +134,7 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
       }
       row.end();
     } catch (BadValue bad) {
-      throw BatchReader.badLine(getStartingLineNumber(), bad.getMessage());
+      throw BatchReader.badLine(line(), bad.getMessage());
     }
   }
 

@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 /** How a batch of rows is written. */
 public enum InputFormat {
   NDJSON,
-  CSV;
+  CSV,
+  /** See {@link ColumnBatch}. */
+  COLUMNS;
 
   /** The format that an HTTP {@code Content-Type} names. */
   public static InputFormat ofContentType(@Nullable String contentType) {
@@ -16,6 +18,7 @@ public enum InputFormat {
       case "application/x-ndjson", "application/ndjson", "application/jsonl", "application/json" ->
           NDJSON;
       case "text/csv", "text/tab-separated-values" -> CSV;
+      case ColumnBatch.CONTENT_TYPE -> COLUMNS;
       default ->
           throw VarveException.badInput(
               "Content-Type must be application/x-ndjson or text/csv, not " + BadValue.quote(type));

@@ -10,9 +10,10 @@ final class NdjsonReader {
 
   private final JsonRowReader objects;
   private byte[] buffer = new byte[FIRST_BUFFER_BYTES];
-  private long line = 1;
+  private long line;
 
-  NdjsonReader(RowAssembler row) {
+  NdjsonReader(RowAssembler row, long firstLine) {
+    line = firstLine;
     objects = new JsonRowReader(row);
   }
 

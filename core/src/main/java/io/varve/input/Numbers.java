@@ -2,7 +2,6 @@ package io.varve.input;
 
 import io.varve.schema.Decimal;
 import java.math.BigDecimal;
-import java.nio.CharBuffer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -30,7 +29,12 @@ final class Numbers {
 
   /** The value of text that {@link #isSmallInteger} accepts. */
   static long smallInteger(char[] text, int offset, int length) {
-    return Long.parseLong(CharBuffer.wrap(text), offset, offset + length, 10);
+    boolean negative = text[offset] == '-';
+    long value = 0;
+    for (int i = negative ? offset + 1 : offset; i < offset + length; i++) {
+      value = value * 10 + (text[i] - '0');
+    }
+    return negative ? -value : value;
   }
 
   static long toLong(String text) {

@@ -1,5 +1,7 @@
 package io.varve.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
@@ -8,10 +10,19 @@ import io.varve.schema.TimeSpec;
 import io.varve.segment.RowBatch;
 import io.varve.segment.RowBatchBuilder;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Fits values to their columns' types. Every format goes through here, so all of them agree. */
@@ -40,6 +51,7 @@ final class RowAssembler {
   private long attempt = 1;
   private boolean hasTime;
   private long chars;
+  private char[] ascii = {};
 
   RowAssembler(TableSchema schema, TimeWindow window) {
     this(schema, window, _ -> true);
@@ -130,6 +142,33 @@ final class RowAssembler {
     }
   }
 
+  void setText(int column, String text) {
+    setText(column, text.toCharArray(), 0, text.length());
+  }
+
+  void setUtf8(int column, byte[] bytes, int offset, int length) {
+    if (length >= BatchReader.MAX_ROW_BYTES) {
+      throw new BadValue(BatchReader.ROW_TOO_LONG);
+    }
+    if (length > ascii.length) {
+      ascii = new char[2 * length];
+    }
+    int seen = 0;
+    for (int i = 0; i < length; i++) {
+      seen |= bytes[offset + i];
+      ascii[i] = (char) bytes[offset + i];
+    }
+    if (seen >= 0) {
+      setText(column, ascii, 0, length);
+      return;
+    }
+    try {
+      setText(column, UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length)).toString());
+    } catch (CharacterCodingException _) {
+      throw new BadValue("the bytes are not UTF-8 text");
+    }
+  }
+
   private void parse(int column, String text) {
     switch (types[column]) {
       case LONG -> {
@@ -144,6 +183,28 @@ final class RowAssembler {
       case DOUBLE -> builder.putDouble(column, Numbers.toDouble(text));
       case BOOLEAN -> builder.putBoolean(column, Numbers.toBoolean(text));
       case STRING -> builder.putString(column, text);
+    }
+  }
+
+  void setTimeOfDay(int column, LocalTime time) {
+    setText(column, DateTimeFormatter.ISO_LOCAL_TIME.format(time));
+  }
+
+  void setDate(int column, LocalDate date) {
+    if (types[column] == ColumnType.STRING) {
+      builder.putString(column, date.toString());
+    } else {
+      setInstant(column, date.atStartOfDay().toInstant(ZoneOffset.UTC));
+    }
+  }
+
+  /** A time with no zone is in UTC, but a string column does not claim so. */
+  void setLocalTime(int column, Instant inUtc) {
+    if (types[column] == ColumnType.STRING) {
+      builder.putString(
+          column, DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(inUtc.atOffset(ZoneOffset.UTC)));
+    } else {
+      setInstant(column, inUtc);
     }
   }
 
@@ -170,7 +231,14 @@ final class RowAssembler {
 
   /** A float counts as the decimal that it is printed as, so 0.1 stays 0.1. */
   void setFloat(int column, float value) {
-    if (types[column] != ColumnType.DOUBLE && Float.isFinite(value) && Math.abs(value) >= 0x1p24f) {
+    setFloat(column, value, 0x1p24f);
+  }
+
+  /** From {@code firstRounded} on, the value's type does not hold every whole number. */
+  void setFloat(int column, float value, float firstRounded) {
+    if (types[column] != ColumnType.DOUBLE
+        && Float.isFinite(value)
+        && Math.abs(value) >= firstRounded) {
       throw BadValue.about(
           Float.toString(value), "may have lost digits as a float: save it as an integer");
     }
@@ -186,9 +254,12 @@ final class RowAssembler {
     }
   }
 
-  /** Whether any row or header so far has named the column, even for a null. */
-  boolean wasNamed(int column) {
-    return claimedBy[column] != 0;
+  /** The columns that any row or header so far has named, if only for a null. */
+  Set<Integer> namedColumns() {
+    return IntStream.range(0, claimedBy.length)
+        .filter(column -> claimedBy[column] != 0)
+        .boxed()
+        .collect(Collectors.toSet());
   }
 
   /** Retention and a replace's interval restrict the row's own time alone. */
@@ -233,7 +304,7 @@ final class RowAssembler {
     hasTime = false;
   }
 
-  void endPiece() {
+  private void endPiece() {
     RowBatch piece = builder.build();
     builder.clear();
     chars = 0;

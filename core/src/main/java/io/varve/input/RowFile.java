@@ -1,10 +1,10 @@
 package io.varve.input;
 
-import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.schema.TableSchema;
 import io.varve.segment.RowBatch;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -14,17 +14,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Set;
-import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a file of any size a piece at a time: NDJSON, CSV or Parquet, gzipped or not, as its first
- * bytes show. The same rows always give the same pieces, and none after a bad row is handed over.
+ * Cuts a file of any size into slices that can be read on other threads: NDJSON, CSV or Parquet,
+ * gzipped or not, as its first bytes show. The same start of a file always gives the same slices.
  */
 public final class RowFile {
+  /** A slice ends soon after this many bytes of text, or this many cells. */
+  static final int SLICE_BYTES = 12 << 20;
+
+  private static final int SLICE_CELLS = 1 << 20;
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int PEEK_BYTES = 4 << 10;
   private static final String GZIP = "\u001f\u008b";
@@ -38,57 +41,75 @@ public final class RowFile {
   private static final Pattern OTHER_ARCHIVE =
       Pattern.compile("PK\\x03\\x04|\\x28\\xb5\\x2f\\xfd|BZh\\d1AY|\\xfd7zXZ");
 
-  /** Hears of each piece, and of the share of the file read so far. */
-  public interface Pieces {
-    void accept(RowBatch rows, double share);
+  /** A slice's rows, and which of the table's columns it names, if only for nulls. */
+  public record Rows(RowBatch batch, Set<Integer> named) {}
+
+  /** Hears of each slice, and of the share of the file that ends with it. */
+  public interface Slices {
+    /** {@code slice} throws at a bad row. */
+    void accept(Supplier<Rows> slice, double share);
+  }
+
+  /** Puts a slice's rows into an assembler. */
+  interface Decoder {
+    void decode(RowAssembler row) throws IOException;
   }
 
   private final Path file;
-  private final RowAssembler row;
-  private DoubleSupplier share = () -> 0;
+  private final TableSchema schema;
+  private final TimeWindow window;
+  private final Slices slices;
+  private final int sliceRows;
 
-  private RowFile(Path file, TableSchema schema, TimeWindow window, Pieces pieces) {
+  private RowFile(Path file, TableSchema schema, TimeWindow window, Slices slices) {
     this.file = file;
-    this.row =
-        new RowAssembler(
-            schema,
-            window,
-            piece -> {
-              if (piece.rows() > 0) {
-                pieces.accept(piece, share.getAsDouble());
-              }
-              return false;
-            });
+    this.schema = schema;
+    this.window = window;
+    this.slices = slices;
+    sliceRows = SLICE_CELLS / schema.columns().size();
   }
 
-  /**
-   * Reads the whole file, or throws an error that starts with its name.
-   *
-   * @return the table's columns that the file never names
-   */
-  public static Set<Integer> read(Path file, TableSchema schema, TimeWindow window, Pieces pieces) {
+  /** Goes through the whole file. Its errors, and those of its slices, start with its name. */
+  public static void slice(Path file, TableSchema schema, TimeWindow window, Slices slices) {
     try (FileChannel channel = FileChannel.open(file)) {
-      RowFile reader = new RowFile(file, schema, window, pieces);
-      reader.read(channel);
-      return IntStream.range(0, schema.columns().size())
-          .filter(column -> !reader.row.wasNamed(column))
-          .boxed()
-          .collect(Collectors.toSet());
-    } catch (IOException e) {
-      throw VarveException.badInput(file + ": it is unreadable, damaged or cut short: " + e);
-    } catch (VarveException e) {
-      throw new VarveException(e.code(), file + ": " + e.getMessage(), e);
+      new RowFile(file, schema, window, slices).read(channel);
+    } catch (IOException | VarveException e) {
+      throw named(file, e);
     }
   }
 
+  private static VarveException named(Path file, Exception failure) {
+    if (failure instanceof VarveException known) {
+      return known.getMessage().startsWith(file + ": ")
+          ? known
+          : new VarveException(known.code(), file + ": " + known.getMessage(), known);
+    }
+    return VarveException.badInput(file + ": it is unreadable, damaged or cut short: " + failure);
+  }
+
+  private void offer(Decoder decoder, double share) {
+    slices.accept(
+        () -> {
+          try {
+            RowAssembler row = new RowAssembler(schema, window);
+            decoder.decode(row);
+            return new Rows(row.finish(), row.namedColumns());
+          } catch (IOException | VarveException e) {
+            throw named(file, e);
+          }
+        },
+        share);
+  }
+
   private void read(FileChannel channel) throws IOException {
-    InputStream bytes = new BufferedInputStream(Channels.newInputStream(channel), BUFFER_BYTES);
+    BufferedInputStream bytes =
+        new BufferedInputStream(Channels.newInputStream(channel), BUFFER_BYTES);
     boolean zipped = peek(bytes).startsWith(GZIP);
     if (zipped) {
       bytes = new BufferedInputStream(new GZIPInputStream(bytes, BUFFER_BYTES), BUFFER_BYTES);
     }
     String start = peek(bytes);
-    share = () -> shareOf(channel);
+
     if (OTHER_ARCHIVE.matcher(start).lookingAt()) {
       throw VarveException.badInput(
           "it is a workbook or an archive other than gzip: unpack it, or save it as CSV");
@@ -97,12 +118,27 @@ public final class RowFile {
     } else if (start.startsWith("PAR1")) {
       readParquet(file);
     } else if (JSON.matcher(start).lookingAt()) {
-      new NdjsonReader(row).read(bytes);
+      readText(bytes, null, channel);
     } else {
-      CsvRowReader.read(bytes, row);
+      CsvHeader header = CsvHeader.peek(bytes, schema.fieldNames());
+      if (header != null) {
+        readText(bytes, header, channel);
+      }
     }
-    share = () -> 1;
-    row.endPiece();
+  }
+
+  private void readText(InputStream bytes, @Nullable CsvHeader csv, FileChannel channel)
+      throws IOException {
+    TextSlicer slicer = new TextSlicer(bytes, csv, sliceRows);
+    for (TextSlicer.Slice slice = slicer.next(); slice != null; slice = slicer.next()) {
+      InputStream text = new ByteArrayInputStream(slice.text());
+      long line = slice.firstLine();
+      offer(
+          csv == null
+              ? row -> new NdjsonReader(row, line).read(text)
+              : row -> CsvRowReader.read(text, csv, line, row),
+          (double) channel.position() / channel.size());
+    }
   }
 
   /** Parquet is read from its end, so it cannot be unzipped on the way. */
@@ -117,9 +153,7 @@ public final class RowFile {
   }
 
   private void readParquet(Path plain) throws IOException {
-    ParquetRowReader parquet = new ParquetRowReader(row);
-    share = parquet::share;
-    parquet.read(plain);
+    ParquetSlicer.slice(plain, schema.fieldNames(), sliceRows, this::offer);
   }
 
   private static String peek(InputStream bytes) throws IOException {
@@ -127,13 +161,5 @@ public final class RowFile {
     String start = new String(bytes.readNBytes(PEEK_BYTES), StandardCharsets.ISO_8859_1);
     bytes.reset();
     return start;
-  }
-
-  private static double shareOf(FileChannel channel) {
-    try {
-      return channel.isOpen() ? (double) channel.position() / channel.size() : 1;
-    } catch (IOException e) {
-      throw new VarveException(ErrorCode.BAD_INPUT, "it is unreadable: " + e, e);
-    }
   }
 }

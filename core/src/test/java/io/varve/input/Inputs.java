@@ -12,7 +12,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -64,5 +67,12 @@ final class Inputs {
       throw new UncheckedIOException(e);
     }
     return zipped.toByteArray();
+  }
+
+  /** Cuts the whole file before it reads any slice. */
+  static RowBatch file(Path file, TableSchema schema) {
+    List<Supplier<RowFile.Rows>> slices = new ArrayList<>();
+    RowFile.slice(file, schema, TimeWindow.ANY, (slice, _) -> slices.add(slice));
+    return RowBatch.concat(slices.stream().map(slice -> slice.get().batch()).toList());
   }
 }

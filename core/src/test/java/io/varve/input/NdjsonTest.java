@@ -132,7 +132,7 @@ class NdjsonTest {
   @Test
   void aFileThatStartsWithACommentIsNotTakenForCsv(@TempDir Path dir) throws IOException {
     Path file = Files.writeString(dir.resolve("rows"), "# exported today\n{\"ts\":1}\n");
-    assertThatThrownBy(() -> RowFile.read(file, Inputs.SCHEMA, TimeWindow.ANY, (_, _) -> {}))
+    assertThatThrownBy(() -> Inputs.file(file, Inputs.SCHEMA))
         .hasMessageContaining("line 1: it is a comment");
   }
 }

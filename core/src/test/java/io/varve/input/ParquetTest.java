@@ -13,9 +13,10 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -90,6 +91,23 @@ class ParquetTest {
         .containsExactly(asLong, asDouble, asString, asBoolean, asTime);
   }
 
+  @Test
+  void slicesKeepTheirValuesWhileLaterOnesAreCut() throws SQLException {
+    Path file =
+        write(
+            "SELECT i AS ts, i::INTEGER AS user_id, NULLIF('n' || i, 'n7') AS name FROM range(500000) r(i)");
+
+    RowBatch rows = Inputs.file(file, Inputs.SCHEMA);
+
+    assertThat(
+            IntStream.range(0, 500_000)
+                .filter(row ->
+                    rows.get(0, row) != row
+                        || rows.get(1, row) != row
+                        || !("n" + row).equals(rows.value(3, row))))
+        .containsExactly(7);
+  }
+
   private Path write(String query) throws SQLException {
     Path file = dir.resolve("rows.parquet");
     try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
@@ -108,10 +126,10 @@ class ParquetTest {
             List.of(),
             List.of(),
             null);
-    List<RowBatch> pieces = new ArrayList<>();
+
     try {
-      var _ = RowFile.read(file, schema, TimeWindow.ANY, (piece, _) -> pieces.add(piece));
-      return String.valueOf(pieces.getFirst().value(1, 0));
+
+      return String.valueOf(Inputs.file(file, schema).value(1, 0));
     } catch (VarveException refusal) {
       assertThat(refusal).hasMessageContaining("column 'v'");
       return REFUSED;

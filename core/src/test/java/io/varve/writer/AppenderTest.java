@@ -57,12 +57,12 @@ class AppenderTest {
   }
 
   @Test
-  void onlyTheFirstAndTheLatestBatchAreComparedAndNoRepeatAddsRows() {
+  void aUsedNumberWithOtherRowsIsRefused() {
     for (int seq = 0; seq < 3; seq++) {
       acknowledged(send("p", seq, row(0, seq)));
     }
     assertThat(refused(send("p", 0, row(0, 9)))).isEqualTo(ErrorCode.CONFLICT);
-    assertThat(acknowledged(send("p", 1, row(0, 9))).duplicate()).isTrue();
+    assertThat(refused(send("p", 1, row(0, 9)))).isEqualTo(ErrorCode.CONFLICT);
     assertThat(refused(send("p", 2, row(0, 9)))).isEqualTo(ErrorCode.CONFLICT);
     assertThat(rig.committed()).containsExactly(0L, 1L, 2L);
   }

@@ -1,0 +1,172 @@
+package io.varve.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
+import io.varve.schema.TableSchema;
+import io.varve.schema.TimeSpec;
+import io.varve.segment.Dictionary;
+import io.varve.segment.RowBatch;
+import io.varve.segment.Vector;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
+/**
+ * Rows that a client has already fitted to a table's columns, so that nobody spells or parses them.
+ *
+ * <pre>
+ * batch = "VRVC" version:u8 count:i32 (length:i32 name:utf8 scale:u8)* rows
+ * </pre>
+ *
+ * <p>The names are those of the table's first columns. A scale is 0 but for a decimal. {@code rows}
+ * is what {@link RowBatch#write} writes. Reading trusts none of it: it applies the rules that text
+ * is held to.
+ */
+public final class ColumnBatch {
+  public static final String CONTENT_TYPE = "application/x-varve-columns";
+
+  private static final int MAGIC = 0x56525643;
+  private static final int VERSION = 1;
+
+  /** A constant column takes no bytes, so a batch's size does not bound its rows' memory. */
+  private static final long MAX_HEAP_BYTES = 256 << 20;
+
+  private record Heading(String name, int scale) {}
+
+  private ColumnBatch() {}
+
+  /** The body of an append, or of a replace's part. Times are milliseconds in any table. */
+  public static byte[] write(TableSchema schema, RowBatch rows) {
+    ByteBuf out = Unpooled.buffer(rows.rows() * rows.width() * 3);
+    out.writeInt(MAGIC).writeByte(VERSION).writeInt(rows.width());
+    for (Column column : schema.columns().subList(0, rows.width())) {
+      byte[] name = column.name().getBytes(UTF_8);
+      out.writeInt(name.length).writeBytes(name).writeByte(scaleOf(column));
+    }
+    rows.write(out);
+    return ByteBufUtil.getBytes(out);
+  }
+
+  /** {@code onGrowth} hears how much memory the rows will take, before they take it. */
+  static RowBatch read(byte[] body, TableSchema schema, TimeWindow window, LongConsumer onGrowth) {
+    ByteBuf in = Unpooled.wrappedBuffer(body);
+    List<Heading> names = wellFormed(() -> readNames(in));
+    long bytes = wellFormed(() -> RowBatch.bytesOnceRead(in));
+    if (bytes < 0 || bytes > MAX_HEAP_BYTES) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE, "The batch has too many rows for their width: split it");
+    }
+    onGrowth.accept(bytes);
+    RowBatch rows = wellFormed(() -> RowBatch.read(in));
+    if (in.isReadable() || rows.width() != names.size() || names.isEmpty()) {
+      throw malformed();
+    }
+    for (int column = 0; column < names.size(); column++) {
+      requireColumn(schema, column, names.get(column), rows.type(column));
+      requireValues(schema, column, rows.column(column), window);
+    }
+    return rows;
+  }
+
+  private static int scaleOf(Column column) {
+    return column.decimal() == null ? 0 : column.decimal().scale();
+  }
+
+  private static List<Heading> readNames(ByteBuf in) {
+    if (in.readInt() != MAGIC || in.readByte() != VERSION) {
+      throw malformed();
+    }
+    List<Heading> names = new ArrayList<>();
+    for (int left = in.readInt(); left > 0 && names.size() <= Short.MAX_VALUE; left--) {
+      names.add(new Heading(in.readSlice(in.readInt()).toString(UTF_8), in.readByte()));
+    }
+    return names;
+  }
+
+  private static <T> T wellFormed(Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (RuntimeException _) {
+      throw malformed();
+    }
+  }
+
+  private static VarveException malformed() {
+    return VarveException.badInput(
+        "The body is not a whole batch of " + CONTENT_TYPE + ", version " + VERSION);
+  }
+
+  private static void requireColumn(
+      TableSchema schema, int index, Heading heading, ColumnType type) {
+    String name = heading.name();
+    if (schema.indexOf(name) != index
+        || schema.columns().get(index).type() != type
+        || scaleOf(schema.columns().get(index)) != heading.scale()) {
+      throw VarveException.badInput(
+          "Column %d of the batch, %s, differs from the table's in its name or type"
+              .formatted(index, BadValue.quote(name)));
+    }
+  }
+
+  private static void requireValues(
+      TableSchema schema, int column, Vector vector, TimeWindow window) {
+    EventTimes times =
+        column == 0
+            ? new EventTimes(TimeSpec.Format.MILLIS, window)
+            : EventTimes.ofAnyYear(TimeSpec.Format.MILLIS);
+    Decimal decimal = schema.columns().get(column).decimal();
+    long tooLarge = decimal == null ? 0 : Math.powExact(10L, decimal.precision());
+    long[] values = vector.values();
+    int strings = requireDistinct(vector.dictionary());
+    int row = 0;
+    try {
+      for (; row < values.length; row++) {
+        if (vector.isNull(row)) {
+          if (column == 0) {
+            throw new BadValue("the time is missing");
+          }
+          continue;
+        }
+        long value = values[row];
+        boolean valid =
+            switch (vector.type()) {
+              case LONG -> decimal == null || (value > -tooLarge && value < tooLarge);
+              case TIMESTAMP -> times.fromNumber(value) == value;
+              case DOUBLE -> Double.isFinite(Double.longBitsToDouble(value));
+              case BOOLEAN -> value == 0 || value == 1;
+              case STRING -> value >= 0 && value < strings;
+            };
+        if (!valid) {
+          throw new BadValue("the value is not one of the column's type");
+        }
+      }
+    } catch (BadValue bad) {
+      throw BatchReader.badRow(
+          row + 1L, bad.inColumn(schema.fieldNames().get(column)).getMessage());
+    }
+  }
+
+  /** Equal strings under two codes would be grouped apart. */
+  private static int requireDistinct(Dictionary strings) {
+    Set<String> seen = HashSet.newHashSet(strings.size());
+    for (int code = 0; code < strings.size(); code++) {
+      String text = strings.get(code);
+      if (text.length() >= BatchReader.MAX_ROW_BYTES || !seen.add(text)) {
+        throw VarveException.badInput(
+            "The string " + BadValue.quote(text) + " is too long, or in its dictionary twice");
+      }
+    }
+    return strings.size();
+  }
+}

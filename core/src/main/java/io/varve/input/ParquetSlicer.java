@@ -1,0 +1,135 @@
+package io.varve.input;
+
+import dev.hardwood.InputFile;
+import dev.hardwood.metadata.RepetitionType;
+import dev.hardwood.reader.ColumnReader;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.schema.SchemaNode;
+import io.varve.base.VarveException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjDoubleConsumer;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.stream.IntStream;
+
+/**
+ * Cuts Parquet's top-level columns, named as in a CSV header, into slices. The library inflates
+ * pages on its own threads, and whoever reads a slice fits its values to the table.
+ */
+final class ParquetSlicer implements AutoCloseable {
+  /** Few enough that long strings fit in memory. */
+  private static final int BATCH_ROWS = 4_096;
+
+  /** Held so that its level lasts: the library announces itself on standard error. */
+  private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
+
+  static {
+    LIBRARY_LOG.setLevel(Level.WARNING);
+  }
+
+  private record Source(int column, ColumnReader reader) {}
+
+  private record Batch(long firstRow, int rows, List<ParquetValues> columns) {}
+
+  private final List<Source> sources = new ArrayList<>();
+
+  private ParquetSlicer() {}
+
+  /** {@code slices} also hears of the share of the file's rows that ends with each. */
+  static void slice(
+      Path file, List<String> fieldNames, int sliceRows, ObjDoubleConsumer<RowFile.Decoder> slices)
+      throws IOException {
+    try (ParquetFileReader parquet = ParquetFileReader.open(InputFile.of(file));
+        ParquetSlicer slicer = new ParquetSlicer()) {
+      slicer.open(parquet, fieldNames, Math.min(BATCH_ROWS, sliceRows));
+      slicer.slice(parquet.getFileMetaData().numRows(), sliceRows, slices);
+    } catch (VarveException known) {
+      throw known;
+    } catch (RuntimeException | LinkageError e) {
+      throw new IOException("reading Parquet failed: " + e, e);
+    }
+  }
+
+  private void open(ParquetFileReader parquet, List<String> fieldNames, int batchRows) {
+    List<SchemaNode> fields = parquet.getFileSchema().getRootNode().children();
+    List<String> names = fields.stream().map(SchemaNode::name).toList();
+    int[] columns = CsvHeader.match(names, fieldNames);
+    if (IntStream.of(columns).noneMatch(column -> column == 0)) {
+      throw VarveException.badInput(
+          "it lacks the time field "
+              + BadValue.quote(fieldNames.getFirst())
+              + ": its columns are "
+              + names);
+    }
+    for (int field = 0; field < columns.length; field++) {
+      if (columns[field] == CsvHeader.UNKNOWN) {
+        continue;
+      }
+      if (!(fields.get(field) instanceof SchemaNode.PrimitiveNode leaf)
+          || leaf.repetitionType() == RepetitionType.REPEATED) {
+        throw VarveException.badInput(
+            new BadValue("a list, a map or a struct does not fit in a column")
+                .inColumn(fieldNames.get(columns[field]))
+                .getMessage());
+      }
+      sources.add(
+          new Source(
+              columns[field],
+              parquet.buildColumnReader(leaf.columnIndex()).batchSize(batchRows).build()));
+    }
+  }
+
+  private void slice(long total, int sliceRows, ObjDoubleConsumer<RowFile.Decoder> slices)
+      throws IOException {
+    for (long done = 0; done < total; ) {
+      List<Batch> batches = new ArrayList<>();
+      long end = Math.min(total, done + sliceRows);
+      for (long bytes = 0; done < end && bytes < RowFile.SLICE_BYTES; ) {
+        Batch batch = nextBatch(done, total);
+        batches.add(batch);
+        done += batch.rows();
+        bytes += batch.columns().stream().mapToLong(ParquetValues::textBytes).sum();
+      }
+      slices.accept(row -> batches.forEach(batch -> decode(batch, row)), (double) done / total);
+    }
+    if (sources.getFirst().reader().nextBatch()) {
+      throw new IOException("it holds more than the " + total + " rows that its footer promises");
+    }
+  }
+
+  private Batch nextBatch(long firstRow, long total) throws IOException {
+    List<ParquetValues> columns = new ArrayList<>();
+    for (Source source : sources) {
+      if (!source.reader().nextBatch()
+          || source.reader().getRecordCount() != sources.getFirst().reader().getRecordCount()
+          || source.reader().getRecordCount() > total - firstRow) {
+        throw new IOException(
+            "its columns do not all hold the " + total + " rows that its footer promises");
+      }
+      columns.add(ParquetValues.of(source.column(), source.reader()));
+    }
+    return new Batch(firstRow, sources.getFirst().reader().getRecordCount(), columns);
+  }
+
+  private static void decode(Batch batch, RowAssembler row) {
+    ParquetValues[] columns = batch.columns().toArray(ParquetValues[]::new);
+    for (int index = 0; index < batch.rows(); index++) {
+      try {
+        for (ParquetValues column : columns) {
+          column.put(index, row);
+        }
+        row.end();
+      } catch (BadValue bad) {
+        throw BatchReader.badRow(batch.firstRow() + index + 1, bad.getMessage());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    sources.forEach(source -> source.reader().close());
+  }
+}

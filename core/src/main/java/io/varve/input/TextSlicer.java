@@ -1,0 +1,116 @@
+package io.varve.input;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts text between rows, so that its slices can be parsed side by side. Where a slice ends depends
+ * only on the text before that place.
+ *
+ * <p>It follows CSV's quotes by itself. Were it ever to cut inside a quoted cell, the parser would
+ * refuse that slice for its unclosed quote, so no row can be misread.
+ */
+final class TextSlicer {
+  private static final int FIRST_BUFFER_BYTES = 64 << 10;
+  private static final int READ_BYTES = 256 << 10;
+
+  /** A row that runs on for this long is too long in any script, which the parser will say. */
+  private static final int MAX_BYTES = RowFile.SLICE_BYTES + 4 * BatchReader.MAX_ROW_BYTES;
+
+  /** Whole rows. */
+  record Slice(byte[] text, long firstLine) {}
+
+  private final InputStream input;
+  private final @Nullable CsvHeader csv;
+  private final int maxLines;
+
+  private byte[] buffer = new byte[FIRST_BUFFER_BYTES];
+  private int filled;
+  private long firstLine = 1;
+  private int lines;
+  private boolean quoted;
+  private int closedAt;
+
+  /** {@code csv} is null for NDJSON. */
+  TextSlicer(InputStream input, @Nullable CsvHeader csv, int maxLines) {
+    this.input = input;
+    this.csv = csv;
+    this.maxLines = maxLines;
+  }
+
+  /** Null at the end of the text. */
+  @Nullable Slice next() throws IOException {
+    lines = 0;
+    quoted = false;
+    closedAt = -1;
+    for (int from = 0; ; ) {
+      // The last byte waits for the next, since it may be the CR of a CRLF.
+      int to = Math.max(0, filled - 1);
+      int end = findEnd(from, to);
+      if (end > 0) {
+        return take(end);
+      }
+      if (filled >= MAX_BYTES || !fill()) {
+        return filled == 0 ? null : take(filled);
+      }
+      from = to;
+    }
+  }
+
+  private int findEnd(int from, int to) {
+    byte[] text = buffer;
+    for (int at = from; at < to; at++) {
+      byte next = text[at];
+      if (next > '"') {
+        continue;
+      }
+      if (next == '"' && csv != null) {
+        onQuote(at, csv);
+      } else if (next == '\n' || (next == '\r' && text[at + 1] != '\n')) {
+        lines++;
+        if (!quoted && (lines >= maxLines || at >= RowFile.SLICE_BYTES)) {
+          return at + 1;
+        }
+      }
+    }
+    return -1;
+  }
+
+  /** A quote opens a cell only at its start. Two in a row close it and open it again. */
+  private void onQuote(int at, CsvHeader header) {
+    if (quoted) {
+      quoted = false;
+      closedAt = at;
+      return;
+    }
+    int before = at - 1;
+    while (header.padded() && before >= 0 && buffer[before] == ' ') {
+      before--;
+    }
+    quoted =
+        closedAt == at - 1
+            || before < 0
+            || buffer[before] == header.separator()
+            || buffer[before] == '\n'
+            || buffer[before] == '\r';
+  }
+
+  private boolean fill() throws IOException {
+    if (filled == buffer.length) {
+      buffer = Arrays.copyOf(buffer, Math.min(2 * filled, MAX_BYTES));
+    }
+    int count = input.readNBytes(buffer, filled, Math.min(READ_BYTES, buffer.length - filled));
+    filled += count;
+    return count > 0;
+  }
+
+  private Slice take(int end) {
+    Slice slice = new Slice(Arrays.copyOf(buffer, end), firstLine);
+    firstLine += lines;
+    filled -= end;
+    System.arraycopy(buffer, end, buffer, 0, filled);
+    return slice;
+  }
+}

@@ -1,0 +1,68 @@
+package io.varve.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.varve.base.Digests;
+import io.varve.base.ErrorCode;
+import io.varve.base.Interval;
+import io.varve.base.VarveException;
+import io.varve.schema.Granularity;
+import io.varve.segment.RowBatch;
+import io.varve.segment.SegmentWriter;
+import java.util.HexFormat;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ColumnBatchTest {
+  private static final String CSV = "ts,user_id,price,name,ok\n5,7,1.5,é,true\n300,,,b,false\n";
+
+  private static byte[] body() {
+    return ColumnBatch.write(
+        Inputs.SCHEMA, Inputs.read(CSV.getBytes(UTF_8), InputFormat.CSV).rows());
+  }
+
+  /** Clients of other releases send these bytes, so another layout needs another version. */
+  @Test
+  void theLayoutIsFixed() {
+    assertThat(HexFormat.of().formatHex(Digests.sha256().digest(body()), 0, 8))
+        .isEqualTo("1b7956489dc1032b");
+    assertThat(Inputs.cells(Inputs.read(body(), InputFormat.COLUMNS).rows()))
+        .isEqualTo(Inputs.csv(CSV));
+  }
+
+  @Test
+  void aTimeOutsideTheWindowIsNamedByItsRow() {
+    assertThatThrownBy(() ->
+            BatchReader.read(
+                body(),
+                InputFormat.COLUMNS,
+                Inputs.SCHEMA,
+                TimeWindow.replacing(new Interval(0, 100)),
+                _ -> {}))
+        .hasMessageContaining("row number 2: column 'ts'");
+  }
+
+  @Test
+  void damageGivesARefusalOrRowsThatCanBeStored() {
+    Random random = new Random(1);
+    int refused = 0;
+    for (int attempt = 0; attempt < 20_000; attempt++) {
+      byte[] body = body();
+      body[random.nextInt(body.length)] =
+          (byte) (random.nextBoolean() ? random.nextInt(4) : random.nextInt());
+      try {
+        RowBatch rows = Inputs.read(body, InputFormat.COLUMNS).rows();
+        assertThat(Inputs.cells(rows)).hasSize(2);
+        rows.byBucket(Granularity.HOUR)
+            .values()
+            .forEach(run -> SegmentWriter.write(Inputs.SCHEMA, run));
+      } catch (VarveException refusal) {
+        assertThat(refusal.code()).isIn(ErrorCode.BAD_INPUT, ErrorCode.TOO_LARGE);
+        refused++;
+      }
+    }
+    assertThat(refused).isBetween(10_000, 19_999);
+  }
+}
