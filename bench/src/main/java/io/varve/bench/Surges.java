@@ -56,7 +56,9 @@ final class Surges {
   /** Filler changes no answer only if it can neither be counted nor reach a top list. */
   static void requireRoomForFiller(Workload workload) {
     for (QueryShape shape : workload.queries()) {
-      if (shape.top() == 0 && !shape.drawn().contains(workload.key())) {
+      boolean byKey =
+          shape.drawn().stream().anyMatch(drawn -> drawn.name().equals(workload.key().name()));
+      if (shape.top() == 0 && !byKey) {
         throw new IllegalArgumentException(
             "a flood of events would change the answers of " + shape.name());
       }

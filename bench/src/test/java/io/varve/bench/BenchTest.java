@@ -63,7 +63,7 @@ class BenchTest {
         "--workload=plays --variant=burst --surge=2 --calm=2",
         "--variant=overload --overload=both --surge=1 --calm=1 --query-capacity=10"
             + " --event-capacity=3000",
-        "--variant=bare --filled=1 --duration=4",
+        "--variant=bare --filled=1",
         "--workload=orders --variant=dense --dense-rows=20000"
       })
   void everyAnswerIsRight(String options) {

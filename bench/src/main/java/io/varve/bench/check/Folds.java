@@ -20,6 +20,9 @@ import java.util.stream.Collectors;
  * <i>fold</i>. The memory that this takes follows the answers, not the rows.
  */
 final class Folds {
+  /** Every row looks up its filter, and a collision costs a mispredicted branch. */
+  private static final float SPARSE = 0.1f;
+
   /** For each fold: its series, as in {@link SeriesTable}. */
   final LongArrayList codes = new LongArrayList();
 
@@ -111,7 +114,7 @@ final class Folds {
   private static Long2ObjectOpenHashMap<Cuts> cuts(List<Answer> answers, List<Backfill> backfills) {
     Map<Long, List<Query>> byFilter =
         answers.stream().map(Answer::query).collect(Collectors.groupingBy(SeriesCodes::filter));
-    Long2ObjectOpenHashMap<Cuts> cuts = new Long2ObjectOpenHashMap<>();
+    Long2ObjectOpenHashMap<Cuts> cuts = new Long2ObjectOpenHashMap<>(byFilter.size(), SPARSE);
     long stretches = 0;
     for (Map.Entry<Long, List<Query>> its : byFilter.entrySet()) {
       long[] times = cutTimes(its.getValue(), backfills);
