@@ -145,6 +145,7 @@ public final class Catalog {
       case Command.Allocate allocate -> appends.allocate(allocate);
       case Command.CommitAppend commit -> appends.commit(commit);
       case Command.Push push -> pushes.push(push);
+      case Command.PushShared push -> pushes.pushShared(push);
       case Command.Merge merge -> merges.merge(merge);
       case Command.RequestFlush flush -> flushes.request(flush.table());
       case Command.LockReplace lock -> locks.lock(lock);

@@ -147,6 +147,16 @@ public sealed interface Command {
       implements Identified {}
 
   /**
+   * Commits pushed batches whose rows lie together in some segments: all of them, or none. {@link
+   * Outcome.Done} or {@link Outcome.OutOfTurn}.
+   *
+   * @param batches with no segments of their own
+   */
+  record PushShared(
+      long request, String table, long tableId, List<Batch> batches, List<StoredSegment> segments)
+      implements Identified {}
+
+  /**
    * One request's rows.
    *
    * @param producer null if the batch is always new

@@ -42,6 +42,9 @@ public sealed interface Outcome {
   /** The batch is visible at this commit. */
   record Pushed(long commit, long rows, boolean duplicate) implements Outcome {}
 
+  /** Nothing was done, because the batches at these indexes are not their producers' next. */
+  record OutOfTurn(List<Integer> batches) implements Outcome {}
+
   /** The part is there. If it is a duplicate, the rows are those of its first copy. */
   record Staged(long rows, boolean duplicate) implements Outcome {}
 

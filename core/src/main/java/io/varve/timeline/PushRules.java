@@ -3,7 +3,9 @@ package io.varve.timeline;
 import io.varve.timeline.TableBook.Producer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Pushed batches. They have no pending stage, so they are visible only once their commit wins. */
@@ -28,16 +30,11 @@ final class PushRules {
   }
 
   Outcome push(Command.Push command) {
-    if (state.table(command.table()).id() != command.tableId()) {
-      throw Refusal.conflict(
-          "Table " + command.table() + " was dropped and created again during the append");
-    }
+    requireSameTable(command.table(), command.tableId());
     // A batch without a producer has only its object to tell it from a very late copy of itself.
     for (Command.Batch batch : command.batches()) {
-      if (batch.producer() == null
-          && batch.segments().stream().anyMatch(segment -> files.known(segment.file()))) {
-        throw new Refusal(
-            Outcome.Reason.FORGOTTEN, "An earlier command already named this batch's object");
+      if (batch.producer() == null) {
+        requireUnknown(batch.segments());
       }
     }
     List<Outcome> outcomes = new ArrayList<>();
@@ -45,6 +42,41 @@ final class PushRules {
       outcomes.add(state.attempt(() -> push(command.table(), batch)));
     }
     return new Outcome.Each(outcomes);
+  }
+
+  Outcome pushShared(Command.PushShared command) {
+    String table = command.table();
+    requireSameTable(table, command.tableId());
+    requireUnknown(command.segments());
+    List<Integer> outOfTurn = new ArrayList<>();
+    Set<String> seen = new HashSet<>();
+    for (int i = 0; i < command.batches().size(); i++) {
+      Command.Batch batch = command.batches().get(i);
+      String id = batch.producer();
+      Producer known = id == null ? null : state.book(table).producerIndex().find(id);
+      if (id != null && (batch.seq() != (known == null ? 0 : known.nextSeq()) || !seen.add(id))) {
+        outOfTurn.add(i);
+      }
+    }
+    if (!outOfTurn.isEmpty()) {
+      return new Outcome.OutOfTurn(outOfTurn);
+    }
+    command.batches().forEach(batch -> push(table, batch));
+    push(table, new Command.Batch(null, 0, 0, command.segments()));
+    return state.done();
+  }
+
+  private void requireSameTable(String table, long id) {
+    if (state.table(table).id() != id) {
+      throw Refusal.conflict("Table " + table + " was dropped and created again during the append");
+    }
+  }
+
+  private void requireUnknown(List<StoredSegment> segments) {
+    if (segments.stream().anyMatch(segment -> files.known(segment.file()))) {
+      throw new Refusal(
+          Outcome.Reason.FORGOTTEN, "An earlier command already named this batch's object");
+    }
   }
 
   private Outcome push(String table, Command.Batch batch) {

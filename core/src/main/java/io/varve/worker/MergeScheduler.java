@@ -32,6 +32,18 @@ public final class MergeScheduler {
   /** Pushed batches never stop coming, and this keeps their merges from being tiny. */
   private static final Duration MIN_SWEEP_GAP = Duration.ofMillis(700);
 
+  /** A merge of fewer new rows costs little but its fixed price: a new file on every store. */
+  private static final int THIN_ROWS = 2_048;
+
+  /**
+   * Such merges wait this long for each that was last started. A few hours of late rows are merged
+   * at once, and a month of them every quarter of a minute. Until then stores read them in memory.
+   */
+  private static final Duration GAP_PER_THIN_MERGE = Duration.ofMillis(20);
+
+  /** So many may share a task with a busy hour's merge, without holding it up. */
+  private static final int FEW_THIN_MERGES = 32;
+
   private static final Duration BACKGROUND_SWEEP_GAP = Duration.ofSeconds(1);
   private static final Duration PROMPT_WARM_WAIT = Duration.ofMillis(400);
   private static final Duration BACKGROUND_WARM_WAIT = Duration.ofSeconds(10);
@@ -54,6 +66,7 @@ public final class MergeScheduler {
   private Timeline timeline = Timeline.EMPTY;
   private boolean sweepDue;
   private long lastSweep;
+  private long thinDueAt;
 
   public MergeScheduler(WorkerContext context) {
     this.context = context;
@@ -62,6 +75,7 @@ public final class MergeScheduler {
     background =
         new Queue(context.tiers().charging(context.metrics().mergeCpu()), BACKGROUND_WARM_WAIT);
     lastSweep = loop.nanos() - MIN_SWEEP_GAP.toNanos();
+    thinDueAt = lastSweep;
   }
 
   public void start() {
@@ -108,10 +122,25 @@ public final class MergeScheduler {
     sweepDue = false;
     lastSweep = loop.nanos();
     prompt.waiting.clear();
+    boolean thinDue = lastSweep - thinDueAt >= 0;
     for (TableMerges merges : tables.values()) {
-      merges.prompt(team(), this::isBusy).forEach(round -> prompt.add(merges.table(), round));
+      for (List<MergeTask.Plan> round : merges.prompt(team(), this::isBusy)) {
+
+        List<MergeTask.Plan> thin = round.stream().filter(MergeScheduler::isThin).toList();
+        if (thinDue && thin.size() <= FEW_THIN_MERGES) {
+          prompt.add(merges.table(), round);
+        } else {
+          prompt.add(merges.table(), round.stream().filter(plan -> !isThin(plan)).toList());
+          prompt.add(merges.table(), thinDue ? thin : List.of());
+        }
+      }
     }
     prompt.pump();
+  }
+
+  private static boolean isThin(MergeTask.Plan plan) {
+    List<Entry> fresh = plan.inputs().stream().filter(Entry::fresh).toList();
+    return !fresh.isEmpty() && Run.rowsOf(fresh) < THIN_ROWS;
   }
 
   private void sweepBackground() {
@@ -179,6 +208,8 @@ public final class MergeScheduler {
     private void run(Waiting task) {
       List<Entry> inputs = task.inputs();
       inputs.forEach(entry -> busyOrigins.add(entry.origin()));
+      long thin = task.plans().stream().filter(MergeScheduler::isThin).count();
+      thinDueAt = Math.max(thinDueAt, lastSweep) + thin * GAP_PER_THIN_MERGE.toNanos();
       MergeTask merge = new MergeTask(context, lane, warmWait, task.table(), task.plans());
       running.add(merge);
       loop.await(

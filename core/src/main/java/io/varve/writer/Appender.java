@@ -19,11 +19,12 @@ import io.varve.timeline.Outcome;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -35,7 +36,7 @@ public final class Appender {
   /** Over a year of hours. Each bucket costs a segment, however few rows it gets. */
   private static final int MAX_BUCKETS = 10_000;
 
-  /** Decoded rows exist twice while they are split and sorted. */
+  /** Decoded rows exist twice while they are split and sorted, and then beside their segments. */
   private static final int COPIES_OF_ROWS = 2;
 
   /** Committed rows that stores may ask for take this part of the memory, besides. */
@@ -43,6 +44,26 @@ public final class Appender {
 
   /** While a batch has waited this long for a thread, others are refused and do not queue up. */
   private static final Duration MAX_DECODE_WAIT = Duration.ofMillis(200);
+
+  /**
+   * What an appender may hold, and when batches share segments.
+   *
+   * @param scatteredBuckets a batch with a few rows in each of so many buckets is scattered
+   */
+  public record Bounds(long memoryBytes, int scatteredBuckets) {
+    public Bounds(long memoryBytes) {
+      this(memoryBytes, 16);
+    }
+  }
+
+  /** Where a scattered batch is better committed. */
+  public interface Elsewhere {
+    /** The acknowledgement, or nothing if the batch is to be committed here. */
+    CompletableFuture<Optional<Appended>> offer(Append append, long table, Timeline timeline);
+  }
+
+  private static final Elsewhere NOWHERE =
+      (_, _, _) -> CompletableFuture.completedFuture(Optional.empty());
 
   private final Loop loop;
   private final WriterEnv env;
@@ -56,8 +77,11 @@ public final class Appender {
   /** When each batch that waits for a decoder began to. */
   private final Queue<Long> undecoded = new ConcurrentLinkedQueue<>();
 
+  private final Elsewhere elsewhere;
+  private final int scatteredBuckets;
   private final Timer ackTime;
   private final Map<Long, PushQueue> queues = new HashMap<>();
+  private final Map<Long, SharedPushQueue> sharedQueues = new HashMap<>();
 
   /**
    * Makes an appender.
@@ -69,30 +93,42 @@ public final class Appender {
   public Appender(
       Loop loop,
       Rpc rpc,
+      Elsewhere elsewhere,
       WriterEnv env,
       Supplier<CompletableFuture<Timeline>> latest,
       Executor decoders,
       RandomGenerator random,
-      long memoryBytes) {
+      Bounds bounds) {
+    scatteredBuckets = bounds.scatteredBuckets;
     this.loop = loop;
+    this.elsewhere = elsewhere;
     this.env = env;
     this.latest = latest;
     this.decoders = decoders;
     this.random = random;
     throttle = new PushThrottle(loop, rpc);
-    memory = new MemoryBudget(memoryBytes);
-    recent = new RecentPacks(loop, memoryBytes / RECENT_SHARE);
+    memory = new MemoryBudget(bounds.memoryBytes);
+    recent = new RecentPacks(loop, bounds.memoryBytes / RECENT_SHARE);
     ackTime = TaskMeters.timer("varve.append.ack", Tags.empty(), env.metrics());
     Gauge.builder("varve.append.memory.bytes", memory::used).register(env.metrics());
   }
 
   /** May be called on any thread. The future ends once the batch is committed, or refused. */
   public CompletableFuture<Appended> append(Append append) {
+    return append(append, elsewhere);
+  }
+
+  /** Likewise for a batch that another writer has sent on. */
+  public CompletableFuture<Appended> gather(Append append) {
+    return append(append, NOWHERE);
+  }
+
+  private CompletableFuture<Appended> append(Append append, Elsewhere other) {
     long start = loop.nanos();
     MemoryBudget.Share share = memory.newShare();
     return CompletableFuture.runAsync(() -> admit(append, share), Runnable::run)
         .thenCompose(_ -> latest.get())
-        .thenCompose(timeline -> append(append, timeline, share))
+        .thenCompose(timeline -> append(append, timeline, share, other))
         .whenComplete((_, failure) -> {
           share.release();
           if (failure == null) {
@@ -114,21 +150,42 @@ public final class Appender {
   }
 
   private CompletableFuture<Appended> append(
-      Append append, Timeline timeline, MemoryBudget.Share share) {
+      Append append, Timeline timeline, MemoryBudget.Share share, Elsewhere other) {
     TableView table = timeline.requireTable(append.table());
     throttle.admit(table, timeline);
     undecoded.add(loop.nanos());
     return CompletableFuture.supplyAsync(
             () -> {
               undecoded.remove();
-              return encode(append, table.schema(), share);
+              return parse(append, table.schema(), share);
             },
             decoders)
-        .thenComposeAsync(batch -> queueOf(table).add(batch), loop)
-        .thenApply(outcome -> acknowledge(table, outcome.expect(Outcome.Pushed.class)));
+        .thenCompose(batch ->
+            !batch.scattered(scatteredBuckets)
+                ? commitAlone(batch, table)
+                : other
+                    .offer(append, table.id(), timeline)
+                    .thenCompose(done ->
+                        done.map(CompletableFuture::completedFuture)
+                            .orElseGet(() -> commitShared(batch, table))));
   }
 
-  private PushQueue.Encoded encode(Append append, TableSchema schema, MemoryBudget.Share share) {
+  private CompletableFuture<Appended> commitAlone(ParsedBatch batch, TableView table) {
+    return CompletableFuture.supplyAsync(() -> encode(batch), decoders)
+        .thenComposeAsync(encoded -> queueOf(table).add(encoded), loop)
+        .thenApply(outcome -> acknowledge(table, outcome));
+  }
+
+  private CompletableFuture<Appended> commitShared(ParsedBatch batch, TableView table) {
+    return CompletableFuture.completedFuture(batch)
+        .thenComposeAsync(_ -> sharedQueueOf(table).add(batch), loop)
+        .thenCompose(outcome ->
+            outcome.isPresent()
+                ? CompletableFuture.completedFuture(acknowledge(table, outcome.get()))
+                : commitAlone(batch, table));
+  }
+
+  private ParsedBatch parse(Append append, TableSchema schema, MemoryBudget.Share share) {
     BatchReader.Batch batch =
         BatchReader.read(
             append.body(),
@@ -136,18 +193,31 @@ public final class Appender {
             schema,
             TimeWindow.retained(schema, loop.wallMillis()),
             bytes -> share.grow(COPIES_OF_ROWS * bytes));
-    Collection<RowBatch> buckets = batch.rows().byBucket(schema.segmentGranularity()).values();
+    SortedMap<Long, RowBatch> buckets = batch.rows().byBucket(schema.segmentGranularity());
     if (buckets.size() > MAX_BUCKETS) {
       throw new VarveException(
           ErrorCode.TOO_LARGE,
           "The batch has rows in %d segment buckets, and the limit is %d: check its times, or split it"
               .formatted(buckets.size(), MAX_BUCKETS));
     }
-    var segments = SegmentPack.encode(schema, buckets);
-    share.shrinkTo(
-        append.body().length + 2 * SegmentPack.size(segments) + batch.rows().heapBytes());
+    return new ParsedBatch(
+        append.producer(), append.seq(), batch.digest(), schema, batch.rows(), buckets);
+  }
+
+  private static PushQueue.Encoded encode(ParsedBatch batch) {
+    List<RowBatch> runs = List.copyOf(batch.buckets().values());
     return new PushQueue.Encoded(
-        append.producer(), append.seq(), batch.digest(), segments, List.copyOf(buckets));
+        batch.producer(),
+        batch.seq(),
+        batch.digest(),
+        SegmentPack.encode(batch.schema(), runs),
+        runs);
+  }
+
+  private SharedPushQueue sharedQueueOf(TableView table) {
+    sharedQueues.values().removeIf(SharedPushQueue::isIdle);
+    return sharedQueues.computeIfAbsent(
+        table.id(), _ -> new SharedPushQueue(loop, env, recent, random, table));
   }
 
   private PushQueue queueOf(TableView table) {
@@ -156,7 +226,8 @@ public final class Appender {
         table.id(), id -> new PushQueue(loop, env, recent, random, table.name(), id));
   }
 
-  private Appended acknowledge(TableView table, Outcome.Pushed pushed) {
+  private Appended acknowledge(TableView table, Outcome outcome) {
+    Outcome.Pushed pushed = outcome.expect(Outcome.Pushed.class);
     if (!pushed.duplicate()) {
       throttle.acknowledged(pushed.commit());
       env.metrics()

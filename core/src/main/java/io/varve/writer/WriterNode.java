@@ -49,11 +49,12 @@ public final class WriterNode implements RoleNode {
         new Appender(
             appendLoop,
             node.rpc(),
+            new Gatherer(node.rpc(), meta.feed(), meta.session()::id),
             env,
             meta::latest,
             decoders,
             new SecureRandom(),
-            config.setting("writer.appendBytes", heap / 2));
+            new Appender.Bounds(config.setting("writer.appendBytes", heap / 2)));
     rejects = new RejectService(meta, env);
     tasks =
         new TaskRunner(
@@ -75,6 +76,7 @@ public final class WriterNode implements RoleNode {
     node.rpcServer().serve(WriterApi.REPLAY, rejects::replay);
     node.rpcServer().serve(WriterApi.PROGRESS, tasks::progress);
     node.rpcServer().serve(WriterApi.APPEND, appender::append);
+    node.rpcServer().serve(Gatherer.GATHER, appender::gather);
     node.rpcServer().serve(WriterApi.PING, _ -> CompletableFuture.completedFuture(Empty.INSTANCE));
     node.routes()
         .add(

@@ -73,6 +73,17 @@ final class Ledger {
               batch.seq() + 1);
         }
       }
+    } else if (command instanceof Command.PushShared push
+        && outcome instanceof Outcome.Done done
+        && done.commit() == commit) {
+      world.count(push.batches().size() > 1 ? "batches that share segments" : "scattered batches");
+      push.batches()
+          .forEach(batch ->
+              append(
+                  commit,
+                  Integer.parseInt(requireNonNull(batch.producer())),
+                  batch.seq(),
+                  batch.seq() + 1));
     } else if (command instanceof Command.CommitAppend append
         && outcome instanceof Outcome.Allocated done
         && done.commit() == commit) {

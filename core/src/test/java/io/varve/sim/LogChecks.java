@@ -127,7 +127,8 @@ final class LogChecks {
       boolean appends =
           command instanceof Command.Allocate
               || command instanceof Command.CommitAppend
-              || command instanceof Command.Push;
+              || command instanceof Command.Push
+              || command instanceof Command.PushShared;
       ErrorCode code = refused.toException().code();
       if (code == ErrorCode.INTERNAL) {
         world.broken(Promise.NOTHING_BREAKS_DOWN, command + " got " + refused);

@@ -27,6 +27,7 @@ final class SimulationTest {
             "backfills from outside",
             "batches refused without quorum",
             "batches taken as duplicates",
+            "scattered batches",
             "files deleted",
             "jobs that carried appends",
             "jobs that upgraded pending segments",

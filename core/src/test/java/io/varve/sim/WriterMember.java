@@ -6,11 +6,13 @@ import io.varve.cluster.LiveApi;
 import io.varve.cluster.LivePace;
 import io.varve.cluster.Session;
 import io.varve.cluster.WriterApi;
+import io.varve.rpc.Empty;
 import io.varve.timeline.Node;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
 import io.varve.timeline.Timeline;
 import io.varve.writer.Appender;
+import io.varve.writer.Gatherer;
 import io.varve.writer.StreamTask;
 import io.varve.writer.TaskLimits;
 import io.varve.writer.WriterEnv;
@@ -41,12 +43,16 @@ final class WriterMember extends Member {
         new Appender(
             host,
             host,
+            new Gatherer(host, feed, session::id),
             env,
             metadata::latest,
             host.quickPool(),
             host.world.random.split(),
-            ROOMY_BYTES);
+            // The table has only four hours, so in most clusters two count as many.
+            new Appender.Bounds(ROOMY_BYTES, cluster.shape.partitions() > 1 ? 2 : Table.HOURS + 1));
     host.serve(WriterApi.APPEND, appender::append);
+    host.serve(Gatherer.GATHER, appender::gather);
+    host.serve(WriterApi.PING, _ -> CompletableFuture.completedFuture(Empty.INSTANCE));
     host.serve(LiveApi.READ_PACK, appender::read);
     host.serve(LiveApi.POLL, this::poll);
     session.subscribe(_ -> reconcile());

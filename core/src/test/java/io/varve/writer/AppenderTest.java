@@ -16,13 +16,16 @@ import io.varve.timeline.Command;
 import io.varve.writer.FakeMetadata.Fate;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AppenderTest {
-  private static final int MEMORY_BYTES = 1 << 20;
+  private static final int MEMORY_BYTES = 8 << 20;
 
   private final WriterRig rig = new WriterRig(1);
   private final Appender appender =
@@ -35,11 +38,12 @@ class AppenderTest {
               throw new UnsupportedOperationException("There are no stores");
             }
           },
+          (_, _, _) -> CompletableFuture.completedFuture(Optional.empty()),
           rig.env(),
           () -> CompletableFuture.completedFuture(rig.meta.timeline()),
           rig.loop,
           new SplittableRandom(1),
-          MEMORY_BYTES);
+          new Appender.Bounds(MEMORY_BYTES));
 
   private CompletableFuture<Appended> send(String producer, long seq, String rows) {
     return appender.append(
@@ -65,6 +69,30 @@ class AppenderTest {
     assertThat(refused(send("p", 1, row(0, 9)))).isEqualTo(ErrorCode.CONFLICT);
     assertThat(refused(send("p", 2, row(0, 9)))).isEqualTo(ErrorCode.CONFLICT);
     assertThat(rig.committed()).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
+  void scatteredBatchesShareTheirSegmentsAndARepeatAmongThemCountsOnce() {
+    IntFunction<String> month =
+        id ->
+            IntStream.range(0, 720)
+                .mapToObj(hour -> row(hour, 1_000 * id + hour))
+                .collect(Collectors.joining("\n"));
+    acknowledged(send("p0", 0, month.apply(0)));
+
+    var sent = IntStream.range(0, 40).mapToObj(id -> send("p" + id, 0, month.apply(id))).toList();
+    var gap = send("late", 3, month.apply(99));
+    rig.loop.run(2_000);
+
+    assertThat(sent)
+        .map(ack -> ack.resultNow().duplicate())
+        .containsOnlyOnce(true)
+        .startsWith(true);
+    assertThat(sent).allMatch(ack -> ack.resultNow().rows() == 720);
+    assertThat(refused(gap)).isEqualTo(ErrorCode.CONFLICT);
+    assertThat(rig.committed()).hasSize(40 * 720).doesNotHaveDuplicates();
+    assertThat(rig.meta.timeline().tables().getFirst().buckets())
+        .allMatch(bucket -> bucket.committed().size() <= 4);
   }
 
   @Test
@@ -124,7 +152,7 @@ class AppenderTest {
     CompletableFuture<Appended> first = send(null, 0, row(0, 1) + padding);
     assertThat(refused(send(null, 0, row(0, 2) + padding))).isEqualTo(ErrorCode.OVERLOADED);
     assertThat(first).isCompleted();
-    assertThat(refused(send(null, 0, "{\"ts\":0}\n".repeat(50_000))))
+    assertThat(refused(send(null, 0, "{\"ts\":0}\n".repeat(400_000))))
         .isEqualTo(ErrorCode.TOO_LARGE);
     assertThat(appender.isIdle()).isTrue();
   }
