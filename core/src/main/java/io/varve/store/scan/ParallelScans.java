@@ -83,6 +83,7 @@ final class ParallelScans {
   @SuppressWarnings("ReferenceEquality") // Scans are things, not values.
   private final class Run {
     private final RunQueue.Flow flow;
+    private final Pieces planned;
     private final List<Piece> pieces;
     private final long expectedNanos;
     private final Supplier<Scan> more;
@@ -95,6 +96,7 @@ final class ParallelScans {
 
     Run(RunQueue.Flow flow, Pieces pieces, Supplier<Scan> more) {
       this.flow = flow;
+      this.planned = pieces;
       this.pieces = pieces.list();
       this.expectedNanos = pieces.expectedNanos();
       this.more = more;
@@ -107,7 +109,11 @@ final class ParallelScans {
       long spent;
       do {
         int index = share.take();
-        if (index == Shares.NONE || scan.done()) {
+        if (index == Shares.NONE) {
+          return true;
+        }
+        if (scan.done()) {
+          planned.forgoRest();
           return true;
         }
         pieces.get(index).addTo(scan);

@@ -59,6 +59,7 @@ final class Pieces {
   private @Nullable List<Segment> prefetched;
   private @Nullable List<Integer> columns;
   private final AtomicInteger unread = new AtomicInteger();
+  private volatile boolean satisfied;
   private int segments;
   private long knownRows;
 
@@ -91,7 +92,12 @@ final class Pieces {
 
   /** How many more pieces and files were planned than have been read. */
   int unread() {
-    return unread.get() + missing.size();
+    return satisfied ? 0 : unread.get() + missing.size();
+  }
+
+  /** Notes that the scan has all the rows that its LIMIT asks for. */
+  void forgoRest() {
+    satisfied = true;
   }
 
   /** Adds a file's rows within some times. */
