@@ -5,6 +5,8 @@ import io.varve.rpc.Codec;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Method;
 import io.varve.rpc.Wire;
+import io.varve.timeline.Change;
+import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Outcome;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StreamProgress;
@@ -65,7 +67,13 @@ public final class MetaApi {
   public static final Method<StreamName, StreamProgress> PROGRESS =
       Method.of("meta.progress", StreamName.class, StreamProgress.class);
 
-  /** Offers a replace lock's input. */
+  public static final Method<Empty, NamedSnapshot.All> NAMED_SNAPSHOTS =
+      new Method<>("meta.namedSnapshots", Empty.CODEC, Codec.of(NamedSnapshot.All.class));
+
+  public static final Method<String, Change.History> HISTORY =
+      Method.of("meta.history", String.class, Change.History.class);
+
+  /** Offers a replace lock's input, or a named snapshot. */
   public static final Method<Long, Transfers.Ticket> INPUT =
       new Method<>("meta.input", LONG, Codec.of(Transfers.Ticket.class));
 

@@ -8,7 +8,9 @@ import io.varve.base.VarveException;
 import io.varve.cluster.MetaApi.Holding;
 import io.varve.rpc.Empty;
 import io.varve.rpc.RpcServer;
+import io.varve.timeline.Change;
 import io.varve.timeline.Command;
+import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Outcome;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StreamProgress;
@@ -173,6 +175,16 @@ public final class MetaClient implements Metadata, AutoCloseable {
   @Override
   public CompletableFuture<StreamProgress> progress(String table, String stream) {
     return link.call(MetaApi.PROGRESS, new MetaApi.StreamName(table, stream));
+  }
+
+  /** What can be undone of a table. */
+  public CompletableFuture<Change.History> history(String table) {
+    return link.call(MetaApi.HISTORY, table);
+  }
+
+  @Override
+  public CompletableFuture<NamedSnapshot.All> snapshots() {
+    return link.call(MetaApi.NAMED_SNAPSHOTS, Empty.INSTANCE);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.varve.cluster;
 
+import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StreamProgress;
 import io.varve.timeline.Timeline;
@@ -32,6 +33,8 @@ public interface Metadata extends CommandSink {
 
   CompletableFuture<StreamProgress> progress(String table, String stream);
 
-  /** The timeline that a running replace reads. */
+  CompletableFuture<NamedSnapshot.All> snapshots();
+
+  /** The timeline that a running replace reads, or the one of the named snapshot at that commit. */
   CompletableFuture<Timeline> input(long lock);
 }

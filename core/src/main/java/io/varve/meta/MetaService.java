@@ -84,6 +84,8 @@ final class MetaService {
     serveRead(MetaApi.POSITIONS, CatalogImage::positions);
     serveRead(MetaApi.POSITIONS_AT, MetaService::positionsAt);
     serveRead(MetaApi.PROGRESS, (image, name) -> image.progress(name.table(), name.stream()));
+    serveRead(MetaApi.HISTORY, CatalogImage::history);
+    serveRead(MetaApi.NAMED_SNAPSHOTS, (image, _) -> image.snapshots());
     serveRead(MetaApi.INPUT, (image, lock) -> transfers.offer(image.input(lock)));
   }
 

@@ -8,6 +8,7 @@ import io.varve.objects.ObjectStore.ObjectInfo;
 import io.varve.timeline.CatalogImage;
 import io.varve.timeline.Command;
 import io.varve.timeline.Condemned;
+import io.varve.timeline.Job;
 import io.varve.timeline.ObjectKeys;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,6 +31,12 @@ final class Reaper {
   private static final Duration ORPHAN_AGE = Duration.ofMinutes(10);
 
   private static final Duration ABANDONED_AGE = Duration.ofHours(1);
+
+  /**
+   * A lost merge's upload may hold erased rows. An erasure is due a minute after its commit at the
+   * earliest. An uploader that is merely slow is told to upload again.
+   */
+  private static final Duration ORPHAN_AGE_AFTER_ERASURE = Duration.ofSeconds(30);
 
   private static final int KEYS_A_COMMAND = 1000;
   private static final int PARALLEL_DELETES = 32;
@@ -59,9 +66,18 @@ final class Reaper {
   private void reap() {
     if (loop.nanos() - listAfterNanos >= 0) {
       listAfterNanos = loop.nanos() + LIST_EVERY.toNanos();
-      condemnOrphans();
+      condemnOrphans(ORPHAN_AGE);
       abortAbandonedUploads();
     }
+    List<Job> erasures = leader.image().erasuresDue();
+    if (!erasures.isEmpty()) {
+      condemnOrphans(ORPHAN_AGE_AFTER_ERASURE);
+    }
+    deleteCondemned();
+    erasures.forEach(job -> leader.submit(new Command.ConfirmErased(job.id())));
+  }
+
+  private void deleteCondemned() {
     while (!leader.image().condemned(1).isEmpty()) {
       if (delete(leader.confirmedImage().condemned(KEYS_A_COMMAND)) < KEYS_A_COMMAND) {
         return;
@@ -98,8 +114,8 @@ final class Reaper {
     }
   }
 
-  private void condemnOrphans() {
-    Instant horizon = Instant.ofEpochMilli(loop.wallMillis()).minus(ORPHAN_AGE);
+  private void condemnOrphans(Duration age) {
+    Instant horizon = Instant.ofEpochMilli(loop.wallMillis()).minus(age);
     List<ObjectInfo> uploads = objects.list(ObjectKeys.PREFIX);
     CatalogImage image = leader.image();
     uploads.stream()

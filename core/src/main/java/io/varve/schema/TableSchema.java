@@ -2,6 +2,7 @@ package io.varve.schema;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Column 0 is {@link Column#TIME}. Columns are only ever appended, so an index names the same
  * column for the table's whole life, and rows with fewer columns hold null in the rest.
+ *
+ * @param undoFor how long a replace, a retention step or a drop can be undone
  */
 public record TableSchema(
     TimeSpec time,
@@ -17,7 +20,29 @@ public record TableSchema(
     Granularity segmentGranularity,
     List<String> clusterBy,
     List<Projection> projections,
-    @Nullable Duration retention) {
+    @Nullable Duration retention,
+    Duration undoFor) {
+  public static final Duration DEFAULT_UNDO_FOR = Duration.ofDays(1);
+
+  /** Release 0.1.0 stored no {@code undoFor}. */
+  public TableSchema {
+    undoFor = Objects.requireNonNullElse(undoFor, DEFAULT_UNDO_FOR);
+  }
+
+  public TableSchema(
+      TimeSpec time,
+      List<Column> columns,
+      Granularity segmentGranularity,
+      List<String> clusterBy,
+      List<Projection> projections,
+      @Nullable Duration retention) {
+    this(time, columns, segmentGranularity, clusterBy, projections, retention, DEFAULT_UNDO_FOR);
+  }
+
+  public TableSchema undoableFor(Duration other) {
+    return new TableSchema(
+        time, columns, segmentGranularity, clusterBy, projections, retention, other);
+  }
 
   /** The column's index, or -1. */
   public int indexOf(String name) {

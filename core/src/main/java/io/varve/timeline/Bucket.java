@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,14 +16,26 @@ import org.jspecify.annotations.Nullable;
  * @param parentVersion the version that this one hid
  * @param committed sorted by {@link Entry#lastCommit}, then origin
  * @param pending sorted by origin
+ * @param undoCut the cut of the latest replace, while that can be undone, and otherwise 0. No entry
+ *     holds rows from both sides of it.
  */
 public record Bucket(
-    long start, long version, long parentVersion, List<Entry> committed, List<Entry> pending) {
+    long start,
+    long version,
+    long parentVersion,
+    List<Entry> committed,
+    List<Entry> pending,
+    long undoCut) {
   static final Order<Long, Bucket> ORDER = Order.byLong(Bucket::start);
 
   public Bucket {
     committed = Index.of(Entry.ORDER, committed);
     pending = Index.of(Entry.ORDER, pending);
+  }
+
+  public Bucket(
+      long start, long version, long parentVersion, List<Entry> committed, List<Entry> pending) {
+    this(start, version, parentVersion, committed, pending, 0);
   }
 
   static Bucket empty(long start, long version) {
@@ -59,6 +72,13 @@ public record Bucket(
   /** The other committed entries, in O(log n). */
   public List<Entry> committedAfter(long commit) {
     return committed.subList(countThrough(commit), committed.size());
+  }
+
+  /** The committed entries, in the one or two groups that no rewrite may mix. */
+  public List<List<Entry>> sides() {
+    return Stream.of(committedThrough(undoCut), committedAfter(undoCut))
+        .filter(side -> !side.isEmpty())
+        .toList();
   }
 
   static List<Entry> committedOf(List<Bucket> buckets) {
@@ -122,7 +142,21 @@ public record Bucket(
   }
 
   Bucket withEntries(List<Entry> newCommitted, List<Entry> newPending) {
-    return new Bucket(start, version, parentVersion, newCommitted, newPending);
+    return new Bucket(start, version, parentVersion, newCommitted, newPending, undoCut);
+  }
+
+  Bucket withUndoCut(long cut) {
+    return new Bucket(start, version, parentVersion, committed, pending, cut);
+  }
+
+  /** This bucket with only what a replace that cut it there reads. */
+  Bucket through(long cut) {
+    return withEntries(
+        countThrough(cut) == committed.size() ? committed : committedThrough(cut), List.of());
+  }
+
+  Bucket renamed(long newVersion) {
+    return new Bucket(start, newVersion, version, committed, pending, undoCut);
   }
 
   /**
@@ -131,7 +165,7 @@ public record Bucket(
    */
   Bucket replaced(long newVersion, long cut, List<Entry> output) {
     List<Entry> entries = Index.of(Entry.ORDER, output).followedBy(committedAfter(cut));
-    return new Bucket(start, newVersion, version, entries, pending);
+    return new Bucket(start, newVersion, version, entries, pending, undoCut);
   }
 
   Bucket with(Entry entry) {

@@ -93,12 +93,29 @@ final class BucketEditor {
     buckets = Index.of(Bucket.ORDER, kept);
   }
 
-  /** Makes a new version of a bucket, and gives the entries that it hides. */
-  List<Entry> replace(long start, long version, long cut, List<Entry> output) {
-    Bucket old = open(start);
-    put(old.replaced(version, cut, output));
-    state.put(state.book(table.name()).with(new TableBook.Replaced(start, version, state.commit)));
-    return old.committedThrough(cut);
+  /** Makes a new version of a bucket, with other entries for those through a cut. */
+  void replace(long start, long version, long cut, List<Entry> output) {
+    putVersion(open(start).replaced(version, cut, output));
+  }
+
+  /** Makes a new version of a bucket, with other entries for some of its own. */
+  void edit(long start, long version, List<Entry> inputs, List<Entry> output) {
+    Bucket bucket = open(start).renamed(version);
+    for (Entry input : inputs) {
+      bucket = bucket.without(input.key());
+    }
+    for (Entry entry : output) {
+      bucket = bucket.with(entry);
+    }
+    putVersion(bucket);
+  }
+
+  private void putVersion(Bucket bucket) {
+    put(bucket);
+    state.put(
+        state
+            .book(table.name())
+            .with(new TableBook.Replaced(bucket.start(), bucket.version(), state.commit)));
   }
 
   void save() {

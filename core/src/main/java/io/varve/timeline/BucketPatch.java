@@ -17,7 +17,8 @@ record BucketPatch(
     long parentVersion,
     Patch<Entry.Key, Entry> committed,
     boolean pendingAnew,
-    Patch<Entry.Key, Entry> pending) {
+    Patch<Entry.Key, Entry> pending,
+    long undoCut) {
   private static final Index<Entry.Key, Entry> NO_ENTRIES = Index.empty(Entry.ORDER);
 
   static Patch<Long, BucketPatch> between(
@@ -34,7 +35,8 @@ record BucketPatch(
               newer.parentVersion(),
               Patch.between(from.committedIndex(), newer.committedIndex()),
               anew,
-              Patch.between(anew ? NO_ENTRIES : from.pendingIndex(), newer.pendingIndex()));
+              Patch.between(anew ? NO_ENTRIES : from.pendingIndex(), newer.pendingIndex()),
+              newer.undoCut());
         });
   }
 
@@ -52,7 +54,8 @@ record BucketPatch(
         committed.applyTo(from.committedIndex()),
         pendingAnew
             ? pending.applyTo(NO_ENTRIES, entry -> shared(entry, from))
-            : pending.applyTo(from.pendingIndex()));
+            : pending.applyTo(from.pendingIndex()),
+        undoCut);
   }
 
   /** An entry that stayed is still the same object. */
@@ -65,6 +68,9 @@ record BucketPatch(
       @Nullable Bucket older, long start, long version, Timeline base) {
     Bucket bucket = older == null ? Bucket.empty(start, 0) : older;
     ReplaceLock lock = base.lock(version);
-    return lock == null ? bucket : bucket.replaced(version, lock.cut(), lock.output(start));
+    Job job = lock == null ? null : base.job(lock.job());
+    return lock == null || (job != null && job.spec().kind().edits())
+        ? bucket
+        : bucket.replaced(version, lock.cut(), lock.output(start));
   }
 }

@@ -32,6 +32,11 @@ public final class Catalog {
   private final JobRecords records;
   private final LockRules locks;
   private final ReplaceRules replaces;
+  private final SwitchRules switches;
+  private final HistoryRules history;
+  private final UndoRules undos;
+  private final SnapshotRules snapshots;
+  private final ErasureRules erasures;
   private final JobRules jobs;
   private final SessionRules sessions;
   private final TableRules tables;
@@ -59,11 +64,16 @@ public final class Catalog {
     merges = new MergeRules(state, files);
     records = new JobRecords(state, files);
     locks = new LockRules(state, files, records);
-    replaces = new ReplaceRules(state, locks, files, records);
+    replaces = new ReplaceRules(state, locks, files);
+    history = new HistoryRules(state, files);
+    erasures = new ErasureRules(state, history, rejects);
+    switches = new SwitchRules(state, locks, replaces, files, records, history, erasures);
+    snapshots = new SnapshotRules(state, files);
     jobs = new JobRules(state, locks, flushes, records);
     sessions = new SessionRules(state, tasks, jobs, files);
     calendar = new CalendarRules(state);
-    tables = new TableRules(state, streams, jobs, files);
+    tables = new TableRules(state, streams, jobs, history);
+    undos = new UndoRules(state, history, tables, locks, jobs, files);
   }
 
   /** The state after the latest batch. */
@@ -153,12 +163,17 @@ public final class Catalog {
       case Command.BeginPart begin -> replaces.beginPart(begin);
       case Command.AbandonPart abandon -> replaces.abandonPart(abandon);
       case Command.StagePart stage -> replaces.stagePart(stage);
-      case Command.CommitReplace commit -> replaces.commit(commit);
+      case Command.StageEdits stage -> replaces.stageEdits(stage);
+      case Command.CommitReplace commit -> switches.commit(commit);
       case Command.AbortReplace abort -> locks.abort(abort.lock(), abort.reason(), abort.retry());
       case Command.SubmitJob submit -> jobs.submit(submit.spec());
       case Command.ClaimJob claim -> jobs.claim(claim.job(), claim.session());
       case Command.ReportProgress report -> jobs.progress(report.lock(), report.fraction());
       case Command.CancelJob cancel -> jobs.cancel(cancel.job());
+      case Command.Undo undo -> undos.undo(undo);
+      case Command.PutSnapshot put -> snapshots.put(put.name());
+      case Command.DropSnapshot drop -> snapshots.drop(drop.name());
+      case Command.ConfirmErased erased -> erasures.confirm(erased.job());
       case Command.Tick _ -> tick();
       case Command.AcceptCalendar accept -> calendar.accept(accept.witnessMillis());
       case Command.RenewLeases _ -> locks.renewAll();
@@ -181,6 +196,8 @@ public final class Catalog {
       pushes.forgetIdle(table.name());
       more |= tables.applyRetention(table);
     }
+    more |= history.expire();
+    files.dropEndedPins();
     more |= files.sweep(FILES_SWEPT_A_TICK);
     more |= files.forgetDeleted(FILES_SWEPT_A_TICK);
     return new Outcome.Ticked(more);

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -114,8 +115,14 @@ public final class CatalogImage {
   /**
    * What a running replace reads: every table's committed rows at the grant, and in the locked
    * interval exactly those that it will hide. Fails with {@code NOT_FOUND} once the lock has ended.
+   * Given a named snapshot's commit instead, it is what that holds.
    */
   public Timeline input(long lockId) {
+    Timeline named = state.named.find(lockId);
+    if (named != null) {
+      List<TableView> all = named.tables().stream().map(each -> committedPart(each, null)).toList();
+      return Timeline.ofTables(lockId, named.nextOrigin(), all);
+    }
     ReplaceLock lock = state.locks.find(lockId);
     Timeline pinned = state.pinned.find(lockId);
     if (lock == null || pinned == null) {
@@ -126,18 +133,42 @@ public final class CatalogImage {
     return Timeline.ofTables(lockId, pinned.nextOrigin(), tables);
   }
 
-  private static TableView committedPart(TableView table, ReplaceLock lock) {
+  private static TableView committedPart(TableView table, @Nullable ReplaceLock lock) {
     List<Bucket> buckets = new ArrayList<>();
     for (Bucket bucket : table.buckets()) {
-      boolean locked =
-          table.name().equals(lock.table()) && lock.interval().contains(bucket.start());
-      List<Entry> entries = locked ? bucket.committedThrough(lock.cut()) : bucket.committed();
+      List<Entry> entries =
+          lock != null
+                  && table.name().equals(lock.table())
+                  && lock.interval().contains(bucket.start())
+              ? bucket.committedThrough(lock.cut())
+              : bucket.committed();
       if (!entries.isEmpty()) {
         buckets.add(bucket.withEntries(entries, List.of()));
       }
     }
     return new TableView(
         table.id(), table.name(), table.schema(), buckets, List.of(), List.of(), List.of());
+  }
+
+  public NamedSnapshot.All snapshots() {
+    return new NamedSnapshot.All(state.snapshots);
+  }
+
+  public Change.History history(String table) {
+    return new Change.History(
+        state.histories.stream()
+            .filter(history -> history.name().equals(table))
+            .flatMap(history -> history.revisions().stream().map(TableHistory.Revision::change))
+            .sorted(Comparator.comparingLong(Change::commit).reversed())
+            .toList());
+  }
+
+  /** The final jobs whose hidden files have all been condemned, but for named snapshots'. */
+  public List<Job> erasuresDue() {
+    FileRules files = new FileRules(state);
+    return state.jobs.stream()
+        .filter(job -> job.purging() && files.hasLetGoThrough(job.commit()))
+        .toList();
   }
 
   /** The oldest condemned objects whose deletion has not been confirmed. */

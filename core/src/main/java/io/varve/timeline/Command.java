@@ -201,8 +201,23 @@ public sealed interface Command {
    */
   record AbandonPart(long lock, long begun) implements Command {}
 
-  /** Adds output to a replace, from any node. A part number counts once. {@link Outcome.Staged}. */
-  record StagePart(long lock, long part, List<StoredSegment> segments) implements Command {}
+  /**
+   * Adds output to a replace, from any node. A part number counts once. {@link Outcome.Staged}.
+   *
+   * @param early whether a compaction made it of the entries through their bucket's undo cut
+   */
+  record StagePart(long lock, long part, List<StoredSegment> segments, boolean early)
+      implements Command {
+    public StagePart(long lock, long part, List<StoredSegment> segments) {
+      this(lock, part, segments, false);
+    }
+  }
+
+  /** The part of a DELETE or an UPDATE. {@link Outcome.Staged}. */
+  record StageEdits(long lock, long part, List<Edit> edits) implements Command {}
+
+  /** What takes the place of one entry of a lock's input. */
+  record Edit(long bucket, Entry.Key input, List<StoredSegment> outputs) {}
 
   /**
    * Switches the lock's buckets, and marks its job succeeded. {@link Outcome.Done}, with the first
@@ -238,6 +253,21 @@ public sealed interface Command {
   /** Fails a job that has not finished. {@link Outcome.Done}. */
   record CancelJob(long job) implements Command {}
 
+  // History
+
+  /**
+   * Takes back the replace, retention step or drop of a commit. The commit of {@link Outcome.Done}
+   * is the id of the job that records it, also on a repeat.
+   */
+  record Undo(long request, String table, long commit, String askedBy, boolean mayCreateTable)
+      implements Identified {}
+
+  /** Names the committed rows. {@link Outcome.Done}, with the commit that the name stands for. */
+  record PutSnapshot(long request, String name) implements Identified {}
+
+  /** {@link Outcome.Done}. */
+  record DropSnapshot(long request, String name) implements Identified {}
+
   // Upkeep, sent by the metadata leader
 
   /**
@@ -271,6 +301,9 @@ public sealed interface Command {
    * nextOrigin}. A backup is valid once this is {@link Outcome.Done}.
    */
   record KeepBackup(long request, long commit, long nextOrigin) implements Identified {}
+
+  /** Records that the files which a final job left behind are deleted. {@link Outcome.Done}. */
+  record ConfirmErased(long job) implements Command {}
 
   /** Lets go of the files of the backup at a commit. {@link Outcome.Done}. */
   record DropBackup(long commit) implements Command {}

@@ -47,6 +47,9 @@ final class Definitions {
       requireColumns(schema, "A projection's dimensions", projection.dimensions());
       requireColumns(schema, "A projection's measures", projection.measures());
     }
+    if (schema.undoFor().isNegative() || schema.undoFor().compareTo(MAX_RETENTION) > 0) {
+      throw Refusal.invalid("undoFor must be from 0 to " + MAX_RETENTION.toDays() + " days");
+    }
     Duration retention = schema.retention();
     if (retention != null && (!retention.isPositive() || retention.compareTo(MAX_RETENTION) > 0)) {
       throw Refusal.invalid(
@@ -88,6 +91,7 @@ final class Definitions {
         old.segmentGranularity(),
         wanted.clusterBy(),
         wanted.projections(),
-        wanted.retention());
+        wanted.retention(),
+        wanted.undoFor());
   }
 }

@@ -73,6 +73,12 @@ public record Entry(
     return appended() && stored().summary().rows() <= MAX_FRESH_ROWS;
   }
 
+  /** A new origin in this one's place among the commits, and in its run. No writer knows of it. */
+  Entry succeededBy(long newOrigin, long version, StoredSegment segment) {
+    Source kind = source == Source.REPLACE ? source : Source.MERGE;
+    return new Entry(newOrigin, version, kind, 0, segment, firstCommit, lastCommit);
+  }
+
   /** The data of a committed entry. */
   public StoredSegment stored() {
     return Objects.requireNonNull(data, "a pending entry has no data");

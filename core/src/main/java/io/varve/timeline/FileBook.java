@@ -39,11 +39,19 @@ final class FileBook {
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   record Use(long origin, long session, long number) {}
 
-  /** A place in the queue of one holder, which is the commit of a lock or a backup. */
+  /** A place in the queue of one holder, which is a lock's or a backup's commit, or a pin. */
   record Place(long holder, long number) {}
 
-  /** Segments that left the timeline at a commit, and at a time on the lease clock. */
-  record Hidden(Place place, long commit, long at, List<Use> uses) {}
+  /**
+   * Segments that the catalog let go of at a commit, and at a time on the lease clock.
+   *
+   * @param leftAt the commit at which they left the timeline, if undo kept them after that, or 0
+   */
+  record Hidden(Place place, long commit, long at, List<Use> uses, long leftAt) {
+    Hidden with(Place other, long time, List<Use> some) {
+      return new Hidden(other, commit, time, some, leftAt);
+    }
+  }
 
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   record Doomed(long place, long at, long session, long number) {}
@@ -58,6 +66,26 @@ final class FileBook {
     }
   }
 
+  /**
+   * A named snapshot's timeline, which also stays for a while after its name was deleted.
+   *
+   * @param endedIn the commit that deleted the name, or 0
+   * @param endedAt the lease clock then
+   */
+  record Pin(long commit, long nextOrigin, long endedIn, long endedAt) {
+    /** Turns a pin's commit into its holder, and back. A backup may have the same commit. */
+    static long flip(long number) {
+      return NO_HOLDER - 1 - number;
+    }
+
+    boolean needs(Hidden hidden, Use use) {
+      return use.origin() > 0
+          && use.origin() < nextOrigin
+          && commit < (hidden.leftAt() == 0 ? hidden.commit() : hidden.leftAt());
+    }
+  }
+
+  Index<Long, Pin> pins = Index.empty(Order.byLong(Pin::commit));
   Index<ObjectKeys.Upload, References> references = Index.empty(REFERENCES);
   Index<Place, Hidden> hidden = Index.empty(HIDDEN);
   Index<Long, Doomed> condemned = Index.empty(Order.byLong(Doomed::place));
@@ -78,6 +106,7 @@ final class FileBook {
     condemned = other.condemned;
     floors = other.floors;
     backups = other.backups;
+    pins = other.pins;
     nextPlace = other.nextPlace;
     deletedThrough = other.deletedThrough;
     sweptThrough = other.sweptThrough;

@@ -4,6 +4,7 @@ import io.varve.timeline.FileBook.Doomed;
 import io.varve.timeline.FileBook.Floor;
 import io.varve.timeline.FileBook.Hidden;
 import io.varve.timeline.FileBook.Hold;
+import io.varve.timeline.FileBook.Pin;
 import io.varve.timeline.FileBook.Place;
 import io.varve.timeline.FileBook.References;
 import io.varve.timeline.FileBook.Use;
@@ -99,11 +100,20 @@ final class FileRules {
     queue(FileBook.NO_HOLDER, state.commit, new Uses(entries));
   }
 
+  /** As {@link #hideInBulk}, for entries that have not been in the timeline since a commit. */
+  void hideUndoable(List<Entry> entries, long leftAt) {
+    queue(FileBook.NO_HOLDER, state.commit, new Uses(entries), leftAt);
+  }
+
   private void queue(long holder, long commit, List<Use> uses) {
+    queue(holder, commit, uses, 0);
+  }
+
+  private void queue(long holder, long commit, List<Use> uses, long leftAt) {
     if (!uses.isEmpty()) {
       book.hidden =
           book.hidden.with(
-              new Hidden(new Place(holder, book.nextPlace++), commit, state.now, uses));
+              new Hidden(new Place(holder, book.nextPlace++), commit, state.now, uses, leftAt));
     }
   }
 
@@ -116,9 +126,7 @@ final class FileRules {
       book.hidden =
           taken == uses.size()
               ? book.hidden.without(due.place())
-              : book.hidden.with(
-                  new Hidden(
-                      due.place(), due.commit(), due.at(), uses.subList(taken, uses.size())));
+              : book.hidden.with(due.with(due.place(), due.at(), uses.subList(taken, uses.size())));
       book.sweptThrough = Math.max(book.sweptThrough, due.commit());
       letGo(due, uses.subList(0, taken));
       left -= taken;
@@ -135,7 +143,9 @@ final class FileRules {
       boolean due =
           holder == FileBook.NO_HOLDER
               ? state.now - head.at() >= GRACE_MILLIS
-              : !state.pinned.has(holder) && !book.backups.has(holder);
+              : !state.pinned.has(holder)
+                  && !book.backups.has(holder)
+                  && !book.pins.has(Pin.flip(holder));
       if (due) {
         return head;
       }
@@ -149,23 +159,68 @@ final class FileRules {
     state.pinned.forEach(timeline -> holds.add(new Hold(timeline.commit(), timeline.nextOrigin())));
     Map<Long, List<Use>> held = new TreeMap<>();
     for (Use use : uses) {
-      Hold hold = firstThatNeeds(holds, hidden, use);
-      if (hold == null) {
+      Long holder = firstThatNeeds(holds, hidden, use);
+      if (holder == null) {
         release(new Upload(use.session(), use.number()));
       } else {
-        held.computeIfAbsent(hold.commit(), _ -> new ArrayList<>()).add(use);
+        held.computeIfAbsent(holder, _ -> new ArrayList<>()).add(use);
       }
     }
-    held.forEach((holder, kept) -> queue(holder, hidden.commit(), kept));
+    held.forEach((holder, kept) -> queue(holder, hidden.commit(), kept, hidden.leftAt()));
   }
 
-  private static @Nullable Hold firstThatNeeds(List<Hold> holds, Hidden hidden, Use use) {
+  private @Nullable Long firstThatNeeds(List<Hold> holds, Hidden hidden, Use use) {
     for (Hold hold : holds) {
       if (hold.needs(hidden, use)) {
-        return hold;
+        return hold.commit();
+      }
+    }
+    for (Pin pin : book.pins) {
+      if (pin.needs(hidden, use)) {
+        return Pin.flip(pin.commit());
       }
     }
     return null;
+  }
+
+  void pin() {
+    book.pins = book.pins.with(new Pin(state.commit, state.nextId, 0, 0));
+  }
+
+  void unpin(long commit) {
+    Pin pin = Objects.requireNonNull(book.pins.find(commit));
+    book.pins = book.pins.with(new Pin(commit, pin.nextOrigin(), state.commit, state.now));
+  }
+
+  /** A deleted snapshot's files stay through the grace, and while a backup has the snapshot. */
+  void dropEndedPins() {
+    for (Pin pin : book.pins) {
+      if (pin.endedIn() != 0
+          && state.now - pin.endedAt() >= GRACE_MILLIS
+          && book.backups.between(pin.commit(), pin.endedIn()).isEmpty()) {
+        book.pins = book.pins.without(pin.commit());
+        book.sweptThrough = Math.max(book.sweptThrough, pin.endedIn());
+      }
+    }
+  }
+
+  /** Whether only named snapshots still hold what was hidden through a commit, or back it up. */
+  boolean hasLetGoThrough(long commit) {
+    int rank = 0;
+    while (rank < book.hidden.size()) {
+      Hidden head = book.hidden.get(rank);
+      long holder = head.place().holder();
+      Pin pin = book.pins.find(Pin.flip(holder));
+      boolean holds =
+          holder == FileBook.NO_HOLDER
+              ? head.commit() <= commit
+              : Math.max(holder, Pin.flip(holder)) < commit && (pin == null || pin.endedIn() != 0);
+      if (holds) {
+        return false;
+      }
+      rank = book.hidden.rank(new Place(holder + 1, 0));
+    }
+    return book.backups.between(0L, commit).isEmpty();
   }
 
   private void release(Upload upload) {

@@ -34,7 +34,8 @@ public record Job(
     @Nullable String error,
     long submittedMillis,
     long finishedMillis,
-    @Nullable Figures figures) {
+    @Nullable Figures figures,
+    @Nullable Erasure erasure) {
   static final Order<Long, Job> ORDER = Order.byLong(Job::id);
 
   /** Where a job is in its life. */
@@ -51,12 +52,25 @@ public record Job(
   /** Some rows' count, and their sum modulo 2^64 in each of the {@link Figures#columns}. */
   public record Tally(long rows, List<Long> sums) {}
 
+  /**
+   * How far a final job has come since its commit.
+   *
+   * @param complete whether the files that held its input are deleted
+   * @param snapshots the named snapshots that may hold those rows all the same
+   */
+  public record Erasure(boolean complete, List<String> snapshots) {}
+
   static Job queued(long id, JobSpec spec, long millis) {
-    return new Job(id, spec, State.QUEUED, 0, 0, 0, 0, 0, 0, 0, 0, null, millis, 0, null);
+    return new Job(id, spec, State.QUEUED, 0, 0, 0, 0, 0, 0, 0, 0, null, millis, 0, null, null);
   }
 
   public boolean finished() {
     return state == State.SUCCEEDED || state == State.FAILED;
+  }
+
+  /** Whether it has committed an erasure whose files are not all gone yet. */
+  public boolean purging() {
+    return erasure != null && !erasure.complete();
   }
 
   Job claimed(long bySession, long newLock) {
@@ -74,7 +88,22 @@ public record Job(
   private Job unfinished(
       State next, int tries, long worker, long held, double fraction, @Nullable String why) {
     return new Job(
-        id, spec, next, tries, worker, held, fraction, 0, 0, 0, 0, why, submittedMillis, 0, null);
+        id,
+        spec,
+        next,
+        tries,
+        worker,
+        held,
+        fraction,
+        0,
+        0,
+        0,
+        0,
+        why,
+        submittedMillis,
+        0,
+        null,
+        null);
   }
 
   Job succeeded(long atCommit, long pending, long tasks, long appended, @Nullable Figures change) {
@@ -93,7 +122,8 @@ public record Job(
         null,
         submittedMillis,
         0,
-        change);
+        change,
+        null);
   }
 
   /** What is kept of a finished job. */
@@ -113,6 +143,27 @@ public record Job(
         why,
         submittedMillis,
         millis,
-        figures);
+        figures,
+        erasure);
+  }
+
+  Job with(Erasure other) {
+    return new Job(
+        id,
+        spec,
+        state,
+        attempts,
+        session,
+        lock,
+        progress,
+        commit,
+        upgraded,
+        upgradedTasks,
+        carried,
+        error,
+        submittedMillis,
+        finishedMillis,
+        figures,
+        other);
   }
 }

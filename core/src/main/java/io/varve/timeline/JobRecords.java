@@ -25,7 +25,7 @@ final class JobRecords {
       excess = state.jobs.stream().mapToLong(Sizes::of).sum() + Sizes.of(job) - MAX_BYTES;
     }
     for (Job oldest : state.jobs) {
-      if (oldest.finished() && (excess > 0 || state.jobs.size() >= kept)) {
+      if (oldest.finished() && !oldest.purging() && (excess > 0 || state.jobs.size() >= kept)) {
         state.jobs = state.jobs.without(oldest.id());
         excess -= Sizes.of(oldest);
       }

@@ -43,6 +43,11 @@ final class JobRules {
     return flushes.request(spec.table());
   }
 
+  /** Records a job that this very commit has carried out. */
+  void recordDone(JobSpec spec, Job.Figures figures) {
+    records.put(records.add(spec, KEPT_JOBS).succeeded(state.commit, 0, 0, 0, figures));
+  }
+
   Outcome claim(long id, long session) {
     Job job = job(id);
     if (state.node(session).draining() || !state.timeline().claimable(job)) {

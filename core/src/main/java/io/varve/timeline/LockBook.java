@@ -1,12 +1,14 @@
 package io.varve.timeline;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A replace lock's lease and parts.
  *
  * @param leaseMillis 0 for a job's lock, which lasts as long as its worker's session
  * @param balances for a compaction, each staged bucket's input less its output
+ * @param edited for a DELETE or an UPDATE, the entries that its output stands for
  */
 record LockBook(
     long id,
@@ -14,7 +16,8 @@ record LockBook(
     long renewedAt,
     List<Part> parts,
     List<Arrival> arrivals,
-    List<Balance> balances) {
+    List<Balance> balances,
+    List<Bucket> edited) {
   static final Order<Long, LockBook> ORDER = Order.byLong(LockBook::id);
 
   private static final Order<Long, Part> PARTS = Order.byLong(Part::number);
@@ -30,6 +33,7 @@ record LockBook(
   LockBook {
     parts = Index.of(PARTS, parts);
     balances = Index.of(BALANCES, balances);
+    edited = Index.of(Bucket.ORDER, Objects.requireNonNullElse(edited, List.of()));
   }
 
   Index<Long, Part> partIndex() {
@@ -45,16 +49,29 @@ record LockBook(
   }
 
   LockBook renewed(long now) {
-    return new LockBook(id, leaseMillis, now, parts, arrivals, balances);
+    return new LockBook(id, leaseMillis, now, parts, arrivals, balances, edited);
   }
 
   LockBook withArrivals(List<Arrival> others) {
-    return new LockBook(id, leaseMillis, renewedAt, parts, others, balances);
+    return new LockBook(id, leaseMillis, renewedAt, parts, others, balances, edited);
   }
 
-  LockBook with(Part part, List<Balance> newBalances) {
+  LockBook withBalances(List<Balance> others) {
+    return new LockBook(id, leaseMillis, renewedAt, parts, arrivals, others, edited);
+  }
+
+  LockBook with(Part part) {
     List<Arrival> others =
         arrivals.stream().filter(arrival -> arrival.part() != part.number()).toList();
-    return new LockBook(id, leaseMillis, renewedAt, partIndex().with(part), others, newBalances);
+    return new LockBook(
+        id, leaseMillis, renewedAt, partIndex().with(part), others, balances, edited);
+  }
+
+  Index<Long, Bucket> editedIndex() {
+    return Index.of(Bucket.ORDER, edited);
+  }
+
+  LockBook withEdited(List<Bucket> others) {
+    return new LockBook(id, leaseMillis, renewedAt, parts, arrivals, balances, others);
   }
 }

@@ -89,7 +89,7 @@ final class LockRules {
                 List.of()));
     state.lockBooks =
         state.lockBooks.with(
-            new LockBook(id, leaseMillis, state.now, List.of(), List.of(), List.of()));
+            new LockBook(id, leaseMillis, state.now, List.of(), List.of(), List.of(), List.of()));
     keep(LockPositions.of(id, table, state.book(name)));
     state.pinned = state.pinned.with(Timeline.ofTables(id, state.nextId, state.tables));
     return state.done();

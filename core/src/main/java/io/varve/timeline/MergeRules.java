@@ -45,6 +45,10 @@ final class MergeRules {
     Totals.of(inputs).minus(swap.outputs()).requireZero(swap.bucket());
     long first = inputs.stream().mapToLong(Entry::firstCommit).min().orElse(0);
     long last = inputs.stream().mapToLong(Entry::lastCommit).max().orElse(0);
+    if (first <= bucket.undoCut() && bucket.undoCut() < last) {
+      throw Refusal.conflict(
+          "The merge mixes a replace's output with rows that its undo must keep");
+    }
     for (StoredSegment output : swap.outputs()) {
       buckets.requireIn(swap.bucket(), output);
       files.refer(output.file());

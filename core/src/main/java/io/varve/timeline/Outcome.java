@@ -66,6 +66,7 @@ public sealed interface Outcome {
     INVALID(ErrorCode.BAD_INPUT),
     NOT_FOUND(ErrorCode.NOT_FOUND),
     CONFLICT(ErrorCode.CONFLICT),
+    FORBIDDEN(ErrorCode.FORBIDDEN),
     /** The task or the lock has ended, for good. */
     FENCED(ErrorCode.CONFLICT),
     /** The session has ended, or the object's name has expired. Upload it under a new name. */

@@ -10,12 +10,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A replace's output and its commit. Whatever grows with the number of segments is done part by
- * part, so the switch itself costs one step for each bucket and each carried segment.
- */
+/** A replace's output, which is staged part by part. {@link SwitchRules} makes it visible. */
 final class ReplaceRules {
   private static final int MAX_PARTS = 1_000_000;
   private static final int MAX_ARRIVING_PARTS = 4_096;
@@ -23,17 +21,15 @@ final class ReplaceRules {
   private final State state;
   private final LockRules locks;
   private final FileRules files;
-  private final JobRecords jobs;
 
-  ReplaceRules(State state, LockRules locks, FileRules files, JobRecords jobs) {
+  ReplaceRules(State state, LockRules locks, FileRules files) {
     this.state = state;
     this.locks = locks;
     this.files = files;
-    this.jobs = jobs;
   }
 
   /** Runs a step on a held lock, whose lease is renewed even if the step is refused. */
-  private Outcome under(long id, BiFunction<ReplaceLock, LockBook, Outcome> step) {
+  Outcome under(long id, BiFunction<ReplaceLock, LockBook, Outcome> step) {
     ReplaceLock lock = locks.use(id);
     return state.attempt(() -> step.apply(lock, locks.book(id)));
   }
@@ -69,34 +65,114 @@ final class ReplaceRules {
         });
   }
 
-  private List<Arrival> arriving(LockBook book) {
+  List<Arrival> arriving(LockBook book) {
     return book.arrivals().stream().filter(arrival -> state.nodes.has(arrival.session())).toList();
   }
 
   Outcome stagePart(Command.StagePart command) {
-    return under(
+    return once(
         command.lock(),
+        command.part(),
+        command.segments(),
         (lock, book) -> {
-          Part first = book.partIndex().find(command.part());
+          JobSpec.Kind kind = kindOf(lock);
+          if (kind.edits() || (command.early() && kind != JobSpec.Kind.COMPACT)) {
+            throw Refusal.invalid("Replace " + lock.id() + " takes no such part");
+          }
+          Map<Long, List<StoredSegment>> output = byBucket(lock, command.segments());
+          output.forEach((start, segments) -> {
+            long commit = command.early() ? undoCutAtGrant(lock, start) : lock.cut();
+            stage(
+                lock.id(),
+                start,
+                segments,
+                segment ->
+                    new Entry(
+                        state.nextId++,
+                        lock.id(),
+                        Entry.Source.REPLACE,
+                        0,
+                        segment,
+                        commit,
+                        commit));
+          });
+          return kind == JobSpec.Kind.COMPACT
+              ? book.withBalances(balance(lock, book, output))
+              : book;
+        });
+  }
+
+  private long undoCutAtGrant(ReplaceLock lock, long start) {
+    Bucket bucket =
+        Objects.requireNonNull(state.pinned.find(lock.id()))
+            .requireTable(lock.table())
+            .bucket(start);
+    if (bucket == null || bucket.undoCut() == 0) {
+      throw Refusal.invalid(Instant.ofEpochMilli(start) + " has no undo cut");
+    }
+    return bucket.undoCut();
+  }
+
+  Outcome stageEdits(Command.StageEdits command) {
+    return once(
+        command.lock(),
+        command.part(),
+        command.edits().stream().flatMap(edit -> edit.outputs().stream()).toList(),
+        (lock, book) -> {
+          if (!kindOf(lock).edits()) {
+            throw Refusal.invalid("Replace " + lock.id() + " takes no such part");
+          }
+          Index<Long, Bucket> edited = book.editedIndex();
+          for (Command.Edit edit : command.edits()) {
+            edited = edited.with(stage(lock, edit, edited.find(edit.bucket())));
+          }
+          return book.withEdited(edited);
+        });
+  }
+
+  /** Gives the bucket's edited entries, with this edit's input. */
+  private Bucket stage(ReplaceLock lock, Command.Edit edit, @Nullable Bucket soFar) {
+    BucketEditor buckets = new BucketEditor(state, lock.table());
+    Bucket edited = Objects.requireNonNullElse(soFar, Bucket.empty(edit.bucket(), 0));
+    Entry input = buckets.open(edit.bucket()).findCommitted(edit.input());
+    if (input == null
+        || !lock.freezes(edit.bucket(), input)
+        || edited.findCommitted(edit.input()) != null) {
+      throw Refusal.invalid("Origin " + edit.input().origin() + " is not there to be edited");
+    }
+    edit.outputs().forEach(output -> buckets.requireIn(edit.bucket(), output));
+    stage(
+        lock.id(),
+        edit.bucket(),
+        edit.outputs(),
+        segment -> input.succeededBy(state.nextId++, lock.id(), segment));
+    return edited.with(input);
+  }
+
+  /** Stages a part, unless its number is there already. */
+  private Outcome once(
+      long id,
+      long part,
+      List<StoredSegment> segments,
+      BiFunction<ReplaceLock, LockBook, LockBook> staging) {
+    return under(
+        id,
+        (lock, book) -> {
+          Part first = book.partIndex().find(part);
           if (first != null) {
             return new Outcome.Staged(first.rows(), true);
           }
           Refusal.limit(book.parts().size() + 1, MAX_PARTS, "parts in one replace");
-          Map<Long, List<StoredSegment>> output = byBucket(lock, command.segments());
-          stage(lock, output);
-          long rows =
-              command.segments().stream().mapToLong(segment -> segment.summary().rows()).sum();
-          locks.put(
-              book.with(
-                  new Part(command.part(), rows),
-                  compacts(lock) ? balance(lock, book, output) : List.of()));
+          Refusal.limit(
+              segments.size(), BucketEditor.MAX_SEGMENTS_A_COMMAND, "segments in one part");
+          long rows = segments.stream().mapToLong(segment -> segment.summary().rows()).sum();
+          locks.put(staging.apply(lock, book).with(new Part(part, rows)));
           return new Outcome.Staged(rows, false);
         });
   }
 
   private static Map<Long, List<StoredSegment>> byBucket(
       ReplaceLock lock, List<StoredSegment> segments) {
-    Refusal.limit(segments.size(), BucketEditor.MAX_SEGMENTS_A_COMMAND, "segments in one part");
     Map<Long, List<StoredSegment>> output = new TreeMap<>();
     for (StoredSegment segment : segments) {
       long start = BucketEditor.bucketOf(lock.schema(), segment);
@@ -112,32 +188,21 @@ final class ReplaceRules {
     return output;
   }
 
-  private void stage(ReplaceLock lock, Map<Long, List<StoredSegment>> output) {
-    Index<Long, Bucket> staged = lock.stagedIndex();
-    for (Map.Entry<Long, List<StoredSegment>> each : output.entrySet()) {
-      long start = each.getKey();
-      Bucket bucket = Objects.requireNonNullElse(staged.find(start), Bucket.empty(start, 0));
-      for (StoredSegment segment : each.getValue()) {
-        files.refer(segment.file());
-        bucket =
-            bucket.with(
-                new Entry(
-                    state.nextId++,
-                    lock.id(),
-                    Entry.Source.REPLACE,
-                    0,
-                    segment,
-                    lock.cut(),
-                    lock.cut()));
-      }
-      staged = staged.with(bucket);
+  private void stage(
+      long id, long start, List<StoredSegment> segments, Function<StoredSegment, Entry> entryOf) {
+    ReplaceLock lock = Objects.requireNonNull(state.locks.find(id));
+    Bucket bucket =
+        Objects.requireNonNullElse(lock.stagedIndex().find(start), Bucket.empty(start, 0));
+    for (StoredSegment segment : segments) {
+      files.refer(segment.file());
+      bucket = bucket.with(entryOf.apply(segment));
     }
-    state.locks = state.locks.with(lock.withStaged(staged));
+    state.locks = state.locks.with(lock.withStaged(lock.stagedIndex().with(bucket)));
   }
 
-  private boolean compacts(ReplaceLock lock) {
+  JobSpec.Kind kindOf(ReplaceLock lock) {
     Job job = state.jobs.find(lock.job());
-    return job != null && job.spec().compaction();
+    return job == null ? JobSpec.Kind.REPLACE : job.spec().kind();
   }
 
   private List<Balance> balance(
@@ -152,86 +217,12 @@ final class ReplaceRules {
   }
 
   /** A bucket's input, less the output staged so far. */
-  private Totals unaccounted(ReplaceLock lock, LockBook book, long start) {
+  Totals unaccounted(ReplaceLock lock, LockBook book, long start) {
     Balance balance = book.balanceIndex().find(start);
     if (balance != null) {
       return balance.totals();
     }
     Bucket bucket = state.table(lock.table()).bucket(start);
     return Totals.of(bucket == null ? List.of() : bucket.committedThrough(lock.cut()));
-  }
-
-  Outcome commit(Command.CommitReplace command) {
-    Memory.Memo ending = state.endedLocks.find(command.lock());
-    if (ending != null) {
-      return ending.outcome();
-    }
-    return under(
-        command.lock(),
-        (lock, book) -> {
-          requireAllParts(book, command.parts());
-          Job job = state.jobs.find(lock.job());
-          Job.Figures figures = job != null && state.rules.since(Rules.V2) ? figures(lock) : null;
-          if (job != null && job.spec().mode() == JobSpec.Mode.DRY_RUN) {
-            lock.staged().forEach(bucket -> files.hideInBulk(bucket.committed()));
-            jobs.put(job.succeeded(0, 0, 0, 0, figures));
-          } else {
-            switchBuckets(lock, book);
-            if (job != null) {
-              markSucceeded(job, lock, figures);
-            }
-          }
-          locks.release(lock, state.done());
-          return state.done();
-        });
-  }
-
-  private Job.Figures figures(ReplaceLock lock) {
-    List<Entry> input = new ArrayList<>();
-    state
-        .table(lock.table())
-        .buckets(lock.interval())
-        .forEach(bucket -> input.addAll(bucket.committedThrough(lock.cut())));
-    return Totals.compare(lock.schema(), input, Bucket.committedOf(lock.staged()));
-  }
-
-  private void markSucceeded(Job job, ReplaceLock lock, Job.@Nullable Figures figures) {
-    List<Bucket> buckets = state.table(lock.table()).buckets(lock.interval());
-    long upgraded = buckets.stream().mapToLong(bucket -> bucket.pending().size()).sum();
-    long tasks =
-        buckets.stream()
-            .flatMap(bucket -> bucket.pending().stream())
-            .mapToLong(Entry::owner)
-            .distinct()
-            .count();
-    long carried =
-        buckets.stream().mapToLong(bucket -> bucket.committedAfter(lock.cut()).size()).sum();
-    jobs.put(job.succeeded(state.commit, upgraded, tasks, carried, figures));
-  }
-
-  private void requireAllParts(LockBook book, @Nullable Integer expected) {
-    List<Arrival> arriving = arriving(book);
-    if (!arriving.isEmpty()) {
-      throw Refusal.conflict("Part " + arriving.getFirst().part() + " is still arriving");
-    }
-    if (expected != null && expected != book.parts().size()) {
-      throw Refusal.conflict("The replace has " + book.parts().size() + " parts, not " + expected);
-    }
-  }
-
-  private void switchBuckets(ReplaceLock lock, LockBook book) {
-    Map<Long, List<Entry>> outputs = new TreeMap<>();
-    state
-        .table(lock.table())
-        .buckets(lock.interval())
-        .forEach(bucket -> outputs.put(bucket.start(), List.of()));
-    lock.staged().forEach(bucket -> outputs.put(bucket.start(), bucket.committed()));
-    if (compacts(lock)) {
-      outputs.keySet().forEach(start -> unaccounted(lock, book, start).requireZero(start));
-    }
-    BucketEditor buckets = new BucketEditor(state, lock.table());
-    outputs.forEach(
-        (start, output) -> files.hideInBulk(buckets.replace(start, lock.id(), lock.cut(), output)));
-    buckets.save();
   }
 }

@@ -37,6 +37,7 @@ final class Sizes {
         + of(spec.statement())
         + of(spec.requestId())
         + of(job.error())
+        + (job.erasure() == null ? 0 : ofTexts(job.erasure().snapshots()))
         + (figures == null ? 0 : 2 * ofColumns(figures.columns()));
   }
 

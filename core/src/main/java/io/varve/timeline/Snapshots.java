@@ -4,6 +4,7 @@ import io.varve.base.Mappers;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -49,6 +50,7 @@ final class Snapshots {
     // How a pinned timeline is written depends on which objects it shares. Its commit says it all.
     state.pinned =
         Index.of(state.pinned.order(), state.pinned.stream().map(Snapshots::emptied).toList());
+    state.named = Index.empty(state.named.order());
     CRC32C checksum = new CRC32C();
     try (JsonGenerator generator =
         Mappers.BINARY
@@ -91,7 +93,27 @@ final class Snapshots {
     state.rules = channel.value(state.rules, Rules.class);
     state.placement = channel.index(state.placement, Assignment.class);
     state.rejectBooks = channel.index(state.rejectBooks, RejectBook.class);
+    state.histories = channel.index(state.histories, TableHistory.class);
+    state.snapshots = channel.index(state.snapshots, NamedSnapshot.class);
+    state.files.pins = channel.index(state.files.pins, FileBook.Pin.class);
+    transferNamed(state, channel);
     return state;
+  }
+
+  /** Each named timeline is a delta from the next, with which it has most in common. */
+  private static void transferNamed(State state, Channel channel) {
+    Timeline current = Timeline.ofTables(state.commit, state.nextId, state.tables);
+    List<Delta> deltas = new ArrayList<>();
+    Timeline later = current;
+    for (Timeline named : state.named.reversed()) {
+      deltas.add(Delta.between(later, named));
+      later = named;
+    }
+    later = current;
+    for (Delta delta : channel.list(deltas, Delta.class)) {
+      later = later.apply(delta);
+      state.named = state.named.with(later);
+    }
   }
 
   /** A pinned timeline shares most of the current one, on disk and again once it is read. */

@@ -58,6 +58,12 @@ final class State {
   /** For each lock, the tables at its grant. */
   Index<Long, Timeline> pinned = Index.empty(Order.byLong(Timeline::commit));
 
+  Index<Long, TableHistory> histories = Index.empty(TableHistory.ORDER);
+  Index<String, NamedSnapshot> snapshots = Index.empty(NamedSnapshot.ORDER);
+
+  /** For each named snapshot, the tables at its commit. */
+  Index<Long, Timeline> named = Index.empty(Order.byLong(Timeline::commit));
+
   Memory requests = Memory.of(REMEMBERED_REQUESTS);
   Memory endedTasks = Memory.of(REMEMBERED_ENDINGS);
   Memory endedLocks = Memory.of(REMEMBERED_ENDINGS);
@@ -91,6 +97,9 @@ final class State {
     lockBooks = other.lockBooks;
     lockPositions = other.lockPositions;
     pinned = other.pinned;
+    histories = other.histories;
+    snapshots = other.snapshots;
+    named = other.named;
     requests = other.requests;
     endedTasks = other.endedTasks;
     endedLocks = other.endedLocks;

@@ -58,6 +58,13 @@ final class StreamRules {
     return state.done();
   }
 
+  /** Starts a dropped table's stream again. It notices if its topic is another by now. */
+  void revive(String table, StreamView old) {
+    restart(
+        table,
+        new StreamView(old.name(), old.spec(), StreamView.State.STARTING, old.topicId(), 0, null));
+  }
+
   Outcome delete(String name, String stream) {
     stream(name, stream);
     tasks.retireIf(name, task -> task.stream().equals(stream));

@@ -127,6 +127,10 @@ record TableBook(
     return new TableBook(name, offsets, producers, replacedIndex().with(latest), rejects);
   }
 
+  TableBook withoutReplaced(long bucket) {
+    return new TableBook(name, offsets, producers, replacedIndex().without(bucket), rejects);
+  }
+
   Index<String, Rejects> rejectIndex() {
     return Index.of(REJECTS, rejects);
   }

@@ -15,13 +15,13 @@ final class TableRules {
   private final State state;
   private final StreamRules streams;
   private final JobRules jobs;
-  private final FileRules files;
+  private final HistoryRules history;
 
-  TableRules(State state, StreamRules streams, JobRules jobs, FileRules files) {
+  TableRules(State state, StreamRules streams, JobRules jobs, HistoryRules history) {
     this.state = state;
     this.streams = streams;
     this.jobs = jobs;
-    this.files = files;
+    this.history = history;
   }
 
   /** Changes a table's or a stream's definition, unless that makes them too large together. */
@@ -60,12 +60,24 @@ final class TableRules {
   }
 
   Outcome drop(String name) {
+    TableView table = state.table(name);
     streams.tableDropped(name);
     jobs.tableDropped(name);
-    state.table(name).buckets().forEach(bucket -> files.hideInBulk(bucket.committed()));
+    history.recordDrop(table, state.book(name));
     state.tables = state.tables.without(name);
     state.tableBooks = state.tableBooks.without(name);
     return state.done();
+  }
+
+  /** Creates a dropped table again, without rows. Its streams go on from where they were. */
+  void revive(TableHistory.Dropped dropped) {
+    String name = dropped.table().name();
+    if (state.tables.has(name)) {
+      throw Refusal.conflict("Another table is named " + name + " now: drop that first");
+    }
+    put(name, dropped.table().schema());
+    state.put(dropped.book());
+    dropped.table().streams().forEach(stream -> streams.revive(name, stream));
   }
 
   /**
@@ -90,10 +102,23 @@ final class TableRules {
             .toList();
     if (!expired.isEmpty()) {
       BucketEditor buckets = new BucketEditor(state, table.name());
-      expired.forEach(bucket ->
-          files.hideInBulk(buckets.replace(bucket.start(), state.commit, state.commit, List.of())));
+      List<Long> starts = expired.stream().map(Bucket::start).toList();
+      starts.forEach(start -> buckets.replace(start, state.commit, state.commit, List.of()));
       buckets.save();
+      history.record(table, Change.Kind.RETENTION, 0, state.commit, starts);
+    }
+    if (state.rules.since(Rules.V2)) {
+      forgetReplaces(table.name(), horizon);
     }
     return expired.size() == BUCKETS_EXPIRED_A_TICK;
+  }
+
+  /** An old export cannot double the rows of a bucket that retention has emptied. */
+  private void forgetReplaces(String name, long horizon) {
+    TableView table = state.table(name);
+    state.book(name).replacedIndex().between(Long.MIN_VALUE, horizon).stream()
+        .limit(BUCKETS_EXPIRED_A_TICK)
+        .filter(replaced -> table.bucket(replaced.bucket()) == null)
+        .forEach(replaced -> state.put(state.book(name).withoutReplaced(replaced.bucket())));
   }
 }

@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,7 +58,6 @@ final class JobAttempt {
   private final Job job;
   private final long lock;
   private final JobWork work;
-  private final Rewriter.Sink sink;
 
   // Touched on the loop alone.
   private final Deque<Piece> waiting = new ArrayDeque<>();
@@ -83,10 +83,6 @@ final class JobAttempt {
     this.job = job;
     this.lock = lock;
     work = new JobWork(context, team, job.spec(), lock);
-    sink =
-        segments ->
-            CompletableFuture.completedFuture(segments)
-                .thenComposeAsync(this::stage, context.loop());
     lastReport = context.loop().nanos();
   }
 
@@ -96,13 +92,7 @@ final class JobAttempt {
 
   /** Ends when the catalog has recorded this attempt's success or failure. */
   CompletableFuture<Outcome> run(List<Node> helpers) {
-    return work.source()
-        .thenComposeAsync(
-            source ->
-                source.divisible()
-                    ? rewrite(source, helpers)
-                    : largeQueries.take(context.loop(), () -> rewrite(source, List.of())),
-            context.loop())
+    return (job.spec().kind().edits() ? edit() : replace(helpers))
         .thenComposeAsync(_ -> Futures.allOf(warming), context.loop())
         .thenCompose(
             _ -> context.settle(new Command.CommitReplace(lock, stagedParts), Outcome.Done.class))
@@ -121,6 +111,7 @@ final class JobAttempt {
   }
 
   private CompletableFuture<Outcome> abort(VarveException failure) {
+    work.cancel();
     boolean bug = failure.code() == ErrorCode.INTERNAL;
     LOG.atWarn()
         .setCause(bug ? failure : null)
@@ -130,22 +121,71 @@ final class JobAttempt {
             lock, failure.getMessage(), WorkerContext.isPassing(failure.code())));
   }
 
+  private CompletableFuture<Void> edit() {
+    return work.editor()
+        .thenComposeAsync(
+            editor -> {
+              inputRows = editor.rowsToSearch();
+              return editor.run(
+                  job.spec().mode() == JobSpec.Mode.FINAL,
+                  edit ->
+                      stage(
+                          edit.outputs(),
+                          part -> new Command.StageEdits(lock, part, List.of(edit))));
+            },
+            context.loop());
+  }
+
+  private CompletableFuture<Void> replace(List<Node> helpers) {
+    return work.source()
+        .thenComposeAsync(
+            source ->
+                source.divisible()
+                    ? rewrite(source, helpers)
+                    : largeQueries.take(context.loop(), () -> rewriteAlone(source)),
+            context.loop());
+  }
+
+  /** A source that cannot be divided stages nothing before its end, so another can start over. */
+  private CompletableFuture<Void> rewriteAlone(JobSource source) {
+    return rewrite(source, List.of())
+        .exceptionallyComposeAsync(
+            failure -> {
+              JobSource onDisk =
+                  VarveException.of(failure).code() == ErrorCode.TOO_LARGE ? source.onDisk() : null;
+              return onDisk == null
+                  ? CompletableFuture.failedFuture(failure)
+                  : rewrite(onDisk, List.of()).whenComplete((_, _) -> onDisk.close());
+            },
+            context.loop());
+  }
+
   private CompletableFuture<Void> rewrite(JobSource source, List<Node> helpers) {
-    Piece all = new Piece(source.input(), Slots.ALL);
-    inputRows = all.rowsRead();
-    waiting.addAll(cut(all, source.keyColumn(), helpers.size() + 1));
+    inputRows = new Piece(source.input(), Slots.ALL).rowsRead();
+    for (boolean early : List.of(true, false)) {
+      List<List<Entry>> side =
+          source.input().stream().filter(entries -> source.isEarly(entries) == early).toList();
+      waiting.addAll(cut(new Piece(side, Slots.ALL), source.keyColumn(), helpers.size() + 1));
+    }
     long start = context.loop().nanos();
     CompletableFuture<?> own =
-        workHere().whenCompleteAsync((_, _) -> limitWait(start), context.loop());
+        workHere(source).whenCompleteAsync((_, _) -> limitWait(start), context.loop());
     List<CompletableFuture<?>> strands = new ArrayList<>(List.of(own));
     for (int round = 0; round < PIECES_PER_HELPER; round++) {
-      helpers.forEach(helper -> strands.add(workAt(helper)));
+      helpers.forEach(helper -> strands.add(workAt(source, helper)));
     }
     return Futures.allOf(strands)
         // What helpers gave back after this worker had run out.
-        .thenComposeAsync(_ -> workHere(), context.loop())
-        .thenCompose(_ -> source.finish(sink))
+        .thenComposeAsync(_ -> workHere(source), context.loop())
+        .thenCompose(_ -> source.finish(sink(false)))
         .thenApply(_ -> null);
+  }
+
+  private Rewriter.Sink sink(boolean early) {
+    return segments ->
+        segments.isEmpty()
+            ? CompletableFuture.runAsync(work::checkLock, context.loop())
+            : stage(segments, part -> new Command.StagePart(lock, part, segments, early));
   }
 
   /** Pieces for so many workers, the largest first if they are several. */
@@ -160,18 +200,18 @@ final class JobAttempt {
         .cut(all).stream().sorted(Comparator.comparingLong(Piece::rowsRead).reversed()).toList();
   }
 
-  private CompletableFuture<Void> workHere() {
+  private CompletableFuture<Void> workHere(JobSource source) {
     Piece piece = waiting.poll();
     if (piece == null) {
       return CompletableFuture.completedFuture(null);
     }
-    return work.rewrite(piece, sink)
+    return work.rewrite(source, piece, sink(source.isEarly(piece.buckets().getFirst())))
         .whenCompleteAsync((_, failure) -> stopIfFailed(failure != null), context.loop())
-        .thenCompose(_ -> workHere());
+        .thenCompose(_ -> workHere(source));
   }
 
   /** A helper that fails is asked no more. If the fault is the job's own, it recurs here. */
-  private CompletableFuture<Void> workAt(Node helper) {
+  private CompletableFuture<Void> workAt(JobSource source, Node helper) {
     Piece piece = idle ? null : waiting.poll();
     if (piece == null) {
       return CompletableFuture.completedFuture(null);
@@ -180,7 +220,7 @@ final class JobAttempt {
     var request = new WorkerApi.Piece(lock, job.spec(), origins, piece.slots());
     CompletableFuture<List<StoredSegment>> call = peers.rewrite(helper, request).copy();
     calls.add(call);
-    return call.thenCompose(sink::take)
+    return call.thenCompose(sink(source.isEarly(piece.buckets().getFirst()))::take)
         .handleAsync(
             (_, failure) -> {
               if (failure != null) {
@@ -191,7 +231,8 @@ final class JobAttempt {
               return failure == null;
             },
             context.loop())
-        .thenCompose(done -> done ? workAt(helper) : CompletableFuture.completedFuture(null));
+        .thenCompose(
+            done -> done ? workAt(source, helper) : CompletableFuture.completedFuture(null));
   }
 
   /** This worker took the largest piece, so a helper that needs far longer is stuck or cut off. */
@@ -209,21 +250,23 @@ final class JobAttempt {
 
   private void stopIfFailed(boolean failed) {
     if (failed) {
-      work.cancel();
       waiting.clear();
     }
   }
 
-  private CompletableFuture<?> stage(List<StoredSegment> segments) {
+  /** Any thread may call it. */
+  private CompletableFuture<?> stage(List<StoredSegment> segments, LongFunction<Command> part) {
+    return CompletableFuture.completedFuture(null)
+        .thenComposeAsync(_ -> stageOnLoop(segments, part.apply(nextPart++)), context.loop());
+  }
+
+  private CompletableFuture<Void> stageOnLoop(List<StoredSegment> segments, Command part) {
     work.checkLock();
-    if (segments.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    if (job.spec().mode() != JobSpec.Mode.DRY_RUN) {
+    if (!segments.isEmpty() && job.spec().mode() != JobSpec.Mode.DRY_RUN) {
       warming.add(context.warm(new StoreApi.Warm(job.spec().table(), segments, false), WARM_WAIT));
     }
     return context
-        .settle(new Command.StagePart(lock, nextPart++, segments), Outcome.Staged.class)
+        .settle(part, Outcome.Staged.class)
         .thenAcceptAsync(
             staged -> {
               stagedParts++;

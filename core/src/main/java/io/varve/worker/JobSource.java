@@ -7,6 +7,7 @@ import io.varve.timeline.Entry;
 import io.varve.timeline.TableView;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What a job makes of its input: the difference between a compaction and a SQL REPLACE. */
 interface JobSource {
@@ -26,6 +27,19 @@ interface JobSource {
   /** The committed entries to read, one list for each bucket. */
   List<List<Entry>> input();
 
+  /** Whether a list of the input must stay on the early side of its bucket's undo cut. */
+  default boolean isEarly(List<Entry> entries) {
+    return false;
+  }
+
+  /** A source of the same rows that uses the disk, for when this one has run out of memory. */
+  default @Nullable JobSource onDisk() {
+    return null;
+  }
+
+  /** Deletes what it keeps on the disk. */
+  default void close() {}
+
   /** Takes some buckets of the input, and uploads the rows that come of them. */
   CompletableFuture<?> process(
       List<Rewriter.Input> buckets, Workspace workspace, Rewriter.Sink sink);
@@ -43,9 +57,27 @@ interface JobSource {
         .toList();
   }
 
-  /** The same rows. */
-  record Compaction(TableSchema schema, List<List<Entry>> input, Rewriter rewriter)
+  /** The same rows. Its input has a list for each side of a bucket's undo cut. */
+  record Compaction(TableView table, List<List<Entry>> input, Rewriter rewriter)
       implements JobSource {
+    static Compaction of(TableView table, Interval interval, Rewriter rewriter) {
+      return new Compaction(
+          table,
+          table.buckets(interval).stream().flatMap(bucket -> bucket.sides().stream()).toList(),
+          rewriter);
+    }
+
+    @Override
+    public TableSchema schema() {
+      return table.schema();
+    }
+
+    @Override
+    public boolean isEarly(List<Entry> entries) {
+      Bucket bucket = table.bucket(Run.bucketOf(schema(), entries));
+      return bucket != null && entries.getFirst().lastCommit() <= bucket.undoCut();
+    }
+
     @Override
     public CompletableFuture<?> process(
         List<Rewriter.Input> buckets, Workspace workspace, Rewriter.Sink sink) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.query.sql.ReplacePlan;
+import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.SqlQuery;
 import io.varve.segment.Division;
 import io.varve.timeline.Entry;
@@ -18,26 +20,39 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What one worker does under a job's lock, whether it holds that lock or helps its holder. */
 final class JobWork {
   private final WorkerContext context;
   private final Team team;
-  private final CompletableFuture<JobSource> source;
+  private final JobSpec spec;
+  private final CompletableFuture<Timeline> pinned;
+  private @Nullable CompletableFuture<JobSource> source;
   private volatile boolean cancelled;
 
   JobWork(WorkerContext context, Team team, JobSpec spec, long lock) {
     this.team = team;
     this.context = context;
-    source =
-        context
-            .metadata()
-            .input(lock)
-            .thenApplyAsync(pinned -> sourceOf(spec, pinned), context.jobs().executor());
+    this.spec = spec;
+    pinned = context.metadata().input(lock);
   }
 
+  /** For a compaction or a REPLACE. Call it on the loop. */
   CompletableFuture<JobSource> source() {
+    if (source == null) {
+      source = pinned.thenApplyAsync(this::sourceOf, context.jobs().executor());
+    }
     return source;
+  }
+
+  /** For a DELETE or an UPDATE. */
+  CompletableFuture<SegmentEditor> editor() {
+    return pinned.thenApplyAsync(
+        tables ->
+            new SegmentEditor(
+                context, tables.requireTable(spec.table()), plan(tables), () -> cancelled),
+        context.jobs().executor());
   }
 
   /** Stops the work soon. It is for a lock that has ended, so nothing could be committed anyway. */
@@ -51,10 +66,6 @@ final class JobWork {
     }
   }
 
-  CompletableFuture<?> rewrite(Piece piece, Rewriter.Sink sink) {
-    return source.thenCompose(from -> rewrite(from, piece, sink));
-  }
-
   /** Uploads the output of some origins' slots, and leaves the staging to the lock's holder. */
   CompletableFuture<List<StoredSegment>> upload(Set<Long> origins, long slots) {
     List<StoredSegment> output = new ArrayList<>();
@@ -66,7 +77,7 @@ final class JobWork {
                   output.addAll(segments);
                 },
                 context.loop());
-    return source
+    return source()
         .thenCompose(from -> rewrite(from, new Piece(bucketsOf(from, origins), slots), sink))
         .thenApply(_ -> output);
   }
@@ -78,7 +89,7 @@ final class JobWork {
         .toList();
   }
 
-  private CompletableFuture<?> rewrite(JobSource from, Piece piece, Rewriter.Sink sink) {
+  CompletableFuture<?> rewrite(JobSource from, Piece piece, Rewriter.Sink sink) {
     checkLock();
     Set<Long> bySlot = keptBySlot(from);
     return new Passes(context, context.jobs(), context.fetches(), from.keyColumn(), false)
@@ -107,17 +118,24 @@ final class JobWork {
         .collect(Collectors.toSet());
   }
 
-  private JobSource sourceOf(JobSpec spec, Timeline pinned) {
-    TableView table = pinned.requireTable(spec.table());
+  private JobSource sourceOf(Timeline tables) {
+    TableView table = tables.requireTable(spec.table());
     return spec.compaction()
-        ? new JobSource.Compaction(
-            table.schema(),
-            JobSource.committedIn(table, spec.interval()),
-            Rewriter.merging(context, context.jobs(), table.schema()))
-        : new SqlSource(context, pinned, spec, requestOf(spec), () -> cancelled);
+        ? JobSource.Compaction.of(
+            table, spec.interval(), Rewriter.merging(context, context.jobs(), table.schema()))
+        : new SqlSource(context, tables, spec, plan(tables).query(), () -> cancelled);
   }
 
-  private SqlQuery requestOf(JobSpec spec) {
+  private ReplacePlan plan(Timeline tables) {
+    return SqlPlanner.planReplace(
+        request(),
+        name -> {
+          TableView table = tables.table(name);
+          return table == null ? null : table.schema();
+        });
+  }
+
+  private SqlQuery request() {
     FileRef file = spec.request();
     return SqlQuery.fromJson(
         file == null

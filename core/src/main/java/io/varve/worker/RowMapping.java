@@ -15,6 +15,7 @@ import io.varve.segment.RowBatch;
 import io.varve.segment.Vector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -76,8 +77,8 @@ final class RowMapping {
     return computed * Long.BYTES + Integer.BYTES;
   }
 
-  /** Takes rows with at least the input's columns. */
-  void run(List<BlockView> parts, Limits limits, ResultWriter result) {
+  /** Takes rows with at least the input's columns, and gives the result's with their heap bytes. */
+  void run(List<BlockView> parts, Limits limits, ObjLongConsumer<BlockView> result) {
     Pass pass = new Pass(limits, result);
     for (BlockView part : parts) {
       BlockView input = part.project(IntStream.range(0, width).toArray());
@@ -91,7 +92,7 @@ final class RowMapping {
   /** One scan takes all of a piece's steps, so that it reuses its buffers. */
   private final class Pass {
     private final Limits limits;
-    private final ResultWriter result;
+    private final ObjLongConsumer<BlockView> result;
     private Scan scan;
     private int stepRows = STEP_ROWS;
 
@@ -103,7 +104,7 @@ final class RowMapping {
 
     private boolean writing;
 
-    Pass(Limits limits, ResultWriter result) {
+    Pass(Limits limits, ObjLongConsumer<BlockView> result) {
       this.limits = limits;
       this.result = result;
       scan = changes.stream(params, limits, this::join);
@@ -137,7 +138,7 @@ final class RowMapping {
           RowBatch.of(
               passed.length, IntStream.range(0, computed).mapToObj(changed::column).toList());
       writing = true;
-      result.add(
+      result.accept(
           step.take(passed).beside(values).project(places),
           values.heapBytes() + (long) passed.length * Integer.BYTES);
       writing = false;

@@ -11,8 +11,6 @@ import io.varve.query.plan.Select;
 import io.varve.query.sql.LocalStages;
 import io.varve.query.sql.PlannedQuery;
 import io.varve.query.sql.Source;
-import io.varve.query.sql.SqlPlanner;
-import io.varve.query.sql.SqlQuery;
 import io.varve.schema.Column;
 import io.varve.schema.TableSchema;
 import io.varve.segment.BlockView;
@@ -31,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of a REPLACE's query. One that maps rows to rows streams on every thread, at any size.
  * Its input is cut by key first, so that unless it changes keys or buckets, each piece becomes one
- * finished segment in one pass. One that groups, sorts or limits runs on one thread, and its result
- * must fit in memory.
+ * finished segment in one pass. One that groups, sorts or limits runs on one thread, in memory. If
+ * its groups do not fit there, a {@link SpillingSource} takes over.
  */
 final class SqlSource implements JobSource {
   private final WorkerContext context;
@@ -45,18 +43,18 @@ final class SqlSource implements JobSource {
   private final List<List<Entry>> input;
 
   /** What a query that can't stream has seen so far. */
-  private final @Nullable Scan gathered;
+  private volatile @Nullable Scan gathered;
 
   SqlSource(
       WorkerContext context,
       Timeline pinned,
       JobSpec job,
-      SqlQuery sql,
+      PlannedQuery query,
       BooleanSupplier cancelled) {
     this.context = context;
     target = pinned.requireTable(job.table()).schema();
     interval = job.interval();
-    query = SqlPlanner.planReplace(sql, name -> schemaOf(pinned.table(name))).query();
+    this.query = query;
     first =
         CompiledSelect.compile(
             query.stages().getFirst(),
@@ -84,10 +82,6 @@ final class SqlSource implements JobSource {
     input = read == null ? List.of() : JobSource.committedIn(read, first.timeRange(query.params()));
   }
 
-  private static @Nullable TableSchema schemaOf(@Nullable TableView table) {
-    return table == null ? null : table.schema();
-  }
-
   private static boolean mapsRows(Select stage) {
     return !stage.grouped()
         && stage.order().isEmpty()
@@ -103,6 +97,21 @@ final class SqlSource implements JobSource {
   @Override
   public boolean divisible() {
     return gathered == null;
+  }
+
+  @Override
+  public @Nullable JobSource onDisk() {
+    gathered = null;
+    Select grouping = first.select();
+    boolean partitions =
+        !grouping.groupBy().isEmpty()
+            && grouping.offset() == 0
+            && grouping.limit() == Select.NO_LIMIT
+            && query.stages().stream().skip(1).allMatch(SqlSource::mapsRows);
+    return partitions
+        ? new SpillingSource(
+            context, source, input, query, first, limits.cancelled(), this::resultWriter)
+        : null;
   }
 
   @Override
@@ -139,7 +148,7 @@ final class SqlSource implements JobSource {
 
   private void stream(RowMapping mapping, List<BlockView> parts, Packer packer) {
     ResultWriter result = resultWriter(packer);
-    mapping.run(parts, limits, result);
+    mapping.run(parts, limits, result::add);
     result.flush();
   }
 
@@ -151,10 +160,11 @@ final class SqlSource implements JobSource {
   private List<StoredSegment> writeRemainder() {
     Packer packer = new Packer(context);
     ResultWriter result = resultWriter(packer);
+    Scan scan = gathered;
     if (query.source() instanceof Source.Nothing) {
       result.add(LocalStages.run(query, 0, RowBatch.of(1, List.of()), limits));
-    } else if (gathered != null) {
-      result.add(LocalStages.run(query, 1, gathered.finish(), limits));
+    } else if (scan != null) {
+      result.add(LocalStages.run(query, 1, scan.finish(), limits));
     }
     result.flush();
     return packer.finish();

@@ -64,7 +64,10 @@ final class TableMerges {
     for (long start : restless.keySet()) {
       Bucket bucket = table.bucket(start);
       if (bucket != null) {
-        List<List<Entry>> merges = policy.prompt(free(bucket, team, busy));
+        List<List<Entry>> merges =
+            bucket.sides().stream()
+                .flatMap(side -> policy.prompt(free(bucket, side, team, busy)).stream())
+                .toList();
         for (int round = 0; round < merges.size(); round++) {
           if (round == rounds.size()) {
             rounds.add(new ArrayList<>());
@@ -85,15 +88,16 @@ final class TableMerges {
         .entrySet()
         .removeIf(watched -> {
           Bucket bucket = table.bucket(watched.getKey());
-          if (bucket == null || policy.isAtRest(bucket.committed())) {
+          if (bucket == null || bucket.sides().stream().allMatch(policy::isAtRest)) {
             return true;
           }
           Duration sinceAppend = Duration.ofNanos(now - watched.getValue().nanos());
-          List<Entry> inputs =
-              policy.background(free(bucket, team, busy), sinceAppend, watched.getValue().bulk());
-          if (!inputs.isEmpty()) {
-            plans.add(plan(bucket, inputs, team));
-          }
+          boolean bulk = watched.getValue().bulk();
+          bucket.sides().reversed().stream()
+              .map(side -> policy.background(free(bucket, side, team, busy), sinceAppend, bulk))
+              .filter(inputs -> !inputs.isEmpty())
+              .findFirst()
+              .ifPresent(inputs -> plans.add(plan(bucket, inputs, team)));
           return false;
         });
     plans.sort(Comparator.comparingLong(plan -> plan.weight(capacity)));
@@ -114,12 +118,12 @@ final class TableMerges {
   }
 
   /** The entries that are this worker's to merge, and that nothing else is using. */
-  private List<Entry> free(Bucket bucket, Team team, Predicate<Entry> busy) {
+  private List<Entry> free(Bucket bucket, List<Entry> side, Team team, Predicate<Entry> busy) {
     int owner = team.ownerOf(table.id(), bucket.start());
     boolean shared = isShared(bucket, team);
     int tasks = table.tasks().size();
     int mergeRows = capacity.packRows(table.schema());
-    return bucket.committed().stream()
+    return side.stream()
         .filter(
             entry -> team.isSelf(shared ? team.sharerOf(entry, owner, tasks, mergeRows) : owner))
         .filter(entry ->

@@ -7,6 +7,7 @@ import io.varve.base.VarveException;
 import io.varve.timeline.Catalog;
 import io.varve.timeline.CatalogImage;
 import io.varve.timeline.Command;
+import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Outcome;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StreamProgress;
@@ -99,6 +100,11 @@ public final class MemoryMetadata implements Metadata, TimelineFeed {
   @Override
   public CompletableFuture<StreamProgress> progress(String table, String stream) {
     return answer(image -> image.progress(table, stream));
+  }
+
+  @Override
+  public CompletableFuture<NamedSnapshot.All> snapshots() {
+    return answer(CatalogImage::snapshots);
   }
 
   @Override

@@ -62,7 +62,9 @@ final class AnswerChecks {
 
   /** With {@code healthy}, no fault can have touched this query. */
   void check(boolean healthy) {
-    if (asked.options.replace() == null) {
+    if (asked.options.snapshot() != null) {
+      world.count("answers from named snapshots");
+    } else if (asked.options.replace() == null) {
       checkCommit();
     }
     if (healthy && (answer.partial() || answer.stale())) {

@@ -86,6 +86,21 @@ final class BrokenRulesTest {
         "timeline/ReplaceLock",
         "return interval.contains(bucket) && entry.lastCommit() <= cut;",
         "return false;"),
+    RULE_9_A_MERGE_MIXES_WHAT_AN_UNDO_MUST_PART(
+        Promise.NO_ROW_COUNTS_TWICE,
+        "timeline/HistoryRules",
+        "buckets.open(start).withUndoCut(cut)",
+        "buckets.open(start)"),
+    RULE_6_AN_UNDO_IGNORES_LATER_REPLACES(
+        Promise.NO_ANSWER_MIXES_VERSIONS,
+        "timeline/UndoRules",
+        "requireLatest(past, revision);",
+        ""),
+    RULE_10_A_NAMED_SNAPSHOT_KEEPS_NO_FILE(
+        Promise.NEEDED_FILES_ARE_KEPT,
+        "timeline/FileRules",
+        "if (pin.needs(hidden, use))",
+        "if (false)"),
     RULE_10_A_PACK_DIES_WITH_ITS_FIRST_SEGMENT(
         Promise.NEEDED_FILES_ARE_KEPT, "timeline/FileRules", "if (count == 0)", "if (count >= 0)");
 

@@ -9,33 +9,58 @@ import java.util.List;
  * What a replace does to the rows that it reads.
  *
  * @param raise added to each row's revision, so that an answer shows which replaces it has seen
- * @param dropEvery removes the rows whose ids it divides, or none if it is 0
+ * @param every a REPLACE or a DELETE removes the rows whose ids it divides, or none if it is 0, and
+ *     an UPDATE raises only those
  */
-record Correction(Interval interval, long raise, int dropEvery) {
+record Correction(Interval interval, long raise, int every, JobSpec.Kind kind, JobSpec.Mode mode) {
+  Correction(Interval interval, long raise, int every) {
+    this(
+        interval,
+        raise,
+        every,
+        raise == 0 && every == 0 ? JobSpec.Kind.COMPACT : JobSpec.Kind.REPLACE,
+        JobSpec.Mode.COMMIT);
+  }
+
   static Correction compaction(Interval interval) {
     return new Correction(interval, 0, 0);
   }
 
   long applyTo(int id, long revision) {
-    return dropEvery > 0 && id % dropEvery == 0 ? Row.REMOVED : revision + raise;
+    boolean chosen = every > 0 && id % every == 0;
+    if (mode == JobSpec.Mode.DRY_RUN) {
+      return revision;
+    }
+    return switch (kind) {
+      case UPDATE -> chosen ? revision + raise : revision;
+      case DELETE -> chosen ? Row.REMOVED : revision;
+      default -> chosen ? Row.REMOVED : revision + raise;
+    };
   }
 
   JobSpec job() {
-    if (raise == 0 && dropEvery == 0) {
-      return new JobSpec(Table.NAME, interval, null, null);
-    }
-    String sql =
-        "REPLACE INTO t OVERWRITE WHERE "
-            + Table.within(interval)
-            + " SELECT __time, id, rev + "
-            + raise
-            + " AS rev, src, k, tag FROM t WHERE "
-            + Table.within(interval)
-            + (dropEvery == 0 ? "" : " AND MOD(id, " + dropEvery + ") <> 0");
-    return new JobSpec(
-        Table.NAME,
-        interval,
-        new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0).toJson(),
-        null);
+    String request =
+        kind == JobSpec.Kind.COMPACT
+            ? null
+            : new SqlQuery(sql(), List.of(), SqlQuery.DEFAULT_ZONE, 0).toJson();
+    Interval locked = mode == JobSpec.Mode.FINAL ? Interval.ALL : interval;
+    return new JobSpec(Table.NAME, locked, request, null, kind, mode, null, null, null);
+  }
+
+  private String sql() {
+    String hours = Table.within(interval);
+    String chosen = hours + " AND MOD(id, " + every + ") = 0";
+    return switch (kind) {
+      case UPDATE -> "UPDATE t SET rev = rev + " + raise + " WHERE " + chosen;
+      case DELETE -> "DELETE FROM t WHERE " + chosen;
+      default ->
+          "REPLACE INTO t OVERWRITE WHERE "
+              + hours
+              + " SELECT __time, id, rev + "
+              + raise
+              + " AS rev, src, k, tag FROM t WHERE "
+              + hours
+              + (every == 0 ? "" : " AND MOD(id, " + every + ") <> 0");
+    };
   }
 }

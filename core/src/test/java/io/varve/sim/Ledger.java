@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.varve.segment.RowBatch;
 import io.varve.timeline.Command;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.Outcome;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -25,6 +26,7 @@ final class Ledger {
   private final List<Row> rows = new ArrayList<>();
   private final Map<Long, Correction> byRequest = new HashMap<>();
   private final Map<Long, Correction> byJob = new HashMap<>();
+  private final List<Long> replaceCommits = new ArrayList<>();
   private final Map<Long, Replace> byLock = new HashMap<>();
 
   Ledger(World world) {
@@ -121,17 +123,40 @@ final class Ledger {
                   Objects.requireNonNullElse(lock.exportedAt(), commit)));
       case Command.CommitReplace done ->
           replace(commit, requireNonNull(byLock.remove(done.lock())));
+      case Command.Undo undo -> undo(commit, undo.commit());
       default -> {}
     }
   }
 
   private void replace(long commit, Replace replace) {
     world.count("replaces");
+    if (replace.correction.kind() != JobSpec.Kind.COMPACT) {
+      replaceCommits.add(commit);
+    }
     for (Row row : rows) {
       if (replace.correction.interval().contains(row.time)
           && row.committedAt <= replace.cut
           && row.storedAt(commit)) {
         row.revise(commit, replace.correction.applyTo(row.id, row.revisionAt(commit)));
+      }
+    }
+  }
+
+  /** The commits of replaces that users have not undone, oldest first. */
+  List<Long> replaceCommits() {
+    return replaceCommits;
+  }
+
+  private void undo(long commit, long undone) {
+    world.count("undos");
+    replaceCommits.remove(undone);
+    for (Row row : rows) {
+      if (row.revisionAt(undone) != row.revisionAt(undone - 1)) {
+        if (row.revisionAt(commit) != row.revisionAt(undone)) {
+          world.broken(
+              Promise.NO_ANSWER_MIXES_VERSIONS, "an undo takes back a later change of " + row);
+        }
+        row.revise(commit, row.revisionAt(undone - 1));
       }
     }
   }

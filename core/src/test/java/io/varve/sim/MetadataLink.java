@@ -8,6 +8,7 @@ import io.varve.cluster.MetaApi;
 import io.varve.cluster.Metadata;
 import io.varve.timeline.CatalogImage;
 import io.varve.timeline.Command;
+import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Outcome;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StreamProgress;
@@ -107,6 +108,11 @@ final class MetadataLink implements Metadata {
   @Override
   public CompletableFuture<StreamProgress> progress(String table, String stream) {
     return call(MetaApi.PROGRESS.name(), meta -> meta.read(image -> image.progress(table, stream)));
+  }
+
+  @Override
+  public CompletableFuture<NamedSnapshot.All> snapshots() {
+    return call(MetaApi.NAMED_SNAPSHOTS.name(), meta -> meta.read(CatalogImage::snapshots));
   }
 
   @Override

@@ -114,10 +114,11 @@ final class RouterMember extends Member {
     world.trace(() -> asked + " failed: " + failure);
     world.count("failed queries: " + failure.code());
     Long replace = asked.options().replace();
-    // A replace's input can be read only from a leader, and while the lock lasts.
+    // Only a leader has named snapshots and a replace's input, which lasts as long as its lock.
+    boolean needsLeader = replace != null || asked.options().snapshot() != null;
     boolean excused =
-        replace != null
-            && (cluster.weather == Weather.OUTAGE || cluster.meta.timeline().lock(replace) == null);
+        (needsLeader && cluster.weather == Weather.OUTAGE)
+            || (replace != null && cluster.meta.timeline().lock(replace) == null);
     if (failure.code() == ErrorCode.INTERNAL) {
       world.brokeDown(asked.toString(), failure);
     } else if (!excused

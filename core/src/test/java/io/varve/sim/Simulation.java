@@ -122,10 +122,9 @@ final class Simulation {
     meta.condemnOrphans();
     world.run(10);
     meta.racingMillis = 2_000;
-    for (int tick = 0; tick < GRACE_TICKS; tick++) {
-      meta.apply(List.of(new Command.Tick()));
-    }
-    meta.deleteCondemned();
+    passGrace(meta);
+    Auditor.checkAndLetGo(cluster);
+    passGrace(meta);
     Set<String> left = new TreeSet<>();
     cluster.objects.list(ObjectKeys.PREFIX).forEach(object -> left.add(object.key()));
     left.removeAll(cluster.log.files());
@@ -139,5 +138,12 @@ final class Simulation {
           left + " and " + meta.timeline().pendingSegments() + " pending segments are left");
     }
     world.verify();
+  }
+
+  private static void passGrace(MetadataService meta) {
+    for (int tick = 0; tick < GRACE_TICKS; tick++) {
+      meta.apply(List.of(new Command.Tick()));
+    }
+    meta.deleteCondemned();
   }
 }

@@ -20,6 +20,7 @@ final class SimulationTest {
     assertThat(report.tally())
         .as("what the runs must reach for their passing to mean anything")
         .containsKeys(
+            "answers from named snapshots",
             "answers from projections",
             "answers from several stores",
             "answers marked partial",
@@ -36,7 +37,8 @@ final class SimulationTest {
             "refusals: CommitAppend FENCED",
             "refusals: Merge CONFLICT",
             "rows seen live",
-            "tasks that inherit live rows");
+            "tasks that inherit live rows",
+            "undos");
   }
 
   @Test

@@ -34,6 +34,9 @@ final class Users {
     if (world.chance(0.25)) {
       repeat(2_000, this::alterTable);
     }
+    if (world.chance(0.4)) {
+      repeat(400, new Auditor(cluster)::act);
+    }
   }
 
   void stop() {

@@ -91,7 +91,8 @@ final class World {
         Granularity.HOUR,
         List.of(),
         List.of(),
-        retention);
+        retention,
+        Duration.ZERO);
   }
 
   static Interval hours(int from, int to) {

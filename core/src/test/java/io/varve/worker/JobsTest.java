@@ -20,6 +20,8 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JobsTest {
   private static final int AMOUNT = 5;
@@ -175,6 +177,26 @@ class JobsTest {
     assertThat(cells(rig.open(rig.bucket(1).committed().getFirst()).toBatch()))
         .singleElement()
         .satisfies(row -> assertThat(row.get(AMOUNT)).isEqualTo(7500L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"key\", \"text\", \"real\"", "\"text\", \"real\", flag, amount"})
+  void groupsThatExceedMemoryGoThroughTheDiskAndComeOutTheSame(String keys) {
+    String select =
+        "SELECT TIME_FLOOR(__time, 'PT10M') AS __time, %s, COUNT(*) AS wide FROM t WHERE %s GROUP BY 1, %s"
+            .formatted(keys, FIRST_TWO_HOURS, keys);
+    rig.queryBytes = 1_000;
+    Job spilled = replace(select);
+    assertThat(spilled.error()).isNull();
+    assertThat(spilled.figures().after().rows()).isLessThan(15_000);
+    assertThat(spilled.figures().after().sums().getLast()).isEqualTo(15_000);
+    assertThat(rig.scratchFiles()).isEmpty();
+
+    rig.done(new Command.CloseSession(spilled.session()));
+    rig.queryBytes = Rig.CAPACITY.queryBytes();
+    assertThat(replace(select).figures().after().rows())
+        .as("grouping in memory finds no group that was written twice")
+        .isEqualTo(spilled.figures().after().rows());
   }
 
   @Test

@@ -25,6 +25,7 @@ import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Node;
 import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.Outcome;
@@ -95,6 +96,9 @@ final class Rig {
   long diskBytes = 1 << 30;
 
   long pageBytes = 16 << 20;
+
+  /** For workers that start later. */
+  long queryBytes = CAPACITY.queryBytes();
 
   long bytesRead;
 
@@ -279,7 +283,7 @@ final class Rig {
               heavy,
               new Lane(task -> loop.schedule(readTime, task), 32),
               new Scratch(own, () -> diskBytes - bytesIn(own), pageBytes),
-              CAPACITY,
+              CAPACITY.within(Long.MAX_VALUE, Long.MAX_VALUE, queryBytes),
               WorkerMetrics.in(new SimpleMeterRegistry()));
       merges = new MergeScheduler(context);
       jobs = new JobScheduler(context, Rig.this::askForHelp);
@@ -305,6 +309,11 @@ final class Rig {
             return outcome;
           },
           loop);
+    }
+
+    @Override
+    public CompletableFuture<NamedSnapshot.All> snapshots() {
+      return metadata.snapshots();
     }
 
     @Override

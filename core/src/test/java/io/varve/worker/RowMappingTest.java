@@ -35,7 +35,7 @@ class RowMappingTest {
               "MILLIS_TO_TIMESTAMP(7199999 - TIMESTAMP_TO_MILLIS(__time))"),
           List.of("\"key\"", "\"key\" + 1", "amount", "7", "CAST(NULL AS BIGINT)"),
           List.of("\"text\"", "unset", "CONCAT(\"text\", CAST(amount AS VARCHAR))", "'same'"),
-          List.of("\"real\"", "\"real\" * 2", "amount"),
+          List.of("\"real\"", "CASE WHEN \"real\" < 2000 THEN \"real\" * 2 END", "amount"),
           List.of("flag", "amount > 1000", "NOT flag"),
           List.of("amount", "CASE WHEN flag THEN 0 ELSE amount END", "\"key\"", "__time"),
           List.of("wide", "COALESCE(wide, 0)"),

@@ -6,6 +6,7 @@ import io.varve.base.VarveException;
 import io.varve.cluster.Metadata;
 import io.varve.timeline.Catalog;
 import io.varve.timeline.Command;
+import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Outcome;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StreamProgress;
@@ -94,6 +95,11 @@ final class FakeMetadata implements Metadata {
   @Override
   public CompletableFuture<StreamProgress> progress(String table, String stream) {
     return CompletableFuture.completedFuture(catalog.image().progress(table, stream));
+  }
+
+  @Override
+  public CompletableFuture<NamedSnapshot.All> snapshots() {
+    return CompletableFuture.completedFuture(catalog.image().snapshots());
   }
 
   @Override

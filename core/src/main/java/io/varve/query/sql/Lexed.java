@@ -26,7 +26,18 @@ public final class Lexed {
   }
 
   public static Lexed of(SqlQuery query) {
+    Lexer.requireShort(query.sql());
     return new Lexer(query).lex();
+  }
+
+  /** A job's statement may list many ids, so only the size of a request bounds its length. */
+  static Lexed ofJob(SqlQuery query) {
+    return new Lexer(query).lex();
+  }
+
+  /** A statement with a question mark for each of its values. */
+  public static String withoutValues(SqlQuery query) {
+    return ofJob(query).shape.text().replaceAll("\\b[0-9]{4,}\\b", "?");
   }
 
   /** How many question marks a statement holds. */

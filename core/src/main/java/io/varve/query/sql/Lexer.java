@@ -43,9 +43,6 @@ final class Lexer {
   private int parameters;
 
   Lexer(SqlQuery query) {
-    if (query.sql().length() > MAX_LENGTH) {
-      throw SqlErrors.pastLimit("length in characters", MAX_LENGTH);
-    }
     this.query = query;
     this.sql = query.sql();
     this.text = new StringBuilder(sql.length() + 32);
@@ -67,7 +64,14 @@ final class Lexer {
     return new Lexed(query, new Lexed.Shape(text.toString(), kinds.toString()), slots);
   }
 
+  static void requireShort(String sql) {
+    if (sql.length() > MAX_LENGTH) {
+      throw SqlErrors.pastLimit("length in characters", MAX_LENGTH);
+    }
+  }
+
   static int countParameters(String sql) {
+    requireShort(sql);
     Lexer lexer = new Lexer(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0));
     while (lexer.at < sql.length()) {
       lexer.token();

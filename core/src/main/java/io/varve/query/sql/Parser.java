@@ -31,9 +31,10 @@ final class Parser {
               + "(?<query>[( ]*+\\b(?:SELECT|WITH)\\b.*?)"
               + "(?:\\b(?:PARTITIONED|CLUSTERED) BY\\b.+)?",
           CASE_INSENSITIVE | DOTALL);
+  private static final Pattern EDIT = Pattern.compile("(DELETE|UPDATE)\\b", CASE_INSENSITIVE);
   private static final Pattern OTHER_STATEMENT =
       Pattern.compile(
-          "(INSERT|UPSERT|UPDATE|DELETE|MERGE|CREATE|ALTER|DROP|TRUNCATE|SET|SHOW|DESCRIBE|CALL)\\b",
+          "(INSERT|UPSERT|MERGE|CREATE|ALTER|DROP|TRUNCATE|SET|SHOW|DESCRIBE|CALL)\\b",
           CASE_INSENSITIVE);
   private static final Pattern QUOTED_NAME = Pattern.compile("\"[^\"]*+\"");
   private static final Pattern WORD = Pattern.compile("[A-Za-z_]++");
@@ -57,6 +58,9 @@ final class Parser {
     }
     if (text.regionMatches(true, 0, "REPLACE ", 0, "REPLACE ".length())) {
       return replace();
+    }
+    if (EDIT.matcher(text).lookingAt()) {
+      return new Statement.Edit(part(0, text.length(), SqlParser::parseStmt));
     }
     Matcher explain = EXPLAIN.matcher(text);
     int start = explain.lookingAt() ? explain.end() : 0;

@@ -47,7 +47,7 @@ final class ReplaceBinder {
       throw SqlErrors.unsupported("A REPLACE that reads no table");
     }
     Template template = Template.of(shapedAs(schema.columns(), query), binding, false);
-    return new ReplacePlan(target.name(), interval, template.fill(lexed));
+    return new ReplacePlan(target.name(), interval, template.fill(lexed), null);
   }
 
   private @Nullable List<Column> columns(Source source) {

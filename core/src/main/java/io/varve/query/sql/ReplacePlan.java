@@ -1,11 +1,21 @@
 package io.varve.query.sql;
 
 import io.varve.base.Interval;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A REPLACE statement.
+ * A REPLACE, a DELETE or an UPDATE.
  *
- * @param interval whole buckets of the target, or {@link Interval#ALL}
+ * @param interval whole buckets of the target; either end may be unbounded
  * @param query gives exactly the target's columns, in its order and with its types
+ * @param edit null for a REPLACE
  */
-public record ReplacePlan(String target, Interval interval, PlannedQuery query) {}
+public record ReplacePlan(
+    String target, Interval interval, PlannedQuery query, @Nullable Edit edit) {
+  /**
+   * Which rows a DELETE or an UPDATE changes.
+   *
+   * @param matches one stage that counts them
+   */
+  public record Edit(boolean deletes, PlannedQuery matches) {}
+}

@@ -96,16 +96,20 @@ public final class SqlPlanner {
     if (Parser.parse(query) instanceof Statement.Query statement) {
       return new Parsed(statement, query.shape.text().length() + ENTRY_OVERHEAD);
     }
-    throw SqlErrors.invalid("REPLACE runs as a job: send it to POST /v1/sql/task");
+    throw SqlErrors.invalid(
+        "REPLACE, DELETE and UPDATE run as jobs: send this to POST /v1/sql/task");
   }
 
-  /** Plans a REPLACE statement. {@code tables} gives a table's schema, or null. */
+  /** Plans a REPLACE, a DELETE or an UPDATE. {@code tables} gives a table's schema, or null. */
   public static ReplacePlan planReplace(
       SqlQuery query, Function<String, @Nullable TableSchema> tables) {
-    Lexed lexed = Lexed.of(query);
-    if (Parser.parse(lexed) instanceof Statement.Replace statement) {
-      return new ReplaceBinder(lexed, tables).bind(statement);
-    }
-    throw SqlErrors.invalid("A task must be a REPLACE statement: send queries to POST /v1/sql");
+    Lexed lexed = Lexed.ofJob(query);
+    return switch (Parser.parse(lexed)) {
+      case Statement.Replace replace -> new ReplaceBinder(lexed, tables).bind(replace);
+      case Statement.Edit edit -> new EditBinder(lexed, tables).bind(edit);
+      default ->
+          throw SqlErrors.invalid(
+              "A task must be a REPLACE statement, a DELETE or an UPDATE: send queries to POST /v1/sql");
+    };
   }
 }

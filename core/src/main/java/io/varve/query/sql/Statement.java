@@ -9,4 +9,7 @@ sealed interface Statement {
 
   /** {@code overwrite} is null for OVERWRITE ALL. */
   record Replace(SqlNode target, @Nullable SqlNode overwrite, SqlNode query) implements Statement {}
+
+  /** A DELETE or an UPDATE. */
+  record Edit(SqlNode statement) implements Statement {}
 }

@@ -13,6 +13,7 @@ public final class ApiRoutes {
     new TableRoutes(catalog).addTo(node.routes());
     new TimelineRoutes(catalog).addTo(node.routes());
     new JobRoutes(catalog).addTo(node.routes());
+    new HistoryRoutes(catalog, meta).addTo(node.routes());
     new ReplaceRoutes(catalog).addTo(node.routes());
     new PartRoutes(catalog, meta.session(), new WorkerPool(meta.feed(), node.rpc()))
         .addTo(node.routes());

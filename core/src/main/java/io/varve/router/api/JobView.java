@@ -32,6 +32,7 @@ record JobView(
     @Nullable String submittedAt,
     @Nullable String finishedAt,
     @Nullable String statement,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Job.@Nullable Erasure erasure,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Positions positions,
     @Nullable String error) {
 
@@ -39,7 +40,11 @@ record JobView(
     static Sums of(List<Column> columns, Job.Tally tally) {
       Map<String, Number> sums = new LinkedHashMap<>();
       for (int i = 0; i < columns.size(); i++) {
-        sums.put(columns.get(i).name(), tally.sums().get(i));
+        Column column = columns.get(i);
+        Number sum = tally.sums().get(i);
+        sums.put(
+            column.name(),
+            column.decimal() == null ? sum : column.decimal().valueOf(sum.longValue()));
       }
       return new Sums(tally.rows(), sums);
     }
@@ -53,7 +58,7 @@ record JobView(
         TableDefinition.label(spec.kind()),
         spec.table(),
         spec.interval().toString(),
-        TableDefinition.label(job.state()),
+        TableDefinition.label(job.purging() ? Job.State.RUNNING : job.state()),
         spec.mode() == JobSpec.Mode.DRY_RUN,
         job.progress(),
         job.attempts(),
@@ -66,8 +71,9 @@ record JobView(
         figures == null ? null : Sums.of(figures.columns(), figures.after()),
         spec.askedBy(),
         time(job.submittedMillis()),
-        time(job.finishedMillis()),
+        job.purging() ? null : time(job.finishedMillis()),
         spec.statement(),
+        job.erasure(),
         positions,
         job.error());
   }

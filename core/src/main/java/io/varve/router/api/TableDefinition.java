@@ -27,7 +27,8 @@ public record TableDefinition(
     @Nullable String segmentGranularity,
     @Nullable List<String> clusterBy,
     @Nullable List<Rollup> projections,
-    @Nullable String retention) {
+    @Nullable String retention,
+    @Nullable String undoFor) {
   private static final int MAX_NAME_LENGTH = 255;
 
   record Time(@Nullable String field, @Nullable String format) {}
@@ -52,7 +53,8 @@ public record TableDefinition(
         schema.projections().stream()
             .map(p -> new Rollup(label(p.granularity()), p.dimensions(), p.measures()))
             .toList(),
-        schema.retention() == null ? null : spelled(schema.retention()));
+        schema.retention() == null ? null : spelled(schema.retention()),
+        schema.undoFor().equals(TableSchema.DEFAULT_UNDO_FOR) ? null : spelled(schema.undoFor()));
   }
 
   /**
@@ -81,7 +83,8 @@ public record TableDefinition(
         buckets,
         keys,
         List.copyOf(rollups),
-        retention == null ? null : horizon(retention));
+        retention == null ? null : length(retention, "retention"),
+        undoFor == null ? TableSchema.DEFAULT_UNDO_FOR : length(undoFor, "undoFor"));
   }
 
   private List<Column> allColumns() {
@@ -133,14 +136,14 @@ public record TableDefinition(
     return List.copyOf(names);
   }
 
-  private static Duration horizon(String text) {
+  private static Duration length(String text, String where) {
     try {
       return text.matches("P\\d{1,6}W")
           ? Duration.ofDays(7 * Long.parseLong(text.substring(1, text.length() - 1)))
           : Duration.parse(text);
     } catch (DateTimeParseException e) {
       throw badInput(
-          "'retention' must be a fixed length such as P30D, P4W or PT12H, not '" + text + "'");
+          "'" + where + "' must be a fixed length such as P30D, P4W or PT12H, not '" + text + "'");
     }
   }
 

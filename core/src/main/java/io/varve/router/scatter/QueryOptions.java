@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param fastPaths false to read raw rows only, for comparing answers
  * @param cancellation completed when nobody wants the answer any more
  * @param memory where replies, merges and rows are charged; the caller closes it
+ * @param snapshot the name of a snapshot to read instead of the latest commit
  * @param tenant any name; when stores are short of time, each tenant gets an equal share
  */
 public record QueryOptions(
@@ -24,6 +25,7 @@ public record QueryOptions(
     boolean fastPaths,
     CompletableFuture<?> cancellation,
     QueryMemory memory,
+    @Nullable String snapshot,
     String tenant) {
 
   public QueryOptions(
@@ -33,22 +35,41 @@ public record QueryOptions(
       Duration timeout,
       boolean fastPaths,
       CompletableFuture<?> cancellation) {
-    this(minCommit, live, replace, timeout, fastPaths, cancellation, QueryMemory.UNCOUNTED, "");
+    this(
+        minCommit,
+        live,
+        replace,
+        timeout,
+        fastPaths,
+        cancellation,
+        QueryMemory.UNCOUNTED,
+        null,
+        "");
   }
 
   public QueryOptions chargedTo(QueryMemory account) {
     return new QueryOptions(
-        minCommit, live, replace, timeout, fastPaths, cancellation, account, tenant);
+        minCommit, live, replace, timeout, fastPaths, cancellation, account, snapshot, tenant);
   }
 
   public QueryOptions withTimeout(Duration other) {
     return new QueryOptions(
-        minCommit, live, replace, other, fastPaths, cancellation, memory, tenant);
+        minCommit, live, replace, other, fastPaths, cancellation, memory, snapshot, tenant);
+  }
+
+  public QueryOptions withSnapshot(@Nullable String name) {
+    return new QueryOptions(
+        minCommit, live, replace, timeout, fastPaths, cancellation, memory, name, tenant);
+  }
+
+  /** Whether it reads committed rows of an earlier commit, which stores no longer follow. */
+  boolean readsThePast() {
+    return replace != null || snapshot != null;
   }
 
   public QueryOptions withTenant(String name) {
     return new QueryOptions(
-        minCommit, live, replace, timeout, fastPaths, cancellation, memory, name);
+        minCommit, live, replace, timeout, fastPaths, cancellation, memory, snapshot, name);
   }
 
   public static QueryOptions within(Duration timeout) {

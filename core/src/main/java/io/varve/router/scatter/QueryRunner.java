@@ -15,6 +15,9 @@ public interface QueryRunner {
    */
   CompletableFuture<Answer> run(QueryOptions options, Function<Timeline, TableScan> planner);
 
+  /** The tables that a query on a named snapshot reads, or {@code NOT_FOUND}. */
+  CompletableFuture<Timeline> named(String snapshot);
+
   /** The snapshot that a query would be planned on now, or null before there is one. */
   @Nullable Timeline serving();
 

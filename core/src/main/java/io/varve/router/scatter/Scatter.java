@@ -25,6 +25,7 @@ import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,6 +47,7 @@ public final class Scatter implements QueryRunner {
   private final Loop loop;
   private final Metadata metadata;
   private final Snapshots snapshots;
+  private final NamedSnapshots named;
   private final RunningQuery.Means means;
   private final AtomicLong nextId;
   private final Cache<Select, Prepared> prepared =
@@ -62,6 +64,7 @@ public final class Scatter implements QueryRunner {
       MeterRegistry metrics) {
     this.loop = loop;
     this.metadata = metadata;
+    named = new NamedSnapshots(metadata, mergers);
     snapshots = new Snapshots(loop, rpc, feed);
     nextId = new AtomicLong(random.nextLong());
     Counter hedges = metrics.counter("varve.query.hedges");
@@ -74,16 +77,8 @@ public final class Scatter implements QueryRunner {
   public CompletableFuture<Answer> run(
       QueryOptions options, Function<Timeline, TableScan> planner) {
     long deadline = loop.nanos() + options.timeout().toNanos();
-    Long replace = options.replace();
-    if (replace != null) {
-      // The answer names the lock's commit, and no later one from here may name a lower.
-      CompletableFuture<Snapshot> input =
-          metadata
-              .input(replace)
-              .thenCompose(pinned ->
-                  snapshots
-                      .await(replace, options.timeout())
-                      .thenApplyAsync(now -> hiddenBy(pinned, now.timeline()), means.mergers()));
+    if (options.readsThePast()) {
+      CompletableFuture<Snapshot> input = past(options);
       loop.schedule(options.timeout(), () -> input.completeExceptionally(timedOut(options)));
       return unlessCancelled(input, options)
           .thenCompose(
@@ -97,6 +92,29 @@ public final class Scatter implements QueryRunner {
     return unlessCancelled(snapshots.await(options.minCommit(), wait), options)
         .thenCompose(
             first -> start(options, () -> planOnLatest(first, options, planner, deadline)));
+  }
+
+  /** The answer names that commit, and no later one from here may name a lower. */
+  private CompletableFuture<Snapshot> past(QueryOptions options) {
+    String name = options.snapshot();
+    if (name != null) {
+      return named
+          .get(name)
+          .thenCompose(
+              past -> snapshots.await(past.commit(), options.timeout()).thenApply(_ -> past));
+    }
+    long replace = Objects.requireNonNull(options.replace());
+    return metadata
+        .input(replace)
+        .thenCompose(pinned ->
+            snapshots
+                .await(replace, options.timeout())
+                .thenApplyAsync(now -> hiddenBy(pinned, now.timeline()), means.mergers()));
+  }
+
+  @Override
+  public CompletableFuture<Timeline> named(String snapshot) {
+    return named.get(snapshot).thenApply(Snapshot::timeline);
   }
 
   @Override
@@ -172,7 +190,7 @@ public final class Scatter implements QueryRunner {
             options.memory(),
             cancellation::isDone,
             options.fastPaths());
-    return new RunningQuery(means, planner, limits, options.replace() != null).start(cancellation);
+    return new RunningQuery(means, planner, limits, options.readsThePast()).start(cancellation);
   }
 
   private Plan planOnLatest(
@@ -203,7 +221,7 @@ public final class Scatter implements QueryRunner {
             snapshot.commit(),
             select.encoded,
             scan.params(),
-            options.live() && options.replace() == null,
+            options.live() && !options.readsThePast(),
             options.fastPaths(),
             millisLeft,
             options.tenant(),

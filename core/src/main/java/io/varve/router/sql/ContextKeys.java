@@ -23,11 +23,18 @@ final class ContextKeys {
           "minCommit",
           "live",
           "replace",
+          "snapshot",
           "fastPaths");
 
   static final Set<String> OF_WRITE =
       Set.of(
-          "sqlTimeZone", "sqlCurrentTimestamp", "sqlQueryId", "minCommit", "requestId", "dryRun");
+          "sqlTimeZone",
+          "sqlCurrentTimestamp",
+          "sqlQueryId",
+          "minCommit",
+          "requestId",
+          "dryRun",
+          "final");
 
   /** Druid's own keys that would pass for slips. */
   private static final Set<String> DRUIDS = Set.of("queryId");

@@ -51,14 +51,18 @@ record QueryContext(Map<String, ? extends @Nullable Object> values) {
   /** Druid reads a timeout of 0 as none, so here it is the longest. */
   QueryOptions options(CompletableFuture<?> cancellation) {
     long timeout = number("timeout", DEFAULT_TIMEOUT_MILLIS);
+    if (text("snapshot") != null && (text("replace") != null || minCommit() > 0)) {
+      throw VarveException.badInput("A query on a snapshot takes neither minCommit nor replace");
+    }
     return new QueryOptions(
-        minCommit(),
-        flag("live"),
-        text("replace") == null ? null : number("replace", 0),
-        Duration.ofMillis(
-            timeout == 0 ? MAX_TIMEOUT_MILLIS : Math.min(timeout, MAX_TIMEOUT_MILLIS)),
-        flag("fastPaths"),
-        cancellation);
+            minCommit(),
+            flag("live"),
+            text("replace") == null ? null : number("replace", 0),
+            Duration.ofMillis(
+                timeout == 0 ? MAX_TIMEOUT_MILLIS : Math.min(timeout, MAX_TIMEOUT_MILLIS)),
+            flag("fastPaths"),
+            cancellation)
+        .withSnapshot(text("snapshot"));
   }
 
   @Nullable String text(String key) {

@@ -78,7 +78,7 @@ final class SqlService {
   }
 
   private static boolean suffices(@Nullable Timeline serving, QueryOptions options) {
-    return serving != null && serving.commit() >= options.minCommit();
+    return serving != null && serving.commit() >= options.minCommit() && options.snapshot() == null;
   }
 
   /** Loads Calcite and the binder, which would otherwise hold up a new router's first queries. */
@@ -98,6 +98,9 @@ final class SqlService {
   }
 
   private CompletableFuture<Timeline> snapshot(QueryOptions options) {
+    if (options.snapshot() != null) {
+      return runner.named(options.snapshot());
+    }
     Timeline serving = runner.serving();
     if (serving != null && suffices(serving, options) && !runner.stale()) {
       return CompletableFuture.completedFuture(serving);

@@ -2,6 +2,7 @@ package io.varve.router.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.cluster.Metadata;
 import io.varve.cluster.Session;
@@ -9,6 +10,7 @@ import io.varve.cluster.TimelineFeed;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.objects.ObjectStore;
+import io.varve.query.sql.Lexed;
 import io.varve.query.sql.ReplacePlan;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.SqlQuery;
@@ -24,8 +26,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
 
-/** Checks a REPLACE statement against the current tables, and queues it as a job. */
+/** Checks a REPLACE, a DELETE or an UPDATE against the current tables, and queues it as a job. */
 record TaskEndpoint(
     Metadata metadata, TimelineFeed feed, Session session, ObjectStore objects, Executor pool) {
 
@@ -42,23 +45,11 @@ record TaskEndpoint(
         request.requestId() != null
             ? request.requestId()
             : request.queryContext().text("requestId");
-    JobSpec.Mode mode =
-        request.queryContext().isOn("dryRun") ? JobSpec.Mode.DRY_RUN : JobSpec.Mode.COMMIT;
     return metadata
         .latest(feed)
         .thenApplyAsync(timeline -> plan(query, reaching(minCommit, timeline)), pool)
         .thenApplyAsync(
-            plan ->
-                new JobSpec(
-                    plan.target(),
-                    plan.interval(),
-                    null,
-                    requestId,
-                    JobSpec.Kind.REPLACE,
-                    mode,
-                    upload(query),
-                    StringUtils.abbreviate(query.sql(), JobSpec.MAX_STATEMENT_CHARS),
-                    http.askedBy()),
+            plan -> job(plan, query, request.queryContext(), requestId, http.askedBy()),
             Thread::startVirtualThread)
         .thenCompose(job ->
             metadata.submit(
@@ -82,6 +73,37 @@ record TaskEndpoint(
       throw VarveException.badInput("The minCommit " + minCommit + " has not been made");
     }
     return latest;
+  }
+
+  private JobSpec job(
+      ReplacePlan plan,
+      SqlQuery query,
+      QueryContext context,
+      @Nullable String requestId,
+      String askedBy) {
+    ReplacePlan.Edit edit = plan.edit();
+    boolean erases = context.isOn("final");
+    if (erases && edit == null) {
+      throw VarveException.badInput("Only a DELETE or an UPDATE can be final");
+    }
+    JobSpec.Mode mode =
+        context.isOn("dryRun")
+            ? JobSpec.Mode.DRY_RUN
+            : erases ? JobSpec.Mode.FINAL : JobSpec.Mode.COMMIT;
+    return new JobSpec(
+        plan.target(),
+        // An erased row's bytes may share an object with a segment of any hour.
+        mode == JobSpec.Mode.FINAL ? Interval.ALL : plan.interval(),
+        null,
+        requestId,
+        edit == null
+            ? JobSpec.Kind.REPLACE
+            : edit.deletes() ? JobSpec.Kind.DELETE : JobSpec.Kind.UPDATE,
+        mode,
+        upload(query),
+        StringUtils.abbreviate(
+            erases ? Lexed.withoutValues(query) : query.sql(), JobSpec.MAX_STATEMENT_CHARS),
+        askedBy);
   }
 
   private FileRef upload(SqlQuery query) {

@@ -1,0 +1,85 @@
+package io.varve.router.api;
+
+import io.varve.base.VarveException;
+import io.varve.cluster.MetaClient;
+import io.varve.http.Access;
+import io.varve.http.HttpRequest;
+import io.varve.http.HttpResponse;
+import io.varve.http.HttpRoutes;
+import io.varve.timeline.Change;
+import io.varve.timeline.Command;
+import io.varve.timeline.NamedSnapshot;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Lists and undoes a table's changes, and names snapshots. */
+record HistoryRoutes(CatalogLink catalog, MetaClient meta) {
+  private record UndoRequest(@Nullable Long commit) {}
+
+  private record ChangeView(
+      long commit, String type, @Nullable Long job, String interval, @Nullable String at) {
+    static ChangeView of(Change change) {
+      return new ChangeView(
+          change.commit(),
+          TableDefinition.label(change.kind()),
+          change.job() == 0 ? null : change.job(),
+          change.interval().toString(),
+          JobView.time(change.millis()));
+    }
+  }
+
+  private record SnapshotView(String name, long commit, @Nullable String at) {
+    static SnapshotView of(NamedSnapshot snapshot) {
+      return new SnapshotView(snapshot.name(), snapshot.commit(), JobView.time(snapshot.millis()));
+    }
+  }
+
+  void addTo(HttpRoutes routes) {
+    routes.add("GET", "/v1/tables/{table}/history", Access.READ, this::history);
+    routes.add("POST", "/v1/tables/{table}/undo", Access.WRITE, this::undo);
+    routes.add("GET", "/v1/snapshots", Access.READ, _ -> snapshots());
+    routes.add(
+        "PUT",
+        "/v1/snapshots/{name}",
+        Access.WRITE,
+        request -> write(new Command.PutSnapshot(CatalogLink.newRequest(), request.path("name"))));
+    routes.add(
+        "DELETE",
+        "/v1/snapshots/{name}",
+        Access.ADMIN,
+        request -> write(new Command.DropSnapshot(CatalogLink.newRequest(), request.path("name"))));
+  }
+
+  private CompletableFuture<HttpResponse> history(HttpRequest request) {
+    return meta.history(request.path("table"))
+        .thenApply(history -> history.changes().stream().map(ChangeView::of).toList())
+        .thenApply(changes -> HttpResponse.json(Map.of("changes", changes)));
+  }
+
+  private CompletableFuture<HttpResponse> undo(HttpRequest request) {
+    Long commit = request.json(UndoRequest.class).commit();
+    if (commit == null) {
+      throw VarveException.badInput("'commit' is required: the table's history lists them");
+    }
+    return catalog
+        .write(
+            new Command.Undo(
+                CatalogLink.newRequest(),
+                request.path("table"),
+                commit,
+                request.askedBy(),
+                request.access().includes(Access.ADMIN)))
+        .thenApply(job -> HttpResponse.json(Map.of("job", job)));
+  }
+
+  private CompletableFuture<HttpResponse> snapshots() {
+    return meta.snapshots()
+        .thenApply(all -> all.snapshots().stream().map(SnapshotView::of).toList())
+        .thenApply(snapshots -> HttpResponse.json(Map.of("snapshots", snapshots)));
+  }
+
+  private CompletableFuture<HttpResponse> write(Command command) {
+    return catalog.write(command).thenApply(commit -> HttpResponse.json(Map.of("commit", commit)));
+  }
+}
