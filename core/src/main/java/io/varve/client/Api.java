@@ -9,6 +9,7 @@ import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
 import io.varve.schema.Granularity;
+import io.varve.schema.InputField;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import java.io.EOFException;
@@ -86,14 +87,21 @@ public final class Api {
       Decimal decimal = Decimal.parse(column.get("type").text());
       columns.add(
           new Column(
-              column.get("name").text(),
-              decimal != null ? ColumnType.LONG : column.get("type").constant(ColumnType.class),
-              decimal));
+                  column.get("name").text(),
+                  decimal != null ? ColumnType.LONG : column.get("type").constant(ColumnType.class),
+                  decimal)
+              .readFrom(
+                  new InputField(
+                      column.get("path").textOrNull(),
+                      "true".equals(column.get("required").textOrNull()))));
     }
     Json time = shown.get("time");
     Json retention = shown.get("retention");
     return new TableSchema(
-        new TimeSpec(time.get("field").text(), time.get("format").constant(TimeSpec.Format.class)),
+        new TimeSpec(
+            time.get("field").text(),
+            time.get("format").constant(TimeSpec.Format.class),
+            time.get("path").textOrNull()),
         columns,
         shown.get("segmentGranularity").constant(Granularity.class),
         List.of(),

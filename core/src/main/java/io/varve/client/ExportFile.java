@@ -73,7 +73,7 @@ final class ExportFile implements AutoCloseable {
   Encoded encode(RowBatch rows) {
     return switch (format) {
       case NDJSON -> new Encoded(rows.rows(), packed(TextRows.ndjson(schema, rows)), null);
-      case CSV -> new Encoded(rows.rows(), packed(TextRows.csv(schema, rows, false)), null);
+      case CSV -> new Encoded(rows.rows(), packed(TextRows.csv(schema, rows)), null);
       case PARQUET -> {
         var bytes = new ByteArrayOutputStream();
         ParquetEncoder.RowGroup group = ParquetEncoder.encode(rows, bytes);

@@ -101,6 +101,10 @@ record Json(@Nullable Object value) {
     throw VarveException.badInput("The JSON lacks a value that Varve always writes");
   }
 
+  @Nullable String textOrNull() {
+    return value == null ? null : text();
+  }
+
   long number() {
     return Long.parseLong(text());
   }

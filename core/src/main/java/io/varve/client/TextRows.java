@@ -7,21 +7,27 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.varve.schema.Column;
 import io.varve.schema.Decimal;
+import io.varve.schema.FieldPaths;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import io.varve.segment.RowBatch;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /** Writes rows as an append takes them: with the table's time field, in its time format. */
 final class TextRows {
   private static final byte[] NULL = bytes("null");
   private static final int USUAL_CELL_BYTES = 12;
+
+  /** A column, and the text that leads up to its value in every row. */
+  private record Cell(byte[] before, int column) {}
 
   private final RowBatch rows;
   private final List<Column> columns;
@@ -47,27 +53,56 @@ final class TextRows {
             .collect(Collectors.joining(",", "", "\n")));
   }
 
-  static byte[] csv(TableSchema schema, RowBatch rows, boolean header) {
-    TextRows text = new TextRows(schema, rows, false);
-    if (header) {
-      text.out.writeBytes(csvHeader(schema));
-    }
-    return text.write(column -> column == 0 ? "" : ",", "\n");
+  static byte[] csv(TableSchema schema, RowBatch rows) {
+    List<Cell> cells =
+        IntStream.range(0, rows.width())
+            .mapToObj(column -> new Cell(bytes(column == 0 ? "" : ","), column))
+            .toList();
+    return new TextRows(schema, rows, false).write(cells, "\n");
   }
 
   static byte[] ndjson(TableSchema schema, RowBatch rows) {
-    List<String> names = schema.fieldNames();
-    return new TextRows(schema, rows, true)
-        .write(column -> (column == 0 ? "{" : ",") + jsonString(names.get(column)) + ":", "}\n");
+    List<Cell> cells = new ArrayList<>();
+    StringBuilder text = new StringBuilder();
+    layOut(FieldPaths.of(schema), text, cells);
+    return new TextRows(schema, rows, true).write(cells, text + "\n");
   }
 
-  private byte[] write(IntFunction<String> beforeCell, String rowEnd) {
-    byte[][] before = new byte[rows.width()][];
-    Arrays.setAll(before, column -> bytes(beforeCell.apply(column)));
+  /** {@code text} holds what has been spelled since the last cell. */
+  private static void layOut(FieldPaths place, StringBuilder text, List<Cell> cells) {
+    if (place.isObject()) {
+      char before = '{';
+      for (Map.Entry<String, FieldPaths> member : place.members().entrySet()) {
+        layOut(
+            member.getValue(),
+            text.append(before).append(jsonString(member.getKey())).append(':'),
+            cells);
+        before = ',';
+      }
+      text.append('}');
+    } else if (place.isArray()) {
+      for (int index = 0; index <= place.elements().lastKey(); index++) {
+        FieldPaths element = place.element(index);
+        text.append(index == 0 ? '[' : ',');
+        if (element == null) {
+          text.append("null");
+        } else {
+          layOut(element, text, cells);
+        }
+      }
+      text.append(']');
+    } else {
+      cells.add(new Cell(bytes(text.toString()), place.column()));
+      text.setLength(0);
+    }
+  }
+
+  private byte[] write(List<Cell> cells, String rowEnd) {
     byte[] end = bytes(rowEnd);
     for (int row = 0; row < rows.rows(); row++) {
-      for (int column = 0; column < before.length; column++) {
-        out.writeBytes(before[column]);
+      for (Cell cell : cells) {
+        int column = cell.column();
+        out.writeBytes(cell.before());
         if (!rows.isNull(column, row)) {
           out.writeBytes(cell(column, rows.get(column, row)));
         } else if (json) {

@@ -17,6 +17,10 @@ final class BadValue extends RuntimeException {
     return new BadValue(quote(value) + " " + complaint);
   }
 
+  static BadValue missing() {
+    return new BadValue("it is required, and the row has no value for it");
+  }
+
   static String quote(String value) {
     boolean whole = value.length() <= MAX_QUOTED_CHARS;
     return "'" + (whole ? value : value.substring(0, MAX_QUOTED_CHARS) + "...") + "'";

@@ -10,6 +10,7 @@ import io.varve.base.VarveException;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
+import io.varve.schema.InputField;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import io.varve.segment.Dictionary;
@@ -76,11 +77,24 @@ public final class ColumnBatch {
       requireColumn(schema, column, names.get(column), rows.type(column));
       requireValues(schema, column, rows.column(column), window);
     }
+    requireRequired(schema, rows);
     return rows;
   }
 
   private static int scaleOf(Column column) {
     return column.decimal() == null ? 0 : column.decimal().scale();
+  }
+
+  private static void requireRequired(TableSchema schema, RowBatch rows) {
+    for (int column = 1; column < schema.columns().size(); column++) {
+      boolean lacking = rows.hasNulls(column) && InputField.of(schema, column).required();
+      for (int row = 0; lacking && row < rows.rows(); row++) {
+        if (rows.isNull(column, row)) {
+          throw BatchReader.badRow(
+              row + 1L, BadValue.missing().inColumn(schema.fieldNames().get(column)).getMessage());
+        }
+      }
+    }
   }
 
   private static List<Heading> readNames(ByteBuf in) {

@@ -3,9 +3,7 @@ package io.varve.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.schema.ColumnType;
-import io.varve.schema.TableSchema;
-import io.varve.segment.RowBatch;
-import java.util.List;
+import io.varve.schema.FieldPaths;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -15,11 +13,9 @@ import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonReadFeature;
-import tools.jackson.core.sym.PropertyNameMatcher;
-import tools.jackson.core.util.Named;
 
 /** Collects rows from JSON objects, one object at a time. It belongs to one thread. */
-public final class JsonRowReader {
+final class JsonRowReader {
   private static final JsonFactory JSON =
       JsonFactory.builder()
           .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
@@ -34,18 +30,12 @@ public final class JsonRowReader {
   private static final int BYTE_ORDER_MARK_BYTES = 3;
 
   private final RowAssembler row;
-  private final PropertyNameMatcher fields;
-  private final PlainJsonReader plain;
 
-  public JsonRowReader(TableSchema schema, TimeWindow window) {
-    this(new RowAssembler(schema, window));
-  }
+  private final PlainJsonReader plain;
 
   JsonRowReader(RowAssembler row) {
     this.row = row;
     plain = new PlainJsonReader(row);
-    List<Named> names = row.fieldNames().stream().map(Named::fromString).toList();
-    fields = JSON.constructNameMatcher(names, false);
   }
 
   /**
@@ -53,7 +43,7 @@ public final class JsonRowReader {
    *
    * @return null, or why the bytes are not a row
    */
-  public @Nullable String add(byte[] bytes, int offset, int length) {
+  @Nullable String add(byte[] bytes, int offset, int length) {
     return addPlain(bytes, offset, length) ? null : addAlone(bytes, offset, length);
   }
 
@@ -90,15 +80,6 @@ public final class JsonRowReader {
     }
   }
 
-  public void setWindow(TimeWindow window) {
-    row.setWindow(window);
-  }
-
-  /** The rows since the last call. */
-  public RowBatch finish() {
-    return row.finish();
-  }
-
   static int byteOrderMarkLength(byte[] bytes, int offset, int length) {
     boolean marked =
         length >= BYTE_ORDER_MARK_BYTES
@@ -114,15 +95,26 @@ public final class JsonRowReader {
       throw new BadValue(
           first == null ? "it is empty" : "a row must be a JSON object, one on each line");
     }
-    for (int column = parser.nextNameMatch(fields);
-        column != PropertyNameMatcher.MATCH_END_OBJECT;
-        column = parser.nextNameMatch(fields)) {
-      JsonToken token = parser.nextToken();
-      if (column >= 0) {
-        readField(parser, token, column);
-      } else {
-        parser.skipChildren();
+    readValue(parser, row.paths());
+  }
+
+  private void readValue(JsonParser parser, @Nullable FieldPaths place) {
+    JsonToken token = parser.currentToken();
+    if (place == null) {
+      parser.skipChildren();
+    } else if (place.column() != FieldPaths.NO_COLUMN) {
+      readField(parser, token, place.column());
+    } else if (token == JsonToken.START_OBJECT && place.isObject()) {
+      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+        parser.nextToken();
+        readValue(parser, place.member(name));
       }
+    } else if (token == JsonToken.START_ARRAY && place.isArray()) {
+      for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
+        readValue(parser, place.element(index));
+      }
+    } else if (token != JsonToken.VALUE_NULL) {
+      throw row.misplaced(place);
     }
   }
 

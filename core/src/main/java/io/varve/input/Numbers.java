@@ -2,6 +2,7 @@ package io.varve.input;
 
 import io.varve.schema.Decimal;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -82,6 +83,14 @@ final class Numbers {
           Double.toString(value), "may have lost digits as a double: save it as an integer");
     }
     return BigDecimal.valueOf(value);
+  }
+
+  /** A decimal as Parquet and Avro hold it: a scale, and an integer with its high byte first. */
+  static BigDecimal unscaled(byte[] bytes, int offset, int length, int scale) {
+    if (length > MAX_CHARS || Math.abs((long) scale) > MAX_CHARS) {
+      throw new BadValue("the decimal has too many digits");
+    }
+    return new BigDecimal(new BigInteger(bytes, offset, length), scale);
   }
 
   static BadValue notFinite(String text) {

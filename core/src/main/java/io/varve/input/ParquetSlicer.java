@@ -1,19 +1,22 @@
 package io.varve.input;
 
 import dev.hardwood.InputFile;
-import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.SchemaNode;
 import io.varve.base.VarveException;
+import io.varve.schema.FieldPaths;
+import io.varve.schema.TableSchema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.ObjDoubleConsumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
-import java.util.stream.IntStream;
 
 /**
  * Cuts Parquet's top-level columns, named as in a CSV header, into slices. The library inflates
@@ -40,11 +43,11 @@ final class ParquetSlicer implements AutoCloseable {
 
   /** {@code slices} also hears of the share of the file's rows that ends with each. */
   static void slice(
-      Path file, List<String> fieldNames, int sliceRows, ObjDoubleConsumer<RowFile.Decoder> slices)
+      Path file, TableSchema schema, int sliceRows, ObjDoubleConsumer<RowFile.Decoder> slices)
       throws IOException {
     try (ParquetFileReader parquet = ParquetFileReader.open(InputFile.of(file));
         ParquetSlicer slicer = new ParquetSlicer()) {
-      slicer.open(parquet, fieldNames, Math.min(BATCH_ROWS, sliceRows));
+      slicer.open(parquet, schema, Math.min(BATCH_ROWS, sliceRows));
       slicer.slice(parquet.getFileMetaData().numRows(), sliceRows, slices);
     } catch (VarveException known) {
       throw known;
@@ -53,33 +56,59 @@ final class ParquetSlicer implements AutoCloseable {
     }
   }
 
-  private void open(ParquetFileReader parquet, List<String> fieldNames, int batchRows) {
-    List<SchemaNode> fields = parquet.getFileSchema().getRootNode().children();
-    List<String> names = fields.stream().map(SchemaNode::name).toList();
+  private void open(ParquetFileReader parquet, TableSchema schema, int batchRows) {
+    List<String> fieldNames = schema.fieldNames();
+    SchemaNode.GroupNode root = parquet.getFileSchema().getRootNode();
+    List<String> names = root.children().stream().map(SchemaNode::name).toList();
     int[] columns = CsvHeader.match(names, fieldNames);
-    if (IntStream.of(columns).noneMatch(column -> column == 0)) {
+    SortedMap<Integer, SchemaNode> found = new TreeMap<>();
+    for (int field = 0; field < columns.length; field++) {
+      if (columns[field] != CsvHeader.UNKNOWN
+          && found.put(columns[field], root.children().get(field)) != null) {
+        throw refusal("the file has it twice", fieldNames.get(columns[field]));
+      }
+    }
+    followPaths(root, FieldPaths.of(schema), found);
+    if (!found.containsKey(0)) {
       throw VarveException.badInput(
           "it lacks the time field "
               + BadValue.quote(fieldNames.getFirst())
               + ": its columns are "
               + names);
     }
-    for (int field = 0; field < columns.length; field++) {
-      if (columns[field] == CsvHeader.UNKNOWN) {
-        continue;
-      }
-      if (!(fields.get(field) instanceof SchemaNode.PrimitiveNode leaf)
-          || leaf.repetitionType() == RepetitionType.REPEATED) {
-        throw VarveException.badInput(
-            new BadValue("a list, a map or a struct does not fit in a column")
-                .inColumn(fieldNames.get(columns[field]))
-                .getMessage());
+    found.forEach((column, node) -> {
+      if (!(node instanceof SchemaNode.PrimitiveNode leaf) || leaf.maxRepetitionLevel() > 0) {
+        throw refusal("a list, a map or a struct does not fit in a column", fieldNames.get(column));
       }
       sources.add(
           new Source(
-              columns[field],
-              parquet.buildColumnReader(leaf.columnIndex()).batchSize(batchRows).build()));
+              column, parquet.buildColumnReader(leaf.columnIndex()).batchSize(batchRows).build()));
+    });
+  }
+
+  /** Where the file has a column's path, that counts and not its name. Only structs are entered. */
+  private static void followPaths(
+      SchemaNode node, FieldPaths place, Map<Integer, SchemaNode> found) {
+    if (place.column() != FieldPaths.NO_COLUMN) {
+      found.put(place.column(), node);
+    } else if (node instanceof SchemaNode.GroupNode group) {
+      if (group.isList() || group.isMap()) {
+        throw VarveException.badInput(
+            "a column's path leads into "
+                + BadValue.quote(place.path())
+                + ", and Parquet's lists and maps can't be read");
+      }
+      for (SchemaNode child : group.children()) {
+        FieldPaths member = place.member(child.name());
+        if (member != null) {
+          followPaths(child, member, found);
+        }
+      }
     }
+  }
+
+  private static VarveException refusal(String problem, String column) {
+    return VarveException.badInput(new BadValue(problem).inColumn(column).getMessage());
   }
 
   private void slice(long total, int sliceRows, ObjDoubleConsumer<RowFile.Decoder> slices)

@@ -4,7 +4,6 @@ import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.Validity;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -123,9 +122,7 @@ record ParquetValues(int column, Validity validity, long textBytes, Cells cells)
           (index, row) ->
               row.setExact(
                   column,
-                  new BigDecimal(
-                      new BigInteger(bytes, offsets[index], values.length(index)),
-                      decimal.scale()));
+                  Numbers.unscaled(bytes, offsets[index], values.length(index), decimal.scale()));
       case LogicalType.UuidType _ ->
           (index, row) -> {
             ByteBuffer uuid = values.get(index);

@@ -3,6 +3,7 @@ package io.varve.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.schema.ColumnType;
+import io.varve.schema.FieldPaths;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -36,18 +37,32 @@ final class PlainJsonReader {
   /** A field's name, with the one that came after it and the bytes that led up to that's value. */
   private static final class Field {
     final int column;
+    final @Nullable FieldPaths place;
+    final @Nullable Members members;
     @Nullable Field next;
     byte[] beforeNext = {};
 
-    Field(int column) {
-      this.column = column;
+    Field(@Nullable FieldPaths place) {
+      this.place = place;
+      column = place == null ? FieldPaths.NO_COLUMN : place.column();
+      members = place != null && place.isObject() ? new Members(place) : null;
+    }
+  }
+
+  /** The names that have been seen in one object of the record. */
+  private static final class Members {
+    final Map<String, Field> fields = new HashMap<>();
+    final Field start = new Field(null);
+    final Field forgotten = new Field(null);
+
+    Members(FieldPaths object) {
+      object.members().forEach((name, place) -> fields.put(name, new Field(place)));
     }
   }
 
   private final RowAssembler row;
-  private final Map<String, Field> fields = new HashMap<>();
-  private final Field start = new Field(-1);
-  private final Field forgotten = new Field(-1);
+  private final Members top;
+  private int rememberedNames;
 
   private byte[] bytes = {};
   private int end;
@@ -56,46 +71,61 @@ final class PlainJsonReader {
 
   PlainJsonReader(RowAssembler row) {
     this.row = row;
-    row.fieldNames().forEach(name -> fields.put(name, new Field(fields.size())));
+    top = new Members(row.paths());
   }
 
   /** Fills the row's cells, and says whether that is all of it. It may throw {@link BadValue}. */
   boolean read(byte[] record, int offset, int length) {
     bytes = record;
     end = offset + length;
-    int at = offset;
-    for (Field field = start; at < end; ) {
+    return skipSpace(readObject(offset, top)) == end;
+  }
+
+  private int readObject(int from, Members object) {
+    int at = from;
+    for (Field field = object.start; at < end; ) {
       Field next = field.next;
       if (next != null && startsWith(at, field.beforeNext)) {
         at += field.beforeNext.length;
         at = byteAt(at) > ' ' ? at : skipSpace(at);
       } else {
         int mark = skipSpace(at);
-        if (field != start && byteAt(mark) == '}') {
-          return skipSpace(mark + 1) == end;
+        if (field != object.start && byteAt(mark) == '}') {
+          return mark + 1;
         }
-        at = learnNext(field, at, mark);
+        at = learnNext(object, field, at, mark);
         next = field.next;
         if (next == null || at == GIVE_UP) {
-          return false;
+          return GIVE_UP;
         }
       }
       field = next;
-      at = field.column < 0 ? skipValue(at, 0) : readValue(at, field.column);
+      at = field.column < 0 ? readOther(at, field) : readValue(at, field.column);
     }
-    return false;
+    return GIVE_UP;
   }
 
-  private int learnNext(Field field, int from, int mark) {
-    int at = byteAt(mark) == (field == start ? '{' : ',') ? readName(mark + 1) : GIVE_UP;
+  /** Paths into arrays are left to the full parser. */
+  private int readOther(int from, Field field) {
+    if (field.place == null) {
+      return skipValue(from, 0);
+    }
+    return field.members != null && byteAt(from) == '{'
+        ? readObject(from, field.members)
+        : skipWord(from, NULL);
+  }
+
+  private int learnNext(Members object, Field field, int from, int mark) {
+    int at = byteAt(mark) == (field == object.start ? '{' : ',') ? readName(mark + 1) : GIVE_UP;
     if (at >= end || at - from > 2 * MAX_NAME_CHARS) {
       return GIVE_UP;
     }
     String name = new String(text, 0, textLength);
-    if (fields.size() < MAX_REMEMBERED_NAMES) {
-      fields.computeIfAbsent(name, _ -> new Field(-1));
+    if (rememberedNames < MAX_REMEMBERED_NAMES && !object.fields.containsKey(name)) {
+      object.fields.put(name, new Field(null));
+      rememberedNames++;
     }
-    field.next = fields.getOrDefault(name, forgotten);
+    field.next = object.fields.getOrDefault(name, object.forgotten);
     field.beforeNext = Arrays.copyOfRange(bytes, from, at);
     return at;
   }

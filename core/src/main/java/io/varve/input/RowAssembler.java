@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
+import io.varve.schema.FieldPaths;
+import io.varve.schema.InputField;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import io.varve.segment.RowBatch;
@@ -36,6 +38,8 @@ final class RowAssembler {
   private static final int PIECE_CHARS = 4 << 20;
 
   private final List<String> fieldNames;
+  private final FieldPaths paths;
+  private final int[] required;
   private final ColumnType[] types;
   private final @Nullable Decimal[] decimals;
   private final TimeSpec.Format timeFormat;
@@ -60,6 +64,11 @@ final class RowAssembler {
   /** {@code keep} sees each piece as it ends, and says whether {@link #finish} should return it. */
   RowAssembler(TableSchema schema, TimeWindow window, Predicate<RowBatch> keep) {
     fieldNames = schema.fieldNames();
+    paths = FieldPaths.of(schema);
+    required =
+        IntStream.range(1, fieldNames.size())
+            .filter(column -> InputField.of(schema, column).required())
+            .toArray();
     types = schema.types().toArray(ColumnType[]::new);
     decimals = schema.columns().stream().map(Column::decimal).toArray(Decimal[]::new);
     timeFormat = schema.time().format();
@@ -77,6 +86,22 @@ final class RowAssembler {
   /** What the input calls each column. */
   List<String> fieldNames() {
     return fieldNames;
+  }
+
+  FieldPaths paths() {
+    return paths;
+  }
+
+  /** The complaint about a value whose shape is not the one that the table has in its place. */
+  BadValue misplaced(FieldPaths place) {
+    return place.column() != FieldPaths.NO_COLUMN
+        ? new BadValue("an object or an array does not fit in a column")
+            .inColumn(fieldNames.get(place.column()))
+        : BadValue.about(
+            place.path(),
+            "must be an "
+                + (place.isArray() ? "array" : "object")
+                + ", since a column's path leads into it");
   }
 
   ColumnType type(int column) {
@@ -286,6 +311,11 @@ final class RowAssembler {
   void end() {
     if (!hasTime) {
       throw new BadValue("the time is missing").inColumn(fieldNames.get(TIME));
+    }
+    for (int column : required) {
+      if (!builder.isPut(column)) {
+        throw BadValue.missing().inColumn(fieldNames.get(column));
+      }
     }
     builder.endRow();
     startRow();

@@ -153,7 +153,7 @@ public final class RowFile {
   }
 
   private void readParquet(Path plain) throws IOException {
-    ParquetSlicer.slice(plain, schema.fieldNames(), sliceRows, this::offer);
+    ParquetSlicer.slice(plain, schema, sliceRows, this::offer);
   }
 
   private static String peek(InputStream bytes) throws IOException {

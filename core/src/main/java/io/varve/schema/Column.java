@@ -7,15 +7,25 @@ import org.jspecify.annotations.Nullable;
  * A named, typed column.
  *
  * @param decimal set if the column's longs stand for decimals
+ * @param input null for {@link InputField#PLAIN}
  */
 public record Column(
     String name,
     ColumnType type,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Decimal decimal) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Decimal decimal,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable InputField input) {
   /** The event time: column 0 of every table, and never null. */
   public static final Column TIME = new Column("__time", ColumnType.TIMESTAMP);
 
+  public Column(String name, ColumnType type, @Nullable Decimal decimal) {
+    this(name, type, decimal, null);
+  }
+
   public Column(String name, ColumnType type) {
     this(name, type, null);
+  }
+
+  public Column readFrom(InputField other) {
+    return new Column(name, type, decimal, other.equals(InputField.PLAIN) ? null : other);
   }
 }

@@ -57,6 +57,11 @@ public final class RowBatchBuilder {
     present[column][rows] = false;
   }
 
+  /** Whether the row that is being put has a value in this column. */
+  public boolean isPut(int column) {
+    return present[column][rows];
+  }
+
   public void endRow() {
     rows++;
     if (rows == capacity) {

@@ -1,6 +1,7 @@
 package io.varve.timeline;
 
 import io.varve.schema.Column;
+import io.varve.schema.InputField;
 import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
 import java.time.Duration;
@@ -71,22 +72,31 @@ final class Definitions {
 
   /** The wanted definition, with its new columns after the old ones, which keep their indexes. */
   static TableSchema alter(TableSchema old, TableSchema wanted) {
-    if (!old.time().equals(wanted.time())) {
+    if (!old.time().field().equals(wanted.time().field())
+        || old.time().format() != wanted.time().format()) {
       throw Refusal.conflict("A table's time field and format cannot change");
     }
     if (old.segmentGranularity() != wanted.segmentGranularity()) {
       throw Refusal.conflict("A table's segmentGranularity cannot change");
     }
+    Set<Column> columns = new LinkedHashSet<>();
     for (Column column : old.columns()) {
-      if (!wanted.columns().contains(column)) {
+      int index = wanted.indexOf(column.name());
+      // Where a column is read from may change.
+      if (index < 0
+          || !wanted
+              .columns()
+              .get(index)
+              .readFrom(InputField.PLAIN)
+              .equals(column.readFrom(InputField.PLAIN))) {
         throw Refusal.conflict(
             "Column " + column.name() + " cannot be removed, or change its type");
       }
+      columns.add(wanted.columns().get(index));
     }
-    Set<Column> columns = new LinkedHashSet<>(old.columns());
     columns.addAll(wanted.columns());
     return new TableSchema(
-        old.time(),
+        wanted.time(),
         List.copyOf(columns),
         old.segmentGranularity(),
         wanted.clusterBy(),

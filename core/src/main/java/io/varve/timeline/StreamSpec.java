@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a user asked a stream to read.
  *
+ * @param registry null for JSON
  * @param maxRejectedBytes null for the default
  */
 public record StreamSpec(
@@ -14,17 +15,30 @@ public record StreamSpec(
     String format,
     int tasks,
     StartAt startAt,
-    @Nullable Long maxRejectedBytes) {
+    @Nullable Long maxRejectedBytes,
+    @Nullable Registry registry) {
   private static final long DEFAULT_REJECTED_BYTES = 4L << 30;
 
   public StreamSpec(
       String topic, Map<String, String> consumer, String format, int tasks, StartAt startAt) {
-    this(topic, consumer, format, tasks, startAt, null);
+    this(topic, consumer, format, tasks, startAt, null, null);
   }
 
   /** The stream stalls once this many bytes of its rejected records are kept. */
   public long rejectedBytesBound() {
     return maxRejectedBytes == null ? DEFAULT_REJECTED_BYTES : maxRejectedBytes;
+  }
+
+  /** Where the schemas of Avro or Protobuf records are, and the login if it needs one. */
+  public record Registry(String url, @Nullable String username, @Nullable String password) {
+    public Registry masked() {
+      return new Registry(url, username, password == null ? null : "[hidden]");
+    }
+
+    @Override
+    public String toString() {
+      return url;
+    }
   }
 
   /** Where to begin in a topic that the table has never read. */

@@ -2,7 +2,7 @@ package io.varve.writer;
 
 import io.varve.cluster.RejectedRecord;
 import io.varve.input.BatchReader;
-import io.varve.input.JsonRowReader;
+import io.varve.input.RecordReader;
 import io.varve.input.TimeWindow;
 import io.varve.schema.TableSchema;
 import io.varve.writer.source.RecordSource.SourceRecord;
@@ -17,7 +17,7 @@ record Chunk(BucketedRows rows, List<RejectedRecord> rejects) {
 
   /** {@code reader} is one for this schema. */
   static Chunk decode(
-      List<SourceRecord> records, JsonRowReader reader, TableSchema schema, long nowMillis) {
+      List<SourceRecord> records, RecordReader reader, TableSchema schema, long nowMillis) {
     reader.setWindow(TimeWindow.retained(schema, nowMillis));
     List<RejectedRecord> rejects = new ArrayList<>();
     for (SourceRecord record : records) {
@@ -36,13 +36,13 @@ record Chunk(BucketedRows rows, List<RejectedRecord> rejects) {
   }
 
   /** Returns null, or why the record is not a row. */
-  private static @Nullable String addRow(SourceRecord record, JsonRowReader reader) {
+  private static @Nullable String addRow(SourceRecord record, RecordReader reader) {
     if (record.problem() != null) {
       return record.problem();
     }
     return record.size() > BatchReader.MAX_ROW_BYTES
         ? BatchReader.ROW_TOO_LONG
-        : reader.add(record.value(), 0, record.size());
+        : reader.add(record.value(), record.schema());
   }
 
   long heapBytes() {

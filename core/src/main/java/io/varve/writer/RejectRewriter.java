@@ -2,8 +2,7 @@ package io.varve.writer;
 
 import io.varve.cluster.RejectedRecord;
 import io.varve.cluster.WriterApi.Replayed;
-import io.varve.input.JsonRowReader;
-import io.varve.input.TimeWindow;
+import io.varve.input.RecordReader;
 import io.varve.schema.TableSchema;
 import io.varve.segment.RowBatch;
 import io.varve.timeline.Command;
@@ -14,9 +13,11 @@ import io.varve.timeline.RejectFile;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
 import io.varve.writer.source.RecordSource.SourceRecord;
+import io.varve.writer.source.SchemaRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.stream.Gatherers;
 
@@ -79,7 +80,8 @@ final class RejectRewriter {
     List<RejectFile> inputs = groups.getFirst();
     List<RejectedRecord> records = read(inputs);
     TableSchema schema = table.schema();
-    JsonRowReader reader = new JsonRowReader(schema, TimeWindow.ANY);
+    RecordReader reader = new RecordReader(schema);
+    var resolver = SchemaRegistry.resolverFor(Objects.requireNonNull(table.stream(stream)).spec());
     int width = schema.columns().size();
     List<RowBatch> taken = new ArrayList<>(List.of(RowBatch.empty(schema.types())));
     List<RejectedRecord> left = new ArrayList<>();
@@ -90,7 +92,10 @@ final class RejectRewriter {
               done, Math.min(records.size(), done + StreamTask.MAX_CHUNK_CELLS / width));
       Chunk chunk =
           Chunk.decode(
-              some.stream().map(RejectRewriter::asRead).toList(), reader, schema, nowMillis);
+              resolver.apply(some.stream().map(RejectRewriter::asRead).toList()),
+              reader,
+              schema,
+              nowMillis);
       taken.add(chunk.rows().rows());
       left.addAll(chunk.rejects());
       done += some.size();
@@ -115,6 +120,7 @@ final class RejectRewriter {
         LogPosition.NO_EPOCH,
         record.value(),
         record.size(),
+        null,
         problem);
   }
 

@@ -4,8 +4,7 @@ import io.varve.base.Loop;
 import io.varve.cluster.LiveApi.LivePoll;
 import io.varve.cluster.LiveApi.LiveReply;
 import io.varve.cluster.WriterApi.TaskProgress;
-import io.varve.input.JsonRowReader;
-import io.varve.input.TimeWindow;
+import io.varve.input.RecordReader;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Command;
 import io.varve.timeline.Command.Advance;
@@ -65,7 +64,7 @@ public final class StreamTask {
   private final Offsets offsets = new Offsets();
   private final Deque<Records> unpublished = new ArrayDeque<>();
   private TableSchema schema;
-  private JsonRowReader json;
+  private RecordReader decoder;
   private Generation open = new Generation();
   private @Nullable Generation committing;
   private long allocations;
@@ -89,7 +88,7 @@ public final class StreamTask {
     this.limits = limits;
     stream = task.stream();
     schema = table.schema();
-    json = new JsonRowReader(schema, TimeWindow.ANY);
+    decoder = new RecordReader(schema);
     channel = new TaskChannel(task.id(), task.error(), loop, env.metadata());
     reader = new PartitionReader(channel, source);
     committer = new Committer(channel, env);
@@ -121,7 +120,7 @@ public final class StreamTask {
     channel.execute(() -> {
       if (!schema.equals(table.schema())) {
         schema = table.schema();
-        json = new JsonRowReader(schema, TimeWindow.ANY);
+        decoder = new RecordReader(schema);
       }
       StreamView view = table.stream(stream);
       rejectsFull = view != null && view.rejecting() == StreamView.Rejecting.FULL;
@@ -191,7 +190,7 @@ public final class StreamTask {
     Chunk chunk =
         cells > MAX_CHUNK_CELLS
             ? null
-            : Chunk.decode(records.records(), json, schema, retentionClock.millis());
+            : Chunk.decode(records.records(), decoder, schema, retentionClock.millis());
     if (chunk != null && chunk.rows().buckets().length <= MAX_BUCKETS) {
       allocateAndPublish(chunk, records);
     } else {

@@ -12,6 +12,7 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
 import io.varve.timeline.Timeline;
 import io.varve.writer.kafka.KafkaSource;
+import io.varve.writer.source.SourceWithSchemas;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -96,7 +97,9 @@ final class TaskRunner implements AutoCloseable {
     StreamSpec spec = Objects.requireNonNull(table.stream(task.stream())).spec();
     TaskLoop loop = new TaskLoop("task-" + task.id());
     KafkaSource source = new KafkaSource(loop.newFetcher(), spec, chunkPeriod);
-    StreamTask core = new StreamTask(loop, env, limits, source, table, task);
+    StreamTask core =
+        new StreamTask(
+            loop, env, limits, SourceWithSchemas.of(source, spec, env.background()), table, task);
     Runnable release =
         () -> {
           source.close();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
+import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import io.varve.segment.RowBatch;
 import java.util.List;
@@ -91,17 +92,27 @@ class DecoderFuzzTest {
 
   @Test
   void aRecordIsJudgedAsTheFullParserJudgesItAlone() {
+    assertJudgedAlike(Inputs.SCHEMA, RECORDS);
+    assertJudgedAlike(
+        Inputs.NESTED,
+        List.of(
+            "{\"meta\":{\"at\":1,\"x\":{\"at\":2}},\"user\":{\"geo\":{\"name\":\"a\"},\"id\":7}}",
+            "{\"user\": { \"id\": 7, \"geo\": null } ,\"items\":[1,{\"price\":2}],\"meta\":{\"at\":1}}"));
+  }
+
+  private static void assertJudgedAlike(TableSchema schema, List<String> records) {
     SplittableRandom random = new SplittableRandom(1);
-    JsonRowReader together = new JsonRowReader(Inputs.SCHEMA, TimeWindow.ANY);
+    RowAssembler shared = new RowAssembler(schema, TimeWindow.ANY);
+    JsonRowReader together = new JsonRowReader(shared);
     for (int i = 0; i < 3 * CASES; i++) {
-      byte[] clean = RECORDS.get(random.nextInt(RECORDS.size())).getBytes(UTF_8);
+      byte[] clean = records.get(random.nextInt(records.size())).getBytes(UTF_8);
       byte[] record = random.nextInt(4) == 0 ? clean : damage(clean, random);
-      JsonRowReader alone = new JsonRowReader(Inputs.SCHEMA, TimeWindow.ANY);
+      RowAssembler own = new RowAssembler(schema, TimeWindow.ANY);
       String text = new String(record, ISO_8859_1);
       assertThat(together.add(record, 0, record.length))
           .as(text)
-          .isEqualTo(alone.addAlone(record, 0, record.length));
-      assertThat(Inputs.cells(together.finish())).as(text).isEqualTo(Inputs.cells(alone.finish()));
+          .isEqualTo(new JsonRowReader(own).addAlone(record, 0, record.length));
+      assertThat(Inputs.cells(shared.finish())).as(text).isEqualTo(Inputs.cells(own.finish()));
     }
   }
 

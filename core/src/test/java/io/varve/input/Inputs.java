@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
+import io.varve.schema.InputField;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import io.varve.segment.RowBatch;
@@ -22,6 +23,21 @@ import java.util.zip.GZIPOutputStream;
 /** A table with a column of each type, and short ways to read text into it. */
 final class Inputs {
   static final TableSchema SCHEMA = schema(TimeSpec.Format.MILLIS);
+
+  static final TableSchema NESTED =
+      new TableSchema(
+          new TimeSpec("ts", TimeSpec.Format.MILLIS, "$.meta.at"),
+          List.of(
+              Column.TIME,
+              new Column("user_id", ColumnType.LONG).readFrom(new InputField("$.user.id", true)),
+              new Column("price", ColumnType.DOUBLE)
+                  .readFrom(new InputField("$.items[1].price", false)),
+              new Column("name", ColumnType.STRING)
+                  .readFrom(new InputField("$.user['geo'].name", false))),
+          Granularity.HOUR,
+          List.of(),
+          List.of(),
+          null);
 
   private Inputs() {}
 

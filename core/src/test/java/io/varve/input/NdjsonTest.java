@@ -74,13 +74,13 @@ class NdjsonTest {
 
   @Test
   void aBadRecordLeavesNothingInTheNextRow() {
-    JsonRowReader reader = new JsonRowReader(Inputs.SCHEMA, TimeWindow.ANY);
+    RecordReader reader = new RecordReader(Inputs.SCHEMA);
     byte[] bad = "{\"ts\":1,\"name\":\"x\",\"user_id\":0.5}".getBytes(UTF_8);
     byte[] timeless = "{}".getBytes(UTF_8);
     byte[] good = "{\"ts\":2}".getBytes(UTF_8);
-    assertThat(reader.add(bad, 0, bad.length)).isNotNull();
-    assertThat(reader.add(timeless, 0, timeless.length)).contains("time is missing");
-    assertThat(reader.add(good, 0, good.length)).isNull();
+    assertThat(reader.add(bad, null)).isNotNull();
+    assertThat(reader.add(timeless, null)).contains("time is missing");
+    assertThat(reader.add(good, null)).isNull();
     assertThat(Inputs.cells(reader.finish())).containsExactly(asList(2L, null, null, null, null));
   }
 

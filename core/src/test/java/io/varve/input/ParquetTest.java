@@ -1,5 +1,6 @@
 package io.varve.input;
 
+import static java.util.Arrays.asList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.VarveException;
@@ -106,6 +107,17 @@ class ParquetTest {
                         || rows.get(1, row) != row
                         || !("n" + row).equals(rows.value(3, row))))
         .containsExactly(7);
+  }
+
+  @Test
+  void aPathLeadsIntoStructs() throws SQLException {
+    Path file =
+        write(
+            "SELECT {'at': i} AS meta, {'id': 7, 'geo': CASE i WHEN 1 THEN {'name': 'a'} END} AS user, 2 AS price FROM range(3) r(i)");
+
+    assertThat(Inputs.cells(Inputs.file(file, Inputs.NESTED)))
+        .containsExactly(
+            asList(0L, 7L, 2.0, null), asList(1L, 7L, 2.0, "a"), asList(2L, 7L, 2.0, null));
   }
 
   private Path write(String query) throws SQLException {

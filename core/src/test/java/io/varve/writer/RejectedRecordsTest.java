@@ -79,7 +79,8 @@ class RejectedRecordsTest {
             rig.request(),
             TABLE,
             STREAM,
-            new StreamSpec(spec.topic(), spec.consumer(), "json", 1, spec.startAt(), 1_000L)));
+            new StreamSpec(
+                spec.topic(), spec.consumer(), "json", 1, spec.startAt(), 1_000L, null)));
     rig.topic.add(0, "x".repeat(1_000));
     rig.loop.run(5_000);
     rig.topic.add(0, "y");

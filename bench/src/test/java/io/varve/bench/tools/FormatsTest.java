@@ -69,6 +69,29 @@ final class FormatsTest extends OnToolsCluster {
   }
 
   @Test
+  void nestedRowsAreExportedAsTheyAreRead() throws Exception {
+    client.putTable(
+        "nested",
+        """
+        {"time": {"field": "ts", "format": "millis", "path": "$.meta.at"}, "columns": [
+          {"name": "id", "type": "long", "path": "$.items[1].id", "required": true},
+          {"name": "city", "type": "string", "path": "$.meta['geo.city']"}, {"name": "n", "type": "long"}]}\
+        """);
+    String row =
+        "{\"meta\":{\"at\":"
+            + HOUR
+            + ",\"geo.city\":\"Oslo\"},\"items\":[null,{\"id\":7}],\"n\":null}\n";
+    Files.writeString(dir.resolve("nested.ndjson"), row);
+    Files.writeString(dir.resolve("flat.csv"), "ts,city\n" + HOUR + ",Rome\n");
+
+    varve("load", "nested", "nested.ndjson").succeeded();
+    varve("export", "nested", "back.ndjson").succeeded();
+
+    assertThat(dir.resolve("back.ndjson")).hasContent(row);
+    assertThat(varve("load", "nested", "flat.csv").failed()).contains("line 2", "'id'", "required");
+  }
+
+  @Test
   void secondsInAColumnOfMillisecondsAreRefused() throws Exception {
     createTable("units", "millis");
     Files.writeString(dir.resolve("seconds.csv"), "ts,id\n" + HOUR / 1000 + ",1\n");

@@ -7,7 +7,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
+import io.varve.schema.FieldPaths;
 import io.varve.schema.Granularity;
+import io.varve.schema.InputField;
 import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A table as users write and read it. Whatever a GET shows can be PUT back. */
@@ -31,9 +34,21 @@ public record TableDefinition(
     @Nullable String undoFor) {
   private static final int MAX_NAME_LENGTH = 255;
 
-  record Time(@Nullable String field, @Nullable String format) {}
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Time(@Nullable String field, @Nullable String format, @Nullable String path) {}
 
-  record Field(@Nullable String name, @Nullable String type) {}
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Field(
+      @Nullable String name,
+      @Nullable String type,
+      @Nullable String path,
+      @Nullable Boolean required) {
+    static Field of(Column column) {
+      InputField input = requireNonNullElse(column.input(), InputField.PLAIN);
+      String type = column.decimal() == null ? label(column.type()) : column.decimal().toString();
+      return new Field(column.name(), type, input.path(), input.required() ? true : null);
+    }
+  }
 
   record Rollup(
       @Nullable String granularity,
@@ -42,12 +57,8 @@ public record TableDefinition(
 
   public static TableDefinition of(TableSchema schema) {
     return new TableDefinition(
-        new Time(schema.time().field(), label(schema.time().format())),
-        schema.columns().stream()
-            .skip(1)
-            .map(c ->
-                new Field(c.name(), c.decimal() == null ? label(c.type()) : c.decimal().toString()))
-            .toList(),
+        new Time(schema.time().field(), label(schema.time().format()), schema.time().path()),
+        schema.columns().stream().skip(1).map(Field::of).toList(),
         label(schema.segmentGranularity()),
         schema.clusterBy(),
         schema.projections().stream()
@@ -65,8 +76,10 @@ public record TableDefinition(
     var timeSpec =
         new TimeSpec(
             name(clock.field(), "time.field"),
-            choice(TimeSpec.Format.values(), clock.format(), "time.format"));
+            choice(TimeSpec.Format.values(), clock.format(), "time.format"),
+            clock.path());
     List<Column> all = allColumns();
+    FieldPaths.check(new TableSchema(timeSpec, all, Granularity.HOUR, List.of(), List.of(), null));
     Granularity buckets =
         choice(
             Granularity.values(),
@@ -100,10 +113,12 @@ public record TableDefinition(
       if (decimal == null && type.toLowerCase(Locale.ROOT).startsWith("decimal")) {
         throw badInput("'" + where + ".type' needs a precision and a scale, as in decimal(18,2)");
       }
-      all.add(
+      Column column =
           decimal != null
               ? new Column(name, ColumnType.LONG, decimal)
-              : new Column(name, choice(ColumnType.values(), field.type(), where + ".type")));
+              : new Column(name, choice(ColumnType.values(), field.type(), where + ".type"));
+      all.add(
+          column.readFrom(new InputField(field.path(), Objects.equals(field.required(), true))));
     }
     return List.copyOf(all);
   }

@@ -6,8 +6,13 @@ import io.varve.base.VarveException;
 import io.varve.input.KafkaSettings;
 import io.varve.timeline.Command.ResetStream;
 import io.varve.timeline.StreamSpec;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URL;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -22,7 +27,8 @@ final class StreamRequests {
       @Nullable String format,
       @Nullable Integer tasks,
       StreamSpec.@Nullable StartAt startAt,
-      @Nullable Long maxRejectedBytes) {
+      @Nullable Long maxRejectedBytes,
+      @Nullable Registry registry) {
     /** The catalog lists a file for every few MiB. */
     private static final long LARGEST_REJECTED_BYTES = 16L << 30;
 
@@ -30,8 +36,14 @@ final class StreamRequests {
       if (topic == null || !topic.matches("[A-Za-z0-9._-]{1,249}")) {
         throw VarveException.badInput("'topic' must be a Kafka topic's name");
       }
-      if (format != null && !format.equals("json")) {
-        throw VarveException.badInput("'format' must be json, not '" + format + "'");
+      String kind = requireNonNullElse(format, "json");
+      if (!Set.of("json", "avro", "protobuf").contains(kind)) {
+        throw VarveException.badInput(
+            "'format' must be json, avro or protobuf, not '" + kind + "'");
+      }
+      if (kind.equals("json") != (registry == null)) {
+        throw VarveException.badInput(
+            "Give a 'registry' with the 'format' avro or protobuf, and only then");
       }
       if (maxRejectedBytes != null
           && (maxRejectedBytes < 1 || maxRejectedBytes > LARGEST_REJECTED_BYTES)) {
@@ -46,10 +58,11 @@ final class StreamRequests {
       return new StreamSpec(
           topic,
           settings,
-          "json",
+          kind,
           requireNonNullElse(tasks, 1),
           requireNonNullElse(startAt, StreamSpec.StartAt.EARLIEST),
-          maxRejectedBytes);
+          maxRejectedBytes,
+          registry == null ? null : registry.toSpec());
     }
 
     private static String text(String key, JsonNode value) {
@@ -58,6 +71,37 @@ final class StreamRequests {
             "The consumer setting '" + key + "' must be a string or a number");
       }
       return value.asString();
+    }
+  }
+
+  /** A schema registry. */
+  record Registry(@Nullable String url, @Nullable String username, @Nullable String password) {
+    private static final int MAX_LOGIN_CHARS = 4_096;
+    private static final Pattern URL =
+        Pattern.compile(
+            "https?://([A-Za-z0-9.-]{1,253}|\\[[0-9A-Fa-f:]{2,45}])(:\\d{1,5})?[\\w./~-]{0,1000}");
+
+    StreamSpec.Registry toSpec() {
+      if (url == null || !URL.matcher(url).matches() || !namesHost(url)) {
+        throw VarveException.badInput(
+            "'registry.url' must be like https://registry:8081, with any login in 'username' and 'password'");
+      }
+      if ((username == null) != (password == null)
+          || (username + password).length() > MAX_LOGIN_CHARS) {
+        throw VarveException.badInput(
+            "Give the registry both 'username' and 'password', in up to "
+                + MAX_LOGIN_CHARS
+                + " characters, or neither");
+      }
+      return new StreamSpec.Registry(url.replaceAll("/+$", ""), username, password);
+    }
+
+    private static boolean namesHost(String url) {
+      try {
+        return new URI(url).getHost() != null;
+      } catch (URISyntaxException _) {
+        return false;
+      }
     }
   }
 

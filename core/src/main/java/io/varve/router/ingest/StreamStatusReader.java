@@ -42,6 +42,7 @@ final class StreamStatusReader {
       String topic,
       Map<String, String> consumer,
       String format,
+      StreamSpec.@Nullable Registry registry,
       int tasks,
       String startAt) {}
 
@@ -145,6 +146,7 @@ final class StreamStatusReader {
         spec.topic(),
         KafkaSettings.masked(spec.consumer()),
         spec.format(),
+        spec.registry() == null ? null : spec.registry().masked(),
         spec.tasks(),
         spec.startAt().name().toLowerCase(Locale.ROOT));
   }

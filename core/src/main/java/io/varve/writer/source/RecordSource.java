@@ -1,5 +1,6 @@
 package io.varve.writer.source;
 
+import io.varve.input.WriterSchema;
 import io.varve.timeline.Command.OffsetRange;
 import io.varve.timeline.LogPosition;
 import java.util.List;
@@ -20,18 +21,29 @@ public interface RecordSource extends AutoCloseable {
    * One record.
    *
    * @param value its bytes, or only the first of them if it is too long to be a row
+   * @param schema what it was written with, or null if it is JSON
    * @param problem why the source could not read it, or null
    */
   record SourceRecord(
-      int partition, long offset, int epoch, byte[] value, int size, @Nullable String problem) {
+      int partition,
+      long offset,
+      int epoch,
+      byte[] value,
+      int size,
+      @Nullable WriterSchema schema,
+      @Nullable String problem) {
     public SourceRecord(int partition, long offset, int epoch, byte[] value, int size) {
-      this(partition, offset, epoch, value, size, null);
+      this(partition, offset, epoch, value, size, null, null);
     }
 
     /** Stands for the records of a batch that can't be opened, at the last one's offset. */
     public static SourceRecord unreadable(
         int partition, long offset, int epoch, int size, String problem) {
-      return new SourceRecord(partition, offset, epoch, new byte[0], size, problem);
+      return new SourceRecord(partition, offset, epoch, new byte[0], size, null, problem);
+    }
+
+    public SourceRecord with(@Nullable WriterSchema itsSchema, @Nullable String itsProblem) {
+      return new SourceRecord(partition, offset, epoch, value, size, itsSchema, itsProblem);
     }
 
     public LogPosition next() {

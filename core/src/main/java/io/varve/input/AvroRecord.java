@@ -1,0 +1,188 @@
+package io.varve.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.varve.schema.FieldPaths;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.temporal.ChronoUnit;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.LogicalType;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.Schema;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One walk through an Avro record. Avro's own datum readers would build every field as an object,
+ * and allocate whatever a damaged length asks for.
+ */
+final class AvroRecord {
+  private static final int MAX_DEPTH = 200;
+
+  private final byte[] record;
+  private final BinaryDecoder in;
+  private final RowAssembler row;
+
+  /** A null takes no bytes, so the record's end does not bound an array of them. */
+  private long valuesLeft = 4L * BatchReader.MAX_ROW_BYTES;
+
+  AvroRecord(byte[] record, RowAssembler row) {
+    this.record = record;
+    this.row = row;
+    in =
+        DecoderFactory.get()
+            .binaryDecoder(
+                record, WriterSchema.HEADER_BYTES, record.length - WriterSchema.HEADER_BYTES, null);
+  }
+
+  void read(Schema schema) {
+    try {
+      read(schema, row.paths(), 0);
+      if (!in.isEnd()) {
+        throw new BadValue("more follows the end of its Avro schema");
+      }
+    } catch (IOException
+        | AvroRuntimeException
+        | UnsupportedOperationException
+        | IndexOutOfBoundsException _) {
+      throw new BadValue("it is cut short, or does not follow its Avro schema");
+    }
+  }
+
+  /** With no place, the value is passed over. */
+  private void read(Schema schema, @Nullable FieldPaths place, int depth) throws IOException {
+    if (depth > MAX_DEPTH || valuesLeft-- == 0) {
+      throw new BadValue("it is nested too deeply, or holds too many values");
+    }
+    switch (schema.getType()) {
+      case NULL -> {}
+      case UNION -> read(schema.getTypes().get(in.readIndex()), place, depth + 1);
+      case RECORD -> {
+        require(place, FieldPaths::isObject);
+        for (Schema.Field field : schema.getFields()) {
+          read(field.schema(), place == null ? null : place.member(field.name()), depth + 1);
+        }
+      }
+      case MAP -> readMap(schema.getValueType(), place, depth + 1);
+      case ARRAY -> readArray(schema.getElementType(), place, depth + 1);
+      default -> {
+        require(place, leaf -> leaf.column() != FieldPaths.NO_COLUMN);
+        if (place == null) {
+          skip(schema);
+        } else {
+          readCell(schema, place.column());
+        }
+      }
+    }
+  }
+
+  private void require(@Nullable FieldPaths place, Predicate<FieldPaths> shape) {
+    if (place != null && !shape.test(place)) {
+      throw row.misplaced(place);
+    }
+  }
+
+  private void readMap(Schema values, @Nullable FieldPaths place, int depth) throws IOException {
+    require(place, FieldPaths::isObject);
+    for (long left = in.readMapStart(); left > 0; left = left > 1 ? left - 1 : in.mapNext()) {
+      int length = in.readInt();
+      int start = take(length);
+      read(
+          values,
+          place == null ? null : place.member(new String(record, start, length, UTF_8)),
+          depth);
+    }
+  }
+
+  private void readArray(Schema elements, @Nullable FieldPaths place, int depth)
+      throws IOException {
+    require(place, FieldPaths::isArray);
+    int index = 0;
+    for (long left = in.readArrayStart(); left > 0; left = left > 1 ? left - 1 : in.arrayNext()) {
+      read(elements, place == null ? null : place.element(index++), depth);
+    }
+  }
+
+  private void skip(Schema schema) throws IOException {
+    switch (schema.getType()) {
+      case BOOLEAN -> take(1);
+      case FLOAT -> take(Float.BYTES);
+      case DOUBLE -> take(Double.BYTES);
+      case FIXED -> take(schema.getFixedSize());
+      case STRING, BYTES -> take(in.readInt());
+      default -> in.readLong();
+    }
+  }
+
+  /** Passes over some bytes, and returns where in the record they start. */
+  private int take(int length) throws IOException {
+    int start = record.length - in.inputStream().available();
+    Objects.checkFromIndexSize(start, length, record.length);
+    in.skipFixed(length);
+    return start;
+  }
+
+  private void readCell(Schema schema, int column) throws IOException {
+    try {
+      row.claim(column);
+      switch (schema.getType()) {
+        case BOOLEAN -> row.setText(column, Boolean.toString(in.readBoolean()));
+        case INT -> setInteger(column, in.readInt(), schema.getLogicalType());
+        case LONG -> setInteger(column, in.readLong(), schema.getLogicalType());
+        case FLOAT -> row.setFloat(column, in.readFloat());
+        case DOUBLE -> row.setDouble(column, in.readDouble());
+        case ENUM -> row.setText(column, schema.getEnumSymbols().get(in.readEnum()));
+        case FIXED -> readBytes(column, schema.getFixedSize(), schema.getLogicalType());
+        case STRING -> readBytes(column, in.readInt(), null);
+        default -> readBytes(column, in.readInt(), schema.getLogicalType());
+      }
+    } catch (BadValue bad) {
+      throw bad.inColumn(row.fieldNames().get(column));
+    } catch (DateTimeException | ArithmeticException | NumberFormatException _) {
+      throw new BadValue("the value is not one of its Avro type")
+          .inColumn(row.fieldNames().get(column));
+    }
+  }
+
+  private void setInteger(int column, long value, @Nullable LogicalType type) {
+    switch (type == null ? "" : type.getName()) {
+      case "date" -> row.setDate(column, LocalDate.ofEpochDay(value));
+      case "time-millis" ->
+          row.setTimeOfDay(column, LocalTime.MIDNIGHT.plus(value, ChronoUnit.MILLIS));
+      case "time-micros" ->
+          row.setTimeOfDay(column, LocalTime.MIDNIGHT.plus(value, ChronoUnit.MICROS));
+      case "timestamp-millis" -> row.setInstant(column, Instant.ofEpochMilli(value));
+      case "timestamp-micros" ->
+          row.setInstant(column, Instant.EPOCH.plus(value, ChronoUnit.MICROS));
+      case "timestamp-nanos" -> row.setInstant(column, Instant.EPOCH.plusNanos(value));
+      case "local-timestamp-millis" -> row.setLocalTime(column, Instant.ofEpochMilli(value));
+      case "local-timestamp-micros" ->
+          row.setLocalTime(column, Instant.EPOCH.plus(value, ChronoUnit.MICROS));
+      case "local-timestamp-nanos" -> row.setLocalTime(column, Instant.EPOCH.plusNanos(value));
+      default -> row.setInteger(column, value);
+    }
+  }
+
+  private void readBytes(int column, int length, @Nullable LogicalType type) throws IOException {
+    int start = take(length);
+    switch (type) {
+      case null -> row.setUtf8(column, record, start, length);
+      case LogicalTypes.Decimal decimal ->
+          row.setExact(column, Numbers.unscaled(record, start, length, decimal.getScale()));
+      case LogicalTypes.Uuid _ -> {
+        ByteBuffer uuid = ByteBuffer.wrap(record, start, length);
+        row.setText(column, new UUID(uuid.getLong(), uuid.getLong()).toString());
+      }
+      default -> throw new BadValue("Avro's " + type.getName() + " does not fit in a column");
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.varve.input;
+
+import io.varve.base.VarveException;
+import java.util.List;
+import org.apache.avro.NameValidator;
+import org.apache.avro.Schema;
+
+/** An Avro schema, whose records are read straight into columns. */
+public final class AvroSchema extends WriterSchema {
+  private final Schema schema;
+
+  /**
+   * Throws {@code BAD_INPUT} if the schema is not valid.
+   *
+   * @param referred the schemas that define its named types, each after those that it needs
+   */
+  public AvroSchema(String text, List<String> referred) {
+    try {
+      Schema.Parser parser =
+          new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
+      referred.forEach(parser::parse);
+      schema = parser.parse(text);
+    } catch (RuntimeException invalid) {
+      throw VarveException.badInput(
+          "it is not valid Avro: " + BadValue.quote(String.valueOf(invalid.getMessage())));
+    }
+  }
+
+  @Override
+  void read(byte[] record, RowAssembler row) {
+    new AvroRecord(record, row).read(schema);
+  }
+}

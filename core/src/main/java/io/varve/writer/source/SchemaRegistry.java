@@ -1,0 +1,189 @@
+package io.varve.writer.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.varve.base.ErrorCode;
+import io.varve.base.Mappers;
+import io.varve.base.VarveException;
+import io.varve.input.AvroSchema;
+import io.varve.input.ProtobufSchema;
+import io.varve.input.WriterSchema;
+import io.varve.timeline.StreamSpec;
+import io.varve.writer.source.RecordSource.SourceRecord;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Finds the schemas that a stream's records name, in a registry with Confluent's REST API.
+ *
+ * <p>What is wrong with one record or one schema rejects those records. What is wrong with the
+ * registry is {@code UNAVAILABLE}, so that the stream waits for it.
+ */
+public final class SchemaRegistry {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_REPLY_BYTES = 8 << 20;
+  private static final int MAX_CACHED_SCHEMAS = 256;
+  private static final int MAX_REFERENCES = 256;
+
+  /** The registry's own codes for a subject, a version and a schema that it does not have. */
+  private static final Set<Integer> NOT_FOUND = Set.of(40401, 40402, 40403);
+
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT).build();
+
+  private final StreamSpec.Registry registry;
+  private final boolean protobuf;
+  private final Cache<Integer, WriterSchema> schemas =
+      Caffeine.newBuilder().maximumSize(MAX_CACHED_SCHEMAS).build();
+
+  private SchemaRegistry(StreamSpec.Registry registry, boolean protobuf) {
+    this.registry = registry;
+    this.protobuf = protobuf;
+  }
+
+  /** What gives a stream's records their schemas. It blocks. JSON needs none. */
+  public static UnaryOperator<List<SourceRecord>> resolverFor(StreamSpec spec) {
+    StreamSpec.Registry registry = spec.registry();
+    return registry == null
+        ? UnaryOperator.identity()
+        : new SchemaRegistry(registry, spec.format().equals("protobuf"))::resolve;
+  }
+
+  private List<SourceRecord> resolve(List<SourceRecord> records) {
+    Map<Integer, UnaryOperator<SourceRecord>> verdicts = new HashMap<>();
+    return records.stream()
+        .map(record ->
+            record.problem() != null
+                ? record
+                : verdicts
+                    .computeIfAbsent(WriterSchema.idOf(record.value()), this::verdict)
+                    .apply(record))
+        .toList();
+  }
+
+  private UnaryOperator<SourceRecord> verdict(int id) {
+    if (id < 0) {
+      return record -> record.with(null, "it does not start with a zero and a schema's id");
+    }
+    try {
+      WriterSchema schema = schemas.get(id, this::load);
+      return record -> record.with(schema, null);
+    } catch (VarveException failure) {
+      if (failure.code() != ErrorCode.BAD_INPUT) {
+        throw failure;
+      }
+      String problem = "schema " + id + ": " + failure.getMessage();
+      return record -> record.with(null, problem);
+    }
+  }
+
+  private WriterSchema load(int id) {
+    JsonNode found = get("/schemas/ids/" + id);
+    String type = found.path("schemaType").asString("AVRO");
+    if (!type.equals(protobuf ? "PROTOBUF" : "AVRO")) {
+      throw VarveException.badInput("its type is " + type + ", which is not the stream's format");
+    }
+    SequencedMap<String, String> referred = new LinkedHashMap<>();
+    addReferences(found, referred, new HashSet<>());
+    String text = found.path("schema").asString();
+    if (!protobuf) {
+      return new AvroSchema(text, referred.values().stream().distinct().toList());
+    }
+    SequencedMap<String, byte[]> imports = new LinkedHashMap<>();
+    referred.forEach((name, each) -> imports.put(name, descriptor(each)));
+    return new ProtobufSchema(descriptor(text), imports);
+  }
+
+  /** Each goes in after those that it refers to. */
+  private void addReferences(JsonNode schema, Map<String, String> referred, Set<String> seen) {
+    for (JsonNode reference : schema.path("references")) {
+      String name = reference.path("name").asString("");
+      if (seen.size() == MAX_REFERENCES) {
+        throw VarveException.badInput("it refers to more than " + MAX_REFERENCES + " others");
+      }
+      if (seen.add(name)) {
+        String subject =
+            URLEncoder.encode(reference.path("subject").asString(""), UTF_8).replace("+", "%20");
+        JsonNode found =
+            get("/subjects/" + subject + "/versions/" + reference.path("version").asInt(-1));
+        addReferences(found, referred, seen);
+        referred.put(name, found.path("schema").asString());
+      }
+    }
+  }
+
+  private byte[] descriptor(String serialized) {
+    try {
+      return Base64.getDecoder().decode(serialized);
+    } catch (IllegalArgumentException _) {
+      throw unavailable("it does not serve Protobuf schemas with format=serialized.");
+    }
+  }
+
+  private JsonNode get(String path) {
+    HttpResponse<byte[]> reply = send(path);
+    JsonNode body;
+    try {
+      body = Mappers.JSON.readTree(reply.body());
+    } catch (JacksonException _) {
+      body = Mappers.JSON.createObjectNode();
+    }
+    if (reply.statusCode() == 200 && body.path("schema").isString()) {
+      return body;
+    }
+    if (reply.statusCode() == 404 && NOT_FOUND.contains(body.path("error_code").asInt(0))) {
+      throw VarveException.badInput("the registry has no " + path);
+    }
+    throw unavailable(
+        reply.statusCode() == 401 || reply.statusCode() == 403
+            ? "it refuses the stream's username and password."
+            : "it answered %s with status %d and no schema.".formatted(path, reply.statusCode()));
+  }
+
+  private HttpResponse<byte[]> send(String path) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(
+                URI.create(registry.url() + path + (protobuf ? "?format=serialized" : "")))
+            .header("Accept", "application/vnd.schemaregistry.v1+json, application/json");
+    if (registry.username() != null) {
+      byte[] login = (registry.username() + ":" + registry.password()).getBytes(UTF_8);
+      request.header("Authorization", "Basic " + Base64.getEncoder().encodeToString(login));
+    }
+    var reply =
+        HTTP.sendAsync(
+            request.build(),
+            HttpResponse.BodyHandlers.limiting(
+                HttpResponse.BodyHandlers.ofByteArray(), MAX_REPLY_BYTES));
+    try {
+      return reply.copy().orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+    } catch (CompletionException failure) {
+      reply.cancel(true);
+      throw unavailable(failure.getCause() + ".");
+    }
+  }
+
+  private VarveException unavailable(String why) {
+    return new VarveException(
+        ErrorCode.UNAVAILABLE,
+        "The schema registry at " + registry.url() + " can't be used: " + why);
+  }
+}
