@@ -2,15 +2,20 @@ package io.varve.cluster;
 
 import io.netty.buffer.ByteBuf;
 import io.varve.rpc.Wire;
+import io.varve.schema.Shards;
+import io.varve.timeline.Stripes;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * For each task, the last chunk whose rows count. A task that is not named shows no rows.
  *
+ * @param stripes it says nothing of the tasks in any other
  * @param tasks ascending
  */
-public record LiveCut(long[] tasks, long[] seqs) {
-  public static final LiveCut NONE = new LiveCut(new long[0], new long[0]);
+public record LiveCut(int stripes, long[] tasks, long[] seqs) {
+  public static final LiveCut NONE = new LiveCut(Shards.ALL_STRIPES, new long[0], new long[0]);
 
   public long seqOf(long task) {
     int index = Arrays.binarySearch(tasks, task);
@@ -19,21 +24,33 @@ public record LiveCut(long[] tasks, long[] seqs) {
 
   /** The latest cut that both have reached. */
   public LiveCut earliest(LiveCut other) {
-    long[] least = new long[tasks.length];
-    Arrays.setAll(least, i -> Math.min(seqs[i], other.seqOf(tasks[i])));
-    return new LiveCut(tasks, least);
+    long[] all =
+        Arrays.equals(tasks, other.tasks)
+            ? tasks
+            : LongStream.concat(Arrays.stream(tasks), Arrays.stream(other.tasks))
+                .sorted()
+                .distinct()
+                .toArray();
+    long[] least = new long[all.length];
+    Arrays.setAll(least, i -> Math.min(boundOf(all[i]), other.boundOf(all[i])));
+    return new LiveCut(stripes | other.stripes, all, least);
   }
 
   public boolean reaches(LiveCut other) {
-    return Arrays.equals(other.earliest(this).seqs, other.seqs);
+    return IntStream.range(0, other.tasks.length)
+        .allMatch(i -> boundOf(other.tasks[i]) >= other.seqs[i]);
+  }
+
+  private long boundOf(long task) {
+    return Shards.hasStripe(stripes, Stripes.ofTask(task)) ? seqOf(task) : Long.MAX_VALUE;
   }
 
   void write(ByteBuf out) {
-    Wire.writeLongs(out, tasks);
+    Wire.writeLongs(out.writeByte(stripes), tasks);
     Wire.writeLongs(out, seqs);
   }
 
   static LiveCut read(ByteBuf in) {
-    return new LiveCut(Wire.readLongs(in), Wire.readLongs(in));
+    return new LiveCut(in.readUnsignedByte(), Wire.readLongs(in), Wire.readLongs(in));
   }
 }

@@ -4,19 +4,20 @@ import io.netty.buffer.ByteBuf;
 import io.varve.query.plan.Params;
 import io.varve.rpc.Codec;
 import io.varve.rpc.Wire;
+import io.varve.schema.ShardRange;
 import io.varve.timeline.Node;
 import io.varve.timeline.TableView;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks a store to scan some slots of a table, as they are at one commit.
+ * Asks a store to scan some shards of a table, as they are at one commit.
  *
  * @param cut the live rows to count, or null for all that the store has
- * @param view the table itself, for a store that does not hold this commit or these slots
+ * @param view the table itself, for a store that does not hold this commit or these shards
  */
 public record ScanRequest(
-    Query query, long slots, Want want, @Nullable LiveCut cut, @Nullable View view) {
+    Query query, ShardRange range, Want want, @Nullable LiveCut cut, @Nullable View view) {
 
   private static final Codec<View> VIEW = Codec.of(View.class);
   private static final List<Want> WANTS = List.of(Want.values());
@@ -54,6 +55,10 @@ public record ScanRequest(
   /** A table's buckets that a query touches, and the writers that hold their live rows. */
   public record View(TableView table, List<Node> nodes) {}
 
+  public long slots() {
+    return range.slots();
+  }
+
   void write(ByteBuf out) {
     out.writeLong(query.id).writeLong(query.table).writeLong(query.commit);
     Wire.writeBytes(out, query.select);
@@ -61,7 +66,10 @@ public record ScanRequest(
     out.writeBoolean(query.live).writeBoolean(query.fastPaths).writeLong(query.timeoutMillis);
     Wire.writeString(out, query.tenant);
     out.writeLong(query.key);
-    out.writeLong(slots).writeByte(want.ordinal()).writeBoolean(cut != null);
+    out.writeLong(range.slots())
+        .writeByte(range.stripes())
+        .writeByte(want.ordinal())
+        .writeBoolean(cut != null);
     if (cut != null) {
       cut.write(out);
     }
@@ -86,7 +94,7 @@ public record ScanRequest(
             in.readLong());
     return new ScanRequest(
         query,
-        in.readLong(),
+        new ShardRange(in.readLong(), in.readUnsignedByte()),
         WANTS.get(in.readByte()),
         in.readBoolean() ? LiveCut.read(in) : null,
         in.readBoolean() ? VIEW.read(in) : null);

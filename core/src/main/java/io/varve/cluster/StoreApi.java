@@ -6,6 +6,8 @@ import io.varve.rpc.Empty;
 import io.varve.rpc.Method;
 import io.varve.rpc.Rpc;
 import io.varve.rpc.Wire;
+import io.varve.schema.ShardRange;
+import io.varve.schema.ShardRanges;
 import io.varve.timeline.Node;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.Timeline;
@@ -75,16 +77,52 @@ public final class StoreApi {
   }
 
   /**
+   * The shards that a store has images of.
+   *
+   * @param current what it follows, and has at commit {@code since} and later
+   * @param earlier what it has at the commits before, on which routers plan for a moment longer
+   * @param warm those of the current whose segments it has loaded
+   */
+  public record Holding(ShardRanges current, long since, ShardRanges earlier, ShardRanges warm) {
+    public static Holding of(ShardRanges ranges) {
+      return new Holding(ranges, 0, ranges, ranges);
+    }
+
+    public ShardRanges at(long commit) {
+      return commit >= since ? current : earlier;
+    }
+
+    void write(ByteBuf out) {
+      write(current, out);
+      write(earlier, out.writeLong(since));
+      write(warm, out);
+    }
+
+    static Holding read(ByteBuf in) {
+      return new Holding(readRanges(in), in.readLong(), readRanges(in), readRanges(in));
+    }
+
+    private static void write(ShardRanges ranges, ByteBuf out) {
+      out.writeByte(ranges.ranges().size());
+      ranges.ranges().forEach(range -> out.writeLong(range.slots()).writeByte(range.stripes()));
+    }
+
+    private static ShardRanges readRanges(ByteBuf in) {
+      ShardRange[] ranges = new ShardRange[in.readByte()];
+      Arrays.setAll(ranges, _ -> new ShardRange(in.readLong(), in.readUnsignedByte()));
+      return new ShardRanges(List.of(ranges));
+    }
+  }
+
+  /**
    * What a store can answer quickly.
    *
-   * @param slots the slots that it follows
-   * @param warmSlots those of them whose segments it has loaded
    * @param partial whether it has lost touch with a writer
    * @param draining whether it is about to stop
    */
-  public record Status(
-      Epochs epochs, long slots, long warmSlots, boolean partial, boolean draining) {
-    public static final Status UNKNOWN = new Status(Epochs.of(), 0, 0, false, false);
+  public record Status(Epochs epochs, Holding holding, boolean partial, boolean draining) {
+    public static final Status UNKNOWN =
+        new Status(Epochs.of(), Holding.of(ShardRanges.NONE), false, false);
 
     /** Its latest epoch, or -1 before its first. */
     public long commit() {
@@ -97,13 +135,12 @@ public final class StoreApi {
 
     void write(ByteBuf out) {
       epochs.write(out);
-      out.writeLong(slots).writeLong(warmSlots);
+      holding.write(out);
       out.writeBoolean(partial).writeBoolean(draining);
     }
 
     static Status read(ByteBuf in) {
-      return new Status(
-          Epochs.read(in), in.readLong(), in.readLong(), in.readBoolean(), in.readBoolean());
+      return new Status(Epochs.read(in), Holding.read(in), in.readBoolean(), in.readBoolean());
     }
   }
 

@@ -40,7 +40,7 @@ public record Shards(long[] slotsByStripe) {
   }
 
   /** The slots in which this has the given stripe. */
-  public long slotsIn(int stripe) {
+  private long slotsIn(int stripe) {
     return slotsByStripe[stripe];
   }
 
@@ -49,15 +49,6 @@ public record Shards(long[] slotsByStripe) {
     long slots = Slots.ALL;
     for (int left = stripes; left != 0; left &= left - 1) {
       slots &= slotsByStripe[Integer.numberOfTrailingZeros(left)];
-    }
-    return slots;
-  }
-
-  /** The slots in which this has at least one of the given stripes. */
-  public long slotsInAny(int stripes) {
-    long slots = 0;
-    for (int left = stripes; left != 0; left &= left - 1) {
-      slots |= slotsByStripe[Integer.numberOfTrailingZeros(left)];
     }
     return slots;
   }
@@ -73,10 +64,6 @@ public record Shards(long[] slotsByStripe) {
 
   public boolean contains(long slots, int stripes) {
     return (slots & ~slotsInAll(stripes)) == 0;
-  }
-
-  public boolean containsAll(Shards other) {
-    return other.minus(this).equals(NONE);
   }
 
   public Shards plus(Shards other) {

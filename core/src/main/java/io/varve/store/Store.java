@@ -9,16 +9,13 @@ import io.varve.cluster.SlotLoad;
 import io.varve.cluster.StoreApi;
 import io.varve.rpc.Empty;
 import io.varve.rpc.RpcServer;
-import io.varve.schema.Shards;
 import io.varve.store.admission.ScanService;
 import io.varve.store.cache.BulkLoads;
 import io.varve.store.cache.CachedSegment;
 import io.varve.store.cache.SegmentCache;
-import io.varve.store.env.SlotMeter;
 import io.varve.store.env.Surroundings;
 import io.varve.store.image.Images;
 import io.varve.store.replica.Publisher;
-import io.varve.store.replica.Share;
 import io.varve.store.replica.SlotClaim;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
@@ -40,7 +37,7 @@ public final class Store {
   private final BulkLoads inTurn;
   private final Images images;
   private final SlotClaim claim;
-  private final SlotMeter meter = new SlotMeter();
+
   private final Publisher publisher;
 
   private final ScanService scans;
@@ -53,13 +50,13 @@ public final class Store {
     images = new Images(loop);
     claim = new SlotClaim(name);
     scans = new ScanService(around, cache, images);
-    publisher = new Publisher(around, cache, inTurn, claim, images, meter, this::scansQueue);
+    publisher = new Publisher(around, cache, inTurn, claim, images, this::scansQueue);
 
     server.serve(StoreApi.SCAN, scans::scan);
     server.serve(StoreApi.CANCEL, this::cancel);
     server.serve(
         SlotLoad.TAKE,
-        _ -> CompletableFuture.completedFuture(meter.take(Shards.of(status().warmSlots()))));
+        _ -> CompletableFuture.completedFuture(around.meter().take(status().holding().warm())));
     server.serve(StoreApi.WARM, this::warm);
     server.serve(StoreApi.STATUS, this::watch);
     loop.schedule(UPKEEP_EVERY, this::upkeep);
@@ -76,7 +73,7 @@ public final class Store {
 
   /** Whether it has loaded some shards, or is one among hundreds that is given none. */
   boolean ready() {
-    return status().warmSlots() != 0 || claim.spare();
+    return !status().holding().warm().isEmpty() || claim.spare();
   }
 
   /** Ends when other stores have loaded this one's slots, once the timeline shows it draining. */
@@ -121,10 +118,10 @@ public final class Store {
   }
 
   private CompletableFuture<?> load(StoreApi.Warm warm) {
-    Share share = publisher.shareOf(warm.table());
+
     List<CachedSegment> files =
         warm.segments().stream()
-            .filter(segment -> share != null && share.mayOverlap(segment.summary()))
+            .filter(segment -> publisher.wants(warm.table(), segment))
             .map(cache::hold)
             .toList();
     loop.schedule(WARM_HOLD, () -> files.forEach(cache::release));

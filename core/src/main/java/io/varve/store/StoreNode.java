@@ -12,6 +12,7 @@ import io.varve.cluster.QueryLimits;
 import io.varve.cluster.RoleNode;
 import io.varve.segment.PagePool;
 import io.varve.store.cache.DiskCopies;
+import io.varve.store.env.SlotMeter;
 import io.varve.store.env.Surroundings;
 import io.varve.store.scheduler.RunQueue;
 import io.varve.store.tail.TailBlock;
@@ -77,6 +78,7 @@ public final class StoreNode implements RoleNode {
             new RunQueue(loop, scanThreads, Math.max(lanes, Pools.CORES), MAX_SUSPENDED_SCANS),
             lanes,
             LivePace.of(config),
+            new SlotMeter(),
             bounds);
     store = new Store(config.name(), around, node.rpcServer());
     store.export(node.metrics());

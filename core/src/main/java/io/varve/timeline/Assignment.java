@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import io.varve.schema.ShardRanges;
 import io.varve.schema.Shards;
 
 /**
@@ -9,13 +10,22 @@ import io.varve.schema.Shards;
  * @param wanted its place
  * @param followed those, and earlier ones until the stores that take them over have loaded them
  */
-public record Assignment(String store, Shards wanted, Shards followed) {
+public record Assignment(String store, Shards wanted, ShardRanges followed) {
   /** How many stores want each shard. */
   public static final int COPIES = 2;
 
   static final Order<String, Assignment> ORDER = Order.by(Assignment::store);
 
+  public static Assignment of(String store, Shards wanted) {
+    return new Assignment(store, wanted, ShardRanges.of(wanted));
+  }
+
+  /** Another place, while the store goes on following all that it does now. */
+  public Assignment movingTo(Shards next) {
+    return new Assignment(store, next, followed.plus(ShardRanges.of(next)));
+  }
+
   public boolean settled() {
-    return wanted.equals(followed);
+    return followed.equals(ShardRanges.of(wanted));
   }
 }

@@ -6,6 +6,7 @@ import io.varve.base.VarveException;
 import io.varve.cluster.StoreApi;
 import io.varve.cluster.StoreApi.Status;
 import io.varve.rpc.Rpc;
+import io.varve.schema.Shards;
 import io.varve.timeline.Node;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
@@ -62,15 +63,16 @@ final class PushThrottle {
       watching = true;
       loop.execute(this::watch);
     }
-    long followed = 0;
-    long keptUp = 0;
+    Shards followed = Shards.NONE;
+    Shards keptUp = Shards.NONE;
     for (Status status : statuses.values()) {
-      followed |= status.slots();
+      Shards held = status.holding().current().shards();
+      followed = followed.plus(held);
       boolean strained =
           LongStream.of(status.epochs().strainedTables()).anyMatch(id -> id == table.id());
-      keptUp |= strained || status.commit() < dueCommit ? 0 : status.slots();
+      keptUp = strained || status.commit() < dueCommit ? keptUp : keptUp.plus(held);
     }
-    if (keptUp != followed) {
+    if (!keptUp.equals(followed)) {
       throw new VarveException(
           ErrorCode.OVERLOADED,
           "Stores are behind with the rows of table %s: retry shortly".formatted(table.name()));

@@ -6,6 +6,7 @@ import io.varve.base.ErrorCode;
 import io.varve.cluster.LiveApi;
 import io.varve.cluster.StoreApi;
 import io.varve.router.scatter.Answer;
+import io.varve.schema.Shards;
 import io.varve.segment.RowBatch;
 import io.varve.timeline.Command;
 import io.varve.timeline.Job;
@@ -190,12 +191,14 @@ final class QueryRacesTest {
         script.hold(
             StoreApi.STATUS.name(),
             message -> message.to().equals("router-1") && message.from().equals("store-1"));
-    long before = ((StoreMember) cluster.member("store-1")).store.status().slots();
+    Shards before =
+        ((StoreMember) cluster.member("store-1")).store.status().holding().current().shards();
 
     cluster.start("store-4");
     cluster.start("store-5");
     script.watch(3_000, 110);
-    assertThat(((StoreMember) cluster.member("store-1")).store.status().slots())
+    assertThat(
+            ((StoreMember) cluster.member("store-1")).store.status().holding().current().shards())
         .isNotEqualTo(before);
     news.open();
     // The slots are assigned back.

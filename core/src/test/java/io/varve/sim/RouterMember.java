@@ -104,6 +104,11 @@ final class RouterMember extends Member {
     }
     if (answer.nodes().size() > 1) {
       world.count("answers from several stores");
+      if (!answer.partial()
+          && cluster.all(StoreMember.class).stream()
+              .anyMatch(member -> member.store.status().holding().current().splitSlots() != 0)) {
+        world.count("whole answers while slots are split");
+      }
     }
     if (answer.partial() || answer.stale()) {
       world.count(answer.stale() ? "answers marked stale" : "answers marked partial");

@@ -14,6 +14,7 @@ import io.varve.query.exec.ScanStats;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.router.scatter.TableScan;
+import io.varve.schema.ShardRange;
 import io.varve.schema.Slots;
 import io.varve.timeline.Command;
 import io.varve.timeline.FileRef;
@@ -377,7 +378,7 @@ final class ScatterTest {
     return cluster.client.call(
         store,
         StoreApi.SCAN,
-        new ScanRequest(query, Slots.ALL, ScanRequest.Want.ROWS, null, view),
+        new ScanRequest(query, ShardRange.whole(Slots.ALL), ScanRequest.Want.ROWS, null, view),
         RouterMember.TIMEOUT);
   }
 

@@ -16,6 +16,9 @@ final class Simulation {
   /** Lost calls time out one after another, and the longest takes 20 s. */
   private static final int RECOVERY_MILLIS = 60_000;
 
+  /** From this seed on, slots are also split and moved at random. */
+  static final long FIRST_SPLITTING_SEED = 1L << 40;
+
   private static final int GRACE_TICKS = 31;
 
   private final World world;
@@ -32,10 +35,14 @@ final class Simulation {
     Cluster cluster = new Cluster(world, shape);
     Users users = new Users(cluster);
     Faults faults = new Faults(cluster, weather);
+    Reshuffles reshuffles = world.seed >= FIRST_SPLITTING_SEED ? new Reshuffles(cluster) : null;
     boolean brief = weather != Weather.OUTAGE && world.chance(0.95);
     world.run(brief ? world.between(2_000, 7_000) : world.between(7_000, 25_000));
     faults.stop();
     users.stop();
+    if (reshuffles != null) {
+      reshuffles.stop();
+    }
     world.trace(() -> "FAULTS STOP");
     // A row that a fault held up must be seen live and then committed, and so must a new one.
     cluster.broker.produce(0, 1, 1);

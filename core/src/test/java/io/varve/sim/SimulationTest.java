@@ -55,6 +55,15 @@ final class SimulationTest {
   }
 
   @Test
+  void everyPromiseHoldsWhileSlotsAreSplitAndMoved() {
+    assumeTrue(SEEDS == USUAL_SEEDS, "other seeds were asked for");
+    Seeds.Report report = Seeds.run(Simulation.FIRST_SPLITTING_SEED, REMOTE_SEEDS);
+
+    assertThat(report.violations().values()).map(Violation::getMessage).isEmpty();
+    assertThat(report.tally()).containsKey("whole answers while slots are split");
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     for (long seed = 0; seed < 20; seed++) {
       World first = new World(seed);

@@ -3,6 +3,7 @@ package io.varve.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.cluster.LiveApi;
+import io.varve.schema.Shards;
 import io.varve.timeline.Command;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -102,7 +103,14 @@ final class SlotMovesTest {
 
   private List<Long> slotsOf(String... stores) {
     return List.of(stores).stream()
-        .map(name -> ((StoreMember) script.cluster.member(name)).store.status().slots())
+        .map(name ->
+            ((StoreMember) script.cluster.member(name))
+                .store
+                .status()
+                .holding()
+                .current()
+                .shards()
+                .slotsInAll(Shards.ALL_STRIPES))
         .toList();
   }
 

@@ -4,6 +4,7 @@ import io.varve.cluster.LivePace;
 import io.varve.query.exec.MemoryPool;
 import io.varve.store.HeapCopies;
 import io.varve.store.Store;
+import io.varve.store.env.SlotMeter;
 import io.varve.store.env.Surroundings;
 import io.varve.store.scheduler.RunQueue;
 import io.varve.timeline.Node;
@@ -47,6 +48,7 @@ final class StoreMember extends Member {
             new RunQueue(host, scans, 2, 0),
             2,
             LivePace.USUAL,
+            new SlotMeter(),
             bounds);
     store = new Store(name, around, host);
     feed.subscribe(store::accept);

@@ -27,7 +27,7 @@ final class World {
   final SplittableRandom random;
   final StorageLink storage = new StorageLink(this);
 
-  private final long seed;
+  final long seed;
   private final Queue<Event> events = new PriorityQueue<>();
   private final Map<String, Long> tally = new TreeMap<>();
   private long now;

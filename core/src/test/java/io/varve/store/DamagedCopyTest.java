@@ -105,7 +105,7 @@ final class DamagedCopyTest {
     CompletableFuture<Thread> reader =
         new InlineStart(Clock.SYSTEM, queue)
             .start(
-                queue.flow("", 1, 1),
+                queue.flow("", 1, 1, _ -> {}),
                 () ->
                     CompletableFuture.supplyAsync(
                         () -> readsRight() ? Thread.currentThread() : null, Runnable::run));

@@ -31,6 +31,9 @@ import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
 import io.varve.schema.Projection;
+import io.varve.schema.ShardRange;
+import io.varve.schema.ShardRanges;
+import io.varve.schema.Shards;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.EncodedSegment;
@@ -41,6 +44,7 @@ import io.varve.segment.SegmentWriter;
 import io.varve.store.admission.ScanService;
 import io.varve.store.cache.CachedSegment;
 import io.varve.store.cache.SegmentCache;
+import io.varve.store.env.SlotMeter;
 import io.varve.store.env.Surroundings;
 import io.varve.store.image.BucketImage;
 import io.varve.store.image.HeldFile;
@@ -149,6 +153,7 @@ public final class StoreRig {
             new RunQueue(loop, ForkJoinPool.commonPool(), LANES, 0),
             LANES,
             LivePace.USUAL,
+            new SlotMeter(),
             bounds);
     service = new ScanService(around, segments, images);
     service.export(metrics);
@@ -244,8 +249,13 @@ public final class StoreRig {
             Long.MAX_VALUE);
     images.publish(
         ++commit,
-        Map.of(TABLE, image),
-        _ -> new StoreApi.Status(StoreApi.Epochs.of(commit), Slots.ALL, Slots.ALL, false, false));
+        Map.of(new Images.Key(TABLE, Shards.ALL_STRIPES), image),
+        _ ->
+            new StoreApi.Status(
+                StoreApi.Epochs.of(commit),
+                StoreApi.Holding.of(ShardRanges.of(Shards.ALL)),
+                false,
+                false));
   }
 
   private static long coverage(List<Stored> bucket) {
@@ -274,7 +284,8 @@ public final class StoreRig {
     var query =
         new ScanRequest.Query(
             0, TABLE, commit, select, planned.params(), false, fastPaths, 600_000, "", 0);
-    return (ScanReply.Scanned) service.scan(new ScanRequest(query, slots, want, null, null)).join();
+    return (ScanReply.Scanned)
+        service.scan(new ScanRequest(query, ShardRange.whole(slots), want, null, null)).join();
   }
 
   public long rawRowsReadBy(String sql) {

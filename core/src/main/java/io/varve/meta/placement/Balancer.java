@@ -7,6 +7,8 @@ import io.varve.cluster.SlotLoad;
 import io.varve.cluster.StoreApi;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Rpc;
+import io.varve.schema.ShardRange;
+import io.varve.schema.ShardRanges;
 import io.varve.schema.Shards;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Command;
@@ -52,7 +54,7 @@ public final class Balancer {
 
   private Members members;
   private Set<String> planned = Set.of();
-  private Map<String, Shards> loaded = Map.of();
+  private Map<String, ShardRanges> loaded = Map.of();
   private boolean reported;
 
   /** {@code leading} gives the timeline while this replica leads, and otherwise null. */
@@ -132,23 +134,24 @@ public final class Balancer {
 
   private List<Assignment> next(Timeline timeline, Set<String> holders) {
     SortedMap<String, Shards> wanted = wanted(timeline, holders);
-    Shards awaited = Shards.NONE;
     SortedMap<String, Assignment> next = new TreeMap<>();
-    for (String store : holders) {
-      Shards own = wanted.getOrDefault(store, Shards.NONE);
-      next.put(store, new Assignment(store, own, own));
-    }
+    wanted.forEach((store, shards) -> next.put(store, Assignment.of(store, shards)));
     List<String> present = StoreApi.stores(timeline).stream().map(Node::name).toList();
+    Shards awaited = Shards.NONE;
     for (String store : present) {
-      Shards own = wanted.getOrDefault(store, Shards.NONE);
-      awaited = awaited.plus(own.minus(loaded.getOrDefault(store, Shards.NONE)));
+      ShardRanges ready = loaded.getOrDefault(store, ShardRanges.NONE);
+      for (ShardRange range : ShardRanges.of(wanted.getOrDefault(store, Shards.NONE)).ranges()) {
+        awaited =
+            awaited.plus(
+                Shards.of(range.slots() & ~ready.slotsOf(range.stripes()), range.stripes()));
+      }
     }
     for (Assignment old : timeline.placement()) {
       Shards own = wanted.getOrDefault(old.store(), Shards.NONE);
       // All at once, since each change of its share costs a store about the same.
-      boolean needed = !old.followed().minus(own).intersect(awaited).equals(Shards.NONE);
-      if (needed && present.contains(old.store())) {
-        next.put(old.store(), new Assignment(old.store(), own, own.plus(old.followed())));
+      Shards leaving = old.followed().without(ShardRanges.of(own)).shards();
+      if (!leaving.intersect(awaited).equals(Shards.NONE) && present.contains(old.store())) {
+        next.put(old.store(), old.movingTo(own));
       }
     }
     return List.copyOf(next.values());

@@ -1,5 +1,6 @@
 package io.varve.meta.placement;
 
+import io.varve.schema.ShardRange;
 import io.varve.schema.Shards;
 import io.varve.schema.Slots;
 import io.varve.timeline.Assignment;
@@ -71,8 +72,8 @@ final class Planner {
     if (placement.values().stream()
         .map(shards -> shards.stripesOf(slot) & stripes)
         .anyMatch(held -> held != 0 && held != stripes)) {
-      divide(slot, lowerHalf(stripes), placement);
-      divide(slot, stripes & ~lowerHalf(stripes), placement);
+      divide(slot, ShardRange.lowerHalf(stripes), placement);
+      divide(slot, ShardRange.upperHalf(stripes), placement);
       return;
     }
     Part part = new Part(slot, stripes);
@@ -211,16 +212,11 @@ final class Planner {
     if (heaviest == null || weightOf(heaviest) < JOIN_BELOW * mean) {
       return false;
     }
-    Part upper = new Part(heaviest.slot, heaviest.stripes & ~lowerHalf(heaviest.stripes));
-    resize(heaviest, lowerHalf(heaviest.stripes));
+    Part upper = new Part(heaviest.slot, ShardRange.upperHalf(heaviest.stripes));
+    resize(heaviest, ShardRange.lowerHalf(heaviest.stripes));
     parts.add(upper);
     heaviest.holders.forEach(store -> give(upper, store));
     return true;
-  }
-
-  /** The first half of a run of stripes. */
-  private static int lowerHalf(int stripes) {
-    return stripes & (stripes >>> (Integer.bitCount(stripes) / 2));
   }
 
   /** Ties go by hash, so that stores do not pair up and a lost one's queries go to many others. */

@@ -46,7 +46,7 @@ final class SlotWeights {
       for (SlotLoad report : reports) {
         rows += report.freshRows()[slot];
         nanos += report.scanNanos()[slot];
-        stripes += Integer.bitCount(report.loaded().stripesOf(slot));
+        stripes += Integer.bitCount(report.loaded().shards().stripesOf(slot));
       }
       // Every copy takes all the rows, but copies share the scans.
       double copies = Math.max(1, (double) stripes / Shards.STRIPES);

@@ -13,7 +13,7 @@ import io.varve.query.exec.Limits;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.exec.Scan;
 import io.varve.query.exec.ScanStats;
-import io.varve.router.scatter.Stores.Leg;
+import io.varve.schema.Shards;
 import io.varve.segment.RowBatch;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One try at a plan, in which each slot is asked of exactly one store. It gives a whole answer or
+ * One try at a plan, in which each shard is asked of exactly one store. It gives a whole answer or
  * none: nothing from a failed or overtaken attempt is ever added to another.
  */
 final class Attempt {
@@ -64,7 +64,10 @@ final class Attempt {
     replyCharge = limits.memory().charge();
     this.plan = plan;
     this.legs = legs;
-    adHoc = legs.stream().filter(leg -> needsView.test(leg.store()) || !leg.followed()).toList();
+    adHoc =
+        legs.stream()
+            .filter(leg -> needsView.test(leg.store()) || !leg.followed(plan.snapshot().commit()))
+            .toList();
     this.onSilence = onSilence;
   }
 
@@ -75,7 +78,7 @@ final class Attempt {
   CompletableFuture<Result> run(Executor mergers) {
     if (legs.size() == 1) {
       ask(Want.ROWS, null, Scanned.class, replies -> finish(replies, rowsOf(replies.getFirst())));
-    } else if (plan.query().live() && !plan.table().tasks().isEmpty()) {
+    } else if (plan.query().live() && !plan.table().tasks().isEmpty() && legsShareTasks()) {
       // Stores follow writers at their own pace, and only a cut common to all is a prefix.
       ask(
           Want.CUT,
@@ -91,6 +94,12 @@ final class Attempt {
       gather(null, mergers);
     }
     return result;
+  }
+
+  /** The legs of one key have different stripes, and so the live rows of different tasks. */
+  private boolean legsShareTasks() {
+    return legs.stream().mapToInt(leg -> Integer.bitCount(leg.range().stripes())).sum()
+        > Shards.STRIPES;
   }
 
   void cancel() {
@@ -126,7 +135,7 @@ final class Attempt {
       ScanRequest.View view = adHoc.contains(leg) ? plan.view() : null;
       leg.store()
           .scan(
-              new ScanRequest(plan.query(), leg.slots(), want, cut, view),
+              new ScanRequest(plan.query(), leg.range(), want, cut, view),
               plan.flow(),
               plan.deadlineNanos(),
               onSilence)

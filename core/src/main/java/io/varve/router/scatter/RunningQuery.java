@@ -5,7 +5,6 @@ import io.varve.base.Loop;
 import io.varve.base.VarveException;
 import io.varve.query.exec.Limits;
 import io.varve.router.scatter.StoreLink.Health;
-import io.varve.router.scatter.Stores.Leg;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

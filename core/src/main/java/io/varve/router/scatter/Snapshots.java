@@ -193,7 +193,7 @@ final class Snapshots {
     if (waited <= WAIT_FOR_ANY.toNanos()) {
       return false;
     }
-    boolean coming = (slots | stores.slotsAdvancing()) == Slots.ALL;
+    boolean coming = stores.slotsSoonAt(commit) == Slots.ALL;
     Snapshot present = serving;
     if (present != null && stores.slotsAt(present.commit()) == Slots.ALL) {
       return !coming && !feed.leaderless();

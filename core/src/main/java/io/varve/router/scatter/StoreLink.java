@@ -97,6 +97,11 @@ final class StoreLink {
     return status;
   }
 
+  /** Whether it answers, and has an image of a commit. */
+  boolean holds(long commit) {
+    return health() == Health.ANSWERING && status().holds(commit);
+  }
+
   Health health() {
     return health;
   }

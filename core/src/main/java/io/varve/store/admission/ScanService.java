@@ -10,6 +10,7 @@ import io.varve.cluster.ScanRequest;
 import io.varve.query.exec.kernel.Vocabulary;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.cache.Turnstile;
+import io.varve.store.env.SlotMeter;
 import io.varve.store.env.Surroundings;
 import io.varve.store.image.Images;
 import io.varve.store.image.TableImage;
@@ -47,6 +48,7 @@ public final class ScanService {
   private final Scanner scanner;
   private final Clock clock;
   private final RunQueue queue;
+  private final SlotMeter meter;
   private final InlineStart inline;
   private final AtomicInteger inFlight = new AtomicInteger();
   private final Turnstile adHoc;
@@ -60,6 +62,7 @@ public final class ScanService {
     scanner = new Scanner(around, cache, results);
     clock = around.loop();
     queue = around.scans();
+    meter = around.meter();
     inline = new InlineStart(clock, queue);
     adHoc = new Turnstile(MAX_AD_HOC, MAX_AD_HOC_WAITING, around.loaders());
   }
@@ -105,7 +108,7 @@ public final class ScanService {
   }
 
   private TableImage adHocImage(ScanRequest request, TableView table) {
-    Share share = new Share(table.schema().keyColumn(), request.slots());
+    Share share = new Share(table.schema().keyColumn(), request.range());
     return TableReplica.ofCommittedFiles(table, share, cache, around.loop());
   }
 
@@ -134,7 +137,12 @@ public final class ScanService {
           new ScanReply.Cut(image.cut(), image.partialAt(arrivedAt)));
     }
     ScanRequest.Query query = request.query();
-    RunQueue.Flow flow = queue.flow(query.tenant(), query.table(), query.key());
+    RunQueue.Flow flow =
+        queue.flow(
+            query.tenant(),
+            query.table(),
+            query.key(),
+            nanos -> meter.addScan(request.slots(), nanos));
     Supplier<CompletableFuture<ScanReply>> scan =
         () -> scanner.scan(request, image, arrivedAt, flow);
     return (onIoThread ? inline.start(flow, scan) : InlineStart.queued(flow, scan))
@@ -145,7 +153,10 @@ public final class ScanService {
   }
 
   private @Nullable TableImage heldFor(ScanRequest request) {
-    TableImage image = images.find(request.query().commit(), request.query().table());
+    TableImage image =
+        images.find(
+            request.query().commit(),
+            new Images.Key(request.query().table(), request.range().stripes()));
     return image == null || (request.slots() & ~image.slots()) != 0 ? null : image;
   }
 }

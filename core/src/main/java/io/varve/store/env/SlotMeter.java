@@ -1,7 +1,7 @@
 package io.varve.store.env;
 
 import io.varve.cluster.SlotLoad;
-import io.varve.schema.Shards;
+import io.varve.schema.ShardRanges;
 import io.varve.schema.Slots;
 import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
@@ -24,7 +24,7 @@ public final class SlotMeter {
   }
 
   /** Gives the counts, and starts them afresh. */
-  public SlotLoad take(Shards loaded) {
+  public SlotLoad take(ShardRanges loaded) {
     return new SlotLoad(loaded, take(freshRows), take(scanNanos));
   }
 

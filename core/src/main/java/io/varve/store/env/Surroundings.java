@@ -27,6 +27,7 @@ public record Surroundings(
     RunQueue scans,
     int lanes,
     LivePace pace,
+    SlotMeter meter,
     Bounds bounds) {
 
   /**

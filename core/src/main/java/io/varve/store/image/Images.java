@@ -23,14 +23,17 @@ public final class Images {
   /** A router that waits for other, slow stores will ask for the epochs after its own. */
   private static final Duration KEEP_AHEAD_OF_ROUTER = Duration.ofSeconds(7);
 
+  /** A store has one image of a table for each run of stripes that it holds. */
+  public record Key(long table, int stripes) {}
+
   private static final class Epoch {
-    final Map<Long, TableImage> tables;
+    final Map<Key, TableImage> tables;
     final long publishedAtNanos;
     volatile boolean asked;
     boolean inUse;
     long askedAtNanos;
 
-    Epoch(Map<Long, TableImage> tables, long publishedAtNanos) {
+    Epoch(Map<Key, TableImage> tables, long publishedAtNanos) {
       this.tables = tables;
       this.publishedAtNanos = publishedAtNanos;
     }
@@ -85,13 +88,13 @@ public final class Images {
     }
   }
 
-  public @Nullable TableImage find(long commit, long table) {
+  public @Nullable TableImage find(long commit, Key key) {
     Epoch epoch = byCommit.get(commit);
     if (epoch == null) {
       return null;
     }
     epoch.noteAsked();
-    return epoch.tables.get(table);
+    return epoch.tables.get(key);
   }
 
   /** No image that is kept reads a file that was let go before this time. */
@@ -113,14 +116,13 @@ public final class Images {
     return answer;
   }
 
-  /** Leaves earlier commits out of the status, since they lack some of its slots. */
+  /** Leaves earlier commits out of the status, which no longer says what shards they have. */
   public void listFrom(long commit) {
     listedFrom = commit;
   }
 
   /** {@code describe} is given the commits that are kept now, ascending. */
-  public void publish(
-      long commit, Map<Long, TableImage> tables, Function<long[], Status> describe) {
+  public void publish(long commit, Map<Key, TableImage> tables, Function<long[], Status> describe) {
     long now = loop.nanos();
     Epoch epoch = new Epoch(tables, now);
     Epoch earlier = byCommit.put(commit, epoch);

@@ -65,8 +65,7 @@ final class EntryPlaces {
 
   private void add(Places places, Entry entry) {
     places.entries++;
-    boolean foreign = entry.data() != null && !share.overlaps(entry);
-    if (foreign || (tail == null ? entry.data() == null : tail.show(entry))) {
+    if (!share.overlaps(entry) || (tail == null ? entry.data() == null : tail.show(entry))) {
       places.coverageWithoutFiles += ScanReply.coverageOf(entry.origin());
     } else {
       addFile(places, entry);
@@ -93,7 +92,7 @@ final class EntryPlaces {
     if (file != null) {
       places.listed = null;
       cache.release(file.copy());
-    } else if ((tail != null && tail.hide(entry)) || !share.overlaps(entry)) {
+    } else if (!share.overlaps(entry) || (tail != null && tail.hide(entry))) {
       places.coverageWithoutFiles -= ScanReply.coverageOf(entry.origin());
     }
   }

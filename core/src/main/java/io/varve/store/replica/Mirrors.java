@@ -90,6 +90,7 @@ final class Mirrors {
   /** How far an epoch shows each task's live rows. Epochs must be asked about in order. */
   LiveCut cut(long commit, long nextOrigin) {
     return new LiveCut(
+        target.share().range().stripes(),
         byTask.keySet().stream().mapToLong(Long::longValue).toArray(),
         byTask.values().stream().mapToLong(mirror -> mirror.seqAt(commit, nextOrigin)).toArray());
   }
@@ -104,7 +105,7 @@ final class Mirrors {
             Math.min(
                 until,
                 mirror == null ? Long.MIN_VALUE : mirror.wholeUntilNanos(commit, nextOrigin));
-      } else if (task.inherits()) {
+      } else if (task.inherits() && task.partitions().isEmpty()) {
         // A changed stream looks its topic up again, and until then nobody rereads its live rows.
         return Long.MIN_VALUE;
       }
@@ -120,7 +121,7 @@ final class Mirrors {
     return unwanted;
   }
 
-  private static boolean reads(Task task) {
-    return !task.partitions().isEmpty();
+  private boolean reads(Task task) {
+    return !task.partitions().isEmpty() && target.share().follows(task.id());
   }
 }

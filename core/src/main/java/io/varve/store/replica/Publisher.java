@@ -7,13 +7,15 @@ import io.micrometer.core.instrument.Timer;
 import io.varve.base.Futures;
 import io.varve.base.Loop;
 import io.varve.cluster.StoreApi;
+import io.varve.schema.ShardRange;
+import io.varve.schema.ShardRanges;
 import io.varve.store.cache.BulkLoads;
 import io.varve.store.cache.SegmentCache;
-import io.varve.store.env.SlotMeter;
 import io.varve.store.env.Surroundings;
 import io.varve.store.image.Images;
 import io.varve.store.image.TableImage;
 import io.varve.store.tail.TailMemory;
+import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -50,8 +52,8 @@ public final class Publisher {
 
   private record Prepared(
       Timeline timeline,
-      long slots,
-      Map<Long, TableReplica> replicas,
+      ShardRanges shards,
+      Map<Images.Key, TableReplica> replicas,
       CompletableFuture<?> loaded,
       long atNanos) {}
 
@@ -67,11 +69,11 @@ public final class Publisher {
   private final Intake intake;
   private final EpochQueue heard = new EpochQueue();
   private final Deque<Prepared> loading = new ArrayDeque<>();
-  private Map<Long, TableReplica> replicas = Map.of();
+  private Map<Images.Key, TableReplica> replicas = Map.of();
   private @Nullable Prepared current;
   private @Nullable Timeline latest;
-  private long slots;
-  private long warmSlots;
+  private ShardRanges shards = ShardRanges.NONE;
+  private StoreApi.Holding holding = StoreApi.Holding.of(ShardRanges.NONE);
   private boolean newsDue;
   private long publishedAtNanos;
   private Consumer<Duration> handoffs = _ -> {};
@@ -82,7 +84,6 @@ public final class Publisher {
       BulkLoads inTurn,
       SlotClaim claim,
       Images images,
-      SlotMeter meter,
       BooleanSupplier scansQueue) {
     this.loop = around.loop();
     newsSpacing = around.pace().gathering();
@@ -91,7 +92,7 @@ public final class Publisher {
     this.images = images;
     storage = new StorageReads(around, () -> current != null, this::republishSoon);
     tailMemory = new TailMemory(around.bounds().tailBytes());
-    intake = new Intake(meter);
+    intake = new Intake(around.meter());
     var context =
         new ReplicaContext(
             around,
@@ -128,16 +129,17 @@ public final class Publisher {
     loop.execute(this::advance);
   }
 
-  /** The share of a table that is followed now, or null for a table that is not known. */
-  public @Nullable Share shareOf(String tableName) {
+  /** Whether a segment that is about to join a table may have rows in the shards followed now. */
+  public boolean wants(String tableName, StoredSegment segment) {
     TableView table = current == null ? null : current.timeline.table(tableName);
-    TableReplica replica = table == null ? null : replicas.get(table.id());
-    return replica == null ? null : replica.share();
+    return table != null
+        && shards.ranges().stream()
+            .anyMatch(range -> new Share(table.schema().keyColumn(), range).mayOverlap(segment));
   }
 
   /** For once a second. */
   public void upkeep() {
-    if (latest != null && !late() && claim.slotsAt(latest) != slots) {
+    if (latest != null && !late() && onlyGrows(claim.rangesAt(latest))) {
       prepare(latest);
     }
     if (current != null) {
@@ -145,6 +147,13 @@ public final class Publisher {
       current.replicas.values().forEach(replica -> replica.upkeep(commit));
     }
     republishSoon();
+  }
+
+  /**
+   * Routers hear of a change with the next commit, so a commit that they know must lose nothing.
+   */
+  private boolean onlyGrows(ShardRanges wanted) {
+    return !wanted.equals(shards) && shards.without(wanted).isEmpty();
   }
 
   /** Takes one epoch at most, so that writers' chunks get their turns on the loop. */
@@ -164,30 +173,35 @@ public final class Publisher {
   private void prepare(Timeline timeline) {
     long start = loop.nanos();
     latest = timeline;
-    long wanted = claim.slotsAt(timeline);
-    if (wanted == slots) {
-      standby.close();
-    } else if (replicas.isEmpty() || standby.follow(timeline, wanted)) {
-      slots = wanted;
+    ShardRanges wanted = claim.rangesAt(timeline);
+    if (!wanted.equals(shards) && (current == null || standby.follow(timeline, wanted, shards))) {
+      shards = wanted;
     }
-    Map<Long, TableReplica> next = new LinkedHashMap<>();
+    List<ShardRange> ranges = shards.ranges();
+    Map<Images.Key, TableReplica> next = new LinkedHashMap<>();
     List<CompletableFuture<?>> loads = new ArrayList<>();
     for (TableView table : timeline.tables()) {
-      Share share = new Share(table.schema().keyColumn(), slots);
-      TableReplica replica = replicas.get(table.id());
-      if (replica == null || !replica.share().equals(share)) {
-        replica = standby.take(table.id(), share);
+      for (ShardRange range : ranges) {
+        Share share = new Share(table.schema().keyColumn(), range);
+        var key = new Images.Key(table.id(), range.stripes());
+        TableReplica replica = replicas.get(key);
+        if (replica == null || !replica.share().equals(share)) {
+          replica = standby.take(table.id(), share);
+        }
+        next.put(key, replica);
+        loads.add(replica.prepare(table, timeline));
       }
-      next.put(table.id(), replica);
-      loads.add(replica.prepare(table, timeline));
     }
-    staged.follow(timeline, slots);
+    if (wanted.equals(shards)) {
+      standby.close();
+    }
+    staged.follow(timeline, ranges);
     replicas = next;
     CompletableFuture<?> loaded = Futures.allOf(loads);
     if (current != null && current.timeline.nextOrigin() != timeline.nextOrigin()) {
       var _ = loaded.thenRun(() -> handoffs.accept(Duration.ofNanos(loop.nanos() - start)));
     }
-    loading.add(new Prepared(timeline, slots, next, loaded, start));
+    loading.add(new Prepared(timeline, shards, next, loaded, start));
     publishLoaded();
     if (!loading.isEmpty()) {
       loop.await(loaded, _ -> advance(), _ -> advance());
@@ -255,23 +269,36 @@ public final class Publisher {
     return loading.isEmpty() ? StoreApi.Progress.CURRENT : StoreApi.Progress.LOADING;
   }
 
-  private void publish(Prepared epoch) {
-    if (current != null && (epoch.slots & ~current.slots) != 0) {
-      images.listFrom(epoch.timeline.commit());
+  private void hold(Prepared epoch) {
+    ShardRanges warm = cache.preloading() ? holding.warm().intersect(epoch.shards) : epoch.shards;
+    long commit = epoch.timeline.commit();
+    if (epoch.shards.equals(holding.current()) || commit == holding.since()) {
+      holding = new StoreApi.Holding(epoch.shards, holding.since(), holding.earlier(), warm);
+    } else {
+      images.listFrom(holding.since());
+      holding = new StoreApi.Holding(epoch.shards, commit, holding.current(), warm);
     }
+  }
+
+  private void publish(Prepared epoch) {
+    List<ShardRange> ranges = epoch.shards.ranges();
+
     current = epoch;
     publishedAtNanos = loop.nanos();
     Timeline timeline = epoch.timeline;
-    Map<Long, TableImage> tables = new HashMap<>();
+    Map<Images.Key, TableImage> tables = new HashMap<>();
     LongList strained = new LongArrayList(0);
     for (TableView table : timeline.tables()) {
-      TableReplica replica = Objects.requireNonNull(epoch.replicas.get(table.id()));
-      tables.put(table.id(), replica.publish(table, timeline.commit(), timeline.nextOrigin()));
-      if (replica.strained()) {
-        strained.add(table.id());
+      for (ShardRange range : ranges) {
+        var key = new Images.Key(table.id(), range.stripes());
+        TableReplica replica = Objects.requireNonNull(epoch.replicas.get(key));
+        tables.put(key, replica.publish(table, timeline.commit(), timeline.nextOrigin()));
+        if (replica.strained()) {
+          strained.add(table.id());
+        }
       }
     }
-    warmSlots = cache.preloading() ? warmSlots & epoch.slots : epoch.slots;
+    hold(epoch);
     long now = loop.nanos();
     boolean partial = tables.values().stream().anyMatch(image -> image.partialAt(now));
     images.publish(
@@ -280,8 +307,7 @@ public final class Publisher {
         held ->
             new StoreApi.Status(
                 new StoreApi.Epochs(held, progress(), strained.toLongArray()),
-                epoch.slots,
-                warmSlots,
+                holding,
                 partial,
                 claim.draining()));
   }

@@ -1,9 +1,12 @@
 package io.varve.store.replica;
 
+import io.varve.schema.ShardRange;
 import io.varve.schema.Slots;
 import io.varve.segment.RowBatch;
 import io.varve.segment.SegmentSummary;
 import io.varve.timeline.Entry;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.Stripes;
 import java.util.stream.IntStream;
 
 /**
@@ -11,34 +14,48 @@ import java.util.stream.IntStream;
  *
  * @param keyColumn gives each row its slot. With -1, a row has the slot of its origin.
  */
-public record Share(int keyColumn, long slots) {
+public record Share(int keyColumn, ShardRange range) {
+  public long slots() {
+    return range.slots();
+  }
+
+  /** Whether it has the live rows of a task. */
+  boolean follows(long task) {
+    return range.hasStripe(Stripes.ofTask(task));
+  }
+
   /** The slots in which a committed entry may have rows. */
   long slotsOf(Entry entry) {
     return keyColumn < 0 ? Slots.only(Slots.of(entry.origin())) : slotsOf(entry.stored().summary());
   }
 
-  /** Whether a segment may have rows in this share, whatever origin it gets. */
-  public boolean mayOverlap(SegmentSummary summary) {
-    return (slotsOf(summary) & slots) != 0;
+  /**
+   * Whether a merge's or a replace's output may have rows in this share, whatever origin it gets.
+   */
+  public boolean mayOverlap(StoredSegment segment) {
+    return (slotsOf(segment.summary()) & slots()) != 0
+        && range.hasStripe(Stripes.ofFile(segment.file()));
   }
 
   private long slotsOf(SegmentSummary summary) {
     return summary.keyColumn() == keyColumn ? summary.slots() : Slots.ALL;
   }
 
+  /** A pending entry may get rows in any slot. */
   boolean overlaps(Entry entry) {
-    return (slotsOf(entry) & slots) != 0;
+    return range.hasStripe(Stripes.of(entry))
+        && (entry.data() == null || (slotsOf(entry) & slots()) != 0);
   }
 
   /** This share's rows, of an entry that it overlaps. */
   public RowBatch select(RowBatch rows) {
-    if (keyColumn < 0 || slots == Slots.ALL) {
+    if (keyColumn < 0 || slots() == Slots.ALL) {
       return rows;
     }
     byte[] slotOfRow = rows.slots(keyColumn);
     return rows.take(
         IntStream.range(0, rows.rows())
-            .filter(row -> Slots.contains(slots, slotOfRow[row]))
+            .filter(row -> Slots.contains(slots(), slotOfRow[row]))
             .toArray());
   }
 }

@@ -1,7 +1,7 @@
 package io.varve.store.replica;
 
 import io.varve.cluster.StoreApi;
-import io.varve.schema.Shards;
+import io.varve.schema.ShardRanges;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Node;
 import io.varve.timeline.Timeline;
@@ -33,14 +33,14 @@ public final class SlotClaim {
     return handedOver;
   }
 
-  long slotsAt(Timeline timeline) {
+  ShardRanges rangesAt(Timeline timeline) {
     Assignment own = timeline.assignment(self);
     List<Node> stores = StoreApi.stores(timeline);
     draining = stores.stream().anyMatch(store -> store.draining() && store.name().equals(self));
-    spare = own != null && own.followed().equals(Shards.NONE);
+    spare = own != null && own.followed().isEmpty();
     if (draining && (own == null || stores.stream().allMatch(Node::draining))) {
       handedOver.complete(null);
     }
-    return own == null ? 0 : own.followed().slotsInAny(Shards.ALL_STRIPES);
+    return own == null ? ShardRanges.NONE : own.followed();
   }
 }

@@ -1,5 +1,6 @@
 package io.varve.store.replica;
 
+import io.varve.schema.ShardRange;
 import io.varve.store.cache.BulkLoads;
 import io.varve.store.cache.CachedSegment;
 import io.varve.store.cache.SegmentCache;
@@ -22,18 +23,19 @@ final class StagedFiles {
     this.cache = cache;
   }
 
-  void follow(Timeline timeline, long slots) {
+  void follow(Timeline timeline, List<ShardRange> ranges) {
     if (timeline.locks() == locks) {
       return;
     }
     locks = timeline.locks();
     List<CachedSegment> next = new ArrayList<>();
     for (ReplaceLock lock : locks) {
-      Share share = new Share(lock.schema().keyColumn(), slots);
+      List<Share> shares =
+          ranges.stream().map(range -> new Share(lock.schema().keyColumn(), range)).toList();
       lock.staged().stream()
           .flatMap(bucket -> bucket.committed().stream())
           .map(Entry::stored)
-          .filter(segment -> share.mayOverlap(segment.summary()))
+          .filter(segment -> shares.stream().anyMatch(share -> share.mayOverlap(segment)))
           .forEach(segment -> next.add(cache.hold(segment)));
     }
     next.stream().filter(file -> file.segment == null).forEach(inTurn::preload);

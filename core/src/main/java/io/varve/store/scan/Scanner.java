@@ -112,7 +112,9 @@ public final class Scanner {
                 .thenComposeAsync(_ -> lanes.run(flow, work.pieces(), scan, scans), flow::fork)
             : lanes.run(flow, work.pieces(), scan, scans);
     return scanned.thenApply(done -> {
-      byte[] result = encode(done, request.want(), key >= 0 && select.groupsBy(key));
+      byte[] result =
+          encode(
+              done, request.want(), key >= 0 && request.range().isWhole() && select.groupsBy(key));
       return new ScanReply.Scanned(work.coverage(), partial, done.stats(), result);
     });
   }

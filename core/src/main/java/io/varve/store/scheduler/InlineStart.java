@@ -56,6 +56,7 @@ public final class InlineStart {
       return queued(flow, scan);
     }
     CompletableFuture<T> result = Checkpoint.under(new Loan(clock, now + LONGEST_NANOS), scan);
+    flow.endedSince(now);
     if (result.isCompletedExceptionally() && result.exceptionNow() instanceof Overrun) {
       restUntilNanos = now + REST_NANOS;
       return queued(flow, scan);

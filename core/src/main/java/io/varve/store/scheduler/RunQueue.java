@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,24 +42,42 @@ public final class RunQueue {
   public final class Flow {
     private final List<?> path;
 
-    private Flow(List<?> path) {
+    private final LongConsumer spent;
+
+    private Flow(List<?> path, LongConsumer spent) {
       this.path = path;
+      this.spent = spent;
+    }
+
+    /** Reports the time since some of this flow's work began. */
+    void endedSince(long startNanos) {
+      spent.accept(clock.nanos() - startNanos);
+    }
+
+    private Task task(Runnable work) {
+      return new Task(
+          path,
+          () -> {
+            long start = clock.nanos();
+            work.run();
+            endedSince(start);
+          });
     }
 
     /** Queues a scan's first task. A flow's scans start in order, and a few at a time. */
     public void start(Runnable work) {
-      add(new Task(path, work), false, true);
+      add(task(work), false, true);
     }
 
     /** Queues a task to run beside the caller. */
     public void fork(Runnable work) {
-      add(new Task(path, work), true, true);
+      add(task(work), true, true);
     }
 
     /** Queues the rest of the calling task, which is about to return. */
     public void proceed(Runnable work) {
       boolean freesCore = Checkpoint.lender() instanceof Worker worker && worker.turn != null;
-      add(new Task(path, work), true, !freesCore);
+      add(task(work), true, !freesCore);
     }
   }
 
@@ -85,8 +104,9 @@ public final class RunQueue {
     this.maxSuspended = maxSuspended;
   }
 
-  public Flow flow(String tenant, long table, long key) {
-    return new Flow(List.of(tenant, table, key));
+  /** {@code spent} is told the nanoseconds that each of its tasks took. */
+  public Flow flow(String tenant, long table, long key, LongConsumer spent) {
+    return new Flow(List.of(tenant, table, key), spent);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.varve.meta.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.schema.ShardRanges;
 import io.varve.schema.Shards;
 import io.varve.schema.Slots;
 import io.varve.timeline.Assignment;
@@ -143,8 +144,7 @@ final class PlannerTest {
   private static int splitSlots(Map<String, Shards> placement) {
     return Long.bitCount(
         placement.values().stream()
-            .mapToLong(shards ->
-                shards.slotsInAny(Shards.ALL_STRIPES) & ~shards.slotsInAll(Shards.ALL_STRIPES))
+            .mapToLong(shards -> ShardRanges.of(shards).splitSlots())
             .reduce(0, (a, b) -> a | b));
   }
 

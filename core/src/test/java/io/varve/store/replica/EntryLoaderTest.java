@@ -13,6 +13,7 @@ import io.varve.objects.MemoryObjectStore;
 import io.varve.query.exec.MemoryPool;
 import io.varve.rpc.Method;
 import io.varve.rpc.Rpc;
+import io.varve.schema.ShardRange;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.EncodedSegment;
@@ -217,6 +218,7 @@ class EntryLoaderTest implements Rpc {
             new RunQueue(loop, loop, 1, 0),
             1,
             LivePace.USUAL,
+            new SlotMeter(),
             bounds);
     var cache = new SegmentCache(copies, loop, loop, ROOMY);
     var storage = new StorageReads(around, () -> true, () -> {});
@@ -230,7 +232,7 @@ class EntryLoaderTest implements Rpc {
             () -> false,
             new Intake(new SlotMeter()),
             () -> {});
-    return new TableReplica(context, new Share(schema.keyColumn(), Slots.ALL));
+    return new TableReplica(context, new Share(schema.keyColumn(), ShardRange.whole(Slots.ALL)));
   }
 
   @Override

@@ -30,7 +30,7 @@ class RunQueueTest implements Clock {
     long endedAt = -1;
 
     Work(String tenant, long table, long key, int slices) {
-      flow = queue.flow(tenant, table, key);
+      flow = queue.flow(tenant, table, key, _ -> {});
       slicesLeft = slices;
       flow.start(this);
     }
@@ -113,12 +113,12 @@ class RunQueueTest implements Clock {
         CompletableFuture.runAsync(
             () -> {
               starts.incrementAndGet();
-              real.flow("", 1, 2).start(() -> lightRan.set(true));
+              real.flow("", 1, 2, _ -> {}).start(() -> lightRan.set(true));
               while (!lightRan.get()) {
                 Checkpoint.reach();
               }
             },
-            real.flow("", 1, 1)::start);
+            real.flow("", 1, 1, _ -> {})::start);
 
     costly.get(30, TimeUnit.SECONDS);
     assertThat(starts).hasValue(1);
@@ -130,13 +130,14 @@ class RunQueueTest implements Clock {
     CompletableFuture<String> blocked =
         CompletableFuture.supplyAsync(
             () -> {
-              var other = CompletableFuture.supplyAsync(() -> "ran", real.flow("", 1, 2)::start);
+              var other =
+                  CompletableFuture.supplyAsync(() -> "ran", real.flow("", 1, 2, _ -> {})::start);
               Checkpoint.beforeBlocking();
               String outcome = other.join();
               Checkpoint.reach();
               return outcome;
             },
-            real.flow("", 1, 1)::start);
+            real.flow("", 1, 1, _ -> {})::start);
 
     assertThat(blocked.get(30, TimeUnit.SECONDS)).isEqualTo("ran");
   }

@@ -16,6 +16,7 @@ import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.SqlQuery;
 import io.varve.schema.Granularity;
 import io.varve.schema.Projection;
+import io.varve.schema.Shards;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.RowBatch;
@@ -236,14 +237,17 @@ class TailTest {
     long[] reached = LongStream.of(seqs).map(seq -> seq - random.nextInt(3)).toArray();
     return new View(
         random.nextInt(6) > 0,
-        random.nextInt(3) == 0 ? new LiveCut(LongStream.range(0, TASKS).toArray(), reached) : null,
+        random.nextInt(3) == 0
+            ? new LiveCut(Shards.ALL_STRIPES, LongStream.range(0, TASKS).toArray(), reached)
+            : null,
         new LiveCut(
+            Shards.ALL_STRIPES,
             LongStream.range(0, TASKS).toArray(),
             LongStream.of(seqs).map(seq -> random.nextInt(8) == 0 ? 0 : seq).toArray()));
   }
 
   private LiveCut everything() {
-    return new LiveCut(LongStream.range(0, TASKS).toArray(), seqs.clone());
+    return new LiveCut(Shards.ALL_STRIPES, LongStream.range(0, TASKS).toArray(), seqs.clone());
   }
 
   private void set(Origin origin, Visibility next) {

@@ -1,0 +1,165 @@
+package io.varve.router.scatter;
+
+import io.varve.router.scatter.StoreLink.Health;
+import io.varve.schema.ShardRange;
+import io.varve.schema.Shards;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides one attempt's slots among few and good stores, so that each shard is in exactly one leg.
+ */
+@SuppressWarnings("ReferenceEquality") // A link is a thing, not a value.
+record Routing(List<StoreLink> links, long commit, Collection<StoreLink> avoided) {
+  /** The ways to choose more legs than this by load are too many for results to be cached. */
+  private static final int MAX_LEGS_BY_LOAD = 2;
+
+  /** A store straggles with more than so many calls waiting, beyond twice the others' mean. */
+  private static final int STRAGGLER_CALLS = 3;
+
+  /** Gives null if all stores are to be avoided. */
+  @Nullable List<Leg> legsFor(long slots) {
+    long split = 0;
+    for (StoreLink link : links) {
+      split |= slots & link.status().holding().at(commit).splitSlots();
+    }
+    List<Leg> parts = new ArrayList<>(0);
+    long whole = slots;
+    for (long left = split; left != 0; left &= left - 1) {
+      long slot = Long.lowestOneBit(left);
+      List<Leg> cover = cover(ShardRange.whole(slot));
+      if (cover.size() > 1) {
+        parts.addAll(cover);
+        whole &= ~slot;
+      }
+    }
+    List<Leg> legs = wholeSlots(whole);
+    if (legs != null) {
+      legs.addAll(parts);
+    }
+    return legs;
+  }
+
+  /** The best store for a run of one slot's stripes, or those for its halves if they are better. */
+  private List<Leg> cover(ShardRange range) {
+    Leg one = best(range, link -> link.outstanding() + link.handicapFor(range.slots()));
+    int lower = ShardRange.lowerHalf(range.stripes());
+    if (one == null || lower == 0 || one.drawbacks(commit) == 0) {
+      return one == null ? List.of() : List.of(one);
+    }
+    List<Leg> halves = new ArrayList<>(cover(new ShardRange(range.slots(), lower)));
+    halves.addAll(cover(new ShardRange(range.slots(), ShardRange.upperHalf(range.stripes()))));
+    int toBeat = one.drawbacks(commit);
+    boolean better =
+        halves.stream().allMatch(leg -> leg.drawbacks(commit) < toBeat)
+            && halves.stream().mapToInt(leg -> leg.range().stripes()).sum() == range.stripes();
+    return better ? halves : List.of(one);
+  }
+
+  private @Nullable List<Leg> wholeSlots(long slots) {
+    List<Leg> few = byLoad(slots, MAX_LEGS_BY_LOAD);
+    List<Leg> legs = few != null ? few : spread(slots);
+    return legs != null ? legs : byLoad(slots, Integer.MAX_VALUE);
+  }
+
+  /** Gives the least busy store of a slot all that it can take, and so on with what is left. */
+  private @Nullable List<Leg> byLoad(long slots, int maxLegs) {
+    List<Leg> legs = new ArrayList<>(1);
+    for (long left = slots; left != 0; left &= ~legs.getLast().range().slots()) {
+      Leg leg = bestFor(left);
+      if (leg == null || legs.size() == maxLegs) {
+        return null;
+      }
+      legs.add(leg.followed(commit) ? leg : join(leg, legs));
+    }
+    return legs;
+  }
+
+  private @Nullable Leg bestFor(long left) {
+    long slot = Long.lowestOneBit(left);
+    Leg best = best(ShardRange.whole(slot), link -> link.outstanding() + link.handicapFor(slot));
+    if (best == null || left == slot || !best.followed(commit)) {
+      return best;
+    }
+    var holding = best.store().status().holding();
+    long followed = holding.at(commit).slotsOf(Shards.ALL_STRIPES);
+    long warm = followed & holding.warm().slotsOf(Shards.ALL_STRIPES);
+    long held = (warm & slot) != 0 ? warm : followed;
+    return new Leg(best.store(), ShardRange.whole(slot | (left & held)));
+  }
+
+  /**
+   * Gives each slot to the store that it prefers, whatever the load. The stores then get like
+   * shares, and the same slots every time, without which their cached results would be no use. Only
+   * stragglers are passed over. It gives null unless every slot has a store that follows it.
+   */
+  private @Nullable List<Leg> spread(long slots) {
+    List<Leg> legs = new ArrayList<>();
+    List<StoreLink> stragglers = stragglers();
+    for (long left = slots; left != 0; left &= left - 1) {
+      long slot = Long.lowestOneBit(left);
+      Leg leg =
+          best(
+              ShardRange.whole(slot),
+              link -> link.rankFor(slot) / 2 + (stragglers.contains(link) ? 1 << 30 : 0));
+      if (leg == null || !leg.followed(commit)) {
+        return null;
+      }
+      legs.add(join(leg, legs));
+    }
+    return legs;
+  }
+
+  /**
+   * The stores that have far more calls waiting than the others. Passed over for as long as that
+   * lasts, each gets as many wide queries as it can answer, and more as it warms up.
+   */
+  private List<StoreLink> stragglers() {
+    int all = 0;
+    int others = -1;
+    for (StoreLink link : links) {
+      if (link.health() == Health.ANSWERING) {
+        all += link.outstanding();
+        others++;
+      }
+    }
+    List<StoreLink> stragglers = new ArrayList<>(0);
+    for (StoreLink link : links) {
+      int waiting = link.outstanding();
+      if ((waiting - STRAGGLER_CALLS) * others > 2 * (all - waiting)) {
+        stragglers.add(link);
+      }
+    }
+    return stragglers;
+  }
+
+  /** Takes in the store's earlier leg of the same kind: each costs a scan, or an ad hoc image. */
+  private Leg join(Leg leg, List<Leg> legs) {
+    for (int i = 0; i < legs.size(); i++) {
+      if (legs.get(i).store() == leg.store()
+          && legs.get(i).followed(commit) == leg.followed(commit)) {
+        long slots = leg.range().slots() | legs.remove(i).range().slots();
+        return new Leg(leg.store(), ShardRange.whole(slots));
+      }
+    }
+    return leg;
+  }
+
+  /** Of the stores with the fewest drawbacks, the one with the lowest cost. */
+  private @Nullable Leg best(ShardRange range, ToIntFunction<StoreLink> cost) {
+    Leg best = null;
+    long bestRank = Long.MAX_VALUE;
+    for (StoreLink link : links) {
+      Leg leg = new Leg(link, range);
+      long rank = ((long) leg.drawbacks(commit) << Integer.SIZE) + cost.applyAsInt(link);
+      if (rank < bestRank && !avoided.contains(link)) {
+        best = leg;
+        bestRank = rank;
+      }
+    }
+    return best;
+  }
+}
