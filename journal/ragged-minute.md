@@ -1,5 +1,7 @@
 # The ragged minute of a full hour
 
+Slivers were later replaced by rollups by the second and a time index: see [chosen-layouts.md](chosen-layouts.md).
+
 **Problem.** In the first soak, p99 rose from 4 to 30 ms once the events' clock had passed an hour boundary. The
 standard run never shows this: it lasts six minutes, so "the last hour" starts in thinned history. A customer's starts
 among rows at the full rate all day.

@@ -18,6 +18,7 @@ public final class SparseMemory {
   private static final int READ_AND_WRITE = 0x3;
   private static final int PRIVATE_ANONYMOUS_UNRESERVED = LINUX ? 0x4022 : 0x1042;
   private static final int FREE_PAGES = LINUX ? 4 : 5;
+  private static final int HUGE_PAGES = 14;
   private static final int NO_HUGE_PAGES = 15;
   private static final long FAILED = -1;
 
@@ -35,6 +36,15 @@ public final class SparseMemory {
 
   /** The collector gives the addresses back once nothing can reach them. */
   public static MemorySegment reserve(long bytes) {
+    return reserve(bytes, NO_HUGE_PAGES); // One byte written would take 2 MiB.
+  }
+
+  /** The same for memory that will all be written. Reading it at random is then quicker. */
+  public static MemorySegment reserveDense(long bytes) {
+    return reserve(bytes, HUGE_PAGES);
+  }
+
+  private static MemorySegment reserve(long bytes, int pageSize) {
     long address = map(bytes);
     if (address == FAILED) {
       throw new VarveException(
@@ -43,7 +53,7 @@ public final class SparseMemory {
               .formatted(bytes));
     }
     if (LINUX) {
-      advise(address, bytes, NO_HUGE_PAGES); // One byte written would take 2 MiB.
+      advise(address, bytes, pageSize);
     }
     return MemorySegment.ofAddress(address)
         .reinterpret(bytes, Arena.ofAuto(), _ -> unmap(address, bytes));

@@ -44,6 +44,10 @@ public final class StoreApi {
   public static final Method<Warm, Empty> WARM =
       Method.bulk("store.warm", Codec.of(Warm.class), Empty.CODEC);
 
+  /** The layouts that a store has chosen from the queries of the table with this id. */
+  public static final Method<Long, LayoutUses> LAYOUTS =
+      new Method<>("store.layouts", LONG, Codec.of(LayoutUses.class));
+
   private static final Duration WARM_WAIT = Duration.ofSeconds(20);
 
   /** What keeps a store from its next epoch. */
@@ -169,6 +173,26 @@ public final class StoreApi {
       return new Watch(in.readLong(), in.readLong());
     }
   }
+
+  public record LayoutUses(List<LayoutUse> layouts) {}
+
+  /**
+   * One layout of one store.
+   *
+   * @param sortedBy its dimensions and time, in the order of its rows
+   * @param buckets how many its queries have lately read
+   * @param files how many have rollups or an index of their own
+   * @param summaries how many rollups stand for several files
+   */
+  public record LayoutUse(
+      List<String> sortedBy,
+      List<String> measures,
+      long queries,
+      long idleSeconds,
+      int buckets,
+      long files,
+      int summaries,
+      long bytes) {}
 
   private StoreApi() {}
 

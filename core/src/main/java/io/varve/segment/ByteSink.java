@@ -1,6 +1,7 @@
 package io.varve.segment;
 
 import io.varve.base.ErrorCode;
+import io.varve.base.SparseMemory;
 import io.varve.base.VarveException;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -141,6 +142,11 @@ final class ByteSink {
     CRC32C crc = new CRC32C();
     crc.update(bytes, from, size - from);
     return (int) crc.getValue();
+  }
+
+  /** A copy outside the heap, which the collector frees. */
+  MemorySegment toNative() {
+    return SparseMemory.reserveDense(size).copyFrom(MemorySegment.ofArray(bytes).asSlice(0, size));
   }
 
   byte[] toArray() {

@@ -11,6 +11,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A segment on a disk that is not trusted. Each page is copied to the process's own memory when it
@@ -22,6 +23,8 @@ final class PagedFile {
 
   private static final ThreadLocal<ByteBuffer> BUFFERS =
       ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(8 * PAGE_BYTES));
+
+  private static final ThreadLocal<@Nullable MemorySegment> PRIVATE_MEMORY = new ThreadLocal<>();
 
   private final PagePool pool;
   private final PageSource source;
@@ -41,6 +44,27 @@ final class PagedFile {
     checksums = checksumsOf(source, length);
     presence = Presence.ofNone(checksums.length);
     memory = SparseMemory.reserve(length);
+  }
+
+  /**
+   * Another reader of the same source, whose pages are in no shared pool. It is for this thread,
+   * and only until that makes another.
+   */
+  PagedFile(PagedFile original) {
+    pool = new PagePool(Long.MAX_VALUE);
+    source = original.source;
+    checksums = original.checksums;
+    presence = Presence.ofNone(checksums.length);
+    long length = original.memory.byteSize();
+    MemorySegment spare = PRIVATE_MEMORY.get();
+    if (spare == null || spare.byteSize() < length) {
+      if (spare != null) {
+        SparseMemory.clear(spare);
+      }
+      spare = SparseMemory.reserve(2 * length);
+      PRIVATE_MEMORY.set(spare);
+    }
+    memory = spare.asSlice(0, length);
   }
 
   private static int[] checksumsOf(PageSource source, long length) throws IOException {

@@ -15,6 +15,7 @@ import java.util.Arrays;
  */
 final class RawBlock extends StoredBlock {
   private static final int PAGE_SHIFT = Integer.numberOfTrailingZeros(ZONE_ROWS);
+  private static final int MIN_PREFETCHED_PAGES = 8;
   static final int PAGE_BYTES = 3 * Long.BYTES;
   static final int PAGE_MAX = Long.BYTES;
   static final int PAGE_PLACE = 2 * Long.BYTES;
@@ -92,10 +93,32 @@ final class RawBlock extends StoredBlock {
       Arrays.fill(out, 0, count, 0);
       return;
     }
+    if (count > 0 && (selected[count - 1] - selected[0]) >>> PAGE_SHIFT >= MIN_PREFETCHED_PAGES) {
+      prefetch(column, selected, count, out);
+    }
     for (int done = 0; done < count; ) {
       done = gatherFromPage(column, selected, done, count, out);
     }
     zeroNulls(nullsOffset(column), selected, count, out);
+  }
+
+  /**
+   * Rows in many pages cost two cache misses for each page, the second waiting for the first. Tight
+   * loops over the pages let those of different pages overlap. They overwrite {@code work}.
+   */
+  private void prefetch(int column, int[] selected, int count, long[] work) {
+    int pages = 0;
+    for (int i = 0, last = -1; i < count; last = selected[i++] >>> PAGE_SHIFT) {
+      work[pages] = selected[i];
+      pages += selected[i] >>> PAGE_SHIFT == last ? 0 : 1;
+    }
+    for (int i = 0; i < pages; i++) {
+      int row = (int) work[i];
+      work[i] = bitOf(file.peek(pageOf(column, row >>> PAGE_SHIFT) + PAGE_PLACE), row);
+    }
+    for (int i = 0; i < pages; i++) {
+      work[i] = file.peek(work[i] >>> 3);
+    }
   }
 
   /**

@@ -30,4 +30,9 @@ public interface Rollup extends Block {
   }
 
   RollupShape shape();
+
+  /** Unless this is 0, it holds only the non-null keys that have at least so many raw rows. */
+  default int minKeyRows() {
+    return 0;
+  }
 }

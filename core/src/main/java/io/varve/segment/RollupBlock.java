@@ -2,6 +2,7 @@ package io.varve.segment;
 
 import io.varve.schema.ColumnType;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A rollup in a file. Its columns are <em>lanes</em>: bit fields at a fixed stride, each the
@@ -24,8 +25,11 @@ final class RollupBlock extends StoredBlock implements Rollup {
   private static final int LANE_NULLS = 3 * Long.BYTES;
   private static final int HAS_NULLS = 0x80;
 
-  private final RawBlock raw;
+  /** Tells the types and the dictionaries of the table's columns. */
+  private final Block raw;
+
   private final RollupShape shape;
+  private final int minKeyRows;
   private final int laneTable;
 
   /** Each lane's min and place. Its nulls are seldom needed, and their offset stays in the file. */
@@ -34,14 +38,21 @@ final class RollupBlock extends StoredBlock implements Rollup {
   /** The max of each lane of the groups, which filters ask for. */
   private final long[] maxes;
 
-  RollupBlock(Cursor contents, RawBlock raw) {
+  RollupBlock(Cursor contents, Block raw) {
+    this(contents, raw, null, 0);
+  }
+
+  /** The contents cannot say all of a {@code derived} rollup's shape. */
+  RollupBlock(Cursor contents, Block raw, @Nullable RollupShape derived, int minKeyRows) {
     super(contents);
     this.raw = raw;
-    shape =
+    this.minKeyRows = minKeyRows;
+    RollupShape stored =
         RollupShape.of(
             contents.nextLong(),
             contents.nextColumns(raw.width()),
             contents.nextColumns(raw.width()));
+    shape = derived == null ? stored : derived;
     laneTable = contents.skip(shape.lanes() * LANE_BYTES);
     lanes = new long[2 * shape.lanes()];
     for (int lane = 0; lane < shape.lanes(); lane++) {
@@ -161,6 +172,11 @@ final class RollupBlock extends StoredBlock implements Rollup {
   @Override
   public RollupShape shape() {
     return shape;
+  }
+
+  @Override
+  public int minKeyRows() {
+    return minKeyRows;
   }
 
   @Override

@@ -1,9 +1,13 @@
 package io.varve.segment;
 
 import com.github.benmanes.caffeine.cache.Interner;
+import io.varve.schema.Slots;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * What a rollup holds, in the table's column indexes.
@@ -17,31 +21,62 @@ public final class RollupShape {
   private final long grainMillis;
   private final List<Integer> groupedBy;
   private final List<Integer> measures;
+  private final long slots;
+  private final List<Integer> columns;
   private final int[] sortColumns;
   private final int[] laneOfGroup;
   private final int[] laneOfAggregate;
 
-  private RollupShape(long grainMillis, List<Integer> groupedBy, List<Integer> measures) {
+  private RollupShape(
+      long grainMillis,
+      List<Integer> groupedBy,
+      List<Integer> measures,
+      boolean extremes,
+      long slots) {
     this.grainMillis = grainMillis;
     this.groupedBy = List.copyOf(groupedBy);
     this.measures = List.copyOf(measures);
+    this.slots = slots;
+    List<Integer> all = new ArrayList<>(groupedBy);
+    all.add(Rollup.ROW_COUNT);
+    for (int measure : measures) {
+      int last = extremes ? Rollup.maxOf(measure) : Rollup.sumOf(measure);
+      IntStream.rangeClosed(Rollup.countOf(measure), last).forEach(all::add);
+    }
+    columns = List.copyOf(all);
     sortColumns = groupedBy.stream().mapToInt(Integer::intValue).toArray();
     laneOfGroup = new int[Arrays.stream(sortColumns).max().orElse(0) + 1];
     Arrays.setAll(laneOfGroup, groupedBy::indexOf);
-    int lastMeasure = measures.stream().max(Integer::compare).orElse(0);
-    laneOfAggregate = new int[Rollup.maxOf(lastMeasure) + 1 - Rollup.ROW_COUNT];
+    laneOfAggregate = new int[Collections.max(columns) + 1 - Rollup.ROW_COUNT];
     Arrays.fill(laneOfAggregate, -1);
-    int lane = groupedBy.size();
-    laneOfAggregate[0] = lane++;
-    for (int measure : measures) {
-      for (int column = Rollup.countOf(measure); column <= Rollup.maxOf(measure); column++) {
-        laneOfAggregate[column - Rollup.ROW_COUNT] = lane++;
-      }
+    for (int lane = groupedBy.size(); lane < columns.size(); lane++) {
+      laneOfAggregate[columns.get(lane) - Rollup.ROW_COUNT] = lane;
     }
   }
 
+  /** The shape of a rollup in a segment, which has every aggregate of all the rows. */
   static RollupShape of(long grainMillis, List<Integer> groupedBy, List<Integer> measures) {
-    return SHAPES.intern(new RollupShape(grainMillis, groupedBy, measures));
+    return of(grainMillis, groupedBy, measures, true, Slots.ALL);
+  }
+
+  /** Without {@code extremes}, a measure has only its count and its sum. */
+  public static RollupShape of(
+      long grainMillis,
+      List<Integer> groupedBy,
+      List<Integer> measures,
+      boolean extremes,
+      long slots) {
+    return SHAPES.intern(new RollupShape(grainMillis, groupedBy, measures, extremes, slots));
+  }
+
+  /** The slots of the keys whose rows it stands for. */
+  public long slots() {
+    return slots;
+  }
+
+  /** All that it has, as stored: the groups, the row count, and each measure's aggregates. */
+  public List<Integer> columns() {
+    return columns;
   }
 
   /** The width of a time bucket. Buckets are aligned to the epoch. */
@@ -63,7 +98,7 @@ public final class RollupShape {
     return laneOf(column) >= 0;
   }
 
-  /** The column's place among those stored: groups, the row count, four for each measure. */
+  /** The column's place in {@link #columns}, or -1. */
   int laneOf(int column) {
     if (column < laneOfGroup.length) {
       return laneOfGroup[column];
@@ -73,7 +108,7 @@ public final class RollupShape {
   }
 
   int lanes() {
-    return groupedBy.size() + 1 + 4 * measures.size();
+    return columns.size();
   }
 
   int sortColumn(int position) {
@@ -84,13 +119,13 @@ public final class RollupShape {
   public boolean equals(Object other) {
     return other instanceof RollupShape that
         && grainMillis == that.grainMillis
-        && groupedBy.equals(that.groupedBy)
-        && measures.equals(that.measures);
+        && slots == that.slots
+        && columns.equals(that.columns);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(grainMillis, groupedBy, measures);
+    return Objects.hash(grainMillis, slots, columns);
   }
 
   @Override

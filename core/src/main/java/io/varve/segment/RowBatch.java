@@ -65,26 +65,6 @@ public final class RowBatch implements Block {
         IntStream.range(0, keys).toArray());
   }
 
-  /**
-   * Some of a block's rows, in order of time. They share its dictionaries.
-   *
-   * @param selected ascending
-   * @param wanted the only columns that may be read, besides time
-   */
-  public static RowBatch inOrderOfTime(Block source, int[] selected, List<Integer> wanted) {
-    Vector times = Vector.gathered(source, 0, selected);
-    int[] order = RowSorter.order(List.of(times), selected.length);
-    Vector[] columns = new Vector[source.width()];
-    columns[0] = times.take(order);
-    for (int column = 1; column < columns.length; column++) {
-      columns[column] =
-          wanted.contains(column)
-              ? Vector.gathered(source, column, selected).take(order)
-              : Vector.of(source.type(column), new long[0]);
-    }
-    return new RowBatch(selected.length, columns, new int[] {0});
-  }
-
   /** The same rows in the same order, with columns that differ only in their codes. */
   RowBatch withColumns(List<Vector> recoded) {
     return new RowBatch(rows, recoded.toArray(Vector[]::new), sortColumns, keyRanges);

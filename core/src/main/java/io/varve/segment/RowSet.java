@@ -1,16 +1,12 @@
 package io.varve.segment;
 
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** At least one raw row, all of one bucket, with the rollups that can answer in their place. */
-public sealed interface RowSet permits Segment, RolledBatch {
-  long minTime();
-
-  /** Inclusive. */
-  long maxTime();
-
+public sealed interface RowSet extends RollupSet permits Segment, RolledBatch, IndexedSegment {
   Block raw();
 
-  /** The rollups, fewest rows first. Any of the table's projections may be missing. */
-  List<Rollup> projections();
+  default @Nullable TimeIndex timeIndex() {
+    return null;
+  }
 }

@@ -4,6 +4,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * An open segment: immutable rows of one bucket, sorted by {@code clusterBy} and then time, with
@@ -84,6 +85,15 @@ public final class Segment implements RowSet {
     if (!raw.file.whole()) {
       throw damaged("its data fails its checksum");
     }
+  }
+
+  /**
+   * For one pass over many rows, which should not push the pages of queries out of the pool. The
+   * reader must keep nothing of the segment that it is given, and must not call this again.
+   */
+  public void readOnce(Consumer<Segment> reader) {
+    SegmentBytes own = raw.file.apart();
+    reader.accept(own == null ? this : open(own));
   }
 
   static VarveException damaged(String why) {

@@ -36,6 +36,11 @@ final class SegmentBytes {
     presence = paged.presence();
   }
 
+  /** The same bytes through pages of this thread's own, or null if they are all in memory. */
+  @Nullable SegmentBytes apart() {
+    return paged == null ? null : new SegmentBytes(new PagedFile(paged));
+  }
+
   long byteSize() {
     return memory.byteSize();
   }
@@ -80,6 +85,17 @@ final class SegmentBytes {
       value = memory.get(Bits.LONG, at);
     } while (evictedSince(stamp));
     return value;
+  }
+
+  /**
+   * Starts a byte on its way to the processor's cache, if its page is in memory. The result is the
+   * long that lies there only if nothing was evicted meanwhile, so it must not reach an answer.
+   */
+  long peek(long at) {
+    boolean readable =
+        Long.compareUnsigned(at, byteSize() - Long.BYTES) <= 0
+            && (presence == null || Presence.has(presence, Presence.pageOf(at)));
+    return readable ? memory.get(Bits.LONG, at) : 0;
   }
 
   long getBits(long bit, int width) {

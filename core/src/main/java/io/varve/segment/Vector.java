@@ -45,17 +45,6 @@ public final class Vector {
     return new Vector(type, values, null, Dictionary.EMPTY);
   }
 
-  static Vector gathered(Block source, int column, int[] rows) {
-    long[] values = new long[rows.length];
-    source.gather(column, rows, rows.length, values);
-    boolean[] nulls = null;
-    if (source.hasNulls(column)) {
-      nulls = new boolean[rows.length];
-      source.gatherNulls(column, rows, rows.length, nulls);
-    }
-    return new Vector(source.type(column), values, nulls, source.dictionary(column));
-  }
-
   static Vector ofNulls(ColumnType type, int rows) {
     boolean[] nulls = new boolean[rows];
     Arrays.fill(nulls, true);

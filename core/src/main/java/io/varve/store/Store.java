@@ -15,13 +15,16 @@ import io.varve.store.cache.CachedSegment;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.env.Surroundings;
 import io.varve.store.image.Images;
+import io.varve.store.layout.Layouts;
 import io.varve.store.replica.Publisher;
 import io.varve.store.replica.SlotClaim;
+import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A store, apart from its threads and sockets. */
 public final class Store {
@@ -41,15 +44,18 @@ public final class Store {
   private final Publisher publisher;
 
   private final ScanService scans;
+  private final Layouts layouts;
+  private volatile @Nullable Timeline latest;
 
-  public Store(String name, Surroundings around, RpcServer server) {
+  public Store(String name, Surroundings around, Layouts layouts, RpcServer server) {
+    this.layouts = layouts;
     this.around = around;
     loop = around.loop();
     cache = new SegmentCache(around.copies(), around.loaders(), loop, around.bounds().cacheBytes());
     inTurn = new BulkLoads(cache, around.lanes(), around.loaders());
     images = new Images(loop);
     claim = new SlotClaim(name);
-    scans = new ScanService(around, cache, images);
+    scans = new ScanService(around, cache, images, layouts);
     publisher = new Publisher(around, cache, inTurn, claim, images, this::scansQueue);
 
     server.serve(StoreApi.SCAN, scans::scan);
@@ -58,12 +64,17 @@ public final class Store {
         SlotLoad.TAKE,
         _ -> CompletableFuture.completedFuture(around.meter().take(status().holding().warm())));
     server.serve(StoreApi.WARM, this::warm);
+    server.serve(
+        StoreApi.LAYOUTS,
+        table ->
+            CompletableFuture.completedFuture(new StoreApi.LayoutUses(layouts.describe(table))));
     server.serve(StoreApi.STATUS, this::watch);
     loop.schedule(UPKEEP_EVERY, this::upkeep);
   }
 
   /** Takes the feed's next snapshot, on any thread. */
   public void accept(Timeline timeline) {
+    latest = timeline;
     publisher.hear(timeline);
   }
 
@@ -90,6 +101,7 @@ public final class Store {
     FunctionCounter.builder("varve.store.scans.adhoc", scans, ScanService::adHocRequests)
         .register(metrics);
     scans.export(metrics);
+    layouts.export(metrics);
   }
 
   /** Whether there are more scans than cores, of which a store has four for each lane. */
@@ -130,7 +142,17 @@ public final class Store {
             files.stream().filter(file -> warm.urgent() || !BulkLoads.isLarge(file)).toList());
     return warm.urgent()
         ? now
-        : now.thenCombine(Futures.allOf(files.stream().map(inTurn::load).toList()), (_, _) -> true);
+        : now.thenCombine(
+            Futures.allOf(files.stream().map(file -> prepare(warm.table(), file)).toList()),
+            (_, _) -> true);
+  }
+
+  /** Loads a file in its turn, and derives from it what the table's queries will want. */
+  private CompletableFuture<?> prepare(String tableName, CachedSegment file) {
+    Timeline timeline = latest;
+    TableView table = timeline == null ? null : timeline.table(tableName);
+    CompletableFuture<?> loaded = inTurn.load(file);
+    return table == null ? loaded : loaded.thenCompose(_ -> layouts.prepare(table.id(), file));
   }
 
   private void upkeep() {

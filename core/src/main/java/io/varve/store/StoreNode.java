@@ -14,6 +14,7 @@ import io.varve.segment.PagePool;
 import io.varve.store.cache.DiskCopies;
 import io.varve.store.env.SlotMeter;
 import io.varve.store.env.Surroundings;
+import io.varve.store.layout.Layouts;
 import io.varve.store.scheduler.RunQueue;
 import io.varve.store.tail.TailBlock;
 import java.time.Duration;
@@ -26,6 +27,8 @@ import java.util.function.Function;
 public final class StoreNode implements RoleNode {
   /** They mostly wait, and for long if object storage is slow. */
   private static final int LOADERS = 48;
+
+  private static final int MAX_DERIVERS = 6;
 
   private static final int MAX_SUSPENDED_SCANS = 256;
   private static final int SCANS_HEAP_PERCENT = 25;
@@ -45,6 +48,7 @@ public final class StoreNode implements RoleNode {
   private final ExecutorService sorters = Pools.favoured("sort", Pools.CORES / 2);
 
   private final ExecutorService scanThreads = Pools.growingPrompt("scan");
+  private final ExecutorService derivers = Pools.patient("layout", MAX_DERIVERS + 1);
   private final DiskCopies copies;
   private final Store store;
   private final MetaClient meta;
@@ -80,12 +84,19 @@ public final class StoreNode implements RoleNode {
             LivePace.of(config),
             new SlotMeter(),
             bounds);
-    store = new Store(config.name(), around, node.rpcServer());
+    store = new Store(config.name(), around, layouts(config, heap), node.rpcServer());
     store.export(node.metrics());
     meta = MetaClient.connect(node);
     meta.feed().subscribe(store::accept);
     stopGuest = guest.apply(meta);
     loop.schedule(LEFTOVER_CHECK, this::removeLeftoversOnceWarm);
+  }
+
+  private Layouts layouts(NodeConfig config, long heap) {
+    long bytes = config.setting("store.layoutBytes", heap / 2);
+    int threads = Math.clamp(Math.min(Pools.CORES / 4, heap >> 30), 1, MAX_DERIVERS);
+    var bounds = new Layouts.Bounds(bytes, heap / 4 / Math.max(2, threads), threads);
+    return new Layouts(loop, derivers, bounds, System::gc);
   }
 
   private static PagePool pages(NodeContext node, long heap) {
@@ -117,7 +128,7 @@ public final class StoreNode implements RoleNode {
     meta.close();
     loop.close();
 
-    List.of(loaders, sorters, scanThreads).forEach(ExecutorService::shutdown);
+    List.of(loaders, derivers, sorters, scanThreads).forEach(ExecutorService::shutdown);
   }
 
   private void removeLeftoversOnceWarm() {

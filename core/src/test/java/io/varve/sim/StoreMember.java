@@ -6,6 +6,7 @@ import io.varve.store.HeapCopies;
 import io.varve.store.Store;
 import io.varve.store.env.SlotMeter;
 import io.varve.store.env.Surroundings;
+import io.varve.store.layout.Layouts;
 import io.varve.store.scheduler.RunQueue;
 import io.varve.timeline.Node;
 import io.varve.worker.StandIn;
@@ -50,7 +51,8 @@ final class StoreMember extends Member {
             LivePace.USUAL,
             new SlotMeter(),
             bounds);
-    store = new Store(name, around, host);
+    var room = new Layouts.Bounds(cramped ? 20_000 : ROOMY_BYTES, ROOMY_BYTES, 2);
+    store = new Store(name, around, new Layouts(host, host, room, () -> {}), host);
     feed.subscribe(store::accept);
     feed.subscribe(new StandIn(host, () -> WorkerMember.contextOf(this, cluster))::onTimeline);
   }

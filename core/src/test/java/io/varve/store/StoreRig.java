@@ -19,6 +19,7 @@ import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.MemoryPool;
 import io.varve.query.exec.Scan;
+import io.varve.query.exec.ScanStats;
 import io.varve.query.function.Functions;
 import io.varve.query.plan.Select;
 import io.varve.query.sql.Lexed;
@@ -43,6 +44,7 @@ import io.varve.segment.SegmentSummary;
 import io.varve.segment.SegmentWriter;
 import io.varve.store.admission.ScanService;
 import io.varve.store.cache.CachedSegment;
+import io.varve.store.cache.LocalCopies;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.env.SlotMeter;
 import io.varve.store.env.Surroundings;
@@ -51,7 +53,9 @@ import io.varve.store.image.HeldFile;
 import io.varve.store.image.Images;
 import io.varve.store.image.Shelver;
 import io.varve.store.image.TableImage;
+import io.varve.store.layout.Layouts;
 import io.varve.store.scheduler.RunQueue;
+import io.varve.store.tail.FreshOrigin;
 import io.varve.store.tail.TailBlock;
 import io.varve.store.tail.TailSlice;
 import io.varve.timeline.FileRef;
@@ -66,6 +70,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -80,15 +85,20 @@ public final class StoreRig {
   /** The rows, or the error in their place. */
   public record Answer(List<String> rows, @Nullable ErrorCode error, long coverage) {}
 
-  private record Stored(HeldFile file, RowBatch rows) {}
+  private record Stored(HeldFile file, @Nullable RowBatch rows) {}
 
   /** Each reading takes time, so that scans outlast their first slice but never their stint. */
   private static final class InlineLoop implements Loop {
     private final AtomicLong nanos = new AtomicLong();
+    private final long nanosEachReading;
+
+    InlineLoop(long nanosEachReading) {
+      this.nanosEachReading = nanosEachReading;
+    }
 
     @Override
     public long nanos() {
-      return nanos.addAndGet(20_000);
+      return nanos.addAndGet(nanosEachReading);
     }
 
     @Override
@@ -103,7 +113,7 @@ public final class StoreRig {
 
     @Override
     public void schedule(Duration delay, Runnable task) {
-      // Only the sweep of slivers is scheduled, and no test here lasts until it.
+      // Nothing that is scheduled here matters to a scan.
     }
   }
 
@@ -124,6 +134,7 @@ public final class StoreRig {
   private final Images images;
   private final Shelver shelver;
   private final ScanService service;
+  private final Layouts layouts;
   private TableSchema schema =
       SampleRows.schema(
           List.of("key"),
@@ -131,12 +142,35 @@ public final class StoreRig {
           new Projection(Granularity.HOUR, List.of("key", "text", "flag"), List.of("amount")));
   private List<TailSlice> tail = List.of();
   private long commit;
+  private boolean warming;
 
   public StoreRig(Random random, long resultBytes) {
+    this(random, resultBytes, 0);
+  }
+
+  /** Layouts are reviewed and derived only while time {@link #pass passes}. */
+  public StoreRig(Random random, long resultBytes, long layoutBytes) {
+    this(random, resultBytes, layoutBytes, null);
+  }
+
+  /** A store that scans on the caller's thread alone, for timing. */
+  static StoreRig onOneThread(
+      TableSchema schema, LocalCopies copies, long resultBytes, long layoutBytes) {
+    StoreRig store = new StoreRig(new Random(0), resultBytes, layoutBytes, copies);
+    store.schema = schema;
+    return store;
+  }
+
+  private StoreRig(Random random, long resultBytes, long layoutBytes, @Nullable LocalCopies timed) {
+    layouts =
+        new Layouts(
+            fileTime, Runnable::run, new Layouts.Bounds(layoutBytes, ROOMY / 3, 1), () -> {});
     this.random = random;
-    Loop loop = new InlineLoop();
-    HeapCopies copies = new HeapCopies(objects);
-    segments = new SegmentCache(copies, Runnable::run, loop, ROOMY);
+    Loop loop = new InlineLoop(timed == null ? 20_000 : 0);
+    LocalCopies copies = timed == null ? new HeapCopies(objects) : timed;
+    Executor threads = timed == null ? ForkJoinPool.commonPool() : Runnable::run;
+    int lanes = timed == null ? LANES : 1;
+    segments = new SegmentCache(copies, Runnable::run, loop, Long.MAX_VALUE);
     images = new Images(loop);
     shelver = new Shelver(fileTime, segments::nextId);
     var bounds =
@@ -150,12 +184,12 @@ public final class StoreRig {
             copies,
             Runnable::run,
             Runnable::run,
-            new RunQueue(loop, ForkJoinPool.commonPool(), LANES, 0),
-            LANES,
+            new RunQueue(loop, threads, lanes, 0),
+            lanes,
             LivePace.USUAL,
             new SlotMeter(),
             bounds);
-    service = new ScanService(around, segments, images);
+    service = new ScanService(around, segments, images, layouts);
     service.export(metrics);
   }
 
@@ -167,12 +201,21 @@ public final class StoreRig {
     EncodedSegment encoded = SegmentWriter.write(schema, rows);
     FileRef ref = new FileRef("data/1-" + commit, 0, encoded.bytes().length);
     objects.put(ref.key(), encoded.bytes());
-    SegmentSummary summary = encoded.summary();
-    CachedSegment copy = segments.hold(new StoredSegment(ref, summary));
+    add(new StoredSegment(ref, encoded.summary()), rows);
+  }
+
+  /** Without its {@code rows}, there is no {@link #truth}. */
+  void add(StoredSegment stored, @Nullable RowBatch rows) {
+    SegmentSummary summary = stored.summary();
+    long hour = Granularity.HOUR.floor(summary.minTime());
+    CachedSegment copy = segments.hold(stored);
     segments.load(copy).join();
+    if (warming) {
+      layouts.prepare(TABLE, copy).join();
+    }
     var file =
         new HeldFile(
-            copy.id, copy, summary.slots(), summary.minTime(), summary.maxTime(), rows.rows());
+            copy.id, copy, summary.slots(), summary.minTime(), summary.maxTime(), summary.rows());
     buckets.computeIfAbsent(hour, _ -> new ArrayList<>()).add(new Stored(file, rows));
     publish(hour);
   }
@@ -185,6 +228,40 @@ public final class StoreRig {
   public void showFresh(List<TailSlice> slices) {
     tail = List.copyOf(slices);
     publish(new TreeMap<>());
+  }
+
+  /** Rows of one bucket as a block of the tail, all visible. */
+  static TailSlice freshSlice(TableSchema schema, RowBatch rows) {
+    var chunk = new TailBlock.Tag(new FreshOrigin(rows.min(0), 1), 1, rows.rows(), rows.min(0));
+    TailBlock block =
+        TailBlock.merge(List.of(TailBlock.ofRuns(rows, List.of(chunk))), schema).getFirst();
+    return new TailSlice(block, new boolean[] {true}, new boolean[] {true});
+  }
+
+  /** Plans a query, and gives what has the store run it. */
+  Supplier<ScanStats> prepare(String sql) {
+    PlannedQuery planned = plan(sql);
+    long slots = compile(planned).slots(planned.params(), schema.keyColumn());
+    ScanRequest request = request(planned, slots, true, ScanRequest.Want.ROWS);
+    return () -> ((ScanReply.Scanned) service.scan(request).join()).stats();
+  }
+
+  /** Sets the layout of the files that are written from now on. */
+  public void alter(List<String> clusterBy, Projection... projections) {
+    schema = SampleRows.schema(clusterBy, projections);
+  }
+
+  /** From now on, each file is announced before it joins the table, as a worker's are. */
+  public void warmNewFiles() {
+    warming = true;
+  }
+
+  public List<StoreApi.LayoutUse> layouts() {
+    return layouts.describe(TABLE);
+  }
+
+  public ScanStats readBy(String sql) {
+    return prepare(sql).get();
   }
 
   public TableSchema schema() {
@@ -268,7 +345,8 @@ public final class StoreRig {
     boolean alone = slots == Slots.ALL && random.nextBoolean();
     ScanRequest.Want want = alone ? ScanRequest.Want.ROWS : ScanRequest.Want.PARTIAL;
     return outcome(() -> {
-      ScanReply.Scanned reply = scan(planned, slots, fastPaths, want);
+      ScanReply.Scanned reply =
+          (ScanReply.Scanned) service.scan(request(planned, slots, fastPaths, want)).join();
       if (alone) {
         return answer(RowBatch.read(Unpooled.wrappedBuffer(reply.result())), reply.coverage());
       }
@@ -278,18 +356,13 @@ public final class StoreRig {
     });
   }
 
-  private ScanReply.Scanned scan(
+  private ScanRequest request(
       PlannedQuery planned, long slots, boolean fastPaths, ScanRequest.Want want) {
     byte[] select = Mappers.BINARY.writeValueAsBytes(planned.stages().getFirst());
     var query =
         new ScanRequest.Query(
             0, TABLE, commit, select, planned.params(), false, fastPaths, 600_000, "", 0);
-    return (ScanReply.Scanned)
-        service.scan(new ScanRequest(query, ShardRange.whole(slots), want, null, null)).join();
-  }
-
-  public long rawRowsReadBy(String sql) {
-    return scan(plan(sql), Slots.ALL, true, ScanRequest.Want.ROWS).stats().rawRows();
+    return new ScanRequest(query, ShardRange.whole(slots), want, null, null);
   }
 
   /** One plain scan of the rows that were written, which knows nothing of files or shelves. */

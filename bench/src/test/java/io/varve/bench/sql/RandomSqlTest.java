@@ -12,7 +12,6 @@ import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.Scan;
 import io.varve.query.exec.kernel.Vocabulary;
-import io.varve.query.exec.read.Sliver;
 import io.varve.query.exec.read.Span;
 import io.varve.query.function.Functions;
 import io.varve.query.plan.Select;
@@ -24,10 +23,13 @@ import io.varve.query.sql.SqlQuery;
 import io.varve.schema.Column;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
+import io.varve.segment.IndexedSegment;
 import io.varve.segment.RowBatch;
 import io.varve.segment.RowBatchBuilder;
+import io.varve.segment.RowSet;
 import io.varve.segment.Segment;
 import io.varve.segment.SegmentWriter;
+import io.varve.segment.TimeIndex;
 import java.lang.foreign.MemorySegment;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -64,7 +66,7 @@ class RandomSqlTest {
             new Layout("in a sorted batch", List.of(scan -> scan.add(sorted))),
             segments("in plain segments", Events.schema(Granularity.DAY, List.of(), List.of())),
             segments("in hours by k with projections", byKey),
-            segments("in slivers of hours by k", byKey, RandomSqlTest::addSlivers),
+            segments("through time indexes of hours by k", byKey, RandomSqlTest::addThroughIndex),
             segments(
                 "in days by u with projections",
                 Events.schema(Granularity.DAY, List.of("u", "k"), Events.PROJECTIONS)));
@@ -147,11 +149,12 @@ class RandomSqlTest {
     return router.finish();
   }
 
-  private static void addSlivers(Scan scan, Segment segment) {
-    long step = Events.HOUR / 4;
+  private static void addThroughIndex(Scan scan, Segment segment) {
+    long step = Events.HOUR / 20;
+    RowSet indexed = new IndexedSegment(segment, List.of(), new TimeIndex(segment.raw()));
     for (long from = segment.minTime(); from <= segment.maxTime(); from += step) {
       Span times = new Span(from, from + step - 1);
-      scan.add(Sliver.of(segment.raw(), times, scan.columns(), Long.MAX_VALUE), Span.ALL, 0, 1);
+      scan.add(indexed, times, 0, 1);
     }
   }
 

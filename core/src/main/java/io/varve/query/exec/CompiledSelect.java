@@ -10,6 +10,7 @@ import io.varve.query.exec.kernel.Vocabulary;
 import io.varve.query.exec.read.Exprs;
 import io.varve.query.exec.read.Pushdown;
 import io.varve.query.exec.read.ReadPlan;
+import io.varve.query.exec.read.RollupNeed;
 import io.varve.query.exec.read.Span;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
@@ -17,6 +18,7 @@ import io.varve.query.plan.FunctionLibrary;
 import io.varve.query.plan.Params;
 import io.varve.query.plan.Select;
 import io.varve.query.plan.SortKey;
+import io.varve.query.plan.TimeBuckets;
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
 import io.varve.segment.Block;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A stage that is ready to run with any constants. Thread-safe, and worth caching. */
 public final class CompiledSelect {
@@ -34,6 +37,7 @@ public final class CompiledSelect {
   private final ReadPlan fast;
   private final ReadPlan plain;
   private final boolean choosesGroupsByStrings;
+  private final @Nullable RollupNeed rollupNeed;
   private final int wordColumn;
   private final int[] groupColumns;
   private final int[] paramsBesidesWindow;
@@ -43,6 +47,7 @@ public final class CompiledSelect {
     this.functions = functions;
     fast = new ReadPlan(select, width, true);
     plain = new ReadPlan(select, width, false);
+    rollupNeed = fast.need();
     choosesGroupsByStrings = choosesByStrings(select);
     wordColumn = fast.keepsAnyKey() ? wordColumn(select) : -1;
     List<Expr> results = new ArrayList<>(select.outputs());
@@ -105,6 +110,16 @@ public final class CompiledSelect {
       values.add(params.get(index));
     }
     return new Params(values);
+  }
+
+  /** What a rollup must hold to answer the stage, or null if none can. */
+  public @Nullable RollupNeed rollupNeed() {
+    return rollupNeed;
+  }
+
+  /** The divisions of time that a rollup's grain should fit. */
+  public List<TimeBuckets> floors() {
+    return fast.floors();
   }
 
   /** The slots of the rows that the filter can pass. There may be none. */

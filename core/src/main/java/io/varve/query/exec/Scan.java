@@ -9,16 +9,17 @@ import io.varve.query.exec.kernel.StringPool;
 import io.varve.query.exec.kernel.Vocabulary;
 import io.varve.query.exec.kernel.Workspace;
 import io.varve.query.exec.read.InputReader;
-import io.varve.query.exec.read.Sliver;
+import io.varve.query.exec.read.SegmentCover;
 import io.varve.query.exec.read.Span;
 import io.varve.query.exec.read.Tags;
 import io.varve.rpc.Wire;
 import io.varve.schema.Slots;
 import io.varve.segment.Block;
 import io.varve.segment.RolledBatch;
+import io.varve.segment.Rollup;
+import io.varve.segment.RollupSet;
 import io.varve.segment.RowBatch;
 import io.varve.segment.RowSet;
-import io.varve.segment.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -100,41 +101,38 @@ public final class Scan {
     reader().prefetchBlocks(upcoming);
   }
 
-  public void add(Segment segment) {
+  public void add(RowSet segment) {
     read(segment, results.usefulTimes(), 0, 1);
   }
 
   /**
    * Adds one of {@code parts} equal shares of a segment's work. Together they add each row once.
    */
-  public void add(Segment segment, int part, int parts) {
+  public void add(RowSet segment, int part, int parts) {
     add(segment, Span.ALL, part, parts);
   }
 
   /** The same, for only the rows within some times. */
-  public void add(Segment segment, Span times, int part, int parts) {
+  public void add(RowSet segment, Span times, int part, int parts) {
     // Every share must divide the same ranges, whatever its own scan has learned to skip.
     read(segment, parts == 1 ? results.usefulTimes().intersect(times) : times, part, parts);
   }
 
-  /** The same from a sliver, which must have the {@link #columns}. */
-  public void add(Sliver sliver, Span times, int part, int parts) {
+  /**
+   * Divides some times among a set's rollups. The spans that none can answer are given no rollup,
+   * and the caller must add their rows in another way.
+   */
+  public void cover(RollupSet set, Span times, SegmentCover.Spans spans) {
+    reader().cover(set, times, spans);
+  }
+
+  /** Adds a share of a span that {@link #cover} gave to a rollup. */
+  public void add(RollupSet set, Rollup rollup, Span span, int part, int parts) {
     segments += part == 0 ? 1 : 0;
-    reader().read(sliver, times, part, parts);
-    flushIfRowsCount();
+    reader().read(set, rollup, span, part, parts);
   }
 
-  /** The columns of raw rows that it may read. */
-  public List<Integer> columns() {
-    return reader().columns();
-  }
-
-  /** Whether a short span of a segment's time would be quicker to read from a {@link Sliver}. */
-  public boolean searchesEveryKey(Segment segment) {
-    return reader().searchesEveryKey(segment.raw());
-  }
-
-  private void read(Segment segment, Span useful, int part, int parts) {
+  private void read(RowSet segment, Span useful, int part, int parts) {
     segments += part == 0 ? 1 : 0;
     reader().read(segment, useful, part, parts);
     flushIfRowsCount();
@@ -175,12 +173,16 @@ public final class Scan {
   }
 
   /** How many rows adding a segment would look at. It seeks, but decodes nothing. */
-  public long cost(Segment segment) {
+  public long cost(RowSet segment) {
     return cost(segment, Span.ALL);
   }
 
-  public long cost(Segment segment, Span times) {
+  public long cost(RowSet segment, Span times) {
     return reader().cost(segment, times);
+  }
+
+  public long cost(RollupSet set, Rollup rollup, Span span) {
+    return reader().cost(set, rollup, span.low(), span.high());
   }
 
   public long cost(Block block) {

@@ -18,6 +18,7 @@ public final class ApiRoutes {
     new PartRoutes(catalog, meta.session(), new WorkerPool(meta.feed(), node.rpc()))
         .addTo(node.routes());
     new StatusRoutes(meta::status, meta.feed()).addTo(node.routes());
+    new LayoutRoutes(catalog, node.rpc()).addTo(node.routes());
     new AdminRoutes(catalog).addTo(node.routes());
   }
 }

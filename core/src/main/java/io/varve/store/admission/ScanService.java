@@ -14,6 +14,7 @@ import io.varve.store.env.SlotMeter;
 import io.varve.store.env.Surroundings;
 import io.varve.store.image.Images;
 import io.varve.store.image.TableImage;
+import io.varve.store.layout.Layouts;
 import io.varve.store.replica.Share;
 import io.varve.store.replica.TableReplica;
 import io.varve.store.scan.ResultCache;
@@ -54,12 +55,12 @@ public final class ScanService {
   private final Turnstile adHoc;
   private final LongAdder adHocRequests = new LongAdder();
 
-  public ScanService(Surroundings around, SegmentCache cache, Images images) {
+  public ScanService(Surroundings around, SegmentCache cache, Images images, Layouts layouts) {
     this.around = around;
     this.cache = cache;
     this.images = images;
     var results = new ResultCache(around.bounds().resultBytes());
-    scanner = new Scanner(around, cache, results);
+    scanner = new Scanner(around, cache, results, layouts);
     clock = around.loop();
     queue = around.scans();
     meter = around.meter();

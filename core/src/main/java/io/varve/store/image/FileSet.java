@@ -26,7 +26,7 @@ public final class FileSet {
   /** For each slot that was asked for alone, the ranks of the files that have it. */
   private final Map<Long, int[]> ranksBySlot = new ConcurrentHashMap<>(0);
 
-  FileSet(long id, List<HeldFile> files) {
+  public FileSet(long id, List<HeldFile> files) {
     this.id = id;
     this.files = files.toArray(HeldFile[]::new);
     slots = files.stream().mapToLong(HeldFile::slots).toArray();

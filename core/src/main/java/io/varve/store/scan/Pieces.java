@@ -3,20 +3,20 @@ package io.varve.store.scan;
 import io.netty.buffer.Unpooled;
 import io.varve.base.Futures;
 import io.varve.query.exec.Scan;
-import io.varve.query.exec.read.Sliver;
 import io.varve.query.exec.read.Span;
+import io.varve.segment.RollupSet;
+import io.varve.segment.RowSet;
 import io.varve.segment.Segment;
 import io.varve.store.cache.CachedSegment;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.image.HeldFile;
+import io.varve.store.layout.Layout;
 import io.varve.store.scan.ScanWork.Piece;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects one request's pieces, dividing large segments and waiting for those not loaded. */
@@ -32,9 +32,6 @@ final class Pieces {
   /** The same for a scan of many slots, which skips little. */
   private static final int LARGE_ROWS_IF_WIDE = 16_384;
 
-  /** Testing the time of fewer rows takes a few microseconds. */
-  private static final int MIN_SLIVER_SOURCE_ROWS = 8_192;
-
   /** A result that was found earlier. */
   record Known(byte[] partial) implements Piece {
     @Override
@@ -43,27 +40,28 @@ final class Pieces {
     }
   }
 
-  private record Part(Segment segment, Span times, int part, int parts) implements Piece {
+  private record Part(RowSet segment, Span times, int part, int parts) implements Piece {
     @Override
     public void addTo(Scan scan) {
       scan.add(segment, times, part, parts);
     }
   }
 
-  private record Missing(CachedSegment copy, Consumer<Segment> use) {}
+  private record Missing(CachedSegment copy, Consumer<RowSet> use) {}
 
   private final Scan estimator;
+  private final @Nullable Layout layout;
   private final int largeRows;
   private final List<Piece> list = new ArrayList<>();
   private final List<Missing> missing = new ArrayList<>();
-  private @Nullable List<Segment> prefetched;
-  private @Nullable List<Integer> columns;
+  private @Nullable List<RowSet> prefetched;
   private final AtomicInteger unread = new AtomicInteger();
   private volatile boolean satisfied;
   private int segments;
   private long knownRows;
 
-  Pieces(Scan estimator, long slots) {
+  Pieces(Scan estimator, long slots, @Nullable Layout layout) {
+    this.layout = layout;
     largeRows = Long.bitCount(slots) > 1 ? LARGE_ROWS_IF_WIDE : LARGE_ROWS;
     this.estimator = estimator;
   }
@@ -105,10 +103,10 @@ final class Pieces {
     open(file, segment -> read(segment, times, cost(segment, times), into));
   }
 
-  void read(Segment segment, Span times, long cost, @Nullable Recording into) {
+  void read(RowSet segment, Span times, long cost, @Nullable Recording into) {
     segments++;
     if (prefetched == null || prefetched.size() == Scan.PREFETCH_SEGMENTS) {
-      List<Segment> upcoming = new ArrayList<>(Scan.PREFETCH_SEGMENTS);
+      List<RowSet> upcoming = new ArrayList<>(Scan.PREFETCH_SEGMENTS);
       list.add(scan -> scan.prefetch(upcoming));
       prefetched = upcoming;
     }
@@ -120,54 +118,40 @@ final class Pieces {
     }
   }
 
-  void read(Sliver sliver, Span times, @Nullable Recording into) {
-    segments++;
-    long rows = sliver.rowsWithin(times);
-    knownRows += rows;
-    int parts = 1 + (int) (rows / ROWS_PER_PART);
-    IntStream.range(0, parts)
-        .forEach(part -> add(scan -> scan.add(sliver, times, part, parts), into));
-  }
-
-  /** Adds a segment's rows within some times, from a sliver if {@code making} gives one. */
-  void read(Segment segment, Span times, Supplier<@Nullable Sliver> making) {
-    segments++;
-    knownRows += segment.rows();
-    add(
-        scan -> {
-          Sliver sliver = making.get();
-          if (sliver == null) {
-            scan.add(segment, times, 0, 1);
-          } else {
-            scan.add(sliver, times, 0, 1);
+  /** Adds what a summary holds of some times, and hands on the spans that are too fine for it. */
+  void read(RollupSet summary, Span times, Consumer<Span> rest) {
+    estimator.cover(
+        summary,
+        times,
+        (_, rollup, first, last) -> {
+          Span span = new Span(first, last);
+          if (rollup == null) {
+            rest.accept(span);
+            return;
           }
-        },
-        null);
-  }
-
-  /** The columns that a sliver of a segment must have, or null if one would be of no use. */
-  @Nullable List<Integer> sliverColumns(Segment segment) {
-    if (segment.rows() < MIN_SLIVER_SOURCE_ROWS || !estimator.searchesEveryKey(segment)) {
-      return null;
-    }
-    if (columns == null) {
-      columns = estimator.columns();
-    }
-    return columns;
+          boolean seeks = layout != null && layout.seeks();
+          long cost = seeks ? 0 : estimator.cost(summary, rollup, span);
+          knownRows += cost;
+          int parts = 1 + (int) (cost / ROWS_PER_PART);
+          for (int i = 0; i < parts; i++) {
+            int part = i;
+            add(scan -> scan.add(summary, rollup, span, part, parts), null);
+          }
+        });
   }
 
   /** How many rows a scan would look at, or 0 in a segment where they cannot be many. */
-  long cost(Segment segment, Span times) {
-    return segment.rows() < largeRows ? 0 : estimator.cost(segment, times);
+  long cost(RowSet segment, Span times) {
+    return segment.raw().rows() < largeRows ? 0 : estimator.cost(segment, times);
   }
 
   /** Hands a file's segment to {@code use} now if it is loaded, and else in {@link #fetch}. */
-  void open(HeldFile file, Consumer<Segment> use) {
+  void open(HeldFile file, Consumer<RowSet> use) {
     Segment segment = file.copy().segment;
     if (segment == null) {
       missing.add(new Missing(file.copy(), use));
     } else {
-      use.accept(segment);
+      use.accept(layout == null ? segment : layout.rowsOf(file.copy(), segment));
     }
   }
 

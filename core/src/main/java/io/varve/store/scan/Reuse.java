@@ -4,7 +4,7 @@ import io.varve.base.Interval;
 import io.varve.query.exec.Scan;
 import io.varve.query.exec.read.Span;
 import io.varve.schema.Granularity;
-import io.varve.segment.Segment;
+import io.varve.segment.RowSet;
 import io.varve.store.image.HeldFile;
 import io.varve.store.scan.ResultCache.Address;
 import io.varve.store.tail.TailBlock;
@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * of a shelf, and one costly file.
  *
  * <p>Where an end of the window cuts a file, the file's core stops short of it, at a line of a
- * coarse grid, and the rest is one of the {@link Fringes}. So windows with nearby ends share
- * results.
+ * coarse grid, and the rest is read each time. So windows with nearby ends share results.
  */
 final class Reuse {
   /** Reading so many rows takes several times as long as caching their result does. */
@@ -38,7 +37,6 @@ final class Reuse {
   private static final long[] NAMED_BY_ADDRESS = {};
 
   private final ResultCache cache;
-  private final Fringes fringes;
   private final ResultCache.Question question;
   private final @Nullable Supplier<Scan> scans;
   private final WindowFiles files;
@@ -48,7 +46,6 @@ final class Reuse {
 
   Reuse(
       ResultCache cache,
-      Slivers slivers,
       ResultCache.Question question,
       @Nullable Supplier<Scan> scans,
       WindowFiles files,
@@ -58,7 +55,6 @@ final class Reuse {
     this.scans = scans;
     this.files = files;
     this.pieces = pieces;
-    fringes = new Fringes(cache, slivers, scans != null, pieces, this::addCachedFile);
     window = files.window;
     core = WindowFiles.inward(window, gridOf(files.bucket));
   }
@@ -73,7 +69,7 @@ final class Reuse {
 
   /** Adds pieces that count each of the window's rows in files once. */
   void addAll() {
-    if (files.runs.size() + files.singles.size() < 2) {
+    if (files.runs.size() + files.singles.size() < 2 || !files.stretches.isEmpty()) {
       addCores(null);
     } else {
       Address address = new Address(question, Address.WHOLE_WINDOW, core.start(), core.end());
@@ -144,7 +140,7 @@ final class Reuse {
     pieces.open(file, segment -> addSegment(file.copy().id, segment, times, into));
   }
 
-  private void addSegment(long id, Segment segment, Span times, @Nullable Recording into) {
+  private void addSegment(long id, RowSet segment, Span times, @Nullable Recording into) {
     long cost = pieces.cost(segment, times);
     if (cost < COSTLY_ROWS) {
       pieces.read(segment, times, cost, into);
@@ -184,17 +180,14 @@ final class Reuse {
   private void addFringes(HeldFile file) {
     Span inner = coreOf(file);
     if (inner.isEmpty()) {
-      fringes.add(
-          file,
-          Math.max(window.start(), file.minTime()),
-          Math.min(window.end() - 1, file.maxTime()));
+      pieces.read(file, Span.ALL, null);
       return;
     }
     if (inner.low() > window.start()) {
-      fringes.add(file, window.start(), inner.low() - 1);
+      pieces.read(file, new Span(window.start(), inner.low() - 1), null);
     }
     if (inner.high() < window.end() - 1) {
-      fringes.add(file, inner.high() + 1, window.end() - 1);
+      pieces.read(file, new Span(inner.high() + 1, window.end() - 1), null);
     }
   }
 

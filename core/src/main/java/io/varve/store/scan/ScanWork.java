@@ -1,15 +1,21 @@
 package io.varve.store.scan;
 
+import io.varve.base.Interval;
 import io.varve.cluster.ScanRequest;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Scan;
 import io.varve.query.exec.read.Span;
+import io.varve.query.plan.Params;
 import io.varve.schema.Slots;
 import io.varve.segment.RolledBatch;
 import io.varve.segment.RowBatch;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.image.HeldFile;
 import io.varve.store.image.TableImage;
+import io.varve.store.layout.Ask;
+import io.varve.store.layout.Layout;
+import io.varve.store.layout.ShelfCover;
+import io.varve.store.layout.Summary;
 import io.varve.store.tail.TailSlice;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,31 +38,35 @@ final class ScanWork {
    * @param scans opens more scans like the request's own; null if it may only use what is cached
    */
   record Caching(
-      ResultCache cache,
-      Slivers slivers,
-      ResultCache.@Nullable Question question,
-      @Nullable Supplier<Scan> scans) {}
+      ResultCache cache, ResultCache.@Nullable Question question, @Nullable Supplier<Scan> scans) {}
 
   private final Pieces pieces;
   private long coverage;
 
   /** {@code scan} only estimates here. */
   ScanWork(
-      TableImage image, ScanRequest request, CompiledSelect select, Scan scan, Caching caching) {
-    ScanRequest.Query query = request.query();
-    pieces = new Pieces(scan, request.slots());
+      TableImage image,
+      ScanRequest request,
+      CompiledSelect select,
+      Scan scan,
+      Caching caching,
+      @Nullable Layout layout) {
+    Params params = request.query().params();
+    Interval times = select.timeRange(params);
+    pieces = new Pieces(scan, request.slots(), layout);
     WindowFiles files =
         new WindowFiles(
-            image.shelves(),
-            image.schema().segmentGranularity(),
-            select.timeRange(query.params()),
-            request.slots());
+            image.shelves(), image.schema().segmentGranularity(), times, request.slots(), layout);
+    if (layout != null) {
+      Ask ask = Ask.of(select, params, times, image);
+      layout.observe(ask, image);
+      addSummaries(files, layout.seeks() ? ask.alignment() : 0);
+    }
     coverage = files.coverage();
     Reuse reuse =
         caching.question == null
             ? null
-            : new Reuse(
-                caching.cache, caching.slivers, caching.question, caching.scans, files, pieces);
+            : new Reuse(caching.cache, caching.question, caching.scans, files, pieces);
     if (reuse == null) {
       addUncached(files.all(), select);
     } else {
@@ -64,6 +74,16 @@ final class ScanWork {
     }
     caching.cache.countRead(pieces.segments());
     addTail(image, request, request.want() == ScanRequest.Want.PARTIAL ? reuse : null);
+  }
+
+  private void addSummaries(WindowFiles files, long alignment) {
+    for (ShelfCover.Stretch stretch : files.stretches) {
+      Summary summary = stretch.summary();
+      pieces.read(
+          summary.fitting(alignment),
+          new Span(stretch.buckets().start(), stretch.buckets().end() - 1),
+          rest -> files.filesOf(summary, rest).forEach(file -> pieces.read(file, rest, null)));
+    }
   }
 
   private void addUncached(List<HeldFile> files, CompiledSelect select) {

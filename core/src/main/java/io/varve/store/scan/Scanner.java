@@ -2,7 +2,6 @@ package io.varve.store.scan;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -17,14 +16,19 @@ import io.varve.query.exec.Limits;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.exec.Scan;
 import io.varve.query.exec.kernel.Vocabulary;
+import io.varve.query.exec.read.RollupNeed;
 import io.varve.query.function.Functions;
 import io.varve.query.plan.Params;
 import io.varve.query.plan.Select;
 import io.varve.schema.Column;
+import io.varve.schema.ShardRange;
+import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.env.Surroundings;
 import io.varve.store.image.TableImage;
+import io.varve.store.layout.Layout;
+import io.varve.store.layout.Layouts;
 import io.varve.store.scheduler.Checkpoint;
 import io.varve.store.scheduler.RunQueue;
 import java.nio.ByteBuffer;
@@ -48,7 +52,7 @@ public final class Scanner {
   private final SegmentCache cache;
   private final ResultCache results;
   private final ParallelScans lanes;
-  private final Slivers slivers;
+  private final Layouts layouts;
   private final Vocabularies vocabularies;
   private final AtomicLong stageIds = new AtomicLong();
   private final Cache<Shape, Stage> compiled =
@@ -56,18 +60,17 @@ public final class Scanner {
   private final Cache<Long, Boolean> cancelled =
       Caffeine.newBuilder().maximumSize(MAX_CANCELLED).executor(Runnable::run).build();
 
-  public Scanner(Surroundings around, SegmentCache cache, ResultCache results) {
+  public Scanner(Surroundings around, SegmentCache cache, ResultCache results, Layouts layouts) {
     this.around = around;
     this.cache = cache;
     this.results = results;
     lanes = new ParallelScans(around.loop(), around.lanes());
-    slivers = new Slivers(around.loop(), around.bounds().resultBytes());
+    this.layouts = layouts;
     vocabularies = new Vocabularies(around.loop(), around.bounds().resultBytes() / 2);
   }
 
   public void export(MeterRegistry metrics) {
     results.export(metrics);
-    Gauge.builder("varve.store.slivers.bytes", slivers::bytes).register(metrics);
   }
 
   public void cancel(long query) {
@@ -102,10 +105,10 @@ public final class Scanner {
     var caching =
         new ScanWork.Caching(
             results,
-            slivers,
             reuses ? question(request, stage, key, words) : null,
             results.mayRecord(lanes.running()) ? scans : null);
-    ScanWork work = new ScanWork(image, request, select, scan, caching);
+    Layout layout = layoutFor(request, select, image.schema());
+    ScanWork work = new ScanWork(image, request, select, scan, caching, layout);
     CompletableFuture<Scan> scanned =
         work.needsFetch()
             ? work.fetch(cache)
@@ -115,8 +118,23 @@ public final class Scanner {
       byte[] result =
           encode(
               done, request.want(), key >= 0 && request.range().isWhole() && select.groupsBy(key));
+      if (layout != null) {
+        layout.observe(done.stats());
+      }
       return new ScanReply.Scanned(work.coverage(), partial, done.stats(), result);
     });
+  }
+
+  private @Nullable Layout layoutFor(
+      ScanRequest request, CompiledSelect select, TableSchema schema) {
+    RollupNeed need = select.rollupNeed();
+    if (need == null || !request.query().fastPaths() || request.view() != null) {
+      return null;
+    }
+    boolean shared = schema.keyColumn() < 0 || request.want() == ScanRequest.Want.PARTIAL;
+    ShardRange range =
+        shared ? request.range() : new ShardRange(Slots.ALL, request.range().stripes());
+    return layouts.of(request.query().table(), schema, need, range);
   }
 
   /** An ad hoc image's sets of files are never seen again. */

@@ -2,13 +2,18 @@ package io.varve.store.scan;
 
 import io.varve.base.Interval;
 import io.varve.cluster.BucketArray;
+import io.varve.query.exec.read.Span;
 import io.varve.schema.Granularity;
 import io.varve.store.image.FileSet;
 import io.varve.store.image.HeldFile;
 import io.varve.store.image.Shelf;
 import io.varve.store.image.Shelver;
+import io.varve.store.layout.Layout;
+import io.varve.store.layout.ShelfCover;
+import io.varve.store.layout.Summary;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The files that may hold rows of some slots in a window of time. Each is listed once. */
 final class WindowFiles {
@@ -28,12 +33,22 @@ final class WindowFiles {
   /** The files that are in no run. */
   final List<HeldFile> singles = new ArrayList<>();
 
+  /** The summaries that stand for all other files. */
+  final List<ShelfCover.Stretch> stretches = new ArrayList<>();
+
+  private final @Nullable Layout layout;
   private final long slots;
   private final Interval touched;
   private final Interval enclosed;
   private long coverage;
 
-  WindowFiles(BucketArray<Shelf> shelves, Granularity bucket, Interval times, long slots) {
+  WindowFiles(
+      BucketArray<Shelf> shelves,
+      Granularity bucket,
+      Interval times,
+      long slots,
+      @Nullable Layout layout) {
+    this.layout = layout;
     this.bucket = bucket;
     this.slots = slots;
     window = new Interval(Math.clamp(times.start(), -FAR, FAR), Math.clamp(times.end(), -FAR, FAR));
@@ -74,10 +89,39 @@ final class WindowFiles {
 
   private void add(Shelf shelf) {
     coverage += shelf.coverage(touched);
+    ShelfCover cover = layout == null ? null : layout.coverOf(shelf);
+    if (cover != null) {
+      add(shelf, cover);
+      return;
+    }
     addLasting(shelf, true);
     addLasting(shelf, false);
     FileSet loose = shelf.loose();
     addSingles(loose, rank(shelf, loose, touched.start()), rank(shelf, loose, touched.end()));
+  }
+
+  private void add(Shelf shelf, ShelfCover cover) {
+    FileSet rest = cover.rest();
+    addSingles(rest, rank(shelf, rest, touched.start()), rank(shelf, rest, touched.end()));
+    for (ShelfCover.Stretch stretch : cover.stretches()) {
+      if (stretch.buckets().overlaps(touched)) {
+        stretches.add(stretch);
+        FileSet files = stretch.summary().files();
+        int from = files.rank(Math.max(stretch.buckets().start(), touched.start()));
+        int to = files.rank(Math.min(stretch.buckets().end(), touched.end()));
+        coverage += files.coverage(from, to);
+      }
+    }
+  }
+
+  /** A summary's files that may have rows within some times. */
+  List<HeldFile> filesOf(Summary summary, Span times) {
+    List<HeldFile> files = new ArrayList<>();
+    FileSet set = summary.files();
+    int to = set.rank(bucket.floor(times.high()) + bucket.millis());
+    set.collect(set.rank(bucket.floor(times.low())), to, slots, files);
+    files.removeIf(file -> file.maxTime() < times.low() || file.minTime() > times.high());
+    return files;
   }
 
   private void addLasting(Shelf shelf, boolean bulk) {

@@ -7,7 +7,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.varve.base.Interval;
 import io.varve.query.exec.kernel.Vocabulary;
-import io.varve.query.exec.read.Sliver;
 import io.varve.query.exec.read.Span;
 import io.varve.query.plan.Params;
 import io.varve.query.plan.Select;
@@ -15,11 +14,14 @@ import io.varve.schema.Granularity;
 import io.varve.schema.Projection;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
+import io.varve.segment.IndexedSegment;
 import io.varve.segment.RolledBatch;
 import io.varve.segment.RowBatch;
+import io.varve.segment.RowSet;
 import io.varve.segment.SampleRows;
 import io.varve.segment.Segment;
 import io.varve.segment.SegmentWriter;
+import io.varve.segment.TimeIndex;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -192,15 +194,15 @@ class FastPathsTest {
     return router;
   }
 
-  /** Reads some of a segment's times from a sliver that has more, and the others from itself. */
-  private static void addThroughSliver(Segment segment, Scan scan, Scan helper, Random random) {
-    long[] cuts = random.longs(2, segment.minTime() - 9, segment.maxTime() + 9).sorted().toArray();
-    Span held = new Span(cuts[0] - random.nextInt(2) * HOUR, cuts[1] + random.nextInt(60_000));
-    Sliver sliver = Sliver.of(segment.raw(), held, scan.columns(), Long.MAX_VALUE);
-    scan.add(segment, new Span(Long.MIN_VALUE, cuts[0] - 1), 0, 1);
-    scan.add(sliver, new Span(cuts[0], cuts[1]), 0, 2);
-    helper.add(sliver, new Span(cuts[0], cuts[1]), 1, 2);
-    scan.add(segment, new Span(cuts[1] + 1, Long.MAX_VALUE), 0, 1);
+  /** Reads some of a segment's times through an index, and the others without. */
+  private static void addThroughIndex(Segment segment, Scan scan, Scan helper, Random random) {
+    long from = random.nextLong(segment.minTime() - 9, segment.maxTime() + 9);
+    Span times = new Span(from, from + random.nextInt(random.nextBoolean() ? 2_000 : 400_000));
+    RowSet indexed = new IndexedSegment(segment, List.of(), new TimeIndex(segment.raw()));
+    scan.add(segment, new Span(Long.MIN_VALUE, times.low() - 1), 0, 1);
+    scan.add(indexed, times, 0, 2);
+    helper.add(indexed, times, 1, 2);
+    scan.add(segment, new Span(times.high() + 1, Long.MAX_VALUE), 0, 1);
   }
 
   private Scan scanStore(CompiledSelect stage, int keyColumn, long slots, Random random) {
@@ -225,7 +227,7 @@ class FastPathsTest {
         helper.add(segment, 1, 3);
         scan.add(segment, 2, 3);
       } else if (random.nextInt(3) == 0) {
-        addThroughSliver(segment, scan, helper, random);
+        addThroughIndex(segment, scan, helper, random);
       } else {
         scan.add(segment);
       }

@@ -38,7 +38,7 @@ public final class PlanningMeasurement {
       for (int i = 0; i < QUERIES; i++) {
         long start = System.nanoTime();
         Interval all = new Interval(0, HOURS * HOUR);
-        picked += new WindowFiles(shelves, Granularity.HOUR, all, Slots.only(0)).all().size();
+        picked += new WindowFiles(shelves, Granularity.HOUR, all, Slots.only(0), null).all().size();
         nanos[i] = System.nanoTime() - start;
       }
       Arrays.sort(nanos);

@@ -4,7 +4,6 @@ import static io.varve.segment.SampleRows.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.schema.Slots;
-import io.varve.segment.RowBatch;
 import io.varve.segment.SampleRows;
 import io.varve.store.StoreRig;
 import io.varve.store.StoreRig.Answer;
@@ -15,14 +14,12 @@ import io.varve.store.tail.TailSlice;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -117,39 +114,6 @@ final class ResultCacheTest {
     for (String sql : List.of(uncut, uncut, lateStart, uncut, uncut, earlyEnd)) {
       assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(store.truth(sql, Slots.ALL));
     }
-  }
-
-  @Test
-  void aWindowThatSlidesThroughADenseHourIsReadFromSlivers() {
-    StoreRig store = new StoreRig(random, ROOMY);
-    store.append(START, 3 * LARGE);
-    store.append(START, 20_000);
-    for (long from = START + 58_000; from < START + 125_000; from += random.nextInt(3_000)) {
-      long to = from + (random.nextBoolean() ? 5 * 60_000 : random.nextInt(70_000));
-      String sql =
-          "SELECT \"key\", TIME_FLOOR(__time, 'PT10S'), COUNT(*), SUM(amount), MAX(text) FROM t"
-              + " WHERE __time >= MILLIS_TO_TIMESTAMP(%d)%s GROUP BY 1, 2"
-                  .formatted(from, before(to));
-      long slots = random.nextBoolean() ? Slots.ALL : Slots.ALL >>> 32;
-      assertThat(store.ask(sql, slots, true)).as(sql).isEqualTo(store.ask(sql, slots, false));
-    }
-
-    LongStream.of(1, 2, 3).forEach(second -> store.rawRowsReadBy(since(START + second * 1_000)));
-    long inMinute = (3 * LARGE + 20_000) / 60;
-    assertThat(store.rawRowsReadBy(since(START + 30_001))).isLessThan(inMinute * 6 / 10);
-  }
-
-  @Test
-  void aBusyKeysRaggedMinuteIsCachedInSteps() {
-    StoreRig store = new StoreRig(random, ROOMY);
-    RowBatch rows = SampleRows.random(random, LARGE, START);
-    Arrays.setAll(rows.column(0).values(), _ -> START + random.nextInt(90_000));
-    store.append(START, rows);
-    for (long from = START + 1; from < START + 70_000; from += random.nextInt(1_500)) {
-      String sql = since(from).replace("COUNT(*)", "SUM(amount)") + " AND \"key\" = -4";
-      assertThat(store.ask(sql, Slots.ALL, true)).as(sql).isEqualTo(store.truth(sql, Slots.ALL));
-    }
-    assertThat(store.hits()).isGreaterThan(20);
   }
 
   @Test

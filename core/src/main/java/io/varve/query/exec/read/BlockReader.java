@@ -4,6 +4,7 @@ import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.Scratch;
 import io.varve.segment.Block;
 import io.varve.segment.RowRange;
+import io.varve.segment.TimeIndex;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,12 +77,35 @@ final class BlockReader {
     worked(ROWS_PER_BLOCK);
   }
 
-  /** Reads only some ranges of a block. A part takes whole ones. */
-  void read(Block block, long[] ranges, int filters, Part part, Gatherer out) {
-    int pending = ranges.length == 0 ? -1 : finder.bind(block, filters);
-    for (int i = part.index; pending >= 0 && i < ranges.length; i += part.count) {
-      readRange(block, RowRange.from(ranges[i]), RowRange.to(ranges[i]), pending, null, out);
+  /** Reads the seconds that some of a block's times touch, where an index says that they lie. */
+  void read(Block block, TimeIndex index, Span times, int filters, Part part, Gatherer out) {
+    int pending = finder.bind(block, filters);
+    int lastSecond = pending < 0 ? -1 : index.secondOf(times.high());
+    for (int second = index.secondOf(times.low()); second <= lastSecond; second++) {
+      long runs = part.of(index.runsOf(second));
+      for (int run = RowRange.from(runs); run < RowRange.to(runs); run++) {
+        readRun(block, index.start(run), index.length(run), pending, out);
+      }
+      readWaiting(block, null, out); // Waiting rows must ascend.
     }
+    worked(ROWS_PER_BLOCK);
+  }
+
+  private void readRun(Block block, int from, int count, int pending, Gatherer out) {
+    if (count >= MIN_ZONE_ROWS) {
+      readRange(block, from, from + count, pending, null, out);
+      return;
+    }
+    if (waiting + count > Cells.CAPACITY) {
+      readWaiting(block, null, out);
+      worked(Cells.CAPACITY);
+    }
+    for (int i = 0; i < count; i++) {
+      rows[waiting + i] = from + i;
+    }
+    waiting += count;
+    waitingFilters |= pending;
+    out.rowsRead += count;
   }
 
   private void readRange(

@@ -5,20 +5,25 @@ import io.varve.query.exec.read.BlockReader.Part;
 import io.varve.schema.Slots;
 import io.varve.segment.Block;
 import io.varve.segment.Rollup;
+import io.varve.segment.RollupSet;
 import io.varve.segment.RollupShape;
 import io.varve.segment.RowSet;
+import io.varve.segment.TimeIndex;
+import it.unimi.dsi.fastutil.objects.Reference2ObjectArrayMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.ObjLongConsumer;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one scan's segments and blocks, each from the source that costs least. */
 public final class InputReader {
   /** Strings that only passed through are forgotten once they take this much. */
   private static final long MAX_PASSING_STRING_BYTES = 4 << 20;
+
+  /** An index gives rows a few at a time, which costs about this many times more for each. */
+  private static final int INDEXED_SHARE = 8;
 
   private static final int TIME_FILTER = 1;
   private static final int[] ROW_COUNT_ONLY = {Rollup.ROW_COUNT};
@@ -30,7 +35,9 @@ public final class InputReader {
   private final NumberFilter timeFilter = new NumberFilter(Exprs.TIME, Span.ALL);
   private final List<ValueFilter> valueFilters;
   private final Prefetcher prefetcher = new Prefetcher();
+  private final long slots;
   private final int slotColumn;
+  private final int slotFilter;
   private final int filters;
   private final BlockReader reader;
   private final TimeCuts cuts;
@@ -38,6 +45,7 @@ public final class InputReader {
   private final SegmentCover.Spans readSpan = this::readSpan;
   private final Source raw;
   private final List<Source> projections = new ArrayList<>();
+  private final Map<Reading, Gatherer> gatherers = new Reference2ObjectArrayMap<>();
   private Part part = Part.WHOLE;
 
   /** Raw rows, or all the projections of one shape, which may be of no use. */
@@ -45,6 +53,7 @@ public final class InputReader {
     final @Nullable RollupShape shape;
     final @Nullable Reading reading;
     @Nullable Gatherer gatherer;
+    long rowsRead;
 
     Source(@Nullable RollupShape shape, @Nullable Reading reading) {
       this.shape = shape;
@@ -53,7 +62,9 @@ public final class InputReader {
 
     Gatherer gatherer() {
       if (gatherer == null) {
-        gatherer = new Gatherer(Objects.requireNonNull(reading), workspace, sink);
+        gatherer =
+            gatherers.computeIfAbsent(
+                Objects.requireNonNull(reading), each -> new Gatherer(each, workspace, sink));
       }
       return gatherer;
     }
@@ -72,6 +83,8 @@ public final class InputReader {
     boolean restricted =
         slots != Slots.ALL && (pushdown.slots(workspace.bindings(), keyColumn) & ~slots) != 0;
     slotColumn = restricted ? keyColumn : -1;
+    this.slots = slots;
+    slotFilter = restricted ? 1 << all.size() : 0;
     if (restricted) {
       all.add(new SlotFilter(keyColumn, slots));
     }
@@ -84,7 +97,7 @@ public final class InputReader {
             this::checkpoint,
             this::stringsPiledUp);
     cuts = new TimeCuts(plan.timeUses(), workspace.bindings());
-    cover = new SegmentCover(cuts, shape -> sourceOf(shape).reading != null);
+    cover = new SegmentCover(cuts, this::canRead);
     raw = new Source(null, plan.raw());
   }
 
@@ -94,52 +107,61 @@ public final class InputReader {
     cover(segment, useful, readSpan);
   }
 
-  /** The same from a sliver that has the {@link #columns}. */
-  public void read(Sliver sliver, Span useful, int partIndex, int parts) {
-    Span times = sliver.times.intersect(window == null ? useful : useful.intersect(window));
-    if (times.isEmpty()) {
-      return;
-    }
-    Gatherer out = gathererFor(null, times.low(), times.high());
-    timeFilter.setRange(times.low(), times.high());
-    Part share = new Part(partIndex, parts);
-    reader.read(sliver.copied, filters, share, null, out);
-    reader.read(sliver.source, sliver.runs, filters, share, out);
+  /** Reads a span that {@link #cover} gave to a rollup, or one of several parts of it. */
+  public void read(RollupSet set, Rollup rollup, Span span, int partIndex, int parts) {
+    part = parts == 1 ? Part.WHOLE : new Part(partIndex, parts);
+    readSpan(set, rollup, span.low(), span.high());
   }
 
-  /** The columns of raw rows that it may read, in ascending order. */
-  public List<Integer> columns() {
-    IntStream tested = valueFilters.stream().mapToInt(filter -> filter.column);
-    IntStream always = IntStream.of(Exprs.TIME, Math.max(Exprs.TIME, slotColumn));
-    return Stream.of(IntStream.of(plan.raw().sources()), tested, always)
-        .flatMap(IntStream::boxed)
-        .distinct()
-        .sorted()
-        .toList();
-  }
-
-  /** Whether it must look among every key's rows for those of some time. */
-  public boolean searchesEveryKey(Block block) {
-    int key = block.sortColumn(0);
-    for (ValueFilter filter : valueFilters) {
-      if (filter.column == key) {
-        return false;
-      }
-    }
-    return key > Exprs.TIME;
-  }
-
-  private Gatherer gathererFor(@Nullable Rollup rollup, long first, long last) {
-    Gatherer out = sourceOf(rollup).gatherer();
+  private void readSpan(RollupSet set, @Nullable Rollup rollup, long first, long last) {
+    Source source = sourceOf(rollup);
+    Gatherer out = source.gatherer();
     boolean allAlike = plan.fast() && cuts.after(first) > last;
     out.standIn(rollup != null || allAlike ? first : Long.MIN_VALUE, allAlike);
-    return out;
+    int active = filtersFor(set, rollup, first, last);
+    long before = out.rowsRead;
+    TimeIndex index = rollup == null ? indexFor((RowSet) set, first, last) : null;
+    if (index == null) {
+      reader.read(blockOf(set, rollup), active, part, null, out);
+    } else {
+      reader.read(blockOf(set, rollup), index, new Span(first, last), active, part, out);
+    }
+    source.rowsRead += out.rowsRead - before;
   }
 
-  private void readSpan(RowSet segment, @Nullable Rollup rollup, long first, long last) {
-    Gatherer out = gathererFor(rollup, first, last);
-    int active = filtersFor(segment, rollup, first, last);
-    reader.read(rollup == null ? segment.raw() : rollup, active, part, null, out);
+  private static Block blockOf(RollupSet set, @Nullable Rollup rollup) {
+    return rollup == null ? ((RowSet) set).raw() : rollup;
+  }
+
+  /** The index, if some times are a small part of the rows and no filter narrows the keys. */
+  private @Nullable TimeIndex indexFor(RowSet segment, long first, long last) {
+    TimeIndex index = segment.timeIndex();
+    if (index == null || !plan.fast() || filterOf(segment.raw().sortColumn(0)) != null) {
+      return null;
+    }
+    return index.rowsAround(first, last) <= segment.raw().rows() / INDEXED_SHARE ? index : null;
+  }
+
+  private @Nullable ValueFilter filterOf(int column) {
+    for (int i = 0; i < valueFilters.size(); i++) {
+      if (valueFilters.get(i).column == column) {
+        return valueFilters.get(i);
+      }
+    }
+    return null;
+  }
+
+  private boolean canRead(RollupSet set, Rollup rollup) {
+    if (sourceOf(rollup).reading == null) {
+      return false;
+    }
+    if (rollup.minKeyRows() == 0) {
+      return true;
+    }
+    ValueFilter keys = filterOf(rollup.sortColumn(0));
+    return keys != null
+        && keys.isExact()
+        && keys.passesOnlyKeysWith(rollup.minKeyRows(), ((RowSet) set).raw());
   }
 
   public void read(Block block, @Nullable Tags tags) {
@@ -158,7 +180,7 @@ public final class InputReader {
     Source source = lastSource(segments.get(segments.size() / 2));
     List<Block> blocks = new ArrayList<>(segments.size());
     for (RowSet segment : segments) {
-      blocks.add(blockOf(segment, source.shape));
+      blocks.add(blockLike(segment, source.shape));
     }
     // A projection interleaves the columns that are most read, so one stands for all.
     prefetch(blocks, source.shape == null ? plan.raw().sources() : ROW_COUNT_ONLY);
@@ -197,7 +219,7 @@ public final class InputReader {
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal shapes are one object.
-  private static Block blockOf(RowSet segment, @Nullable RollupShape shape) {
+  private static Block blockLike(RowSet segment, @Nullable RollupShape shape) {
     List<Rollup> rollups = segment.projections();
     for (int i = 0; shape != null && i < rollups.size(); i++) {
       if (rollups.get(i).shape() == shape) {
@@ -211,20 +233,24 @@ public final class InputReader {
   public long cost(RowSet segment, Span times) {
     long[] rows = {0};
     cover(
-        segment,
-        times,
-        (_, rollup, first, last) -> {
-          int active = filtersFor(segment, rollup, first, last);
-          rows[0] += reader.cost(rollup == null ? segment.raw() : rollup, active);
-        });
+        segment, times, (_, rollup, first, last) -> rows[0] += cost(segment, rollup, first, last));
     return rows[0];
+  }
+
+  /** The same for a span that {@link #cover} gave. */
+  public long cost(RollupSet set, @Nullable Rollup rollup, long first, long last) {
+    TimeIndex index = rollup == null ? indexFor((RowSet) set, first, last) : null;
+    return index != null
+        ? (long) INDEXED_SHARE * index.rowsAround(first, last)
+        : reader.cost(blockOf(set, rollup), filtersFor(set, rollup, first, last));
   }
 
   public long cost(Block block) {
     return reader.cost(block, filtersForWindow());
   }
 
-  private void cover(RowSet segment, Span useful, SegmentCover.Spans spans) {
+  /** Divides the {@code useful} times of the window among the rollups and the raw rows. */
+  public void cover(RollupSet segment, Span useful, SegmentCover.Spans spans) {
     long first = Math.max(useful.low(), segment.minTime());
     long last = Math.min(useful.high(), segment.maxTime());
     if (window != null) {
@@ -243,13 +269,15 @@ public final class InputReader {
   }
 
   /** Aims the time filter at a span, and returns the filters that its rows need. */
-  private int filtersFor(RowSet segment, @Nullable Rollup rollup, long first, long last) {
-    if (first == segment.minTime() && last == segment.maxTime()) {
-      return filters & ~TIME_FILTER;
+  private int filtersFor(RollupSet set, @Nullable Rollup rollup, long first, long last) {
+    boolean onlyOurSlots = rollup != null && rollup.shape().slots() != Slots.ALL;
+    int needed = onlyOurSlots ? filters & ~slotFilter : filters;
+    if (first == set.minTime() && last == set.maxTime()) {
+      return needed & ~TIME_FILTER;
     }
     long grain = rollup == null ? 1 : rollup.shape().grainMillis();
     timeFilter.setRange(first - Math.floorMod(first, grain), last);
-    return filters;
+    return needed;
   }
 
   private int filtersForWindow() {
@@ -271,7 +299,10 @@ public final class InputReader {
         return projections.get(i);
       }
     }
-    boolean tellsSlots = slotColumn < 0 || shape.has(slotColumn);
+    boolean tellsSlots =
+        shape.slots() == Slots.ALL
+            ? slotColumn < 0 || shape.has(slotColumn)
+            : shape.slots() == slots;
     projections.add(new Source(shape, tellsSlots ? plan.of(shape) : null));
     return projections.getLast();
   }
@@ -290,14 +321,7 @@ public final class InputReader {
 
   /** Sends on the rows that are waiting for their batch to fill. */
   public void flush() {
-    flush(raw);
-    projections.forEach(InputReader::flush);
-  }
-
-  private static void flush(Source source) {
-    if (source.gatherer != null) {
-      source.gatherer.flush();
-    }
+    gatherers.values().forEach(Gatherer::flush);
   }
 
   /** The raw rows looked at so far. */
@@ -309,7 +333,7 @@ public final class InputReader {
   public void forEachProjection(ObjLongConsumer<RollupShape> consumer) {
     for (Source source : projections) {
       if (source.shape != null && source.gatherer != null) {
-        consumer.accept(source.shape, source.gatherer.rowsRead);
+        consumer.accept(source.shape, source.rowsRead);
       }
     }
   }

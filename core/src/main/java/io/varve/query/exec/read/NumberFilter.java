@@ -48,6 +48,11 @@ final class NumberFilter extends ValueFilter {
   }
 
   @Override
+  boolean isExact() {
+    return true;
+  }
+
+  @Override
   boolean isEquality() {
     return low == high;
   }

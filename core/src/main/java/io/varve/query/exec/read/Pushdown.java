@@ -125,6 +125,14 @@ public final class Pushdown {
     return termsByColumn.keySet().stream().map(Expr.ColumnRef::index).toList();
   }
 
+  /** Those of the {@link #columns} that must equal a constant, or one of a list. */
+  List<Integer> listedColumns() {
+    return termsByColumn.entrySet().stream()
+        .filter(terms -> terms.getValue().stream().anyMatch(TextFilter::settles))
+        .map(terms -> terms.getKey().index())
+        .toList();
+  }
+
   /** The times that can pass, or null if the filter doesn't limit them. */
   public @Nullable Span window(Bindings bindings) {
     Span window = null;

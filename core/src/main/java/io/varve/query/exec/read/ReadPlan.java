@@ -5,6 +5,8 @@ import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.plan.SortKey;
+import io.varve.query.plan.TimeBuckets;
+import io.varve.schema.Slots;
 import io.varve.segment.RollupShape;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What can be decided about reading a stage's input before its constants are known. */
@@ -23,6 +26,7 @@ public final class ReadPlan {
   private final Reading raw;
   private final TimeCuts.Uses timeUses;
   private final Map<RollupShape, Optional<Reading>> byShape = new ConcurrentHashMap<>();
+  private final Map<List<Object>, Reading> byManner = new ConcurrentHashMap<>();
 
   /** Unless it is {@code fast}, the plan hands every raw row to the kernels. */
   public ReadPlan(Select select, int width, boolean fast) {
@@ -82,6 +86,18 @@ public final class ReadPlan {
     return fast && select.grouped() && !timeUses.exact();
   }
 
+  /** What a rollup must hold to answer the stage, or null if none can. */
+  public @Nullable RollupNeed need() {
+    RollupNeed need =
+        usesProjections() ? RollupNeed.of(pushdown, exprs(List.of()), select.aggregates()) : null;
+    return need == null || of(need.shape(1, -1, Slots.ALL)) == null ? null : need;
+  }
+
+  /** The widths of time by which the stage groups or filters. */
+  public List<TimeBuckets> floors() {
+    return timeUses.buckets();
+  }
+
   /** How to read projections of a shape, or null if they lack something that the stage needs. */
   @Nullable Reading of(RollupShape shape) {
     return byShape.computeIfAbsent(shape, this::rewrite).orElse(null);
@@ -101,6 +117,9 @@ public final class ReadPlan {
       }
       inputs.add(input);
     }
-    return Optional.of(reading(inputs, rewriter::sourceOf));
+    Reading reading = reading(inputs, rewriter::sourceOf);
+    // Shapes that are read alike share their batches and kernels.
+    List<Object> manner = List.of(inputs, IntStream.of(reading.sources()).boxed().toList());
+    return Optional.of(byManner.computeIfAbsent(manner, _ -> reading));
   }
 }

@@ -55,7 +55,7 @@ final class RollupRewriter {
     if (!extreme && (aggregate.distinct() || kind == Aggregate.Kind.APPROX_COUNT_DISTINCT)) {
       return readsOnlyDimensions(argument) ? AggregateInput.of(aggregate) : null;
     }
-    if (!qualifies(argument)) {
+    if (!qualifies(argument, extreme ? Rollup::minOf : Rollup::sumOf)) {
       return null;
     }
     return switch (kind) {
@@ -68,16 +68,16 @@ final class RollupRewriter {
     };
   }
 
-  private boolean qualifies(Expr argument) {
+  private boolean qualifies(Expr argument, IntUnaryOperator aggregateOf) {
     if (readsOnlyDimensions(argument)) {
       return true;
     }
     return switch (argument) {
-      case Expr.ColumnRef measure -> shape.has(Rollup.sumOf(measure.index()));
+      case Expr.ColumnRef measure -> shape.has(aggregateOf.applyAsInt(measure.index()));
       case Expr.Case choice ->
           choice.conditions().stream().allMatch(this::readsOnlyDimensions)
-              && choice.results().stream().allMatch(this::qualifies)
-              && qualifies(choice.otherwise());
+              && choice.results().stream().allMatch(result -> qualifies(result, aggregateOf))
+              && qualifies(choice.otherwise(), aggregateOf);
       default -> false;
     };
   }

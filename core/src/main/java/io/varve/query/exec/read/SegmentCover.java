@@ -1,10 +1,9 @@
 package io.varve.query.exec.read;
 
 import io.varve.segment.Rollup;
-import io.varve.segment.RollupShape;
-import io.varve.segment.RowSet;
+import io.varve.segment.RollupSet;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,14 +13,14 @@ import org.jspecify.annotations.Nullable;
  * <p>A projection's bucket is exact unless an end of the window or a {@link TimeCuts cut} falls
  * among the times that the segment has in it. Such a bucket is handed to a finer projection.
  */
-final class SegmentCover {
+public final class SegmentCover {
   /** Takes the spans in order. Both ends are included; no rollup means raw rows. */
-  interface Spans {
-    void accept(RowSet segment, @Nullable Rollup rollup, long first, long last);
+  public interface Spans {
+    void accept(RollupSet segment, @Nullable Rollup rollup, long first, long last);
   }
 
   private final TimeCuts cuts;
-  private final Predicate<RollupShape> usable;
+  private final BiPredicate<RollupSet, Rollup> usable;
 
   // Neighbouring spans of one source are joined here before they are handed on.
   private @Nullable Rollup heldRollup;
@@ -29,24 +28,24 @@ final class SegmentCover {
   private long heldLast;
   private boolean holding;
 
-  SegmentCover(TimeCuts cuts, Predicate<RollupShape> usable) {
+  SegmentCover(TimeCuts cuts, BiPredicate<RollupSet, Rollup> usable) {
     this.cuts = cuts;
     this.usable = usable;
   }
 
   /** {@code first} and {@code last} lie within the segment's own times. */
-  void cover(RowSet segment, long first, long last, Spans spans) {
+  void cover(RollupSet segment, long first, long last, Spans spans) {
     holding = false;
     cover(segment, 0, Long.MAX_VALUE, first, last, spans);
     spans.accept(segment, heldRollup, heldFirst, heldLast);
   }
 
   private void cover(
-      RowSet segment, int fromIndex, long finerThan, long first, long last, Spans spans) {
+      RollupSet segment, int fromIndex, long finerThan, long first, long last, Spans spans) {
     List<Rollup> rollups = segment.projections();
     for (int index = fromIndex; index < rollups.size(); index++) {
-      RollupShape shape = rollups.get(index).shape();
-      if (shape.grainMillis() < finerThan && usable.test(shape)) {
+      Rollup rollup = rollups.get(index);
+      if (rollup.shape().grainMillis() < finerThan && usable.test(segment, rollup)) {
         coverWith(segment, index, first, last, spans);
         return;
       }
@@ -54,7 +53,7 @@ final class SegmentCover {
     emit(segment, null, first, last, spans);
   }
 
-  private void coverWith(RowSet segment, int index, long first, long last, Spans spans) {
+  private void coverWith(RollupSet segment, int index, long first, long last, Spans spans) {
     Rollup rollup = segment.projections().get(index);
     long grain = rollup.shape().grainMillis();
     long at = first;
@@ -74,7 +73,8 @@ final class SegmentCover {
   }
 
   @SuppressWarnings("ReferenceEquality") // A segment has one object for each projection.
-  private void emit(RowSet segment, @Nullable Rollup rollup, long first, long last, Spans spans) {
+  private void emit(
+      RollupSet segment, @Nullable Rollup rollup, long first, long last, Spans spans) {
     if (!holding || rollup != heldRollup) {
       if (holding) {
         spans.accept(segment, heldRollup, heldFirst, heldLast);

@@ -5,7 +5,7 @@ import io.varve.query.plan.Expr;
 /** The longs from {@code low} to {@code high}, both included. */
 public record Span(long low, long high) {
   public static final Span ALL = new Span(Long.MIN_VALUE, Long.MAX_VALUE);
-  static final Span NONE = new Span(Long.MAX_VALUE, Long.MIN_VALUE);
+  public static final Span NONE = new Span(Long.MAX_VALUE, Long.MIN_VALUE);
 
   /** The least span that holds every x for which {@code x op bound}. */
   static Span of(Expr.Compare.Op op, long bound) {

@@ -102,6 +102,11 @@ final class TextFilter extends ValueFilter {
   }
 
   @Override
+  boolean isExact() {
+    return texts != null;
+  }
+
+  @Override
   boolean isEquality() {
     return texts != null && texts.length == 1;
   }

@@ -54,6 +54,10 @@ final class TimeCuts {
           : constant instanceof Expr.Literal || constant instanceof Expr.Param;
     }
 
+    List<TimeBuckets> buckets() {
+      return buckets;
+    }
+
     /** Whether something reads the time itself, so that every millisecond is a cut. */
     boolean exact() {
       return exact;

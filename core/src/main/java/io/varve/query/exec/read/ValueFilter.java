@@ -5,6 +5,7 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
 import io.varve.segment.Block;
 import io.varve.segment.Matches;
+import io.varve.segment.RowRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 abstract class ValueFilter extends ColumnFilter {
   /** Members in a range up to this wide are looked up in a bitmap. */
   private static final int MAX_BITMAP_RANGE = 1 << 16;
+
+  private static final int MAX_KEYS_CHECKED = 1 << 12;
 
   long low;
   long high;
@@ -52,6 +55,27 @@ abstract class ValueFilter extends ColumnFilter {
     members = high - low == sorted.length - 1 ? null : sorted;
     bitmap = null;
   }
+
+  /** Whether each value that passes has no row or at least so many, in a block sorted by them. */
+  final boolean passesOnlyKeysWith(int minRows, Block block) {
+    if (bind(block) == Verdict.NONE) {
+      return true;
+    }
+    if (members == null && Long.compareUnsigned(high - low, MAX_KEYS_CHECKED) >= 0) {
+      return false;
+    }
+    int count = members == null ? (int) (high - low) + 1 : members.length;
+    for (int i = 0; i < count; i++) {
+      int rows = RowRange.size(block.keyRange(members == null ? low + i : members[i]));
+      if (rows > 0 && rows < minRows) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether it names the values that pass, exactly. */
+  abstract boolean isExact();
 
   /** Judges rows by the bounds of their values. */
   final Verdict judge(Block block, long min, long max) {

@@ -1,0 +1,91 @@
+package io.varve.segment;
+
+import io.varve.schema.ColumnType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * A rollup that is kept in the process's own memory and in no file. It is laid out as those in
+ * segments are, and has dictionaries of its own. The collector frees it.
+ *
+ * @param rowsLeftOut the raw rows of the keys that are too small for it
+ */
+public record DerivedRollup(Rollup rollup, long bytes, long rowsLeftOut) {
+  private static final int BYTES_PER_CELL = 2;
+
+  /**
+   * Sorts and encodes at least one group.
+   *
+   * @param types those of the table's columns
+   * @param groups has the shape's {@link RollupShape#columns}
+   * @param minKeyRows see {@link Rollup#minKeyRows}
+   */
+  public static DerivedRollup of(
+      RollupShape shape,
+      List<ColumnType> types,
+      RowBatch groups,
+      int minKeyRows,
+      long rowsLeftOut) {
+    List<Vector> lanes = sortedLanes(shape, groups);
+    ByteSink body = new ByteSink((long) groups.rows() * lanes.size() * BYTES_PER_CELL);
+    body.reserve(Long.BYTES); // An offset of 0 means none.
+    ByteSink contents = new ByteSink(0);
+    Set<Integer> favoured = Set.copyOf(shape.measures());
+    RollupWriter.write(
+        new RollupRows(shape, lanes), favoured, body, contents, HeapBudget.unlimited());
+    int[] dictionaries = lanes.stream().mapToInt(lane -> write(lane.dictionary(), body)).toArray();
+    int contentsOffset = body.add(contents.toArray());
+    body.reserve(Long.BYTES); // Every load is a whole long.
+    SegmentBytes bytes = new SegmentBytes(body.toNative());
+
+    List<Vector> columns = new ArrayList<>();
+    for (int column = 0; column < types.size(); column++) {
+      int lane = shape.laneOf(column);
+      int size = lane < 0 ? 0 : lanes.get(lane).dictionary().size();
+      Dictionary dictionary = Dictionary.EMPTY;
+      if (size > 0) {
+        StoredDictionary stored = new StoredDictionary(bytes, dictionaries[lane], size);
+        dictionary = stored.worthSharing(groups.rows()) ? stored.shared() : stored;
+      }
+      columns.add(new Vector(types.get(column), new long[0], null, dictionary));
+    }
+    Cursor cursor = new Cursor(bytes, contentsOffset);
+    Rollup rollup = new RollupBlock(cursor, RowBatch.of(0, columns), shape, minKeyRows);
+    return new DerivedRollup(rollup, bytes.byteSize(), rowsLeftOut);
+  }
+
+  private static List<Vector> sortedLanes(RollupShape shape, RowBatch groups) {
+    List<Vector> lanes = new ArrayList<>();
+    for (int lane = 0; lane < shape.lanes(); lane++) {
+      lanes.add(groups.column(lane).withSortedDictionary());
+    }
+    long[] starts = groups.column(shape.laneOf(0)).values();
+    long[] grains = new long[starts.length];
+    Arrays.setAll(grains, row -> Math.floorDiv(starts[row], shape.grainMillis()));
+    lanes.set(shape.laneOf(0), Vector.of(ColumnType.TIMESTAMP, grains));
+    int[] order = RowSorter.order(lanes.subList(0, shape.groupedBy().size()), groups.rows());
+    lanes.replaceAll(lane -> lane.take(order));
+
+    Vector rowCounts = lanes.get(shape.laneOf(Rollup.ROW_COUNT));
+    for (int measure : shape.measures()) {
+      int lane = shape.laneOf(Rollup.countOf(measure));
+      if (Arrays.equals(lanes.get(lane).values(), rowCounts.values())) {
+        lanes.set(lane, rowCounts); // It is then stored once.
+      }
+    }
+    return lanes;
+  }
+
+  private static int write(Dictionary sorted, ByteSink body) {
+    if (sorted.size() == 0) {
+      return 0;
+    }
+    Utf8List strings = new Utf8List();
+    int[] order = IntStream.range(0, sorted.size()).toArray();
+    Arrays.stream(order).mapToObj(sorted::get).forEach(strings::add);
+    return StoredDictionary.write(strings, order, body);
+  }
+}

@@ -1,0 +1,109 @@
+package io.varve.store.layout;
+
+import io.varve.base.Interval;
+import io.varve.schema.Granularity;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Which buckets a layout's queries have lately read, and how finely they cut each. For one thread.
+ */
+final class Demand {
+  /** A bucket that no query has read for this long loses its rollups. */
+  static final Duration BUCKET_MEMORY = Duration.ofMinutes(10);
+
+  /** A grain that no query has needed for this long gives way to a coarser one. */
+  static final Duration GRAIN_MEMORY = Duration.ofMinutes(3);
+
+  /** A sliding window's start will be this much further on before long. */
+  private static final long LOOK_AHEAD_MILLIS = 2 * Grains.MINUTE;
+
+  /** A window that ends within this of a bucket's newest stored row means "until now". */
+  private static final long NOW_MILLIS = 10_000;
+
+  /**
+   * What one bucket's queries need.
+   *
+   * @param groups the grain that fits the boundaries by which they group
+   * @param ends the grain that fits the ends of their windows
+   */
+  record Want(long groups, long ends) {}
+
+  /** The finest grain that was needed lately. */
+  private static final class Finest {
+    private long grain = Long.MAX_VALUE;
+    private long atNanos;
+
+    void note(long needed, long now) {
+      if (needed <= grain || lapsed(now)) {
+        grain = needed;
+        atNanos = now;
+      }
+    }
+
+    long orElse(long bucket, long now) {
+      return lapsed(now) ? bucket : Math.min(grain, bucket);
+    }
+
+    private boolean lapsed(long now) {
+      return now - atNanos > GRAIN_MEMORY.toNanos();
+    }
+  }
+
+  private static final class Use {
+    final Finest groups = new Finest();
+    final Finest ends = new Finest();
+    long atNanos;
+  }
+
+  private record Reach(long first, long end, long grain) {}
+
+  private final Map<Long, Use> uses = new HashMap<>();
+
+  /** Notes some queries on the table's present files, and tells what each bucket now wants. */
+  Map<Long, Want> update(List<Ask> asks, TableFiles table, long now) {
+    Granularity bucket = table.schema().segmentGranularity();
+    Set<Reach> reaches = new HashSet<>();
+    for (Ask ask : asks) {
+      Interval window = ask.window();
+      if (window.start() < window.end()) {
+        long grain = Grains.fitting(ask.alignment(), bucket.millis());
+        long last = bucket.floor(window.end() - 1);
+        reaches.add(new Reach(bucket.floor(window.start()), last + 1, grain));
+        noteEnd(window.start(), window.start(), bucket, now);
+        noteEnd(window.start(), window.start() + LOOK_AHEAD_MILLIS, bucket, now);
+        if (window.end() < table.newestIn(last) - NOW_MILLIS) {
+          noteEnd(window.end(), window.end(), bucket, now);
+        }
+      }
+    }
+    for (Reach reach : reaches) {
+      for (long start : table.byBucket().subMap(reach.first, reach.end).keySet()) {
+        use(start, now).groups.note(reach.grain, now);
+      }
+    }
+    uses.values().removeIf(use -> now - use.atNanos > BUCKET_MEMORY.toNanos());
+    Map<Long, Want> wants = new HashMap<>();
+    long width = bucket.millis();
+    uses.forEach((start, use) ->
+        wants.put(start, new Want(use.groups.orElse(width, now), use.ends.orElse(width, now))));
+    return wants;
+  }
+
+  private void noteEnd(long end, long within, Granularity bucket, long now) {
+    long grain = Grains.fitting(end, bucket.millis());
+    if (grain < bucket.millis()) {
+      use(bucket.floor(within), now).ends.note(grain, now);
+    }
+  }
+
+  private Use use(long bucket, long now) {
+    Use use = uses.computeIfAbsent(bucket, _ -> new Use());
+    use.atNanos = now;
+    return use;
+  }
+}

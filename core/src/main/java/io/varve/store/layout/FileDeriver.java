@@ -1,0 +1,220 @@
+package io.varve.store.layout;
+
+import io.varve.query.plan.Value;
+import io.varve.schema.ColumnType;
+import io.varve.schema.TableSchema;
+import io.varve.segment.Block;
+import io.varve.segment.DerivedRollup;
+import io.varve.segment.IndexedSegment;
+import io.varve.segment.Rollup;
+import io.varve.segment.RollupShape;
+import io.varve.segment.RowRange;
+import io.varve.segment.RowSet;
+import io.varve.segment.Segment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives a layout's rollups of one large file.
+ *
+ * <p>A rollup must be a fraction of the rows that it stands for. Where queries name the table's key
+ * and all keys together do not shrink, it holds only the large ones: the others are quick to read
+ * raw. Where a rollup lets queries seek rows that they would otherwise have to test, it is kept
+ * even if it does not shrink, as a second sort order.
+ */
+final class FileDeriver {
+  /** A smaller file is soon read or soon merged. */
+  private static final int MIN_ROWS = 400_000;
+
+  /** The same where windows on all keys end, for there a file costs a search for each key. */
+  private static final int MIN_ROWS_AT_ENDS = 16_384;
+
+  private static final int MIN_SHRINK = 3;
+
+  // The least that a key must have in a file, for rollups that hold only large keys.
+  private static final int FIRST_KEY_ROWS = 1 << 10;
+  private static final int FIRST_KEY_ROWS_BELOW_A_MINUTE = 1 << 14;
+  private static final int LAST_KEY_ROWS = 1 << 18;
+  private static final int KEY_ROWS_STEP = 4;
+
+  /** With fewer values than this, testing all rows is nearly as quick as seeking. */
+  private static final int MIN_SOUGHT_VALUES = 16;
+
+  private record Keys(List<Value> values, long rows) {}
+
+  private final Layout layout;
+  private final TableSchema schema;
+  private final Segment segment;
+  private final long maxBytes;
+  private final List<DerivedRollup> rollups = new ArrayList<>();
+  private long rowsRead;
+
+  /** {@code maxBytes} bounds the heap that it works in. */
+  FileDeriver(Layout layout, TableSchema schema, Segment segment, long maxBytes) {
+    this.layout = layout;
+    this.schema = schema;
+    this.segment = segment;
+    this.maxBytes = maxBytes;
+  }
+
+  static FileExtras.Plan plan(Layout layout, Demand.@Nullable Want want, long bucket, long rows) {
+    if (want == null) {
+      return FileExtras.Plan.NOTHING;
+    }
+    boolean indexed = !layout.keyed() && want.ends() < Grains.MINUTE;
+    if (rows < (indexed ? MIN_ROWS_AT_ENDS : MIN_ROWS)) {
+      return FileExtras.Plan.NOTHING;
+    }
+    Set<Long> grains = new TreeSet<>(Comparator.reverseOrder());
+    grains.addAll(List.of(bucket, Math.max(Grains.SECOND, want.groups())));
+    for (long grain : List.of(Grains.HOUR, Grains.MINUTE, Grains.SECOND)) {
+      // An end that needs a grain between two of these is served by the finer.
+      if (grain < bucket && want.ends() < Math.min(bucket, 60 * grain)) {
+        grains.add(grain);
+      }
+    }
+    if (indexed && Grains.TEN_SECONDS < bucket) {
+      grains.add(Grains.TEN_SECONDS);
+    }
+    return new FileExtras.Plan(List.copyOf(grains), indexed);
+  }
+
+  long rowsRead() {
+    return rowsRead;
+  }
+
+  /** The rollups of a plan. Those of an {@code earlier} one are not made again. */
+  List<DerivedRollup> derive(FileExtras.Plan plan, @Nullable FileExtras earlier) {
+    List<Long> grains = new ArrayList<>(plan.grains());
+    if (earlier != null && !grains.isEmpty()) {
+      for (DerivedRollup kept : earlier.rollups()) {
+        long grain = kept.rollup().shape().grainMillis();
+        if (grains.contains(grain) || grain == Grains.EXACT) {
+          rollups.add(kept);
+        }
+      }
+      grains.removeAll(earlier.plan().grains());
+    }
+    for (long grain : grains) {
+      if (!hasAlready(layout.shape(grain)) && !offer(layout.shape(grain))) {
+        break; // A finer one would shrink still less.
+      }
+    }
+    return List.copyOf(rollups);
+  }
+
+  private boolean hasAlready(RollupShape wanted) {
+    List<Integer> sought = layout.need().sought();
+    for (Rollup rollup : rows().projections()) {
+      RollupShape shape = rollup.shape();
+      if ((shape.grainMillis() == wanted.grainMillis() || shape.grainMillis() == Grains.EXACT)
+          && shape.groupedBy().size() == wanted.groupedBy().size()
+          && wanted.columns().stream().allMatch(shape::has)
+          && (shape.slots() == wanted.slots() || shape.has(schema.keyColumn()))
+          && (sought.isEmpty() || sought.contains(rollup.sortColumn(0)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Tells whether the file's rows shrink to this shape. */
+  private boolean offer(RollupShape shape) {
+    if (layout.keyed() && segment.raw().sortColumn(0) == schema.keyColumn()) {
+      return offerForLargeKeys(shape);
+    }
+    if (offer(shape, List.of(), 0, segment.rows(), MIN_SHRINK)) {
+      return true;
+    }
+    if (seeksWell()) {
+      rollups.clear();
+      offer(layout.shape(Grains.EXACT), List.of(), 0, segment.rows(), 1);
+    }
+    return false;
+  }
+
+  /** How large a key must be is learned from the files before. */
+  private boolean offerForLargeKeys(RollupShape shape) {
+    long grain = shape.grainMillis();
+    int least = grain < Grains.MINUTE ? FIRST_KEY_ROWS_BELOW_A_MINUTE : 0;
+    while (true) {
+      int minRows = layout.minKeyRows().merge(grain, least, Math::max);
+      Keys keys = minRows == 0 ? new Keys(List.of(), segment.rows()) : keysWith(minRows);
+      if (keys.rows == 0) {
+        return false;
+      }
+      boolean last = minRows >= LAST_KEY_ROWS;
+      boolean whole = grain == schema.segmentGranularity().millis();
+      // With all its keys, it can go into a summary.
+      boolean nearlyAll = !last && grain >= Grains.MINUTE && keys.rows >= segment.rows() / 4 * 3L;
+      if (nearlyAll
+          ? offer(shape, List.of(), 0, segment.rows(), MIN_SHRINK)
+          : offer(
+              shape,
+              keys.values,
+              minRows,
+              keys.rows,
+              last && whole && seeksWell() ? 1 : MIN_SHRINK)) {
+        return true;
+      }
+      if (last) {
+        return false;
+      }
+      least = Math.max(FIRST_KEY_ROWS, minRows * KEY_ROWS_STEP);
+    }
+  }
+
+  private boolean offer(RollupShape shape, List<Value> keys, int minKeyRows, long raw, int shrink) {
+    RollupQuery query = new RollupQuery(schema, shape, keys, raw / shrink, maxBytes);
+    DerivedRollup made = query.run(scan -> scan.add(rows()), minKeyRows, segment.rows() - raw);
+    rowsRead += query.rowsRead();
+    if (made != null && (seeksWell() || made.rollup().rows() <= query.rowsRead() / 2)) {
+      rollups.add(made);
+    }
+    return made != null;
+  }
+
+  private RowSet rows() {
+    return new IndexedSegment(segment, rollups, null);
+  }
+
+  /** Whether the sought columns, beyond those that the file is sorted by, tell many rows apart. */
+  private boolean seeksWell() {
+    Block raw = segment.raw();
+    List<Integer> sought = new ArrayList<>(layout.need().sought());
+    for (int position = 0; sought.contains(raw.sortColumn(position)); position++) {
+      sought.removeAll(List.of(raw.sortColumn(position)));
+    }
+    double values = 1;
+    for (int column : sought) {
+      values *= Math.max(0, (double) raw.max(column) - (double) raw.min(column)) + 1;
+    }
+    return values >= MIN_SOUGHT_VALUES;
+  }
+
+  private Keys keysWith(int minRows) {
+    Block raw = segment.raw();
+    int column = schema.keyColumn();
+    ColumnType type = schema.columns().get(column).type();
+    List<Value> values = new ArrayList<>();
+    long rows = 0;
+    // Steps of that size cannot pass over such a key.
+    for (int row = 0, end; row < raw.rows(); row = Math.max(end, row + minRows)) {
+      long key = raw.get(column, row);
+      long range = raw.isNull(column, row) ? RowRange.EMPTY : raw.keyRange(key);
+      end = RowRange.to(range);
+      if (RowRange.size(range) >= minRows) {
+        rows += RowRange.size(range);
+        values.add(
+            type == ColumnType.STRING
+                ? Value.ofString(raw.dictionary(column).get((int) key))
+                : new Value(type, false, key, null));
+      }
+    }
+    return new Keys(values, rows);
+  }
+}

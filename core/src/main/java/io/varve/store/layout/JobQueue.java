@@ -1,0 +1,99 @@
+package io.varve.store.layout;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs background jobs, a few at once. Each is about some subject, and a subject has at most one
+ * job waiting and one running. A job that fails is logged: the next review asks for it again.
+ */
+final class JobQueue {
+  private static final Logger LOG = LoggerFactory.getLogger(JobQueue.class);
+
+  private record Job(Object subject, Runnable work, CompletableFuture<Void> done) {}
+
+  private final Executor threads;
+  private final int maxRunning;
+  private final SequencedMap<Object, Job> urgent = new LinkedHashMap<>();
+  private final SequencedMap<Object, Job> others = new LinkedHashMap<>();
+  private final Set<Object> running = new HashSet<>();
+
+  JobQueue(Executor threads, int maxRunning) {
+    this.threads = threads;
+    this.maxRunning = maxRunning;
+  }
+
+  /** Queues a job ahead of those that were given to {@link #last}. The future never fails. */
+  CompletableFuture<Void> first(Object subject, Runnable work) {
+    Job job;
+    synchronized (this) {
+      others.remove(subject);
+      job = urgent.computeIfAbsent(subject, _ -> new Job(subject, work, new CompletableFuture<>()));
+    }
+    startNext();
+    return job.done;
+  }
+
+  void last(Object subject, Runnable work) {
+    synchronized (this) {
+      if (!urgent.containsKey(subject)) {
+        others.putIfAbsent(subject, new Job(subject, work, new CompletableFuture<>()));
+      }
+    }
+    startNext();
+  }
+
+  /** Runs short work beside the jobs, and then {@code after}, however the work ended. */
+  void atOnce(Runnable work, Runnable after) {
+    threads.execute(() -> {
+      try {
+        work.run();
+      } catch (RuntimeException failure) {
+        LOG.warn("Cannot derive a layout, so queries go without it", failure);
+      } finally {
+        after.run();
+      }
+    });
+  }
+
+  synchronized int waiting() {
+    return urgent.size() + others.size();
+  }
+
+  private void startNext() {
+    Job job = take();
+    if (job != null) {
+      atOnce(job.work, () -> end(job));
+    }
+  }
+
+  private synchronized @Nullable Job take() {
+    if (running.size() >= maxRunning) {
+      return null;
+    }
+    for (SequencedMap<Object, Job> queue : List.of(urgent, others)) {
+      for (Job job : queue.values()) {
+        if (running.add(job.subject)) {
+          return queue.remove(job.subject);
+        }
+      }
+    }
+    return null;
+  }
+
+  private void end(Job job) {
+    synchronized (this) {
+      running.remove(job.subject);
+    }
+    job.done.complete(null);
+    startNext();
+  }
+}

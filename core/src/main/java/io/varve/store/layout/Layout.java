@@ -1,0 +1,184 @@
+package io.varve.store.layout;
+
+import io.varve.query.exec.ScanStats;
+import io.varve.query.exec.read.RollupNeed;
+import io.varve.schema.Granularity;
+import io.varve.schema.Slots;
+import io.varve.segment.DerivedRollup;
+import io.varve.segment.RollupShape;
+import io.varve.segment.RowSet;
+import io.varve.segment.Segment;
+import io.varve.store.cache.CachedSegment;
+import io.varve.store.image.HeldFile;
+import io.varve.store.image.Shelf;
+import io.varve.store.image.TableImage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a store derives for the queries that need one kind of rollup: rollups of large files,
+ * and summaries of many files. Safe for many threads.
+ */
+public final class Layout {
+  /** So many of the queries between two reviews are remembered. */
+  private static final int SAMPLES = 256;
+
+  /** What finding a key in a file costs, in rows. */
+  static final int ROWS_PER_FILE = 1_024;
+
+  /** For each row that queries read, so many may be read to derive what would spare it. */
+  private static final int CREDIT_PER_ROW = 8;
+
+  /**
+   * Which queries a layout serves.
+   *
+   * @param slots those that the queries read, if they take all of their keys. Otherwise all.
+   * @param stripes name the image that they read, for each has files of its own
+   */
+  record Key(long table, RollupNeed need, int keyColumn, long slots, int stripes) {}
+
+  private final Key key;
+  private final Map<CachedSegment, FileExtras> files = new ConcurrentHashMap<>();
+  private final Map<Long, ShelfSummaries> shelves = new ConcurrentHashMap<>();
+  private final Map<Long, List<Summary>> summaries = new ConcurrentHashMap<>();
+  private final Map<Long, Integer> minKeyRows = new ConcurrentHashMap<>();
+
+  private final AtomicInteger unreviewed = new AtomicInteger();
+  private final AtomicReferenceArray<Ask> samples = new AtomicReferenceArray<>(SAMPLES);
+  private final AtomicReference<@Nullable TableImage> image = new AtomicReference<>();
+  private final LongAdder credit = new LongAdder();
+  private final LongAdder freedBytes;
+
+  /** It counts in {@code freedBytes} what it lets go. */
+  Layout(Key key, LongAdder freedBytes) {
+    this.key = key;
+    this.freedBytes = freedBytes;
+  }
+
+  /** A file with whatever has been derived from it. */
+  @SuppressWarnings("ReferenceEquality") // A file that was loaded again is another object.
+  public RowSet rowsOf(CachedSegment copy, Segment segment) {
+    FileExtras extras = files.get(copy);
+    return extras != null && extras.rows().segment() == segment ? extras.rows() : segment;
+  }
+
+  /** How summaries stand in for a shelf's files, or null if it has none. */
+  public @Nullable ShelfCover coverOf(Shelf shelf) {
+    ShelfSummaries known = shelves.get(shelf.span().start());
+    return known == null ? null : known.coverOf(shelf);
+  }
+
+  /** Whether its queries name values of the columns that lead its rollups. */
+  public boolean seeks() {
+    return !key.need.sought().isEmpty();
+  }
+
+  /** Notes a query that is about to run. */
+  public void observe(Ask ask, TableImage asked) {
+    int count = unreviewed.getAndIncrement();
+    if (count < SAMPLES) {
+      samples.lazySet(count, ask);
+      image.lazySet(asked);
+    }
+  }
+
+  /** Notes what a query has read. */
+  public void observe(ScanStats read) {
+    long rows = read.rawRows() + read.projectionRows() + ROWS_PER_FILE * read.segments();
+    credit.add(CREDIT_PER_ROW * rows);
+  }
+
+  /** The queries since the last call: how many, some of them, and the table as one saw it. */
+  record Traffic(int queries, List<Ask> samples, @Nullable TableImage image) {}
+
+  Traffic takeTraffic() {
+    int queries = unreviewed.getAndSet(0);
+    List<Ask> asks = new ArrayList<>();
+    for (int i = 0; i < Math.min(queries, SAMPLES); i++) {
+      Optional.ofNullable(samples.getAndSet(i, null)).ifPresent(asks::add);
+    }
+    return new Traffic(queries, asks, image.getAndSet(null));
+  }
+
+  Key key() {
+    return key;
+  }
+
+  RollupNeed need() {
+    return key.need;
+  }
+
+  /** Whether its queries name the table's key. */
+  boolean keyed() {
+    return key.need.sought().contains(key.keyColumn);
+  }
+
+  RollupShape shape(long grain) {
+    return key.need.shape(grain, key.keyColumn, key.keyColumn < 0 ? Slots.ALL : key.slots);
+  }
+
+  /** Whether its queries would read a file, given a window and a key that it has. */
+  boolean reads(HeldFile file) {
+    return (file.slots() & key.slots) != 0;
+  }
+
+  /** By grain: how many rows a key must have in a file for a rollup of it to shrink. */
+  Map<Long, Integer> minKeyRows() {
+    return minKeyRows;
+  }
+
+  /** Whether its queries have read enough to pay for deriving from buckets that are new to it. */
+  boolean hasCredit() {
+    return credit.sum() > 0;
+  }
+
+  void charge(long rows) {
+    credit.add(-rows);
+  }
+
+  Map<CachedSegment, FileExtras> files() {
+    return Collections.unmodifiableMap(files);
+  }
+
+  List<DerivedRollup> rollupsOf(CachedSegment copy) {
+    FileExtras extras = files.get(copy);
+    return extras == null ? List.of() : extras.rollups();
+  }
+
+  void setExtras(CachedSegment copy, @Nullable FileExtras extras) {
+    FileExtras old = extras == null ? files.remove(copy) : files.put(copy, extras);
+    if (old != null) {
+      freedBytes.add(Math.max(0, old.bytes() - (extras == null ? 0 : extras.bytes())));
+    }
+  }
+
+  void setSummaries(long shelf, List<Summary> next, Granularity bucket) {
+    List<Summary> old = summaries.getOrDefault(shelf, List.of());
+    old.stream().filter(each -> !next.contains(each)).forEach(gone -> freedBytes.add(gone.bytes()));
+    if (next.isEmpty()) {
+      shelves.remove(shelf);
+      summaries.remove(shelf);
+    } else {
+      shelves.put(shelf, new ShelfSummaries(next, bucket));
+      summaries.put(shelf, next);
+    }
+  }
+
+  List<Summary> summaries() {
+    return summaries.values().stream().flatMap(List::stream).toList();
+  }
+
+  long bytes() {
+    return files.values().stream().mapToLong(FileExtras::bytes).sum()
+        + summaries().stream().mapToLong(Summary::bytes).sum();
+  }
+}

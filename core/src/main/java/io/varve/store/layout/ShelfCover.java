@@ -1,0 +1,64 @@
+package io.varve.store.layout;
+
+import io.varve.base.Interval;
+import io.varve.schema.Granularity;
+import io.varve.store.cache.CachedSegment;
+import io.varve.store.image.FileSet;
+import io.varve.store.image.HeldFile;
+import io.varve.store.image.Shelf;
+import it.unimi.dsi.fastutil.objects.Reference2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * How to read one state of a shelf with a layout's summaries, so that each file counts once.
+ *
+ * @param rest the files that no stretch stands for
+ */
+public record ShelfCover(Shelf shelf, List<Stretch> stretches, FileSet rest) {
+  /** Neighbouring buckets in which all of a summary's files are still the table's. */
+  public record Stretch(Summary summary, Interval buckets) {}
+
+  /** The starts, in order, of the buckets that have lost any of some files. */
+  static Set<Long> changedBuckets(
+      List<HeldFile> files, Predicate<HeldFile> present, Granularity bucket) {
+    Set<Long> changed = new TreeSet<>();
+    for (HeldFile file : files) {
+      if (!present.test(file)) {
+        changed.add(bucket.floor(file.minTime()));
+      }
+    }
+    return changed;
+  }
+
+  static ShelfCover of(Shelf shelf, List<Summary> summaries, Granularity bucket) {
+    Map<CachedSegment, HeldFile> rest = new Reference2ObjectLinkedOpenHashMap<>();
+    TableFiles.of(shelf).forEach(file -> rest.put(file.copy(), file));
+    List<Stretch> stretches = new ArrayList<>();
+    for (Summary summary : summaries) {
+      Set<Long> changed =
+          changedBuckets(summary.members(), file -> file.equals(rest.get(file.copy())), bucket);
+      for (HeldFile file : summary.members()) {
+        if (!changed.contains(bucket.floor(file.minTime()))) {
+          rest.remove(file.copy());
+        }
+      }
+      changed.add(summary.span().end());
+      long from = summary.span().start();
+      for (long to : changed) {
+        if (from < to) {
+          stretches.add(new Stretch(summary, new Interval(from, to)));
+        }
+        from = to + bucket.millis();
+      }
+    }
+    List<HeldFile> files = new ArrayList<>(rest.values());
+    files.sort(Comparator.comparingLong(HeldFile::minTime));
+    return new ShelfCover(shelf, stretches, new FileSet(0, files));
+  }
+}

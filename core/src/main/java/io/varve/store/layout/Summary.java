@@ -1,0 +1,73 @@
+package io.varve.store.layout;
+
+import io.varve.base.Interval;
+import io.varve.segment.DerivedRollup;
+import io.varve.segment.Rollup;
+import io.varve.segment.RollupSet;
+import io.varve.store.image.FileSet;
+import io.varve.store.image.HeldFile;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One layout's rollups of many files at once, at several grains. A query then finds a key once
+ * instead of in every file, and reads a long window in a few coarse steps.
+ *
+ * <p>It answers for a bucket as long as the table has all of that bucket's {@link #members}.
+ */
+public final class Summary {
+  private record Levels(long minTime, long maxTime, List<Rollup> projections)
+      implements RollupSet {}
+
+  private final Interval span;
+  private final List<HeldFile> members;
+  private final FileSet files;
+  private final long bytes;
+
+  /** The first has every rollup, and each next one lacks the coarsest of the one before. */
+  private final List<RollupSet> levels = new ArrayList<>();
+
+  /** The members are in the order of their buckets, and the rollups go from coarse to fine. */
+  Summary(Interval span, List<HeldFile> members, List<DerivedRollup> rollups) {
+    this.span = span;
+    this.members = List.copyOf(members);
+    files = new FileSet(0, members);
+    bytes = rollups.stream().mapToLong(DerivedRollup::bytes).sum();
+    long minTime = members.stream().mapToLong(HeldFile::minTime).min().orElseThrow();
+    long maxTime = members.stream().mapToLong(HeldFile::maxTime).max().orElseThrow();
+    List<Rollup> all = rollups.stream().map(DerivedRollup::rollup).toList();
+    for (int first = 0; first < all.size(); first++) {
+      levels.add(new Levels(minTime, maxTime, List.copyOf(all.subList(first, all.size()))));
+    }
+  }
+
+  /**
+   * The rollups from the coarsest that fits an {@link Ask#alignment} down. With few rows in each
+   * grain, a coarser one that every boundary cuts would cost more searches than it saves rows.
+   */
+  public RollupSet fitting(long alignment) {
+    for (RollupSet level : levels) {
+      if (alignment % level.projections().getFirst().shape().grainMillis() == 0) {
+        return level;
+      }
+    }
+    return levels.getLast();
+  }
+
+  /** The files that it stands for, which answer for the times that are too fine for it. */
+  public FileSet files() {
+    return files;
+  }
+
+  Interval span() {
+    return span;
+  }
+
+  List<HeldFile> members() {
+    return members;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+}

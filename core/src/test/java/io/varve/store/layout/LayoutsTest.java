@@ -1,0 +1,252 @@
+package io.varve.store.layout;
+
+import static io.varve.segment.SampleRows.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.cluster.StoreApi.LayoutUse;
+import io.varve.query.exec.ScanStats;
+import io.varve.schema.Granularity;
+import io.varve.schema.Slots;
+import io.varve.segment.RowBatch;
+import io.varve.segment.SampleRows;
+import io.varve.store.StoreRig;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A store that derives layouts must answer as a plain scan does. {@code -Dseeds=N} runs more. */
+final class LayoutsTest {
+  /** New York's clocks change on the second day. */
+  private static final long START = Instant.parse("2026-10-31T00:00:00Z").toEpochMilli();
+
+  private static final int HOURS = 150;
+  private static final long END = START + HOURS * HOUR;
+  private static final long ROOMY = 256 << 20;
+  private static final int LARGE = 420_000;
+  private static final Duration REVIEW = Duration.ofSeconds(1);
+
+  /** $W is a window, $B a time, $K a small number and $T a string. */
+  private static final List<String> SHAPES =
+      List.of(
+          "COUNT(*), SUM(amount), COUNT(amount) FROM t WHERE $W",
+          "COUNT(*), MIN(amount), MAX(\"real\"), AVG(amount) FROM t WHERE $W AND \"key\" = $K",
+          "TIME_FLOOR(__time, 'P1D', NULL, 'America/New_York'), SUM(amount), COUNT(*) FROM t"
+              + " WHERE $W AND \"key\" = $K GROUP BY 1",
+          "TIME_FLOOR(__time, 'P1D', NULL, 'Asia/Kolkata'), SUM(amount) FROM t"
+              + " WHERE $W AND \"key\" IN ($K, -4, 150) GROUP BY 1",
+          "TIME_FLOOR(__time, 'PT10S'), SUM(amount) FROM t WHERE $W AND \"key\" = $K GROUP BY 1",
+          "TIME_FLOOR(__time, 'PT5M'), flag, COUNT(amount) FROM t WHERE $W GROUP BY 1, 2",
+          "\"key\", SUM(amount) FROM t WHERE $W GROUP BY 1 ORDER BY 2 DESC LIMIT 5",
+          "text, COUNT(DISTINCT \"key\"), MAX(text) FROM t WHERE $W AND flag GROUP BY 1",
+          "text, SUM(amount) FROM t WHERE $W AND \"key\" = $K AND flag GROUP BY 1",
+          "\"key\", SUM(amount) FROM t WHERE $W AND text IN ($T, 'none') GROUP BY 1",
+          "flag, COUNT(*) FROM t WHERE $W AND text = $T AND \"key\" > $K GROUP BY 1",
+          "flag, COUNT(*) FROM t WHERE $W AND text >= $T AND text LIKE 'a%' GROUP BY 1",
+          "COUNT(*) FILTER (WHERE __time < $B), SUM(CASE WHEN flag THEN amount ELSE $K END)"
+              + " FROM t WHERE $W",
+          "flag, SUM(wide) FROM t WHERE $W AND \"key\" = $K GROUP BY 1",
+          "text, COUNT(*) FROM t WHERE $W AND amount = $K GROUP BY 1",
+          "text, COUNT(*) FROM t WHERE $W AND \"key\" = $K AND amount IN (7, 99, 1234) GROUP BY 1",
+          "unset, SUM(100 / (\"key\" - 190 - $K)) FROM t WHERE $W GROUP BY 1");
+
+  private static final List<List<String>> CLUSTERINGS =
+      List.of(List.of("key"), List.of("text", "key"), List.of("key"), List.of());
+
+  private final Random random = new Random(0);
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void answersEqualPlainOnesWhileTheTableChanges(int seed) {
+    random.setSeed(seed);
+    StoreRig store = new StoreRig(random, seed % 3 == 0 ? 0 : ROOMY, ROOMY);
+    store.alter(CLUSTERINGS.get(seed % CLUSTERINGS.size()));
+    fill(store, 100);
+    long[] times = random.longs(4, START - HOUR, END + HOUR).toArray();
+    store.append(hourOf(times[0]), LARGE);
+    store.append(hourOf(times[2]), 20_000);
+    long keyless = store.schema().keyColumn() < 0 ? Slots.ALL : 0;
+    for (String shape : SHAPES) {
+      long slots = random.nextInt(3) == 0 ? random.nextLong() | keyless : Slots.ALL;
+      for (int repeat = 0; repeat < 30; repeat++) {
+        String sql = fill(shape, times);
+        assertThat(store.ask(sql, slots, true))
+            .as("seed %d: %s", seed, sql)
+            .isEqualTo(store.truth(sql, slots));
+        if (repeat % 4 == 0) {
+          store.pass(REVIEW.multipliedBy(random.nextInt(1, 12)));
+        } else if (random.nextInt(3) == 0) {
+          change(store, times);
+        }
+      }
+      assertThat(store.layouts()).isNotEmpty();
+    }
+    assertThat(store.layouts().stream().mapToLong(LayoutUse::summaries).sum()).isGreaterThan(5);
+  }
+
+  @Test
+  void aLongWindowOnOneKeyIsReadFromFewSummaries() {
+    StoreRig store = fill(new StoreRig(random, 0, ROOMY), 300);
+    String sql = "SELECT text, SUM(amount) FROM t WHERE \"key\" = -4 GROUP BY 1";
+    assertThat(store.readBy(sql).segments()).isEqualTo(HOURS);
+    choose(store, sql);
+    ScanStats read = store.readBy(sql);
+    assertThat(read.segments()).isLessThanOrEqualTo(4);
+    assertThat(read.rawRows()).isZero();
+    assertThat(read.projectionRows()).isLessThan(100);
+  }
+
+  @Test
+  void onlyAReplacedBucketIsReadFromItsFilesUntilTheSummaryIsMadeAgain() {
+    StoreRig store = fill(new StoreRig(random, 0, ROOMY), 100);
+    String sql = "SELECT text, SUM(amount) FROM t GROUP BY 1";
+    choose(store, sql);
+    store.replace(START + 70 * HOUR, 50);
+    store.append(START + 20 * HOUR, 7);
+    assertThat(store.readBy(sql).rawRows()).isEqualTo(57);
+    assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(store.truth(sql, Slots.ALL));
+    choose(store, sql);
+    store.pass(Summarizer.SETTLED);
+    choose(store, sql);
+    assertThat(store.readBy(sql).rawRows()).as("before that would pay").isEqualTo(57);
+    IntStream.range(0, 100).forEach(_ -> choose(store, sql));
+    assertThat(store.readBy(sql).rawRows()).isZero();
+  }
+
+  @Test
+  void aRaggedEndOnAllKeysReadsASecondOfRawRows() {
+    StoreRig store = new StoreRig(random, 0, ROOMY);
+    RowBatch rows = SampleRows.random(random, LARGE, START);
+    Arrays.setAll(rows.column(0).values(), _ -> START + random.nextInt(200_000));
+    store.append(START, rows);
+    String sql =
+        "SELECT \"key\", SUM(amount) FROM t WHERE " + since(START + 61_234) + " GROUP BY 1";
+    choose(store, sql);
+    assertThat(store.readBy(sql).rawRows()).isLessThan(LARGE / 200 * 12 / 10);
+    assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(store.truth(sql, Slots.ALL));
+  }
+
+  @Test
+  void aNewVersionHasItsRollupsBeforeItsFirstQuery() {
+    StoreRig store = new StoreRig(random, 0, ROOMY);
+    store.append(START, LARGE);
+    String sql = "SELECT flag, SUM(amount) FROM t WHERE \"key\" = -4 GROUP BY 1";
+    choose(store, sql);
+    store.warmNewFiles();
+    store.replace(START, LARGE);
+    assertThat(store.readBy(sql).rawRows()).isZero();
+    assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(store.truth(sql, Slots.ALL));
+  }
+
+  @Test
+  void aFilterOnAnotherColumnGetsASecondSortOrder() {
+    StoreRig store = new StoreRig(random, 0, ROOMY);
+    store.append(START, LARGE);
+    String sql =
+        "SELECT text, COUNT(*) FROM t WHERE amount = 17 AND " + since(START + 1) + " GROUP BY 1";
+    choose(store, sql);
+    ScanStats read = store.readBy(sql);
+    assertThat(read.rawRows() + read.projectionRows()).isLessThan(10);
+  }
+
+  @Test
+  void aRareQueryChoosesNothingAndAnUnusedLayoutIsDropped() {
+    StoreRig store = fill(new StoreRig(random, 0, ROOMY), 100);
+    String sql = "SELECT text, SUM(amount) FROM t GROUP BY 1";
+    for (int i = 0; i < 2 * Keeper.MIN_QUERIES; i++) {
+      store.readBy(sql);
+      store.pass(Duration.ofMinutes(2));
+    }
+    assertThat(store.layouts()).isEmpty();
+    choose(store, sql);
+    assertThat(store.layouts())
+        .extracting(LayoutUse::sortedBy)
+        .containsExactly(List.of("__time", "text"));
+    store.pass(Demand.BUCKET_MEMORY.plusSeconds(5));
+    assertThat(store.layouts()).isEmpty();
+  }
+
+  @Test
+  void derivingStopsAtTheBoundUntilIdleLayoutsMakeWay() {
+    int bound = 60_000;
+    StoreRig store = fill(new StoreRig(random, 0, bound), 300);
+    String large = "SELECT \"key\", text, SUM(amount) FROM t WHERE flag GROUP BY 1, 2";
+    choose(store, large);
+    assertThat(store.readBy(large).rawRows()).isBetween(300L, 300L * (HOURS - 1));
+    String next = "SELECT flag, COUNT(*) FROM t GROUP BY 1";
+    choose(store, next);
+    assertThat(store.layouts()).filteredOn(use -> use.bytes() > 0).hasSize(1);
+    store.pass(Duration.ofMinutes(1));
+    choose(store, next);
+    assertThat(store.readBy(next).rawRows()).isZero();
+  }
+
+  private static void choose(StoreRig store, String sql) {
+    for (int i = 0; i < Keeper.MIN_QUERIES; i++) {
+      store.readBy(sql);
+    }
+    store.pass(REVIEW);
+  }
+
+  private static StoreRig fill(StoreRig store, int rowsEachHour) {
+    for (int hour = 0; hour < HOURS; hour++) {
+      store.append(START + hour * HOUR, rowsEachHour);
+    }
+    return store;
+  }
+
+  private void change(StoreRig store, long[] times) {
+    long hour =
+        hourOf(random.nextBoolean() ? times[1 + random.nextInt(3)] : random.nextLong(START, END));
+    if (hour == hourOf(times[0])) {
+      return; // Its large file is slow to make again.
+    }
+    switch (random.nextInt(8)) {
+      case 0, 1 -> store.replace(hour, 100);
+      case 2 -> store.drop(hour);
+      case 3 -> store.addColumn();
+      default -> store.append(random.nextBoolean() ? hour : hourOf(times[0]), 30);
+    }
+  }
+
+  private String fill(String shape, long[] times) {
+    long one = near(times[random.nextInt(2)]);
+    long other = near(times[random.nextInt(4)]);
+    String window = since(Math.min(one, other));
+    if (random.nextBoolean()) {
+      window += " AND __time < MILLIS_TO_TIMESTAMP(" + Math.max(one, other) + ")";
+    }
+    return "SELECT "
+        + shape
+            .replace("$W", window)
+            .replace("$B", "MILLIS_TO_TIMESTAMP(" + other + ")")
+            .replace("$T", List.of("'a'", "'ab'", "'日本'", "''").get(random.nextInt(4)))
+            .replace("$K", Integer.toString(random.nextInt(-4, random.nextBoolean() ? 0 : 90)));
+  }
+
+  private long near(long time) {
+    return switch (random.nextInt(5)) {
+      case 0 -> hourOf(time) + random.nextInt(-1, 2);
+      case 1 -> Granularity.MINUTE.floor(time) + random.nextInt(-1, 2);
+      case 2 -> time + random.nextLong(-HOUR, HOUR);
+      default -> time + random.nextInt(60_000);
+    };
+  }
+
+  private static long hourOf(long time) {
+    return Granularity.HOUR.floor(time);
+  }
+
+  private static String since(long time) {
+    return "__time >= MILLIS_TO_TIMESTAMP(" + time + ")";
+  }
+}
