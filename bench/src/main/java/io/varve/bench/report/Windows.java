@@ -30,7 +30,8 @@ public final class Windows {
     TreeMap<Long, Double> p99 = new TreeMap<>();
     byWindow(receipts.stream(), timed.start(), STEADY)
         .forEach((from, its) -> p99.put(from, Latency.of(its.stream()).p99()));
-    Map<Long, Double> inTimed = p99.subMap(timed.start(), timed.end());
+    Map<Long, Double> inTimed =
+        p99.subMap(timed.start(), Math.max(timed.start(), timed.end() - STEADY) + 1);
     List<Double> sorted = inTimed.values().stream().sorted().toList();
     double near =
         inTimed.entrySet().stream()
