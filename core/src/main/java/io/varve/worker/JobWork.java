@@ -19,11 +19,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What one worker does under a job's lock, whether it holds that lock or helps its holder. */
 final class JobWork {
+  /** Planning waits for a statement's subqueries, which need the lane's threads. */
+  private static final Executor PLANNERS = Thread::startVirtualThread;
+
   private final WorkerContext context;
   private final Team team;
   private final JobSpec spec;
@@ -41,7 +45,9 @@ final class JobWork {
   /** For a compaction or a REPLACE. Call it on the loop. */
   CompletableFuture<JobSource> source() {
     if (source == null) {
-      source = pinned.thenApplyAsync(this::sourceOf, context.jobs().executor());
+      source =
+          pinned.thenApplyAsync(
+              this::sourceOf, spec.compaction() ? context.jobs().executor() : PLANNERS);
     }
     return source;
   }
@@ -52,7 +58,7 @@ final class JobWork {
         tables ->
             new SegmentEditor(
                 context, tables.requireTable(spec.table()), plan(tables), () -> cancelled),
-        context.jobs().executor());
+        PLANNERS);
   }
 
   /** Stops the work soon. It is for a lock that has ended, so nothing could be committed anyway. */
@@ -128,11 +134,7 @@ final class JobWork {
 
   private ReplacePlan plan(Timeline tables) {
     return SqlPlanner.planReplace(
-        request(),
-        name -> {
-          TableView table = tables.table(name);
-          return table == null ? null : table.schema();
-        });
+        request(), tables, new SubqueryRunner(context, tables, () -> cancelled));
   }
 
   private SqlQuery request() {

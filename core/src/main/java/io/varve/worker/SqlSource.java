@@ -1,8 +1,6 @@
 package io.varve.worker;
 
-import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
-import io.varve.base.VarveException;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.Scan;
@@ -14,7 +12,6 @@ import io.varve.query.sql.Source;
 import io.varve.schema.Column;
 import io.varve.schema.TableSchema;
 import io.varve.segment.BlockView;
-import io.varve.segment.RowBatch;
 import io.varve.segment.Segment;
 import io.varve.timeline.Entry;
 import io.varve.timeline.JobSpec;
@@ -61,7 +58,10 @@ final class SqlSource implements JobSource {
             query.input().stream().map(Column::type).toList(),
             Functions.LIBRARY);
     // The planner folds nested queries that map rows into one stage.
-    boolean streams = query.stages().size() == 1 && mapsRows(first.select());
+    boolean streams =
+        query.source() instanceof Source.Table
+            && query.stages().size() == 1
+            && mapsRows(first.select());
     limits =
         new Limits(
             Limits.NO_DEADLINE,
@@ -72,12 +72,7 @@ final class SqlSource implements JobSource {
             true);
     gathered = streams ? null : first.open(query.params(), limits);
     TableView read =
-        switch (query.source()) {
-          case Source.Table table -> pinned.requireTable(table.name());
-          case Source.Nothing _ -> null;
-          case Source.SystemTable table ->
-              throw new VarveException(ErrorCode.SQL_UNSUPPORTED, "REPLACE cannot read " + table);
-        };
+        query.source() instanceof Source.Table(String name) ? pinned.requireTable(name) : null;
     source = read == null ? target : read.schema();
     input = read == null ? List.of() : JobSource.committedIn(read, first.timeRange(query.params()));
   }
@@ -104,7 +99,8 @@ final class SqlSource implements JobSource {
     gathered = null;
     Select grouping = first.select();
     boolean partitions =
-        !grouping.groupBy().isEmpty()
+        query.source() instanceof Source.Table
+            && !grouping.groupBy().isEmpty()
             && grouping.offset() == 0
             && grouping.limit() == Select.NO_LIMIT
             && query.stages().stream().skip(1).allMatch(SqlSource::mapsRows);
@@ -161,8 +157,8 @@ final class SqlSource implements JobSource {
     Packer packer = new Packer(context);
     ResultWriter result = resultWriter(packer);
     Scan scan = gathered;
-    if (query.source() instanceof Source.Nothing) {
-      result.add(LocalStages.run(query, 0, RowBatch.of(1, List.of()), limits));
+    if (!(query.source() instanceof Source.Table)) {
+      result.add(LocalStages.runAll(query, limits));
     } else if (scan != null) {
       result.add(LocalStages.run(query, 1, scan.finish(), limits));
     }

@@ -25,9 +25,7 @@ import io.varve.segment.Block;
 import io.varve.segment.RowBatch;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A stage that is ready to run with any constants. Thread-safe, and worth caching. */
@@ -63,9 +61,7 @@ public final class CompiledSelect {
     List<Expr> exprs = new ArrayList<>(Pushdown.besidesWindow(select.filter()));
     exprs.addAll(select.groupBy());
     for (Aggregate aggregate : select.aggregates()) {
-      Stream.of(aggregate.argument(), aggregate.filter())
-          .filter(Objects::nonNull)
-          .forEach(exprs::add);
+      exprs.addAll(aggregate.exprs());
     }
     return exprs.stream().flatMapToInt(Exprs::params).distinct().toArray();
   }

@@ -82,7 +82,7 @@ public record Limits(
     }
   }
 
-  void check(long bytes, int groups, long rows) {
+  public void check(long bytes, int groups, long rows) {
     checkWanted();
     if (groups > maxGroups) {
       throw tooLarge(

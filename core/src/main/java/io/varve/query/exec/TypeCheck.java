@@ -41,9 +41,12 @@ final class TypeCheck {
       require(aggregate.kind() == Aggregate.Kind.COUNT && !aggregate.distinct(), aggregate);
       return;
     }
-    check(argument, input);
+    aggregate.exprs().forEach(expr -> check(expr, input));
     switch (aggregate.kind()) {
-      case SUM, AVG, APPROX_QUANTILE -> require(argument.type() != ColumnType.STRING, aggregate);
+      case SUM, AVG, APPROX_QUANTILE, VAR_POP, VAR_SAMP ->
+          require(argument.type() != ColumnType.STRING, aggregate);
+      case EARLIEST, LATEST -> require(aggregate.order() != null, aggregate);
+      case STRING_AGG -> require(argument.type() == ColumnType.STRING, aggregate);
       case COUNT, MIN, MAX, APPROX_COUNT_DISTINCT -> {}
     }
   }

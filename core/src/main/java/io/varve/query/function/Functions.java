@@ -24,7 +24,8 @@ public final class Functions {
               StringFunctions.all(),
               Regexes.all(),
               NumberFunctions.all(),
-              ExactNumbers.all())
+              ExactNumbers.all(),
+              Lookups.all())
           .flatMap(List::stream)
           .collect(groupingBy(Overload::name));
 

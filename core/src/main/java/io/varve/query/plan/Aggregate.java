@@ -1,6 +1,9 @@
 package io.varve.query.plan;
 
 import io.varve.schema.ColumnType;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,10 +12,18 @@ import org.jspecify.annotations.Nullable;
  * @param argument null only for {@code COUNT(*)}
  * @param filter the rows to take, or null for all; the argument is evaluated for those only
  * @param fraction the rank of an {@code APPROX_QUANTILE}, from 0 to 1
+ * @param order what decides which value is earliest, or their order in {@code STRING_AGG}. It must
+ *     not be null in a row that is taken.
+ * @param separator what {@code STRING_AGG} puts between values
  */
 public record Aggregate(
-    Kind kind, @Nullable Expr argument, boolean distinct, @Nullable Expr filter, double fraction) {
-
+    Kind kind,
+    @Nullable Expr argument,
+    boolean distinct,
+    @Nullable Expr filter,
+    double fraction,
+    @Nullable SortKey order,
+    String separator) {
   public enum Kind {
     COUNT,
     SUM,
@@ -20,7 +31,21 @@ public record Aggregate(
     MAX,
     AVG,
     APPROX_COUNT_DISTINCT,
-    APPROX_QUANTILE
+    APPROX_QUANTILE,
+    EARLIEST,
+    LATEST,
+    VAR_POP,
+    VAR_SAMP,
+    STRING_AGG
+  }
+
+  public Aggregate(
+      Kind kind,
+      @Nullable Expr argument,
+      boolean distinct,
+      @Nullable Expr filter,
+      double fraction) {
+    this(kind, argument, distinct, filter, fraction, null, "");
   }
 
   public static Aggregate countRows() {
@@ -33,16 +58,32 @@ public record Aggregate(
 
   /** Another aggregate of the same values. */
   public Aggregate as(Kind other) {
-    return new Aggregate(other, argument, distinct, filter, fraction);
+    return new Aggregate(other, argument, distinct, filter, fraction, order, separator);
+  }
+
+  public Aggregate orderedBy(SortKey key) {
+    return new Aggregate(kind, argument, distinct, filter, fraction, key, separator);
+  }
+
+  /** Whether a row that comes twice changes nothing. */
+  public boolean ignoresRepeats() {
+    return distinct || kind == Kind.MIN || kind == Kind.MAX || kind == Kind.APPROX_COUNT_DISTINCT;
+  }
+
+  /** The expressions that it reads. */
+  public List<Expr> exprs() {
+    return Stream.of(argument, filter, order == null ? null : order.expr())
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** The type of the result. */
   public ColumnType type() {
     return switch (kind) {
       case COUNT, APPROX_COUNT_DISTINCT -> ColumnType.LONG;
-      case AVG, APPROX_QUANTILE -> ColumnType.DOUBLE;
+      case AVG, APPROX_QUANTILE, VAR_POP, VAR_SAMP -> ColumnType.DOUBLE;
       case SUM -> argumentType() == ColumnType.DOUBLE ? ColumnType.DOUBLE : ColumnType.LONG;
-      case MIN, MAX -> argumentType();
+      case MIN, MAX, EARLIEST, LATEST, STRING_AGG -> argumentType();
     };
   }
 

@@ -5,6 +5,8 @@ import io.varve.query.plan.Select;
 import io.varve.schema.Column;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A query's stages while its literals are still slots, and the names of its outputs. */
@@ -17,6 +19,27 @@ record BoundQuery(Source source, List<Column> input, List<Select> stages, List<S
    */
   record Relation(
       Source source, List<Column> input, List<Select> stages, @Nullable Expr filter, Scope scope) {
+    static Relation of(Source source, List<Column> columns) {
+      return new Relation(source, columns, List.of(), null, Scope.of(List.of(), columns));
+    }
+
+    Relation with(@Nullable Expr otherFilter, Scope otherScope) {
+      return new Relation(source, input, stages, otherFilter, otherScope);
+    }
+
+    /** A stage over the scope's reachable columns, as one over what the scope itself reads. */
+    Select over(Select stage) {
+      List<Expr> columns = scope.reachable();
+      Select own = Stages.mapInput(stage, expr -> Exprs.substitute(expr, columns::get));
+      List<Expr> filters = Stream.of(filter, own.filter()).filter(Objects::nonNull).toList();
+      return Stages.withFilter(
+          own, Exprs.mapIfAny(Exprs.andIfAny(filters), TimePredicates::simplify));
+    }
+
+    BoundQuery running(Select stage) {
+      return new Step(this, over(stage)).query();
+    }
+
     BoundQuery then(List<Select> more, List<String> names) {
       List<Select> all = new ArrayList<>(stages);
       all.addAll(more);

@@ -76,6 +76,18 @@ record Comparisons(Coercion coercion) {
         : terms.size() == 1 ? terms.getFirst() : new Expr.Or(terms);
   }
 
+  /** A value as a key that has the same bits as {@code firm} when the two are equal, or is null. */
+  Expr asKeyFor(Expr value, Expr firm) {
+    if (Exprs.isNull(value)) {
+      return coercion.cast(value, firm.type());
+    }
+    if ((firm.type() == STRING) != (value.type() == STRING)) {
+      throw textAgainst(firm.type() == STRING ? value : firm);
+    }
+    Expr same = inSameForm(value, firm);
+    return same != null ? same : fitted(value, firm, Op.EQ);
+  }
+
   /** False, or null if the value is. */
   private static Expr never(Expr value) {
     return new Compare(Op.NE, Labels.bare(value), Labels.bare(value));
@@ -126,7 +138,7 @@ record Comparisons(Coercion coercion) {
   }
 
   /** The value, if its bits compare with those of the firm side as they are. Otherwise null. */
-  @Nullable Expr inSameForm(Expr value, Expr firm) {
+  private @Nullable Expr inSameForm(Expr value, Expr firm) {
     if (!Decimals.isExact(firm) || !Decimals.isExact(value)) {
       return firm.type() == value.type() && !Decimals.isWritten(value) ? value : null;
     }
@@ -138,7 +150,7 @@ record Comparisons(Coercion coercion) {
   }
 
   /** Gives null at run time for a value that the firm side's type lacks. */
-  Expr fitted(Expr value, Expr firm, Op op) {
+  private Expr fitted(Expr value, Expr firm, Op op) {
     RoundingMode mode =
         switch (op) {
           case EQ, NE -> RoundingMode.UNNECESSARY;

@@ -19,6 +19,9 @@ import java.util.function.Function;
  * {@code __time >= ?} however the bound was spelled, and can prune by it.
  */
 final class Constants {
+  /** Longer text, such as a lookup table, is kept out of the plans that stores cache. */
+  private static final int MAX_INLINE_LENGTH = 64;
+
   /** Computes one constant from a query's slots. */
   interface Recipe extends Function<List<Value>, Value> {}
 
@@ -35,7 +38,11 @@ final class Constants {
 
   private Expr replacement(Expr constant) {
     Recipe recipe = compile(constant);
-    if (!Exprs.contains(constant, Expr.Param.class::isInstance)) {
+    boolean large =
+        constant instanceof Expr.Literal(Value value)
+            && value.text() != null
+            && value.text().length() > MAX_INLINE_LENGTH;
+    if (!large && !Exprs.contains(constant, Expr.Param.class::isInstance)) {
       return new Expr.Literal(recipe.apply(List.of()));
     }
     recipes.add(recipe);

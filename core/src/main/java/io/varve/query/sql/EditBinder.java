@@ -9,7 +9,6 @@ import io.varve.query.plan.Select;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.BoundQuery.Relation;
 import io.varve.schema.Column;
-import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import java.util.ArrayList;
@@ -18,8 +17,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDelete;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlUpdate;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +34,14 @@ final class EditBinder {
   private static final long FARTHEST_TIME = 1L << 60;
 
   private final Lexed lexed;
+  private final QueryBinder queries;
   private final Binding binding;
   private final Function<String, @Nullable TableSchema> tables;
 
-  EditBinder(Lexed lexed, Function<String, @Nullable TableSchema> tables) {
+  EditBinder(Lexed lexed, QueryBinder queries, Function<String, @Nullable TableSchema> tables) {
     this.lexed = lexed;
-    this.binding = Binding.of(lexed);
+    this.queries = queries;
+    this.binding = queries.binding();
     this.tables = tables;
   }
 
@@ -67,25 +71,43 @@ final class EditBinder {
             alias == null ? List.of(Source.Table.SCHEMA, target.name()) : alias.names,
             schema.columns());
     Relation rows = new Relation(target, schema.columns(), List.of(), null, scope);
-    Expr matches =
-        where == null
-            ? TRUE
-            : TimePredicates.simplify(ExprBinder.ofRows(binding, "WHERE", scope).condition(where));
-    Select count =
-        stage(
-            matches,
-            List.of(Aggregate.countRows()),
-            List.of(new Expr.ColumnRef(0, ColumnType.LONG)));
+    // The lock is taken before any subquery runs, so only the other terms may narrow it.
+    List<Expr> terms = new ArrayList<>();
+    List<Expr> certain = new ArrayList<>();
+    for (SqlNode term : termsOf(where)) {
+      int parts = binding.evaluation().parts();
+      terms.add(
+          TimePredicates.simplify(ExprBinder.ofRows(queries, "WHERE", scope).condition(term)));
+      if (binding.evaluation().parts() == parts) {
+        certain.add(terms.getLast());
+      }
+    }
+    Expr matches = terms.isEmpty() ? TRUE : Exprs.and(terms);
     Select rewrite =
         update == null
-            ? stage(either(matches, Exprs.FALSE, TRUE), List.of(), scope.exprs())
-            : stage(null, List.of(), updated(update, matches, scope, schema));
-    PlannedQuery counting = plan(rows.then(List.of(count), List.of("matches")));
+            ? Stages.project(either(matches, Exprs.FALSE, TRUE), scope.exprs())
+            : Stages.project(null, updated(update, matches, scope, schema));
+    PlannedQuery counting = counting(rows, matches);
     return new ReplacePlan(
         target.name(),
-        bucketsOf(counting, schema),
+        bucketsOf(
+            certain.size() == terms.size() ? counting : counting(rows, Exprs.andIfAny(certain)),
+            schema),
         plan(rows.then(List.of(rewrite), scope.names())),
         new ReplacePlan.Edit(update == null, counting));
+  }
+
+  private static List<SqlNode> termsOf(@Nullable SqlNode where) {
+    return where instanceof SqlCall and && and.getKind() == SqlKind.AND
+        ? OperatorBinder.terms(and)
+        : Stream.ofNullable(where).toList();
+  }
+
+  private PlannedQuery counting(Relation rows, @Nullable Expr filter) {
+    return plan(
+        rows.then(
+            List.of(Stages.group(filter, List.of(), List.of(Aggregate.countRows()))),
+            List.of("matches")));
   }
 
   private List<Expr> updated(SqlUpdate update, Expr matches, Scope scope, TableSchema schema) {
@@ -102,7 +124,7 @@ final class EditBinder {
       }
       int index = schema.indexOf(name);
       Expr value =
-          ExprBinder.ofRows(binding, "SET", scope)
+          ExprBinder.ofRows(queries, "SET", scope)
               .bind(Objects.requireNonNull(update.getSourceExpressionList().get(i)));
       outputs.set(
           index,
@@ -115,10 +137,6 @@ final class EditBinder {
   /** A row for which the condition is null does not match. */
   private static Expr either(Expr condition, Expr matched, Expr otherwise) {
     return new Expr.Case(List.of(condition), List.of(matched), otherwise, otherwise.type());
-  }
-
-  private static Select stage(@Nullable Expr filter, List<Aggregate> sums, List<Expr> outputs) {
-    return new Select(filter, List.of(), sums, null, outputs, List.of(), 0, Select.NO_LIMIT);
   }
 
   private PlannedQuery plan(BoundQuery query) {

@@ -21,42 +21,57 @@ import org.jspecify.annotations.Nullable;
  * @param clause the clause's name, for messages
  * @param aliases names that hide the input's columns
  * @param grouping where aggregates go, or null where none is allowed
+ * @param windowing where window functions go, or null where none is allowed
  * @param sharing whether equal literals must give equal expressions, to match those of GROUP BY
  */
 record ExprBinder(
-    Binding binding,
+    QueryBinder queries,
     String clause,
     Scope input,
     Scope aliases,
     @Nullable Grouping grouping,
+    @Nullable Windowing windowing,
     boolean sharing) {
 
   /** For a clause that sees only the input's rows, such as WHERE. */
+  static ExprBinder ofRows(QueryBinder queries, String clause, Scope input) {
+    return new ExprBinder(queries, clause, input, Scope.EMPTY, null, null, false);
+  }
+
+  /** For a clause whose subqueries may name no table. */
   static ExprBinder ofRows(Binding binding, String clause, Scope input) {
-    return new ExprBinder(binding, clause, input, Scope.EMPTY, null, false);
+    return ofRows(new QueryBinder(binding, _ -> null), clause, input);
+  }
+
+  Binding binding() {
+    return queries.binding();
+  }
+
+  ExprBinder insideWindow() {
+    return new ExprBinder(
+        queries, "another window function", input, Scope.EMPTY, grouping, null, sharing);
   }
 
   ExprBinder insideAggregate() {
-    return new ExprBinder(binding, "another aggregate", input, Scope.EMPTY, null, sharing);
+    return new ExprBinder(queries, "another aggregate", input, Scope.EMPTY, null, null, sharing);
   }
 
   Coercion coercion() {
-    return binding.coercion();
+    return binding().coercion();
   }
 
   Expr bind(SqlNode node) {
-    binding.size().enter();
+    binding().size().enter();
     Expr bound =
         switch (node) {
           case SqlIdentifier name -> identifier(name);
           case SqlLiteral literal -> literal(literal);
-          case SqlCall call when call.isA(SqlKind.QUERY) ->
-              throw SqlErrors.unsupported("A subquery outside FROM");
+          case SqlCall call when call.isA(SqlKind.QUERY) -> new SubqueryBinder(this).scalar(call);
           case SqlCall call -> new OperatorBinder(this).bind(call);
           default -> throw SqlErrors.unsupported("This expression in " + clause);
         };
-    binding.size().leave();
-    return binding.size().checked(bound);
+    binding().size().leave();
+    return binding().size().checked(bound);
   }
 
   Expr bind(SqlNode node, ColumnType type) {
@@ -73,11 +88,11 @@ record ExprBinder(
 
   /** The value of a constant that shapes the plan, such as a period or a limit. */
   Value constant(SqlNode node, ColumnType type, String use) {
-    Expr expr = ofRows(binding, use, input).bind(node, type);
+    Expr expr = ofRows(queries, use, input).bind(node, type);
     if (!Exprs.isConstant(expr)) {
       throw SqlErrors.invalid(use + " must be a constant");
     }
-    return binding.literals().pin(expr);
+    return binding().literals().pin(expr);
   }
 
   String constantText(SqlNode node, String use) {
@@ -89,7 +104,7 @@ record ExprBinder(
   }
 
   Expr slot(int slot) {
-    return sharing ? binding.literals().shared(slot) : binding.literals().separate(slot);
+    return sharing ? binding().literals().shared(slot) : binding().literals().separate(slot);
   }
 
   private Expr identifier(SqlIdentifier identifier) {
@@ -98,19 +113,19 @@ record ExprBinder(
     }
     List<String> parts = identifier.names;
     String name = parts.getLast();
-    input.checkQualifier(parts.subList(0, parts.size() - 1));
+    Scope table = input.qualified(parts.subList(0, parts.size() - 1));
     Expr found = identifier.isSimple() ? aliases.find(name) : null;
-    if (found == null && input.find(name) == null && !identifier.isComponentQuoted(0)) {
+    if (found == null && table.find(name) == null && !identifier.isComponentQuoted(0)) {
       found = niladic(name.toUpperCase(Locale.ROOT));
     }
-    return found == null ? input.require(name) : found;
+    return found == null ? table.require(name) : found;
   }
 
   /** A function that is called without parentheses. */
   @Nullable Expr niladic(String name) {
     return switch (name) {
-      case "CURRENT_TIMESTAMP", "LOCALTIMESTAMP", "NOW" -> binding.literals().now();
-      case "CURRENT_DATE" -> new TimeBinder(this).day(binding.literals().now());
+      case "CURRENT_TIMESTAMP", "LOCALTIMESTAMP", "NOW" -> binding().literals().now();
+      case "CURRENT_DATE" -> new TimeBinder(this).day(binding().literals().now());
       case "PI" -> new Expr.Literal(Value.ofDouble(Math.PI));
       default -> null;
     };

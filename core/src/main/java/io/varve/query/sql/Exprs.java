@@ -7,7 +7,9 @@ import io.varve.query.plan.SortKey;
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,26 @@ final class Exprs {
     List<Expr> flat = new ArrayList<>();
     terms.forEach(term -> flat.addAll(conjuncts(term)));
     return flat.size() == 1 ? flat.getFirst() : new Expr.And(List.copyOf(flat));
+  }
+
+  static @Nullable Expr andIfAny(List<Expr> terms) {
+    return terms.isEmpty() ? null : and(terms);
+  }
+
+  /** Puts other expressions in the place of columns. A column's own label stays. */
+  static Expr substitute(Expr expr, IntFunction<Expr> columns) {
+    return expr instanceof Expr.ColumnRef column
+        ? Labels.bare(columns.apply(column.index()))
+        : mapChildren(expr, child -> substitute(child, columns));
+  }
+
+  static BitSet columnsOf(Expr expr) {
+    BitSet columns = new BitSet();
+    if (expr instanceof Expr.ColumnRef column) {
+      columns.set(column.index());
+    }
+    expr.children().forEach(child -> columns.or(columnsOf(child)));
+    return columns;
   }
 
   static List<Expr> conjuncts(Expr condition) {
@@ -123,7 +145,13 @@ final class Exprs {
 
   private static Aggregate map(Aggregate a, UnaryOperator<Expr> f) {
     return new Aggregate(
-        a.kind(), mapIfAny(a.argument(), f), a.distinct(), mapIfAny(a.filter(), f), a.fraction());
+        a.kind(),
+        mapIfAny(a.argument(), f),
+        a.distinct(),
+        mapIfAny(a.filter(), f),
+        a.fraction(),
+        a.order() == null ? null : mapOrder(List.of(a.order()), f).getFirst(),
+        a.separator());
   }
 
   static List<Expr> map(List<Expr> exprs, UnaryOperator<Expr> f) {

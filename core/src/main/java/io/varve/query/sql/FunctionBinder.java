@@ -52,8 +52,8 @@ record FunctionBinder(ExprBinder exprs) {
     }
     Coercion coercion = exprs.coercion();
     return switch (name) {
-      case "COALESCE" -> coalesce(bindAll(name, operands, 1, Integer.MAX_VALUE));
-      case "NVL", "IFNULL" -> coalesce(bindAll(name, operands, 2, 2));
+      case "COALESCE" -> coalesce(bindAll(name, operands, 1, Integer.MAX_VALUE), coercion);
+      case "NVL", "IFNULL" -> coalesce(bindAll(name, operands, 2, 2), coercion);
       case "NULLIF" -> nullIf(bindAll(name, operands, 2, 2));
       case "MOD", "%" -> arithmetic(Arithmetic.Op.MODULO, bindAll(name, operands, 2, 2));
       case "DIV" ->
@@ -62,6 +62,8 @@ record FunctionBinder(ExprBinder exprs) {
               Exprs.map(bindAll(name, operands, 2, 2), side -> coercion.cast(side, LONG)));
       case "SAFE_DIVIDE" -> safeDivide(bindAll(name, operands, 2, 2));
       case "GREATEST", "LEAST" -> extreme(name, bindAll(name, operands, 1, Integer.MAX_VALUE));
+      case "LOOKUP" -> new SubqueryBinder(exprs).lookup(operands);
+      case "GROUPING", "GROUPING_ID" -> grouping(bindAll(name, operands, 1, Long.SIZE - 1));
       case "STRING_FORMAT" -> format(operands);
       case "POSITION" -> position(bindAll(name, operands, 2, 3));
       case "TRIM" -> trim(operands);
@@ -123,8 +125,8 @@ record FunctionBinder(ExprBinder exprs) {
         .cast(numeric ? exprs.coercion().number(argument, function) : argument, type);
   }
 
-  private Expr coalesce(List<Expr> arguments) {
-    List<Expr> choices = exprs.coercion().alternatives(arguments);
+  static Expr coalesce(List<Expr> arguments, Coercion coercion) {
+    List<Expr> choices = coercion.alternatives(arguments);
     return Labels.like(choices.getFirst(), new Expr.Coalesce(choices, choices.getFirst().type()));
   }
 
@@ -165,6 +167,14 @@ record FunctionBinder(ExprBinder exprs) {
     }
     Expr result = call(name, Exprs.map(arguments, Labels::bare));
     return name.equals("ABS") ? Labels.like(number, result) : result;
+  }
+
+  private Expr grouping(List<Expr> keys) {
+    Grouping grouping = exprs.grouping();
+    if (grouping == null) {
+      throw SqlErrors.invalid("GROUPING cannot stand in " + exprs.clause());
+    }
+    return grouping.grouping(keys);
   }
 
   private Expr format(List<SqlNode> operands) {

@@ -2,6 +2,7 @@ package io.varve.query.sql;
 
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
+import io.varve.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +20,8 @@ final class Grouping {
   private final Map<Expr, Integer> keyIndexes = new HashMap<>();
   private final List<Aggregate> aggregates = new ArrayList<>();
 
+  private boolean asksForSets;
+
   Grouping(Scope input) {
     this.input = input;
   }
@@ -31,14 +34,28 @@ final class Grouping {
   }
 
   /** TIMESTAMP_TO_MILLIS is taken off a key, so that a projection can match the floor inside. */
-  void addKey(Expr expr) {
-    if (aggregates(expr)) {
-      throw SqlErrors.invalid("GROUP BY cannot hold an aggregate");
+  int addKey(Expr expr) {
+    if (aggregates(expr) || Windowing.isIn(expr)) {
+      throw SqlErrors.invalid("GROUP BY cannot hold an aggregate or a window function");
     }
     Expr key = Exprs.withoutRelabelling(Labels.bare(expr));
     if (keyIndexes.putIfAbsent(key, keys.size()) == null) {
       keys.add(key);
     }
+    return keys.indexOf(key);
+  }
+
+  /** A call of GROUPING, which makes the query a grouped one. */
+  Expr grouping(List<Expr> arguments) {
+    asksForSets = true;
+    return new Expr.Call(
+        GroupingSets.GROUPING,
+        Exprs.map(arguments, key -> Exprs.withoutRelabelling(Labels.bare(key))),
+        ColumnType.LONG);
+  }
+
+  boolean asksForSets() {
+    return asksForSets;
   }
 
   boolean hasKey(Expr expr) {
@@ -63,7 +80,7 @@ final class Grouping {
 
   /** {@code problem} ends the message about a column that is neither a key nor aggregated. */
   Expr regroup(Expr expr, String problem) {
-    if (Exprs.isConstant(expr)) {
+    if (Exprs.isConstant(expr) || Windowing.isWindow(expr)) {
       return expr;
     }
     Integer key = keyIndexes.get(expr);

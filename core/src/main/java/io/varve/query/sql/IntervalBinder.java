@@ -57,6 +57,15 @@ record IntervalBinder(ExprBinder exprs) {
     return shift(exprs.bind(time), backwards ? times(amount, Exprs.of(-1)) : amount);
   }
 
+  /** An interval of a fixed length. */
+  Expr millis(SqlNode interval) {
+    Amount amount = amount(interval);
+    if (amount.months()) {
+      throw SqlErrors.unsupported("A window's offset in months or years");
+    }
+    return exprs.coercion().cast(amount.length(), LONG);
+  }
+
   /** TIMESTAMPADD. */
   Expr add(TimeUnits unit, SqlNode count, SqlNode time) {
     return shift(exprs.bind(time), times(one(unit), exprs.bind(count)));

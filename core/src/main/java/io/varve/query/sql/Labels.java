@@ -44,8 +44,12 @@ final class Labels {
     return expr instanceof Expr.Call call && call.name().equals(DATE);
   }
 
+  static boolean isLabelled(Expr expr) {
+    return isDecimal(expr) || isDate(expr);
+  }
+
   static Expr bare(Expr expr) {
-    return isDecimal(expr) || isDate(expr) ? expr.children().getFirst() : expr;
+    return isLabelled(expr) ? expr.children().getFirst() : expr;
   }
 
   /** Gives a value the label of another, from whose values it is chosen. */

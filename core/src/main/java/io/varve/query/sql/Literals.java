@@ -39,6 +39,8 @@ final class Literals {
    */
   record Assumptions(
       Map<Integer, Value> pinned, Map<Integer, Integer> twins, List<Nullness> nullness) {
+    static final Assumptions NONE = new Assumptions(Map.of(), Map.of(), List.of());
+
     boolean holdFor(List<Value> slots) {
       for (Map.Entry<Integer, Value> pin : pinned.entrySet()) {
         if (!slots.get(pin.getKey()).equals(pin.getValue())) {

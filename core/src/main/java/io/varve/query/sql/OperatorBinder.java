@@ -61,8 +61,9 @@ record OperatorBinder(ExprBinder exprs) {
       case MINUS_PREFIX -> exprs.negate(operand(call, 0));
       case PLUS_PREFIX -> exprs.coercion().number(operand(call, 0), "A sign");
       case FILTER -> new AggregateBinder(exprs).bind(call.operand(0), call.operand(1));
-      case OVER -> throw SqlErrors.unsupported("A window function (OVER)");
-      case SCALAR_QUERY, EXISTS -> throw SqlErrors.unsupported("A subquery outside FROM");
+      case OVER -> WindowBinder.bind(call, exprs);
+      case SCALAR_QUERY -> new SubqueryBinder(exprs).scalar(call.operand(0));
+      case EXISTS -> new SubqueryBinder(exprs).exists(call.operand(0));
       case INTERVAL -> throw IntervalBinder.misplaced();
       default -> other(call);
     };
@@ -94,16 +95,22 @@ record OperatorBinder(ExprBinder exprs) {
     return exprs.coercion().condition(operand(call, 0), nameOf(call));
   }
 
-  /** The terms of a run of ANDs or of ORs, found without recursion as there may be thousands. */
   private List<Expr> chain(SqlCall call) {
-    List<Expr> terms = new ArrayList<>();
+    return terms(call).stream()
+        .map(term -> exprs.coercion().condition(exprs.bind(term), nameOf(call)))
+        .toList();
+  }
+
+  /** The terms of a run of one operator, found without recursion as there may be thousands. */
+  static List<SqlNode> terms(SqlCall call) {
+    List<SqlNode> terms = new ArrayList<>();
     Deque<SqlNode> pending = new ArrayDeque<>(List.of(call));
     while (!pending.isEmpty()) {
       SqlNode node = pending.pop();
-      if (node.getKind() == call.getKind()) {
-        ((SqlCall) node).getOperandList().reversed().forEach(pending::push);
+      if (node instanceof SqlCall inner && inner.getOperator().equals(call.getOperator())) {
+        inner.getOperandList().reversed().forEach(pending::push);
       } else {
-        terms.add(exprs.coercion().condition(exprs.bind(node), nameOf(call)));
+        terms.add(node);
       }
     }
     return terms;
@@ -142,7 +149,7 @@ record OperatorBinder(ExprBinder exprs) {
 
   private Expr in(SqlCall call) {
     if (!(call.operand(1) instanceof SqlNodeList candidates)) {
-      throw SqlErrors.unsupported("A subquery in IN");
+      return new SubqueryBinder(exprs).in(operand(call, 0), call.operand(1));
     }
     return new Comparisons(exprs.coercion()).in(operand(call, 0), exprs.bindAll(candidates));
   }

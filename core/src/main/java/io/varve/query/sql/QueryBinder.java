@@ -1,5 +1,9 @@
 package io.varve.query.sql;
 
+import io.varve.query.plan.Aggregate;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
+import io.varve.query.plan.SortKey;
 import io.varve.query.sql.BoundQuery.Relation;
 import io.varve.schema.Column;
 import java.util.HashMap;
@@ -8,20 +12,26 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOrderBy;
 import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlSetOperator;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Binds a query's structure: WITH, FROM and subqueries.
+ * Binds a query's structure: WITH, UNION and FROM.
  *
- * @param named the WITH queries in sight, bound only if used so that a plan reads one table
+ * @param named the WITH queries in sight, each bound where it is used
  */
 record QueryBinder(Binding binding, Schemas schemas, Map<String, Supplier<BoundQuery>> named) {
   static final int MAX_STAGES = 32;
+
+  private static final String LOOKUP_SCHEMA = "lookup";
+  private static final List<String> LOOKUP_COLUMNS = List.of("k", "v");
 
   QueryBinder(Binding binding, Schemas schemas) {
     this(binding, schemas, Map.of());
@@ -37,11 +47,14 @@ record QueryBinder(Binding binding, Schemas schemas, Map<String, Supplier<BoundQ
     BoundQuery bound =
         switch (query) {
           case SqlSelect select ->
-              new SelectBinder(binding, from(select.getFrom())).bind(select, ending);
+              new SelectBinder(this, from(select.getFrom()), select.getWindowList())
+                  .bind(select, ending);
           case SqlWith with -> with(with).bind(with.body, ending);
           case SqlOrderBy ordered when ending == null -> bind(ordered.query, ordered);
           case SqlOrderBy ordered ->
-              new SelectBinder(binding, bind(ordered).asRelation(List.of())).bindAll(ending);
+              new SelectBinder(this, bind(ordered).asRelation(List.of()), List.of())
+                  .bindAll(false, ending);
+          case SqlCall union when union.getKind() == SqlKind.UNION -> union(union, ending);
           default -> throw SqlErrors.unsupported(describe(query));
         };
     binding.size().leave();
@@ -51,9 +64,16 @@ record QueryBinder(Binding binding, Schemas schemas, Map<String, Supplier<BoundQ
     return bound;
   }
 
+  private BoundQuery union(SqlCall union, @Nullable SqlOrderBy ending) {
+    Relation all =
+        UnionSource.of(
+            OperatorBinder.terms(union).stream().map(this::bind).toList(), binding.coercion());
+    return new SelectBinder(this, all, List.of())
+        .bindAll(!((SqlSetOperator) union.getOperator()).isAll(), ending);
+  }
+
   private static String describe(SqlNode node) {
     return switch (node.getKind()) {
-      case JOIN -> "JOIN";
       case COLLECTION_TABLE -> "A table function";
       default -> node instanceof SqlCall call ? OperatorBinder.nameOf(call) : "This statement";
     };
@@ -93,8 +113,42 @@ record QueryBinder(Binding binding, Schemas schemas, Map<String, Supplier<BoundQ
     return switch (from.getKind()) {
       case IDENTIFIER -> table((SqlIdentifier) from);
       case AS -> aliased(((SqlCall) from).getOperandList());
+      case JOIN -> join((SqlJoin) from);
       default -> bind(from).asRelation(List.of());
     };
+  }
+
+  private Relation join(SqlJoin join) {
+    binding.size().enter();
+    Relation joined =
+        new JoinBinder(this, join, from(join.getLeft()), from(join.getRight())).bind();
+    binding.size().leave();
+    return joined;
+  }
+
+  /**
+   * A table as Druid's lookups look: the columns k and v, with one row for each key. They are the
+   * table's own of those names, or else its first two. Of a key's values, the latest counts.
+   */
+  Relation lookupTable(String name) {
+    Relation table = relation(new Source.Table(name), List.of(name));
+    Scope columns = table.scope();
+    boolean named = columns.names().containsAll(LOOKUP_COLUMNS);
+    if (columns.names().size() < 3) {
+      throw SqlErrors.invalid(
+          "The table " + name + " needs a key column and a value column to be a lookup");
+    }
+    Expr key = named ? columns.require("k") : columns.exprs().get(1);
+    Expr value = named ? columns.require("v") : columns.exprs().get(2);
+    Aggregate latest =
+        Aggregate.of(Aggregate.Kind.LATEST, value)
+            .orderedBy(SortKey.of(columns.exprs().getFirst(), false));
+    Select stage = Stages.group(null, List.of(key), List.of(latest));
+    List<Expr> outputs =
+        List.of(stage.outputs().getFirst(), Labels.like(value, stage.outputs().getLast()));
+    return table
+        .then(List.of(Stages.withOutputs(stage, outputs)), LOOKUP_COLUMNS)
+        .asRelation(List.of(LOOKUP_SCHEMA, name));
   }
 
   private Relation aliased(List<SqlNode> operands) {
@@ -122,13 +176,20 @@ record QueryBinder(Binding binding, Schemas schemas, Map<String, Supplier<BoundQ
     if (query != null) {
       return query.get().asRelation(name.names);
     }
-    Source source = sourceNamed(name);
+    if (name.names.size() == 2 && name.names.getFirst().equals(LOOKUP_SCHEMA)) {
+      return lookupTable(name.names.getLast());
+    }
+    return relation(
+        sourceNamed(name),
+        name.isSimple() ? List.of(Source.Table.SCHEMA, name.getSimple()) : name.names);
+  }
+
+  /** Every table that a statement reads is named here first. */
+  private Relation relation(Source source, List<String> qualifier) {
     List<Column> columns = schemas.columns(source);
     if (columns == null) {
       throw SqlErrors.invalid("Table " + source + " not found");
     }
-    List<String> qualifier =
-        name.isSimple() ? List.of(Source.Table.SCHEMA, name.getSimple()) : name.names;
     return new Relation(source, columns, List.of(), null, Scope.of(qualifier, columns));
   }
 

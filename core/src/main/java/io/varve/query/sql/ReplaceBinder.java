@@ -21,12 +21,14 @@ import org.jspecify.annotations.Nullable;
 /** Binds a REPLACE: its interval, and its query's outputs to the target's columns by name. */
 final class ReplaceBinder {
   private final Lexed lexed;
+  private final QueryBinder queries;
   private final Binding binding;
   private final Function<String, @Nullable TableSchema> tables;
 
-  ReplaceBinder(Lexed lexed, Function<String, @Nullable TableSchema> tables) {
+  ReplaceBinder(Lexed lexed, QueryBinder queries, Function<String, @Nullable TableSchema> tables) {
     this.lexed = lexed;
-    this.binding = Binding.of(lexed);
+    this.queries = queries;
+    this.binding = queries.binding();
     this.tables = tables;
   }
 
@@ -42,17 +44,12 @@ final class ReplaceBinder {
     SqlNode overwrite = statement.overwrite();
     Interval interval =
         overwrite == null ? Interval.ALL : interval(overwrite, schema.segmentGranularity());
-    BoundQuery query = new QueryBinder(binding, this::columns).bind(statement.query());
-    if (!(query.source() instanceof Source.Table)) {
+    BoundQuery query = queries.bind(statement.query());
+    if (query.source() instanceof Source.Nothing) {
       throw SqlErrors.unsupported("A REPLACE that reads no table");
     }
     Template template = Template.of(shapedAs(schema.columns(), query), binding, false);
     return new ReplacePlan(target.name(), interval, template.fill(lexed), null);
-  }
-
-  private @Nullable List<Column> columns(Source source) {
-    TableSchema schema = source instanceof Source.Table table ? tables.apply(table.name()) : null;
-    return schema == null ? null : schema.columns();
   }
 
   private BoundQuery shapedAs(List<Column> columns, BoundQuery query) {

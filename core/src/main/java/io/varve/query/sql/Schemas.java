@@ -8,4 +8,9 @@ import org.jspecify.annotations.Nullable;
 public interface Schemas {
   /** A table's columns, or null if there is no such table. */
   @Nullable List<Column> columns(Source table);
+
+  /** Enough to tell the smaller side of a join from the larger. */
+  default long approximateRows(Source table) {
+    return 0;
+  }
 }

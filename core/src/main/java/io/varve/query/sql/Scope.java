@@ -4,15 +4,55 @@ import io.varve.query.plan.Expr;
 import io.varve.schema.Column;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Named expressions: the columns of a FROM clause, or the items of a select list.
  *
  * @param qualifier what may stand before a column's name: an alias, or a schema and a table
+ * @param tables the two sides of a join, or none
  */
-record Scope(List<String> qualifier, List<String> names, List<Expr> exprs) {
+record Scope(List<String> qualifier, List<String> names, List<Expr> exprs, List<Scope> tables) {
   static final Scope EMPTY = new Scope(List.of(), List.of(), List.of());
+
+  Scope(List<String> qualifier, List<String> names, List<Expr> exprs) {
+    this(qualifier, names, exprs, List.of());
+  }
+
+  /** The columns that USING shares come once, and first. */
+  static Scope joined(Scope left, Scope right, List<String> shared, List<Expr> merged) {
+    List<String> names = new ArrayList<>(shared);
+    List<Expr> exprs = new ArrayList<>(merged);
+    for (Scope side : List.of(left, right)) {
+      for (int i = 0; i < side.names.size(); i++) {
+        if (!shared.contains(side.names.get(i))) {
+          names.add(side.names.get(i));
+          exprs.add(side.exprs.get(i));
+        }
+      }
+    }
+    return new Scope(List.of(), names, exprs, List.of(left, right));
+  }
+
+  /** Every expression that a name can reach: its own, and then those of its tables. */
+  List<Expr> reachable() {
+    List<Expr> all = new ArrayList<>(exprs);
+    tables.forEach(table -> all.addAll(table.reachable()));
+    return all;
+  }
+
+  /** The same names, with others in place of the {@link #reachable} expressions. */
+  Scope with(List<Expr> others) {
+    List<Scope> restated = new ArrayList<>();
+    int used = exprs.size();
+    for (Scope table : tables) {
+      int count = table.reachable().size();
+      restated.add(table.with(others.subList(used, used + count)));
+      used += count;
+    }
+    return new Scope(qualifier, names, List.copyOf(others.subList(0, exprs.size())), restated);
+  }
 
   static Scope of(List<String> qualifier, List<Column> columns) {
     List<Expr> references = new ArrayList<>();
@@ -37,12 +77,25 @@ record Scope(List<String> qualifier, List<String> names, List<Expr> exprs) {
     return names.indexOf(name) == names.lastIndexOf(name);
   }
 
-  /** Checks the parts of a compound name that come before the column. */
-  void checkQualifier(List<String> parts) {
-    int skipped = qualifier.size() - parts.size();
-    if (skipped < 0 || !qualifier.subList(skipped, qualifier.size()).equals(parts)) {
-      throw SqlErrors.invalid("Table " + String.join(".", parts) + " is not in the FROM clause");
+  /** The table that the parts of a compound name before the column stand for. */
+  Scope qualified(List<String> parts) {
+    List<Scope> found = parts.isEmpty() ? List.of(this) : tablesNamed(parts).toList();
+    if (found.size() != 1) {
+      throw SqlErrors.invalid(
+          "Table "
+              + String.join(".", parts)
+              + (found.isEmpty()
+                  ? " is not in the FROM clause"
+                  : " is in the FROM clause twice: give it an alias"));
     }
+    return found.getFirst();
+  }
+
+  private Stream<Scope> tablesNamed(List<String> parts) {
+    int skipped = qualifier.size() - parts.size();
+    return skipped >= 0 && qualifier.subList(skipped, qualifier.size()).equals(parts)
+        ? Stream.of(this)
+        : tables.stream().flatMap(table -> table.tablesNamed(parts));
   }
 
   Expr require(String name) {

@@ -9,6 +9,7 @@ import io.varve.query.sql.BoundQuery.Relation;
 import io.varve.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -25,47 +26,72 @@ import org.jspecify.annotations.Nullable;
 final class SelectBinder {
   static final int MAX_COLUMNS = 4096;
 
+  private final QueryBinder queries;
   private final Binding binding;
   private final Relation from;
   private final Scope input;
   private final Grouping grouping;
+  private final Windowing windowing;
 
-  SelectBinder(Binding binding, Relation from) {
-    this.binding = binding;
+  SelectBinder(QueryBinder queries, Relation from, List<SqlNode> windows) {
+    this.queries = queries;
+    this.windowing = new Windowing(windows);
+    this.binding = queries.binding();
     this.from = from;
     this.input = from.scope();
     this.grouping = new Grouping(input);
   }
 
   /** SELECT *, with an ending. */
-  BoundQuery bindAll(@Nullable SqlOrderBy ending) {
-    return from.then(List.of(rows(from.filter(), input, ending)), input.names());
+  BoundQuery bindAll(boolean distinct, @Nullable SqlOrderBy ending) {
+    Select stage = rows(from.filter(), input, ending);
+    if (!grouping.isEmpty() || !windowing.isEmpty()) {
+      throw SqlErrors.invalid("This ORDER BY can hold no aggregate or window function");
+    }
+    return from.then(distinct ? distinct(stage) : List.of(stage), input.names());
   }
 
   BoundQuery bind(SqlSelect select, @Nullable SqlOrderBy ending) {
-    if (!select.getWindowList().isEmpty() || select.getQualify() != null) {
-      throw SqlErrors.unsupported("A window (WINDOW or QUALIFY)");
-    }
     Scope items = items(select.getSelectList());
     Select stage = rows(filter(select.getWhere()), items, ending);
-    SqlNode havingNode = select.getHaving();
-
     SqlNodeList keys = select.getGroup();
-    if (keys != null) {
-      keys.forEach(key -> addKey(key, items));
+    GroupingSets sets =
+        GroupingSets.of(keys == null ? SqlNodeList.EMPTY : keys, key -> addKey(key, items));
+    Expr having = condition("HAVING", select.getHaving(), besideColumns(items, grouping::hasKey));
+    if (having != null && Windowing.isIn(having)) {
+      throw SqlErrors.invalid("A window function cannot stand in HAVING: use QUALIFY");
     }
-    Expr having =
-        havingNode == null
-            ? null
-            : binder("HAVING", besideColumns(items, grouping::hasKey)).condition(havingNode);
+    Expr qualify =
+        condition("QUALIFY", select.getQualify(), besideColumns(items, _ -> grouping.isEmpty()));
     if (keys != null || having != null || !grouping.isEmpty()) {
-      stage = grouped(stage, having);
+      UnaryOperator<Expr> regroup =
+          expr -> grouping.regroup(expr, " must be in GROUP BY or inside an aggregate");
+      stage = grouped(stage, having, regroup);
+      qualify = Exprs.mapIfAny(qualify, regroup);
+      windowing.regroup(regroup);
     }
-    return from.then(select.isDistinct() ? distinct(stage) : List.of(stage), items.names());
+    Evaluation evaluation = binding.evaluation();
+    boolean plain = sets.sets().size() == 1 && !grouping.asksForSets();
+    Function<Select, Step> withSets =
+        first -> plain ? new Step(from, first) : sets.apply(new Step(from, first), evaluation);
+    Step last =
+        windowing.isEmpty() && qualify == null
+            ? withSets.apply(stage)
+            : windowing.apply(
+                stage,
+                qualify,
+                first -> evaluation.rows(withSets.apply(first).query()),
+                evaluation.limits());
+    return last.from()
+        .then(select.isDistinct() ? distinct(last.stage()) : List.of(last.stage()), items.names());
+  }
+
+  private @Nullable Expr condition(String clause, @Nullable SqlNode node, Scope aliases) {
+    return node == null ? null : binder(clause, aliases).condition(node);
   }
 
   private ExprBinder binder(String clause, Scope aliases) {
-    return new ExprBinder(binding, clause, input, aliases, grouping, true);
+    return new ExprBinder(queries, clause, input, aliases, grouping, windowing, true);
   }
 
   private Scope items(SqlNodeList list) {
@@ -73,9 +99,9 @@ final class SelectBinder {
     List<Expr> exprs = new ArrayList<>();
     for (SqlNode item : list) {
       if (item instanceof SqlIdentifier star && star.isStar()) {
-        input.checkQualifier(star.names.subList(0, star.names.size() - 1));
-        names.addAll(input.names());
-        input.exprs().forEach(expr -> exprs.add(binding.size().checked(expr)));
+        Scope table = input.qualified(star.names.subList(0, star.names.size() - 1));
+        names.addAll(table.names());
+        table.exprs().forEach(expr -> exprs.add(binding.size().checked(expr)));
       } else {
         boolean aliased = item.getKind() == SqlKind.AS;
         SqlNode name = aliased ? ((SqlCall) item).operand(1) : item;
@@ -97,7 +123,12 @@ final class SelectBinder {
     if (where == null) {
       return inherited;
     }
-    Expr own = TimePredicates.simplify(ExprBinder.ofRows(binding, "WHERE", input).condition(where));
+    Expr given =
+        TimePredicates.simplify(ExprBinder.ofRows(queries, "WHERE", input).condition(where));
+    Expr own =
+        binding.evaluation().used()
+            ? new LookupFilters(binding.evaluation()).reversed(given)
+            : given;
     return inherited == null ? own : binding.size().checked(Exprs.and(List.of(inherited, own)));
   }
 
@@ -110,7 +141,10 @@ final class SelectBinder {
         items.exprs(),
         ending == null
             ? List.of()
-            : ending.orderList.stream().map(key -> sortKey(key, items)).toList(),
+            : ending.orderList.stream()
+                .map(
+                    key -> sortKey(key, node -> itemOrExpr(node, items, binder("ORDER BY", items))))
+                .toList(),
         ending == null || ending.offset == null ? 0 : count(ending.offset, "OFFSET"),
         ending == null || ending.fetch == null ? Select.NO_LIMIT : count(ending.fetch, "LIMIT"));
   }
@@ -124,30 +158,24 @@ final class SelectBinder {
     return count.bits();
   }
 
-  private SortKey sortKey(SqlNode node, Scope items) {
+  static SortKey sortKey(SqlNode node, Function<SqlNode, Expr> binder) {
     return switch (node.getKind()) {
-      case DESCENDING -> SortKey.of(sortKey(((SqlCall) node).operand(0), items).expr(), true);
+      case DESCENDING -> SortKey.of(sortKey(((SqlCall) node).operand(0), binder).expr(), true);
       case NULLS_FIRST, NULLS_LAST -> {
-        SortKey key = sortKey(((SqlCall) node).operand(0), items);
+        SortKey key = sortKey(((SqlCall) node).operand(0), binder);
         yield new SortKey(key.expr(), key.descending(), node.getKind() == SqlKind.NULLS_FIRST);
       }
-      default -> SortKey.of(itemOrExpr(node, items, binder("ORDER BY", items)), false);
+      default -> SortKey.of(binder.apply(node), false);
     };
   }
 
   /** Inside a key's expression, a column hides an alias. */
-  private void addKey(SqlNode node, Scope items) {
-    if (node instanceof SqlNodeList list) {
-      list.forEach(key -> addKey(key, items));
-    } else if (node.getKind() == SqlKind.ROW) {
-      ((SqlCall) node).getOperandList().forEach(key -> addKey(key, items));
-    } else {
-      Scope aliases =
-          node instanceof SqlIdentifier
-              ? besideColumns(withoutAggregates(items), _ -> true)
-              : without(items, input.names());
-      grouping.addKey(itemOrExpr(node, items, binder("GROUP BY", aliases)));
-    }
+  private int addKey(SqlNode node, Scope items) {
+    Scope aliases =
+        node instanceof SqlIdentifier
+            ? besideColumns(withoutAggregates(items), _ -> true)
+            : without(items, input.names());
+    return grouping.addKey(itemOrExpr(node, items, binder("GROUP BY", aliases)));
   }
 
   /**
@@ -197,12 +225,10 @@ final class SelectBinder {
     return binding.size().checked(items.exprs().get((int) position - 1));
   }
 
-  private Select grouped(Select rows, @Nullable Expr having) {
+  private Select grouped(Select rows, @Nullable Expr having, UnaryOperator<Expr> regroup) {
     if (grouping.isEmpty()) {
       grouping.add(Aggregate.countRows()); // Makes the one group of GROUP BY ().
     }
-    UnaryOperator<Expr> regroup =
-        expr -> grouping.regroup(expr, " must be in GROUP BY or inside an aggregate");
     return new Select(
         rows.filter(),
         grouping.keys(),

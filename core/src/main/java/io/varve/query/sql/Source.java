@@ -1,7 +1,15 @@
 package io.varve.query.sql;
 
+import io.varve.segment.RowBatch;
+
 /** Where a query's first stage gets its rows. */
-public sealed interface Source {
+public sealed interface Source
+    permits Source.Table,
+        Source.SystemTable,
+        Source.Nothing,
+        Source.Rows,
+        Source.Compound,
+        DerivedSource {
   /** A table of the timeline. SQL sees these in the schema {@code druid}. */
   record Table(String name) implements Source {
     public static final String SCHEMA = "druid";
@@ -22,4 +30,13 @@ public sealed interface Source {
 
   /** The one row of a SELECT without FROM. */
   record Nothing() implements Source {}
+
+  /** Rows that earlier parts of the query gave. */
+  record Rows(RowBatch rows) implements Source {}
+
+  /**
+   * Stands for a query that can be planned only by running its parts: see {@link
+   * SqlPlanner#resolve}.
+   */
+  record Compound() implements Source {}
 }

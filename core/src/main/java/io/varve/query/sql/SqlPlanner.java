@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.query.function.Times;
 import io.varve.query.plan.Value;
 import io.varve.schema.TableSchema;
+import io.varve.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -73,23 +74,40 @@ public final class SqlPlanner {
     if (known != null) {
       return known;
     }
+    Parsed parsed = parsed(query);
+    Binding binding = Binding.of(query);
+    Template bound = bind(parsed, query, schemas, binding);
+    Template template = binding.evaluation().used() ? bound.asCompound() : bound;
+    parsed.pinnedSlots = List.copyOf(template.assumptions().pinned().keySet());
+    templates.put(Variant.of(parsed, query), template);
+    return template.fill(query);
+  }
+
+  /**
+   * Runs the parts of a {@link Source.Compound} query, waiting for each, and gives the plan of what
+   * is left. That reads a table, or rows that are at hand.
+   */
+  public PlannedQuery resolve(Lexed query, Schemas schemas, PlanRunner runner) {
+    return bind(parsed(query), query, schemas, Binding.of(query, runner)).fill(query);
+  }
+
+  private Parsed parsed(Lexed query) {
     Times.zone(query.query.zone()); // Refuses an unknown zone.
     Parsed parsed = shapes.getIfPresent(query.shape);
     if (parsed == null) {
       Parsed fresh = parse(query); // Outside the cache's lock, as it can take a while.
       parsed = shapes.get(query.shape, _ -> fresh);
     }
-    Binding binding = Binding.of(query);
+    return parsed;
+  }
+
+  private static Template bind(Parsed parsed, Lexed query, Schemas schemas, Binding binding) {
     BoundQuery bound = new QueryBinder(binding, schemas).bind(parsed.statement.query());
     Long outerLimit = query.query.outerLimit();
-    Template template =
-        Template.of(
-            outerLimit == null ? bound : bound.limitedTo(outerLimit),
-            binding,
-            parsed.statement.explain());
-    parsed.pinnedSlots = List.copyOf(template.assumptions().pinned().keySet());
-    templates.put(Variant.of(parsed, query), template);
-    return template.fill(query);
+    return Template.of(
+        outerLimit == null ? bound : bound.limitedTo(outerLimit),
+        binding,
+        parsed.statement.explain());
   }
 
   private static Parsed parse(Lexed query) {
@@ -100,13 +118,40 @@ public final class SqlPlanner {
         "REPLACE, DELETE and UPDATE run as jobs: send this to POST /v1/sql/task");
   }
 
-  /** Plans a REPLACE, a DELETE or an UPDATE. {@code tables} gives a table's schema, or null. */
+  /**
+   * Plans a REPLACE, a DELETE or an UPDATE.
+   *
+   * @param runner runs the statement's subqueries and joined tables. Without one, the plan is good
+   *     only for its target and its interval.
+   */
+  public static ReplacePlan planReplace(
+      SqlQuery query, Timeline timeline, @Nullable PlanRunner runner) {
+    TimelineTables tables = new TimelineTables(timeline, _ -> null);
+    return planReplace(query, tables::schema, tables, runner);
+  }
+
+  /** The same for a statement that reads one table. {@code tables} gives a schema, or null. */
   public static ReplacePlan planReplace(
       SqlQuery query, Function<String, @Nullable TableSchema> tables) {
+    Schemas schemas =
+        source -> {
+          TableSchema schema =
+              source instanceof Source.Table(String name) ? tables.apply(name) : null;
+          return schema == null ? null : schema.columns();
+        };
+    return planReplace(query, tables, schemas, null);
+  }
+
+  private static ReplacePlan planReplace(
+      SqlQuery query,
+      Function<String, @Nullable TableSchema> tables,
+      Schemas schemas,
+      @Nullable PlanRunner runner) {
     Lexed lexed = Lexed.ofJob(query);
+    QueryBinder queries = new QueryBinder(Binding.of(lexed, runner), schemas);
     return switch (Parser.parse(lexed)) {
-      case Statement.Replace replace -> new ReplaceBinder(lexed, tables).bind(replace);
-      case Statement.Edit edit -> new EditBinder(lexed, tables).bind(edit);
+      case Statement.Replace replace -> new ReplaceBinder(lexed, queries, tables).bind(replace);
+      case Statement.Edit edit -> new EditBinder(lexed, queries, tables).bind(edit);
       default ->
           throw SqlErrors.invalid(
               "A task must be a REPLACE statement, a DELETE or an UPDATE: send queries to POST /v1/sql");

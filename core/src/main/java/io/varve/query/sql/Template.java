@@ -18,7 +18,24 @@ record Template(
     boolean explain,
     Literals.Assumptions assumptions) {
 
+  /** For a query that is bound again each time, so only its columns are of use. */
+  Template asCompound() {
+    return new Template(
+        new Source.Compound(),
+        List.of(),
+        List.of(),
+        List.of(),
+        columns,
+        explain,
+        Literals.Assumptions.NONE);
+  }
+
   static Template of(BoundQuery query, Binding binding, boolean explain) {
+    return of(binding.evaluation().resolved(query), binding.literals(), explain);
+  }
+
+  /** For a query that is {@link Evaluation#resolved}. */
+  static Template of(BoundQuery query, Literals literals, boolean explain) {
     Constants constants = new Constants();
     List<Select> stages =
         query.stages().stream()
@@ -36,12 +53,14 @@ record Template(
         constants.recipes(),
         columns,
         explain,
-        binding.literals().assumptions());
+        literals.assumptions());
   }
 
   boolean fits(Lexed query, Schemas schemas) {
     return assumptions.holdFor(query.slots)
-        && (source instanceof Source.Nothing || input.equals(schemas.columns(source)));
+        && (source instanceof Source.Nothing
+            || source instanceof Source.Compound
+            || input.equals(schemas.columns(source)));
   }
 
   PlannedQuery fill(Lexed query) {

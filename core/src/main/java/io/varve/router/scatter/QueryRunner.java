@@ -15,6 +15,12 @@ public interface QueryRunner {
    */
   CompletableFuture<Answer> run(QueryOptions options, Function<Timeline, TableScan> planner);
 
+  /**
+   * The snapshot that {@link #run} would choose now, for several scans. The timeout covers them
+   * all.
+   */
+  CompletableFuture<PinnedSnapshot> pin(QueryOptions options);
+
   /** The tables that a query on a named snapshot reads, or {@code NOT_FOUND}. */
   CompletableFuture<Timeline> named(String snapshot);
 

@@ -77,21 +77,69 @@ public final class Scatter implements QueryRunner {
   public CompletableFuture<Answer> run(
       QueryOptions options, Function<Timeline, TableScan> planner) {
     long deadline = loop.nanos() + options.timeout().toNanos();
+    return first(options)
+        .thenCompose(first ->
+            start(
+                options,
+                () -> {
+                  boolean stale = stale(options, deadline);
+                  return plan(
+                      latest(first, options), stale, options, options.live(), planner, deadline);
+                }));
+  }
+
+  @Override
+  public CompletableFuture<PinnedSnapshot> pin(QueryOptions options) {
+    long deadline = loop.nanos() + options.timeout().toNanos();
+    return first(options)
+        .thenApply(first ->
+            new Pinned(stale(options, deadline), latest(first, options), options, deadline));
+  }
+
+  private final class Pinned implements PinnedSnapshot {
+    private final boolean stale;
+    private final Snapshot snapshot;
+    private final QueryOptions options;
+    private final long deadline;
+
+    Pinned(boolean stale, Snapshot snapshot, QueryOptions options, long deadline) {
+      this.stale = stale;
+      this.snapshot = snapshot;
+      this.options = options;
+      this.deadline = deadline;
+    }
+
+    @Override
+    public Timeline timeline() {
+      return snapshot.timeline();
+    }
+
+    @Override
+    public boolean stale() {
+      return stale;
+    }
+
+    @Override
+    public CompletableFuture<Answer> run(TableScan scan, boolean live) {
+      return start(
+          options,
+          () -> plan(snapshot, stale, options, live && options.live(), _ -> scan, deadline));
+    }
+  }
+
+  /** The oldest snapshot that will do. */
+  private CompletableFuture<Snapshot> first(QueryOptions options) {
     if (options.readsThePast()) {
       CompletableFuture<Snapshot> input = past(options);
       loop.schedule(options.timeout(), () -> input.completeExceptionally(timedOut(options)));
-      return unlessCancelled(input, options)
-          .thenCompose(
-              pinned -> start(options, () -> plan(pinned, false, options, planner, deadline)));
+      return unlessCancelled(input, options);
     }
     boolean unstarted = snapshots.serving() == null;
     Duration wait =
         unstarted && options.timeout().compareTo(FIRST_SNAPSHOT_WAIT) > 0
             ? FIRST_SNAPSHOT_WAIT
             : options.timeout();
-    return unlessCancelled(snapshots.await(options.minCommit(), wait), options)
-        .thenCompose(
-            first -> start(options, () -> planOnLatest(first, options, planner, deadline)));
+    return unlessCancelled(snapshots.await(options.minCommit(), wait), options);
   }
 
   /** The answer names that commit, and no later one from here may name a lower. */
@@ -193,18 +241,21 @@ public final class Scatter implements QueryRunner {
     return new RunningQuery(means, planner, limits, options.readsThePast()).start(cancellation);
   }
 
-  private Plan planOnLatest(
-      Snapshot first, QueryOptions options, Function<Timeline, TableScan> planner, long deadline) {
-    long askedAt = deadline - options.timeout().toNanos();
-    boolean stale = snapshots.staleFor(askedAt);
+  /** Ask this before taking the snapshot, which can then only be newer. */
+  private boolean stale(QueryOptions options, long deadline) {
+    return !options.readsThePast() && snapshots.staleFor(deadline - options.timeout().toNanos());
+  }
+
+  private Snapshot latest(Snapshot first, QueryOptions options) {
     Snapshot latest = snapshots.serving();
-    return plan(latest == null ? first : latest, stale, options, planner, deadline);
+    return latest == null || options.readsThePast() ? first : latest;
   }
 
   private Plan plan(
       Snapshot snapshot,
       boolean stale,
       QueryOptions options,
+      boolean live,
       Function<Timeline, TableScan> planner,
       long deadline) {
     long millisLeft = Duration.ofNanos(deadline - loop.nanos()).toMillis() + 1;
@@ -221,7 +272,7 @@ public final class Scatter implements QueryRunner {
             snapshot.commit(),
             select.encoded,
             scan.params(),
-            options.live() && !options.readsThePast(),
+            live && !options.readsThePast(),
             options.fastPaths(),
             millisLeft,
             options.tenant(),

@@ -32,18 +32,47 @@ final class Explanation {
     return new Read(stats.segments(), stats.blocks(), stats.rawRows(), projections);
   }
 
+  /** One scan of a table, with the stages that follow it. */
+  record Part(PlannedQuery plan, Answer answer) {}
+
   /** {@code answer} is null if no store was needed. */
   static SqlResult of(PlannedQuery plan, SqlResult result, @Nullable Answer answer) {
+    return cell(facts(plan, answer), result);
+  }
+
+  /** For a compound query, whose last plan may read the rows of its parts. */
+  static SqlResult ofParts(PlannedQuery last, SqlResult result, List<Part> parts) {
+    Answer answer =
+        parts.stream()
+            .filter(part -> part.plan().equals(last))
+            .map(Part::answer)
+            .findAny()
+            .orElse(null);
+    Map<String, Object> facts = facts(last, answer);
+    facts.put(
+        "parts",
+        parts.stream()
+            .filter(part -> !part.plan().equals(last))
+            .map(part -> facts(part.plan(), part.answer()))
+            .toList());
+    return cell(facts, result);
+  }
+
+  private static Map<String, Object> facts(PlannedQuery plan, @Nullable Answer answer) {
     Map<String, Object> facts = new LinkedHashMap<>();
-    if (!(plan.source() instanceof Source.Nothing)) {
+    if (plan.source() instanceof Source.Table || plan.source() instanceof Source.SystemTable) {
       facts.put("table", plan.source().toString());
     }
-    facts.put("commit", result.commit());
     facts.put("stages", PlanText.stagesOf(plan));
     facts.put("nodes", answer == null ? List.of() : answer.nodes());
     if (answer != null) {
       facts.put("read", read(answer.stats(), plan.input()));
     }
+    return facts;
+  }
+
+  private static SqlResult cell(Map<String, Object> facts, SqlResult result) {
+    facts.put("commit", result.commit());
     facts.put("resultRows", result.rows().rows());
     RowBatchBuilder rows = new RowBatchBuilder(List.of(ColumnType.STRING));
     rows.putString(0, Mappers.JSON.writeValueAsString(facts));

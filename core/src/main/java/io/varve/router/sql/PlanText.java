@@ -2,6 +2,7 @@ package io.varve.router.sql;
 
 import static java.util.stream.Collectors.joining;
 
+import io.varve.query.function.Lookups;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Params;
@@ -73,7 +74,9 @@ record PlanText(List<String> columns, Params params) {
             aggregate.kind(),
             aggregate.distinct() ? "DISTINCT " : "",
             aggregate.argument() == null ? "*" : of(aggregate.argument()),
-            aggregate.kind() == Aggregate.Kind.APPROX_QUANTILE ? ", " + aggregate.fraction() : "",
+            aggregate.kind() == Aggregate.Kind.APPROX_QUANTILE
+                ? ", " + aggregate.fraction()
+                : aggregate.order() == null ? "" : " ORDER BY " + of(aggregate.order()),
             aggregate.filter() == null ? "" : " FILTER (WHERE " + of(aggregate.filter()) + ")");
   }
 
@@ -105,6 +108,8 @@ record PlanText(List<String> columns, Params params) {
                   e.period(),
                   e.origin() == null ? "NULL" : of(Value.ofTimestamp(e.origin())),
                   e.zone());
+      case Expr.Call e when e.name().equals(Lookups.NAME) ->
+          "LOOKUP(" + of(e.arguments().subList(1, e.arguments().size()), ", ") + ")";
       case Expr.Call e -> e.name() + "(" + of(e.arguments(), ", ") + ")";
     };
   }

@@ -15,29 +15,35 @@ import io.varve.query.sql.Schemas;
 import io.varve.query.sql.Source;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.SqlQuery;
+import io.varve.query.sql.TimelineTables;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.router.scatter.QueryRunner;
 import io.varve.router.scatter.TableScan;
 import io.varve.segment.RowBatch;
-import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Plans and runs queries. One whose plan is cached and has a single stage stays on I/O threads from
- * start to end; parsing, system tables and later stages go to the pool.
+ * start to end; parsing, system tables and later stages go to the pool, and a {@link CompoundQuery}
+ * gets a virtual thread.
  */
 final class SqlService {
   private static final long MAX_STAGE_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
+  private static final int MAX_COMPOUND_QUERIES = 1024;
+
   private final SqlPlanner planner = new SqlPlanner();
+  private final LookupCache lookups = new LookupCache();
+  private final Semaphore compounds = new Semaphore(MAX_COMPOUND_QUERIES);
   private final QueryRunner runner;
   private final TimelineFeed feed;
   private final Executor pool;
@@ -73,6 +79,9 @@ final class SqlService {
     (known == null ? planMisses : planHits).increment();
     if (known != null && known.source() instanceof Source.Table && suffices(serving, options)) {
       return new TableQuery(execution, known).run();
+    }
+    if (known != null && known.source() instanceof Source.Compound) {
+      return runCompound(execution);
     }
     return snapshot(options).thenComposeAsync(timeline -> planAndRun(execution, timeline), pool);
   }
@@ -129,6 +138,9 @@ final class SqlService {
     if (plan.source() instanceof Source.Table) {
       return new TableQuery(execution.afterWaiting(), plan).run();
     }
+    if (plan.source() instanceof Source.Compound) {
+      return runCompound(execution.afterWaiting());
+    }
     RowBatch rows =
         LocalStages.run(plan, 0, SystemTables.rows(plan.source(), timeline), execution.limits());
     SqlResult result =
@@ -137,14 +149,29 @@ final class SqlService {
         plan.explain() ? Explanation.of(plan, result, null) : result);
   }
 
-  private static Schemas schemasOf(Timeline timeline) {
-    return source -> {
-      if (source instanceof Source.Table(String name)) {
-        TableView table = timeline.table(name);
-        return table == null ? null : table.schema().columns();
-      }
-      return SystemTables.columns(source);
-    };
+  private CompletableFuture<SqlResult> runCompound(Execution execution) {
+    if (!compounds.tryAcquire()) {
+      throw new VarveException(
+          ErrorCode.OVERLOADED, "Too many queries with joins, subqueries or windows are running");
+    }
+    return CompletableFuture.completedFuture(execution.options)
+        .thenCompose(runner::pin)
+        .thenApplyAsync(
+            snapshot ->
+                new CompoundQuery(snapshot, lookups, execution.limits())
+                    .answer(planner, execution.query),
+            Thread::startVirtualThread)
+        .whenComplete((_, _) -> compounds.release());
+  }
+
+  static Schemas schemasOf(Timeline timeline) {
+    return new TimelineTables(timeline, SystemTables::columns);
+  }
+
+  /** Every scan of a table that a query makes is made here. */
+  static TableScan scanOf(PlannedQuery plan) {
+    return new TableScan(
+        ((Source.Table) plan.source()).name(), plan.stages().getFirst(), plan.params());
   }
 
   private record Execution(Lexed query, QueryOptions options, long deadlineNanos) {
@@ -196,8 +223,7 @@ final class SqlService {
       if (!plan.input().equals(schemas.columns(plan.source()))) {
         plan = planner.plan(execution.query, schemas);
       }
-      return new TableScan(
-          ((Source.Table) plan.source()).name(), plan.stages().getFirst(), plan.params());
+      return scanOf(plan);
     }
 
     private SqlResult finish(Answer answer) {

@@ -18,7 +18,6 @@ import io.varve.timeline.Command;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Outcome;
-import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.util.Map;
 import java.util.Objects;
@@ -114,11 +113,6 @@ record TaskEndpoint(
   }
 
   private static ReplacePlan plan(SqlQuery query, Timeline timeline) {
-    return SqlPlanner.planReplace(
-        query,
-        name -> {
-          TableView table = timeline.table(name);
-          return table == null ? null : table.schema();
-        });
+    return SqlPlanner.planReplace(query, timeline, null);
   }
 }

@@ -169,14 +169,24 @@ class DialectTest {
       quoteCharacter = '~',
       textBlock =
           """
-          SELECT * FROM t JOIN t u ON t.k = u.k => SQL_UNSUPPORTED => JOIN
-          SELECT * FROM t, t u => SQL_UNSUPPORTED => JOIN
-          SELECT k FROM t UNION ALL SELECT k FROM t => SQL_UNSUPPORTED => UNION ALL
-          SELECT SUM(x) OVER (ORDER BY k) FROM t => SQL_UNSUPPORTED => window function
-          SELECT k FROM t GROUP BY ROLLUP (k) => SQL_UNSUPPORTED => ROLLUP
-          SELECT k FROM t GROUP BY GROUPING SETS ((k), ()) => SQL_UNSUPPORTED => GROUPING SETS
-          SELECT k FROM t WHERE k IN (SELECT k FROM t) => SQL_UNSUPPORTED => subquery
-          SELECT (SELECT 1) => SQL_UNSUPPORTED => subquery
+          SELECT * FROM t NATURAL JOIN t u => SQL_UNSUPPORTED => NATURAL JOIN
+          SELECT k FROM t JOIN t u ON t.k = u.k => SQL_INVALID => k is ambiguous
+          SELECT t.k FROM t JOIN t ON TRUE => SQL_INVALID => give it an alias
+          SELECT 1 FROM t JOIN t u ON t.k = u.s => SQL_INVALID => VARCHAR with a BIGINT
+          SELECT 1 FROM t WHERE s IN (SELECT k FROM t) => SQL_INVALID => VARCHAR with a BIGINT
+          SELECT 1 FROM t WHERE k IN (SELECT k, x FROM t) => SQL_INVALID => one column
+          SELECT 1 FROM t WHERE EXISTS (SELECT 1 FROM t u WHERE u.k = t.k) => SQL_INVALID => Table t is not in
+          SELECT LOOKUP(k, 'absent') FROM t => SQL_INVALID => Table absent not found
+          SELECT k FROM t EXCEPT SELECT k FROM t => SQL_UNSUPPORTED => EXCEPT
+          SELECT k FROM t UNION ALL SELECT k, x FROM t => SQL_INVALID => same number of columns
+          SELECT k FROM t WHERE RANK() OVER () = 1 => SQL_INVALID => cannot stand in WHERE
+          SELECT RANK() OVER () FROM t GROUP BY 1 => SQL_INVALID => window function
+          SELECT SUM(x) OVER () FROM t GROUP BY k => SQL_INVALID => Column x must be in GROUP BY
+          SELECT COUNT(DISTINCT k) OVER () FROM t => SQL_UNSUPPORTED => DISTINCT over a window
+          SELECT LAG(s) IGNORE NULLS OVER () FROM t => SQL_UNSUPPORTED => IGNORE NULLS
+          SELECT SUM(x) OVER (ORDER BY s RANGE 1 PRECEDING) FROM t => SQL_INVALID => one sort key
+          SELECT GROUPING(SUM(x)) FROM t GROUP BY ROLLUP (k) => SQL_INVALID => only keys
+          SELECT 1 FROM t GROUP BY CUBE (k, s, x, k, s, x, k) => TOO_LARGE => grouping sets
           SELECT k FROM t WHERE s NOT ILIKE 'b' => SQL_UNSUPPORTED => ILIKE
           SELECT k FROM t WHERE s SIMILAR TO 'b' => SQL_UNSUPPORTED => SIMILAR TO
           SELECT k FROM t WHERE s RLIKE 'b' => SQL_UNSUPPORTED => RLIKE
@@ -189,7 +199,7 @@ class DialectTest {
           SELECT TRY_CAST(s AS BIGINT) FROM t => SQL_UNSUPPORTED => TRY_CAST
           SELECT * FROM (VALUES (1)) => SQL_UNSUPPORTED => VALUES
           SELECT JSON_VALUE(s, '$.a') FROM t => SQL_UNSUPPORTED => JSON_VALUE
-          SELECT LATEST(x) FILTER (WHERE k = 1) FROM t => SQL_UNSUPPORTED => LATEST
+          SELECT MODE(x) FILTER (WHERE k = 1) FROM t => SQL_UNSUPPORTED => MODE
           SELECT "$WHOLE"('1') => SQL_UNSUPPORTED => $WHOLE
           SELECT CAST(k AS TIME) FROM t => SQL_UNSUPPORTED => TIME
           SELECT INTERVAL '1' DAY => SQL_UNSUPPORTED => INTERVAL

@@ -59,6 +59,12 @@ public final class Grouper {
               ? new StringExtreme(workspace.strings(), max)
               : new NumberExtreme(type == ColumnType.DOUBLE, max);
       case APPROX_COUNT_DISTINCT -> new Sketches.DistinctCount(text ? workspace.strings() : null);
+      case EARLIEST, LATEST ->
+          new ValueAtExtreme(type, workspace.strings(), aggregate.kind() == Aggregate.Kind.LATEST);
+      case VAR_POP, VAR_SAMP ->
+          distinctIfAsked(
+              aggregate, new Variance(type, aggregate.kind() == Aggregate.Kind.VAR_SAMP));
+      case STRING_AGG -> new JoinedStrings(aggregate, workspace.strings());
       case APPROX_QUANTILE ->
           distinctIfAsked(aggregate, new Sketches.Quantile(type, aggregate.fraction()));
     };

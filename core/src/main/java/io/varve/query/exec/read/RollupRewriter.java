@@ -64,7 +64,14 @@ final class RollupRewriter {
       case SUM -> new AggregateInput(sum(argument), factor(argument), null, filter);
       case COUNT -> new AggregateInput(sum(argument), null, count(argument), filter);
       case AVG -> new AggregateInput(sum(argument), factor(argument), count(argument), filter);
-      case APPROX_COUNT_DISTINCT, APPROX_QUANTILE -> null;
+      case APPROX_COUNT_DISTINCT,
+          APPROX_QUANTILE,
+          EARLIEST,
+          LATEST,
+          VAR_POP,
+          VAR_SAMP,
+          STRING_AGG ->
+          null;
     };
   }
 

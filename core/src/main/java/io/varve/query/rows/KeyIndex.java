@@ -1,0 +1,136 @@
+package io.varve.query.rows;
+
+import io.varve.query.exec.kernel.Doubles;
+import io.varve.schema.ColumnType;
+import io.varve.segment.RowBatch;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * Finds a batch's rows by the values of their first columns. A null key finds and is found by none.
+ */
+public final class KeyIndex {
+  public static final int NONE = -1;
+
+  /** The values to look for, none of which is null. */
+  public interface Keys {
+    /** A long, or a double's bits. */
+    long bits(int key);
+
+    String text(int key);
+  }
+
+  private final Level[] levels;
+  private final int[] firstRows;
+  private final int[] nextRows;
+  private final boolean unique;
+
+  /** Numbers the distinct values of one key, and their pairs with the number of the keys before. */
+  private static final class Level {
+    final ColumnType type;
+    final Long2IntOpenHashMap numbers = new Long2IntOpenHashMap();
+    final Object2IntOpenHashMap<String> texts = new Object2IntOpenHashMap<>();
+    final Long2IntOpenHashMap pairs = new Long2IntOpenHashMap();
+
+    Level(ColumnType type) {
+      this.type = type;
+      numbers.defaultReturnValue(NONE);
+      texts.defaultReturnValue(NONE);
+      pairs.defaultReturnValue(NONE);
+    }
+
+    int number(Keys keys, int key, int before, boolean adding) {
+      int own;
+      if (type == ColumnType.STRING) {
+        String text = keys.text(key);
+        if (adding) {
+          texts.putIfAbsent(text, texts.size());
+        }
+        own = texts.getInt(text);
+      } else {
+        long bits = keys.bits(key);
+        own = number(numbers, type == ColumnType.DOUBLE ? Doubles.canonical(bits) : bits, adding);
+      }
+      return key == 0 || own == NONE
+          ? own
+          : number(pairs, (long) before << Integer.SIZE | own, adding);
+    }
+
+    private static int number(Long2IntOpenHashMap known, long value, boolean adding) {
+      if (adding) {
+        known.putIfAbsent(value, known.size());
+      }
+      return known.get(value);
+    }
+  }
+
+  private record RowKeys(RowBatch rows, int row) implements Keys {
+    @Override
+    public long bits(int key) {
+      return rows.get(key, row);
+    }
+
+    @Override
+    public String text(int key) {
+      return rows.dictionary(key).get((int) bits(key));
+    }
+  }
+
+  public KeyIndex(RowBatch rows, int keys) {
+    levels =
+        IntStream.range(0, keys).mapToObj(key -> new Level(rows.type(key))).toArray(Level[]::new);
+    firstRows = new int[rows.rows() + 1];
+    nextRows = new int[rows.rows()];
+    Arrays.fill(firstRows, NONE);
+    boolean repeats = false;
+    for (int row = rows.rows() - 1; row >= 0; row--) {
+      if (!hasNull(rows, row)) {
+        int number = number(new RowKeys(rows, row), true);
+        nextRows[row] = firstRows[number];
+        firstRows[number] = row;
+        repeats |= nextRows[row] != NONE;
+      }
+    }
+    unique = !repeats;
+  }
+
+  /** Whether no keys find two rows. */
+  public boolean unique() {
+    return unique;
+  }
+
+  /** The first row with these keys, or {@link #NONE}. */
+  public int find(Keys keys) {
+    int number = number(keys, false);
+    return number == NONE ? NONE : firstRows[number];
+  }
+
+  /** Looks for the first columns of another batch's row. */
+  int find(RowBatch other, int row) {
+    return hasNull(other, row) ? NONE : find(new RowKeys(other, row));
+  }
+
+  /** The next row with this one's keys, or {@link #NONE}. */
+  int next(int row) {
+    return nextRows[row];
+  }
+
+  private int number(Keys keys, boolean adding) {
+    int number = 0;
+    for (int key = 0; key < levels.length && number != NONE; key++) {
+      number = levels[key].number(keys, key, number, adding);
+    }
+    return number;
+  }
+
+  private boolean hasNull(RowBatch rows, int row) {
+    for (int key = 0; key < levels.length; key++) {
+      if (rows.isNull(key, row)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

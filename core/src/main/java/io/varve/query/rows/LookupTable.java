@@ -1,0 +1,79 @@
+package io.varve.query.rows;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.varve.segment.RowBatch;
+import io.varve.segment.Vector;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows with unique keys, and perhaps one column of values after them. It travels to stores as a
+ * string among a query's constants, so their caches tell its versions apart. Thread-safe.
+ */
+public final class LookupTable {
+  /** Each scan that uses it is sent a copy. */
+  public static final int MAX_BYTES = 8 << 20;
+
+  /**
+   * In characters of encoded tables. Decoded and indexed, one takes up to ten times as many bytes.
+   */
+  private static final long MAX_CACHED = Runtime.getRuntime().maxMemory() / 200;
+
+  private static final Cache<String, LookupTable> DECODED =
+      Caffeine.newBuilder()
+          .maximumWeight(Math.max(MAX_CACHED, MAX_BYTES))
+          .<String, LookupTable>weigher((encoded, _) -> encoded.length())
+          .expireAfterAccess(Duration.ofMinutes(5))
+          .executor(Runnable::run)
+          .build();
+
+  private final RowBatch rows;
+  private final int keys;
+  private final KeyIndex index;
+
+  private LookupTable(RowBatch rows, int keys) {
+    this.rows = rows;
+    this.keys = keys;
+    this.index = new KeyIndex(rows, keys);
+  }
+
+  /** Takes a batch's keys and one other column, or none if {@code value} is negative. */
+  public static String encode(RowBatch source, int keys, int value) {
+    List<Vector> columns = new ArrayList<>(Batches.columns(source, 0, keys));
+    if (value >= 0) {
+      columns.add(source.column(value));
+    }
+    ByteBuf out = Unpooled.buffer().writeIntLE(keys);
+    RowBatch.of(source.rows(), columns).write(out);
+    return Base64.getEncoder().encodeToString(ByteBufUtil.getBytes(out));
+  }
+
+  public static LookupTable decode(String encoded) {
+    return DECODED.get(
+        encoded,
+        _ -> {
+          ByteBuf in = Unpooled.wrappedBuffer(Base64.getDecoder().decode(encoded));
+          int keys = in.readIntLE();
+          return new LookupTable(RowBatch.read(in), keys);
+        });
+  }
+
+  public KeyIndex index() {
+    return index;
+  }
+
+  public RowBatch keys() {
+    return RowBatch.of(rows.rows(), Batches.columns(rows, 0, keys));
+  }
+
+  public @Nullable Vector values() {
+    return rows.width() > keys ? rows.column(keys) : null;
+  }
+}

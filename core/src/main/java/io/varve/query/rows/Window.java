@@ -1,0 +1,41 @@
+package io.varve.query.rows;
+
+import io.varve.query.plan.Value;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call of a window function, on the columns of a batch.
+ *
+ * @param argument a column, or -1
+ * @param count how far a {@code SHIFT} looks ahead, the n of {@code NTH_VALUE}, or the tiles
+ */
+public record Window(Function function, int argument, long count, Ordering ordering, Frame frame) {
+  public enum Function {
+    ROW_NUMBER,
+    RANK,
+    DENSE_RANK,
+    PERCENT_RANK,
+    CUME_DIST,
+    NTILE,
+    SHIFT,
+    NTH_VALUE,
+    LAST_VALUE,
+    COUNT,
+    SUM,
+    MIN,
+    MAX
+  }
+
+  public record Key(int column, boolean descending, boolean nullsFirst) {}
+
+  public record Ordering(List<Integer> partition, List<Key> order) {}
+
+  /**
+   * The rows around the current one that an aggregate takes. Each end is an offset, negative if it
+   * precedes, and null if it is unbounded.
+   *
+   * @param rows whether offsets count rows, or else the values of the one sort key
+   */
+  public record Frame(boolean rows, @Nullable Value start, @Nullable Value end) {}
+}

@@ -1,0 +1,19 @@
+package io.varve.query.sql;
+
+import io.varve.query.plan.Select;
+import io.varve.query.sql.BoundQuery.Relation;
+import io.varve.segment.RowBatch;
+import java.util.Collections;
+import java.util.List;
+
+/** A stage that has yet to be added to the relation that it reads. */
+record Step(Relation from, Select stage) {
+  /** A stage over rows that are at hand. */
+  static Step over(RowBatch rows, Select stage) {
+    return new Step(Relation.of(new Source.Rows(rows), Stages.unnamed(rows.types())), stage);
+  }
+
+  BoundQuery query() {
+    return from.then(List.of(stage), Collections.nCopies(stage.outputs().size(), ""));
+  }
+}

@@ -1,0 +1,15 @@
+package io.varve.router.scatter;
+
+import io.varve.timeline.Timeline;
+import java.util.concurrent.CompletableFuture;
+
+/** One snapshot, for a query that makes several scans. */
+public interface PinnedSnapshot {
+  Timeline timeline();
+
+  /** Whether the router could not confirm that it was current. */
+  boolean stale();
+
+  /** {@code live} false leaves out uncommitted rows, whatever the query's options say. */
+  CompletableFuture<Answer> run(TableScan scan, boolean live);
+}

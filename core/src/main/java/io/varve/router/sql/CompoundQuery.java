@@ -1,0 +1,81 @@
+package io.varve.router.sql;
+
+import io.varve.query.exec.Limits;
+import io.varve.query.sql.Lexed;
+import io.varve.query.sql.LocalStages;
+import io.varve.query.sql.PlanRunner;
+import io.varve.query.sql.PlannedQuery;
+import io.varve.query.sql.Source;
+import io.varve.query.sql.SqlPlanner;
+import io.varve.router.scatter.Answer;
+import io.varve.router.scatter.PinnedSnapshot;
+import io.varve.segment.RowBatch;
+import io.varve.timeline.TableView;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Runs a query that has several parts, all on one snapshot. It waits, so it needs a thread of its
+ * own.
+ */
+final class CompoundQuery implements PlanRunner {
+  private final PinnedSnapshot snapshot;
+  private final LookupCache lookups;
+  private final Limits limits;
+
+  /** The scans of tables, in the order in which they ended. */
+  private final List<Explanation.Part> parts = Collections.synchronizedList(new ArrayList<>());
+
+  CompoundQuery(PinnedSnapshot snapshot, LookupCache lookups, Limits limits) {
+    this.snapshot = snapshot;
+    this.lookups = lookups;
+    this.limits = limits;
+  }
+
+  SqlResult answer(SqlPlanner planner, Lexed query) {
+    PlannedQuery last = planner.resolve(query, SqlService.schemasOf(snapshot.timeline()), this);
+    RowBatch rows = run(last, false).join();
+    boolean partial = parts.stream().anyMatch(part -> part.answer().partial());
+    SqlResult result =
+        new SqlResult(
+            last.columns(), rows, snapshot.timeline().commit(), snapshot.stale(), partial);
+    return last.explain() ? Explanation.ofParts(last, result, parts) : result;
+  }
+
+  /** A table that no stream feeds is looked up by its committed rows alone. */
+  @Override
+  public CompletableFuture<RowBatch> run(PlannedQuery plan, boolean lookup) {
+    if (!(plan.source() instanceof Source.Table(String name))) {
+      return CompletableFuture.completedFuture(
+          plan.source() instanceof Source.SystemTable
+              ? LocalStages.run(
+                  plan, 0, SystemTables.rows(plan.source(), snapshot.timeline()), limits)
+              : LocalStages.runAll(plan, limits));
+    }
+    TableView table = snapshot.timeline().requireTable(name);
+    boolean settled = lookup && table.streams().isEmpty();
+    return settled && limits.fastPaths()
+        ? lookups.get(table, plan, () -> scan(plan, false))
+        : scan(plan, !settled);
+  }
+
+  private CompletableFuture<RowBatch> scan(PlannedQuery plan, boolean live) {
+    CompletableFuture<Answer> answer = snapshot.run(SqlService.scanOf(plan), live);
+    Function<Answer, RowBatch> rest =
+        first -> {
+          parts.add(new Explanation.Part(plan, first));
+          return LocalStages.run(plan, 1, first.rows(), limits);
+        };
+    return plan.stages().size() == 1
+        ? answer.thenApply(rest)
+        : answer.thenApplyAsync(rest, Thread::startVirtualThread);
+  }
+
+  @Override
+  public Limits limits() {
+    return limits;
+  }
+}
