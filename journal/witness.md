@@ -69,3 +69,21 @@ refused, only a restore would have helped, and that loses up to a minute.
 
 A replica now reopens its log when it has been a candidate for some seconds without asking for a vote, and first refills an
 empty record with the witness's term. Plain Raft could not forget a vote so. Here the witness lets only one replica claim a term.
+
+## Marks carry their entries
+
+With every replica's disk gone, a restore lost what came after the last backup: up to a minute of acknowledged pushes. Yet each commit already waited for
+a put that named it. Weighed by reasoning:
+
+| option | drawback |
+| --- | --- |
+| Back up more often | A backup is the whole catalog, and some loss remains. |
+| Ship the log each second, off the commit's path | A second's loss remains. |
+| Entries in the marks, kept until a backup | Up to 24,000 marks, and an election lists them all. |
+| Entries in the marks, gathered into one object before the marks are deleted | One more put every 5 s. |
+
+The last was built. An election reads only a mark's first kilobyte, since one entry may be 15 MiB. Followers also keep the entries that they have not heard to be
+witnessed, because a new leader's first mark covers them. Two gaps remain, each until the next backup: over 64 MiB of entries that wait through an outage, and a leader that
+has such entries only inside a snapshot. A restore then stops at the gap and reports the loss. A trial of the upgrade found a third: the backup was 0.1.0's, whose marks have no entries. So a leader takes a backup at once if the latest is older than its process. The new format also gave marks a checksum.
+
+[Elections](storage-trouble.md#elections) have since moved the claim from the vote to the pre-vote.

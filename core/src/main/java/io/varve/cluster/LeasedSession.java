@@ -9,9 +9,12 @@ import io.varve.timeline.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -29,6 +32,7 @@ final class LeasedSession implements Session {
   private final Loop loop;
   private final List<LongConsumer> listeners = new ArrayList<>();
   private final AtomicLong uploads = new AtomicLong();
+  private final Set<Consumer<VarveException>> attended = ConcurrentHashMap.newKeySet();
   private final Outage outage;
   private volatile long id = NONE;
   private volatile boolean leaving;
@@ -117,6 +121,16 @@ final class LeasedSession implements Session {
   void suspend() {
     resumed = new CompletableFuture<>();
     endWhileSuspended();
+    String why = node.name() + " is cut off from object storage or Kafka. Try another node.";
+    attended.forEach(fail -> fail.accept(new VarveException(ErrorCode.UNAVAILABLE, why)));
+  }
+
+  /** The work's result, or {@code UNAVAILABLE} at a {@link #suspend}. The work itself goes on. */
+  <T> CompletableFuture<T> unlessSuspended(CompletableFuture<T> work) {
+    CompletableFuture<T> result = work.copy();
+    Consumer<VarveException> fail = result::completeExceptionally;
+    attended.add(fail);
+    return result.whenComplete((_, _) -> attended.remove(fail));
   }
 
   private void endWhileSuspended() {

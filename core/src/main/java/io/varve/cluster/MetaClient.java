@@ -89,6 +89,13 @@ public final class MetaClient implements Metadata, AutoCloseable {
     watch.add(struggling);
   }
 
+  /**
+   * Fails once this node steps aside, so that the work's client need not wait for it to give up.
+   */
+  public <T> CompletableFuture<T> unlessCutOff(CompletableFuture<T> work) {
+    return session.unlessSuspended(work);
+  }
+
   private final class Storage implements Dependency {
     @Override
     public String name() {

@@ -29,6 +29,7 @@ final class Backups {
   private final Duration every;
   private final long kept;
   private final Loop loop;
+  private final long startedMillis;
   private volatile long takenNanos;
   private volatile boolean knowsLatest;
 
@@ -47,6 +48,7 @@ final class Backups {
     this.every = every;
     this.kept = kept;
     this.loop = loop;
+    startedMillis = loop.wallMillis();
   }
 
   void start() {
@@ -65,11 +67,13 @@ final class Backups {
     if (knowsLatest && loop.nanos() - takenNanos < every.toNanos()) {
       return;
     }
-    // Another leader may have taken one since. One from before a restore is no longer pinned.
+    // Another leader may have taken one since. One from before a restore is no longer pinned, and
+    // the log since one from before this process may have gaps, as after an upgrade from 0.1.0.
     List<Stored> all = stored.list();
     long ageMillis = all.isEmpty() ? -1 : loop.wallMillis() - all.getLast().taken().toEpochMilli();
     if (ageMillis >= 0
         && ageMillis < every.minus(CHECK_EVERY).toMillis()
+        && all.getLast().taken().toEpochMilli() >= startedMillis
         && leader.image().backups().contains(all.getLast().number())) {
       takenNanos = loop.nanos() - Duration.ofMillis(ageMillis).toNanos();
       knowsLatest = true;

@@ -83,7 +83,9 @@ public final class WriterNode implements RoleNode {
             "POST",
             WriterApi.APPEND_PATH,
             Access.WRITE,
-            request -> appender.append(WriterApi.Append.of(request)).thenApply(HttpResponse::json));
+            request ->
+                meta.unlessCutOff(appender.append(WriterApi.Append.of(request)))
+                    .thenApply(HttpResponse::json));
     TopicProbes topics = new TopicProbes(node.config().name(), meta.feed(), node.rpc());
     node.rpcServer().serve(WriterApi.PROBE, topics::probe);
     meta.stepAsideIfCutOff(() -> tasks.strugglingStream().map(topics::topicOf));

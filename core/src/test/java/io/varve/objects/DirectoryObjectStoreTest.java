@@ -32,6 +32,14 @@ final class DirectoryObjectStoreTest extends ObjectStoreContract {
   }
 
   @Test
+  void aFailingLocalDiskIsNotBlamedOnTheStorage() {
+    store.put("a/b", bytes("x"));
+
+    assertFails(
+        ErrorCode.UNAVAILABLE, "This node's disk", () -> store.download("a/b", 0, 1, scratch));
+  }
+
+  @Test
   void uploadsCutOffByACrashAreHiddenAndLaterRemoved() throws IOException {
     Path old = Files.writeString(scratch.resolve("objects/.uploads/old"), "half");
     Path running = Files.writeString(scratch.resolve("objects/.uploads/running"), "half");

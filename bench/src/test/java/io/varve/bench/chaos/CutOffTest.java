@@ -9,6 +9,7 @@ import io.varve.bench.rig.Rig;
 import io.varve.bench.rig.S3Server;
 import io.varve.bench.rig.StorageLatency;
 import io.varve.bench.rig.Switchboard;
+import io.varve.bench.rig.VarveClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -55,10 +57,13 @@ class CutOffTest {
       push();
       stream();
 
-      aPausedLeaderIsReplacedOnSlowStorage();
-      aLostMarkIsWrittenAgain();
+      s3.setLatency(StorageLatency.fixed(Duration.ofMillis(200)));
+      aPausedLeaderIsReplaced();
       aLeaderWithoutStorageGivesWay();
+      s3.setLatency(StorageLatency.AMAZON);
+      aLostMarkIsWrittenAgain();
       aWriterGivesWay("storage", () -> s3.cut("writer-1"), () -> s3.heal(false));
+      aWriterWithoutStorageRefusesItsOwnClient();
       aWriterGivesWay("Kafka", () -> links.cutFromKafka("writer-1"), () -> links.heal(false));
       anOutageForAllMovesNothing();
       pushed.awaitIds((long) batches * ROWS, false);
@@ -66,14 +71,12 @@ class CutOffTest {
     }
   }
 
-  private void aPausedLeaderIsReplacedOnSlowStorage() {
-    s3.setLatency(StorageLatency.fixed(Duration.ofMillis(200)));
+  private void aPausedLeaderIsReplaced() {
     String leader = leader();
     cluster.pause(leader);
     time("a push after the leader paused, at 200 ms a request", this::push);
     cluster.resume(leader);
     awaitHealth();
-    s3.setLatency(StorageLatency.AMAZON);
   }
 
   private void aLostMarkIsWrittenAgain() {
@@ -89,7 +92,7 @@ class CutOffTest {
   private void aLeaderWithoutStorageGivesWay() {
     String leader = leader();
     s3.cut(leader);
-    time("a push after the leader lost storage", this::push);
+    time("a push after the leader lost storage, at 200 ms a request", this::push);
     await("a problem", () -> problem().contains(leader + ": It"));
     assertThat(problem()).contains("object storage").doesNotContain("restore");
     s3.heal(true);
@@ -108,6 +111,20 @@ class CutOffTest {
           push();
         });
     heal.run();
+    awaitHealth();
+  }
+
+  private void aWriterWithoutStorageRefusesItsOwnClient() {
+    Table direct = new Table(cluster.client(), "direct");
+    VarveClient writer = new VarveClient(cluster.node("writer-2").http());
+    Supplier<VarveClient.Reply> send =
+        () -> writer.append(direct.name(), "p", 0, VarveClient.NDJSON, Table.rows(0, ROWS, _ -> 0));
+    s3.cut("writer-2");
+    time(
+        "a refusal by a writer that lost storage",
+        () -> assertThat(send.get().body()).contains("writer-2 is cut off"));
+    s3.heal(false);
+    await("its return", () -> send.get().ok());
     awaitHealth();
   }
 

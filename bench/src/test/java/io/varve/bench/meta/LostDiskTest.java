@@ -31,6 +31,7 @@ class LostDiskTest extends OnReplicas {
     rollBack(b, earlierB);
     cluster.start(b, c);
     awaitProblem(BEHIND);
+    assertThat(cluster.admin().status().problem()).doesNotContain("restore");
     assertWritesRefused();
 
     cluster.start(a);

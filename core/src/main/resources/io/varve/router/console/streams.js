@@ -44,7 +44,9 @@ function streamCard(path, name) {
   let listedAt = 0;
 
   async function refresh() {
-    const { state, topic, partitions, rejected, error } = await get(path);
+    const { state, topic, partitions: heard, rejected, error } = await get(path);
+    // A stream that cannot read has only an old end, so having reached it means nothing.
+    const partitions = heard.map((each) => (error && each.end === each.read ? { ...each, end: null } : each));
     const lags = partitions.map(lagOf);
     fill(title, name, html("small", {}, `topic ${topic}`), pill(state, TONES[state]));
     fill(

@@ -1,0 +1,43 @@
+# Slow storage, and one node without it
+
+Times are of a one-row push, from the fault to its answer, on 8 reserved cores of a 32-core virtual machine.
+
+## The rig
+
+A proxy in front of SeaweedFS was the obvious choice. It cannot tell nodes apart without a port for each, and SeaweedFS adds a latency of its own.
+The rig has a small S3 server instead, and each node's SDK names the node in its user agent (`sdk.ua.appId`), so the product has no hook. In the simulation,
+seeds below zero have the latency and the cuts. The summed fingerprint of seeds 100 to 209 was the same before and after.
+
+## Elections
+
+The release claimed the term inside the real vote: a listing, a get and a put, within Ratis's 250 to 375 ms. At 80 ms a request each vote timed out,
+and used its term up. Weighed by reasoning:
+
+| option | drawback |
+| --- | --- |
+| A longer election timeout | Every failover pays for it, and some latency always beats it. |
+| Claim after winning | The winner's first entry makes a stale log look newest. |
+| Let a late claim serve the next term | Another may have led in between, and a term would no longer have one claim. |
+| Claim the next term during the pre-votes | Two candidates could keep ending each other's term. |
+
+The last was built. Pre-votes use up no term, so they go round until the claim is in, and the real vote needs no storage. A candidate that
+finds a rival's claim gives it a second before it tries the next term.
+
+At 200 ms a request, eight pushes took 2.3 to 2.5 s and one 3.4 s, of which 0.9 s is the push itself. In that one a term was claimed and never won; the log does not show why.
+
+## Who gives way
+
+A timeout alone ("no mark for 3 s, so step down") is wrong in an outage for all: nobody can be elected, answers turn stale, and writers drop
+live rows for nothing. So a node compares. Another node must succeed, then its own try must fail, and then another must succeed again. The second
+success tells a cut from a stall of everyone that began in between. Leaders, writers and workers share that test (`Dependency`), for storage and for Kafka.
+
+- A leader gives way by dropping its claim, after which its transport is silent. Stepping down through Ratis raises its term, which would spoil the successor's claim.
+- A writer ends its own session, so tasks, pushes and jobs move by the rules for a dead node. Moving only its tasks would need catalog state, to stop the next balancing from moving them back.
+- It rejoins when it succeeds, and also when the others fail, or two writers that each lack one Kafka cluster could both stay out.
+
+The comparison first began when a mark was 1 s late. At 200 ms a request, a cut-off leader then cost 5.1 to 5.2 s, and at Amazon's latency 2.8 to 3.2 s. It now begins at 0.5 s, and one run of each on busy cores gave 4.3 and 2.9 s.
+
+## Retries
+
+Amazon advises a second try after 2 s. Three tries of 2 s failed the contract test on SeaweedFS, and so did 2, 4 and 8. Our first guess, a slow first volume that
+the test's set-up should wait for, was wrong: its log shows that it holds writes until 15 s after its start. A fourth try of 16 s gets through. The SDK has one limit for all its attempts, so the doubling is ours.
