@@ -139,7 +139,8 @@ public final class DensityBenchmark {
   private static List<Cost> round(StoreRig store, SplittableRandom random, long now) {
     List<Kind> kinds = new ArrayList<>();
     for (Kind kind : Kind.values()) {
-      kinds.addAll(Collections.nCopies(kind.percent * QUERIES_PER_PERCENT, kind));
+      boolean wanted = kind.name().matches(System.getProperty("only", ".*"));
+      kinds.addAll(Collections.nCopies(wanted ? kind.percent * QUERIES_PER_PERCENT : 0, kind));
     }
     Collections.shuffle(kinds, random);
     List<Cost> costs = new ArrayList<>();
@@ -165,6 +166,9 @@ public final class DensityBenchmark {
   }
 
   private static void report(String name, List<Cost> costs) {
+    if (costs.isEmpty()) {
+      return;
+    }
     long[] nanos = costs.stream().mapToLong(Cost::nanos).sorted().toArray();
     System.out.printf(
         "%-12s %9.1f %9.1f %9.1f %7.0f %9.0f %9.0f %7.0f%n",

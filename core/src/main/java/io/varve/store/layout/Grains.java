@@ -14,7 +14,7 @@ final class Grains {
 
   /** Each divides the next. */
   private static final long[] LADDER = {
-    EXACT, SECOND, TEN_SECONDS, MINUTE, 5 * MINUTE, 15 * MINUTE, 30 * MINUTE, HOUR, 24 * HOUR
+    EXACT, 100, SECOND, TEN_SECONDS, MINUTE, 5 * MINUTE, 15 * MINUTE, 30 * MINUTE, HOUR, 24 * HOUR
   };
 
   private static final int STEP = 4;

@@ -26,9 +26,6 @@ final class Keeper {
 
   private static final Duration CANDIDATE_IDLE = Duration.ofMinutes(1);
 
-  /** So many recent queries are run on a new file before it takes another's place. */
-  private static final int REHEARSED = 16;
-
   /** What a layout should have, as of its last review. */
   record Goal(TableFiles table, Map<Long, Demand.Want> wants, List<Ask> recent, long queries) {}
 
@@ -63,7 +60,7 @@ final class Keeper {
       TableFiles table = TableFiles.of(image, span -> wanted(span, asks), layout::reads);
       Map<Long, Demand.Want> wants = demand.update(asks, table, now);
       paid.retainAll(wants.keySet());
-      goal = new Goal(table, wants, asks.stream().limit(REHEARSED).toList(), queries.get());
+      goal = new Goal(table, wants, asks, queries.get());
     }
     layout
         .files()

@@ -173,6 +173,10 @@ public final class Layout {
     }
   }
 
+  void noteFreed(long bytes) {
+    freedBytes.add(bytes);
+  }
+
   List<Summary> summaries() {
     return summaries.values().stream().flatMap(List::stream).toList();
   }

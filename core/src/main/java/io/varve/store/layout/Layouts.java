@@ -48,6 +48,9 @@ public final class Layouts {
 
   private static final Duration REVIEW_EVERY = Duration.ofSeconds(1);
 
+  /** So many recent queries are run on a new file before it takes another's place. */
+  private static final int REHEARSED = 16;
+
   /** When memory is short, a layout that has been idle for this long makes way. */
   private static final Duration IDLE_WHEN_FULL = Duration.ofSeconds(30);
 
@@ -99,7 +102,14 @@ public final class Layouts {
 
   /** Ends once a loaded file that is about to join a table has what that table's layouts want. */
   public CompletableFuture<Void> prepare(long table, CachedSegment copy) {
-    return jobs.first(copy, () -> derive(table, copy, true));
+    List<Keeper> ofTable =
+        inOrder().stream().filter(keeper -> keeper.layout.key().table() == table).toList();
+    return jobs.first(
+        copy,
+        () -> {
+          derive(ofTable, copy);
+          ofTable.forEach(keeper -> rehearse(keeper, copy));
+        });
   }
 
   private void reviewSoon() {
@@ -130,6 +140,8 @@ public final class Layouts {
       freedBytes.reset();
       collect.run();
     }
+    // Those with few dimensions are quick to derive.
+    active.sort(Comparator.comparingInt(keeper -> keeper.layout.shape(1).groupedBy().size()));
     active.forEach(this::queueJobs);
   }
 
@@ -146,11 +158,16 @@ public final class Layouts {
 
   private void queueJobs(Keeper keeper) {
     Keeper.Goal goal = Objects.requireNonNull(keeper.goal());
-    long table = keeper.layout.key().table();
-    for (CachedSegment copy : keeper.lacking(goal)) {
-      jobs.last(copy, () -> derive(table, copy, false));
+    List<CachedSegment> lacking = keeper.lacking(goal);
+    for (CachedSegment copy : lacking) {
+      jobs.last(List.of(keeper, copy), () -> derive(List.of(keeper), copy));
     }
-    jobs.last(keeper, () -> summarize(keeper));
+    if (lacking.isEmpty()) {
+      // Sliding windows cannot wait for the files of other layouts.
+      var _ = jobs.first(keeper, () -> summarize(keeper));
+    } else {
+      jobs.last(keeper, () -> summarize(keeper));
+    }
   }
 
   private void summarize(Keeper keeper) {
@@ -171,29 +188,23 @@ public final class Layouts {
     return bytes.get() < bounds.bytes / 4 * 3;
   }
 
-  /** One pass over a file's pages serves all of its table's layouts. */
-  private void derive(long table, CachedSegment copy, boolean rehearse) {
+  /** One pass over a file's pages serves all the layouts. */
+  private void derive(List<Keeper> wanting, CachedSegment copy) {
     Segment segment = copy.segment;
     if (segment == null) {
       return;
     }
-    List<Keeper> ofTable =
-        inOrder().stream().filter(keeper -> keeper.layout.key().table() == table).toList();
     segment.readOnce(own -> {
-      for (Keeper keeper : ofTable) {
+      for (Keeper keeper : wanting) {
         boolean fits = keeper.isPaid(segment) ? bytes.get() < bounds.bytes : hasRoomForMore();
         if (fits && keeper.lacks(copy, segment)) {
-          derive(keeper, copy, segment, own, ofTable);
+          derive(keeper, copy, segment, own);
         }
       }
     });
-    if (rehearse) {
-      ofTable.forEach(keeper -> rehearse(keeper, keeper.layout.rowsOf(copy, segment)));
-    }
   }
 
-  private void derive(
-      Keeper keeper, CachedSegment copy, Segment segment, Segment own, List<Keeper> ofTable) {
+  private void derive(Keeper keeper, CachedSegment copy, Segment segment, Segment own) {
     Layout layout = keeper.layout;
     FileExtras.Plan plan = keeper.planFor(segment);
     TableSchema schema = Objects.requireNonNull(keeper.goal()).table().schema();
@@ -202,7 +213,7 @@ public final class Layouts {
     TimeIndex index = null;
     if (plan.indexed() && own.raw().sortColumn(0) != 0) {
       index =
-          ofTable.stream()
+          keepers.values().stream()
               .map(other -> other.layout.rowsOf(copy, segment).timeIndex())
               .filter(Objects::nonNull)
               .findAny()
@@ -216,9 +227,15 @@ public final class Layouts {
   }
 
   /** Brings in the pages that the next queries are likely to read. */
-  private void rehearse(Keeper keeper, RowSet file) {
+  private void rehearse(Keeper keeper, CachedSegment copy) {
+    Segment segment = copy.segment;
+    if (segment == null) {
+      return;
+    }
+    RowSet file = keeper.layout.rowsOf(copy, segment);
     Keeper.Goal goal = keeper.goal();
-    for (Ask ask : goal == null ? List.<Ask>of() : goal.recent()) {
+    for (Ask ask :
+        goal == null ? List.<Ask>of() : goal.recent().stream().limit(REHEARSED).toList()) {
       if (ask.window().overlaps(new Interval(file.minTime(), file.maxTime() + 1))) {
         Limits limits = Limits.within(REVIEW_EVERY);
         try {

@@ -4,18 +4,11 @@ import io.varve.base.Clock;
 import io.varve.base.Interval;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.Scan;
-import io.varve.query.exec.read.Span;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
-import io.varve.segment.DerivedRollup;
-import io.varve.segment.IndexedSegment;
-import io.varve.segment.Rollup;
-import io.varve.segment.RollupSet;
 import io.varve.segment.Segment;
-import io.varve.store.cache.CachedSegment;
 import io.varve.store.image.HeldFile;
 import io.varve.store.image.Shelver;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,7 +19,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -39,11 +31,6 @@ import org.jspecify.annotations.Nullable;
  * summarized again, once that has cost them about as much as the summary will.
  */
 final class Summarizer {
-  /** A younger file is likely to be merged before a summary of it has paid. */
-  static final Duration SETTLED = Duration.ofSeconds(20);
-
-  private static final Duration SETTLED_IF_LARGE = Duration.ofSeconds(3);
-  private static final long LARGE_ROWS = 1_000_000;
   private static final int MIN_FILES = 3;
 
   /** Summarizing a row costs as much as reading so many. A first summary is made sooner. */
@@ -53,9 +40,6 @@ final class Summarizer {
 
   /** So many recent queries tell what the files cost that lack a summary. */
   private static final int SAMPLES = 4;
-
-  /** The heap that making a summary takes, for each of its rows. */
-  private static final int WORK_BYTES_PER_ROW = 200;
 
   private static final int HOPED_SHRINK = 8;
 
@@ -74,7 +58,7 @@ final class Summarizer {
   private final Map<Interval, Long> waste = new HashMap<>();
 
   private long queriesSeen;
-  private @Nullable Map<CachedSegment, Long> firstSeen;
+  private final SettledFiles settled = new SettledFiles();
 
   /** Rows mostly shrink, so more may be read than kept. It falls when a summary comes out large. */
   private long maxInputRows;
@@ -84,14 +68,17 @@ final class Summarizer {
     this.layout = layout;
     this.clock = clock;
     this.maxBytes = maxBytes;
-    maxInputRows = HOPED_SHRINK * maxRows();
+    maxInputRows = HOPED_SHRINK * SummaryWriter.maxRows(maxBytes);
   }
 
   /** Makes the summaries that are due, newest first, while {@code hasRoom} agrees. */
   void update(Keeper.Goal goal, BooleanSupplier hasRoom) {
     TableFiles table = goal.table();
     Granularity bucket = table.schema().segmentGranularity();
-    NavigableMap<Long, Part> buckets = bucketsOf(table, goal.wants());
+    SummaryWriter writer = new SummaryWriter(layout, table.schema(), maxBytes);
+    SlidingEnds ends = new SlidingEnds(layout.seeks() ? List.of() : goal.recent(), table);
+    refine(ends, writer);
+    NavigableMap<Long, Part> buckets = bucketsOf(table, goal.wants(), writer);
     List<Part> parts = new ArrayList<>();
     buckets.keySet().stream()
         .map(start -> Shelver.spanOf(start, bucket))
@@ -110,12 +97,22 @@ final class Summarizer {
       long wasted = waste.merge(part.span, each * queries / Math.max(1, samples.size()), Long::sum);
       long cost = part.rows * (olds.isEmpty() ? FIRST_COST_PER_ROW : COST_PER_ROW);
       if (wasted > cost && (!olds.isEmpty() || hasRoom.getAsBoolean())) {
-        Summary summary = summarize(part, table.schema());
+        Summary summary = writer.write(part.span, part.grain, part.files);
+        if (summary == null) {
+          maxInputRows = Math.clamp(part.rows - 1, SummaryWriter.maxRows(maxBytes), maxInputRows);
+        }
         waste.remove(part.span);
         made.removeAll(olds);
         made.add(new Made(part, summary));
         publish(Shelver.spanOf(part.span.start(), bucket), bucket);
+        refine(ends, writer);
       }
+    }
+  }
+
+  private void refine(SlidingEnds ends, SummaryWriter writer) {
+    for (Made each : made) {
+      layout.noteFreed(each.summary == null ? 0 : ends.refine(each.summary, writer));
     }
   }
 
@@ -179,21 +176,21 @@ final class Summarizer {
   }
 
   /** A part for each wanted bucket that has settled files, unless they are too much to read. */
-  private NavigableMap<Long, Part> bucketsOf(TableFiles table, Map<Long, Demand.Want> wants) {
+  private NavigableMap<Long, Part> bucketsOf(
+      TableFiles table, Map<Long, Demand.Want> wants, SummaryWriter writer) {
     Granularity bucket = table.schema().segmentGranularity();
-    Map<CachedSegment, Long> seen = new HashMap<>();
     Map<Long, RollupQuery> estimators = new HashMap<>();
     NavigableMap<Long, Part> buckets = new TreeMap<>();
     wants.forEach((start, want) -> {
       // A query that seeks reads an end from few files, and any other from all of them.
       long needed = layout.seeks() ? want.groups() : Math.min(want.groups(), want.ends());
       long grain = Math.max(needed, Math.min(Grains.MINUTE, bucket.millis()));
-      RollupQuery estimator = estimators.computeIfAbsent(grain, _ -> query(table.schema(), grain));
+      RollupQuery estimator = estimators.computeIfAbsent(grain, writer::query);
       List<HeldFile> files = new ArrayList<>();
       long rows = 0;
-      for (HeldFile file : table.in(start)) {
+      for (HeldFile file : settled.of(table.in(start), clock.nanos())) {
         Segment segment = file.copy().segment;
-        if (settled(file, seen) && segment != null) {
+        if (segment != null) {
           files.add(file);
           rows += estimator.cost(layout.rowsOf(file.copy(), segment));
         }
@@ -202,21 +199,8 @@ final class Summarizer {
         buckets.put(start, new Part(bucket.bucketOf(start), grain, files, rows));
       }
     });
-    firstSeen = seen;
+    settled.endRound();
     return buckets;
-  }
-
-  private boolean settled(HeldFile file, Map<CachedSegment, Long> seen) {
-    long now = clock.nanos();
-    // Most of a table is old, and nothing more is known at first.
-    long since =
-        firstSeen == null ? now - SETTLED.toNanos() : firstSeen.getOrDefault(file.copy(), now);
-    seen.put(file.copy(), since);
-    return now - since >= (file.rows() >= LARGE_ROWS ? SETTLED_IF_LARGE : SETTLED).toNanos();
-  }
-
-  private long maxRows() {
-    return maxBytes / WORK_BYTES_PER_ROW;
   }
 
   private void divide(Interval span, NavigableMap<Long, Part> buckets, List<Part> parts) {
@@ -234,52 +218,5 @@ final class Summarizer {
       divide(new Interval(span.start(), middle), buckets, parts);
       divide(new Interval(middle, span.end()), buckets, parts);
     }
-  }
-
-  private @Nullable Summary summarize(Part part, TableSchema schema) {
-    List<Segment> segments = new ArrayList<>();
-    for (HeldFile file : part.files) {
-      Segment segment = file.copy().segment;
-      if (segment == null) {
-        return null;
-      }
-      segments.add(segment);
-    }
-    Consumer<Scan> files =
-        scan -> {
-          for (int i = 0; i < segments.size(); i++) {
-            List<DerivedRollup> derived = layout.rollupsOf(part.files.get(i).copy());
-            segments.get(i).readOnce(own -> scan.add(new IndexedSegment(own, derived, null)));
-          }
-        };
-    DerivedRollup finest = query(schema, part.grain).run(files, 0, 0);
-    if (finest == null) {
-      maxInputRows = Math.clamp(part.rows - 1, maxRows(), maxInputRows);
-      return null;
-    }
-    List<DerivedRollup> rollups = new ArrayList<>(List.of(finest));
-    long bucket = schema.segmentGranularity().millis();
-    for (long grain = above(part.grain, bucket);
-        grain <= part.span.end() - part.span.start();
-        grain = above(grain, bucket)) {
-      RollupSet finer = new Summary(part.span, part.files, rollups.subList(0, 1)).fitting(0);
-      Rollup source = finer.projections().getFirst();
-      Span all = new Span(finer.minTime(), finer.maxTime());
-      DerivedRollup coarser =
-          query(schema, grain).run(scan -> scan.add(finer, source, all, 0, 1), 0, 0);
-      if (coarser != null && coarser.rollup().rows() <= source.rows() / 4 * 3) {
-        rollups.addFirst(coarser);
-      }
-    }
-    return new Summary(part.span, part.files, rollups);
-  }
-
-  /** A query that seeks reads so few rows of a bucket that grains within it would spare little. */
-  private long above(long grain, long bucket) {
-    return layout.seeks() && grain < bucket ? bucket : Grains.above(grain, bucket);
-  }
-
-  private RollupQuery query(TableSchema schema, long grain) {
-    return new RollupQuery(schema, layout.shape(grain), List.of(), maxRows(), maxBytes);
   }
 }

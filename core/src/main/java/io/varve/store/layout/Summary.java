@@ -7,7 +7,11 @@ import io.varve.segment.RollupSet;
 import io.varve.store.image.FileSet;
 import io.varve.store.image.HeldFile;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * One layout's rollups of many files at once, at several grains. A query then finds a key once
@@ -23,6 +27,7 @@ public final class Summary {
   private final List<HeldFile> members;
   private final FileSet files;
   private final long bytes;
+  private final NavigableMap<Long, Summary> details = new ConcurrentSkipListMap<>();
 
   /** The first has every rollup, and each next one lacks the coarsest of the one before. */
   private final List<RollupSet> levels = new ArrayList<>();
@@ -33,8 +38,10 @@ public final class Summary {
     this.members = List.copyOf(members);
     files = new FileSet(0, members);
     bytes = rollups.stream().mapToLong(DerivedRollup::bytes).sum();
-    long minTime = members.stream().mapToLong(HeldFile::minTime).min().orElseThrow();
-    long maxTime = members.stream().mapToLong(HeldFile::maxTime).max().orElseThrow();
+    long minTime =
+        Math.max(span.start(), members.stream().mapToLong(HeldFile::minTime).min().orElseThrow());
+    long maxTime =
+        Math.min(span.end() - 1, members.stream().mapToLong(HeldFile::maxTime).max().orElseThrow());
     List<Rollup> all = rollups.stream().map(DerivedRollup::rollup).toList();
     for (int first = 0; first < all.size(); first++) {
       levels.add(new Levels(minTime, maxTime, List.copyOf(all.subList(first, all.size()))));
@@ -59,7 +66,27 @@ public final class Summary {
     return files;
   }
 
-  Interval span() {
+  /** Finer summaries of the same rows, each for one of its finest grains, by their starts. */
+  public NavigableMap<Long, Summary> details() {
+    return Collections.unmodifiableNavigableMap(details);
+  }
+
+  void addDetail(Summary detail) {
+    details.put(detail.span.start(), detail);
+  }
+
+  /** Drops the other details, and returns their size. */
+  long keepDetails(Set<Long> starts) {
+    long before = bytes();
+    details.keySet().retainAll(starts);
+    return before - bytes();
+  }
+
+  public long finestGrain() {
+    return levels.getLast().projections().getFirst().shape().grainMillis();
+  }
+
+  public Interval span() {
     return span;
   }
 
@@ -68,6 +95,6 @@ public final class Summary {
   }
 
   long bytes() {
-    return bytes;
+    return bytes + details.values().stream().mapToLong(Summary::bytes).sum();
   }
 }

@@ -4,6 +4,7 @@ import io.netty.buffer.Unpooled;
 import io.varve.base.Futures;
 import io.varve.query.exec.Scan;
 import io.varve.query.exec.read.Span;
+import io.varve.segment.Rollup;
 import io.varve.segment.RollupSet;
 import io.varve.segment.RowSet;
 import io.varve.segment.Segment;
@@ -120,24 +121,28 @@ final class Pieces {
 
   /** Adds what a summary holds of some times, and hands on the spans that are too fine for it. */
   void read(RollupSet summary, Span times, Consumer<Span> rest) {
+    List<Span> tooFine = new ArrayList<>(0);
     estimator.cover(
         summary,
         times,
         (_, rollup, first, last) -> {
-          Span span = new Span(first, last);
           if (rollup == null) {
-            rest.accept(span);
-            return;
-          }
-          boolean seeks = layout != null && layout.seeks();
-          long cost = seeks ? 0 : estimator.cost(summary, rollup, span);
-          knownRows += cost;
-          int parts = 1 + (int) (cost / ROWS_PER_PART);
-          for (int i = 0; i < parts; i++) {
-            int part = i;
-            add(scan -> scan.add(summary, rollup, span, part, parts), null);
+            tooFine.add(new Span(first, last));
+          } else {
+            read(summary, rollup, new Span(first, last));
           }
         });
+    tooFine.forEach(rest); // Not before, since a scan covers one thing at a time.
+  }
+
+  private void read(RollupSet summary, Rollup rollup, Span span) {
+    long cost = layout != null && layout.seeks() ? 0 : estimator.cost(summary, rollup, span);
+    knownRows += cost;
+    int parts = 1 + (int) (cost / ROWS_PER_PART);
+    for (int i = 0; i < parts; i++) {
+      int part = i;
+      add(scan -> scan.add(summary, rollup, span, part, parts), null);
+    }
   }
 
   /** How many rows a scan would look at, or 0 in a segment where they cannot be many. */

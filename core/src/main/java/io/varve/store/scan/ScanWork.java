@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -79,11 +80,34 @@ final class ScanWork {
   private void addSummaries(WindowFiles files, long alignment) {
     for (ShelfCover.Stretch stretch : files.stretches) {
       Summary summary = stretch.summary();
-      pieces.read(
-          summary.fitting(alignment),
+      addSummary(
+          summary,
+          alignment,
           new Span(stretch.buckets().start(), stretch.buckets().end() - 1),
           rest -> files.filesOf(summary, rest).forEach(file -> pieces.read(file, rest, null)));
     }
+  }
+
+  /** What is too fine for a summary goes to its details, and where it has none, to its files. */
+  private void addSummary(Summary summary, long alignment, Span times, Consumer<Span> toFiles) {
+    pieces.read(
+        summary.fitting(alignment),
+        times,
+        rest -> {
+          long at = rest.low();
+          long first = at - Math.floorMod(at, summary.finestGrain());
+          for (Summary detail : summary.details().subMap(first, true, rest.high(), true).values()) {
+            if (at < detail.span().start()) {
+              toFiles.accept(new Span(at, detail.span().start() - 1));
+            }
+            Span inside = rest.intersect(new Span(detail.span().start(), detail.span().end() - 1));
+            addSummary(detail, alignment, inside, toFiles);
+            at = inside.high() + 1;
+          }
+          if (at <= rest.high()) {
+            toFiles.accept(new Span(at, rest.high()));
+          }
+        });
   }
 
   private void addUncached(List<HeldFile> files, CompiledSelect select) {

@@ -115,7 +115,7 @@ final class LayoutsTest {
     assertThat(store.readBy(sql).rawRows()).isEqualTo(57);
     assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(store.truth(sql, Slots.ALL));
     choose(store, sql);
-    store.pass(Summarizer.SETTLED);
+    store.pass(SettledFiles.AGE);
     choose(store, sql);
     assertThat(store.readBy(sql).rawRows()).as("before that would pay").isEqualTo(57);
     IntStream.range(0, 100).forEach(_ -> choose(store, sql));
@@ -133,6 +133,31 @@ final class LayoutsTest {
     choose(store, sql);
     assertThat(store.readBy(sql).rawRows()).isLessThan(LARGE / 200 * 12 / 10);
     assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(store.truth(sql, Slots.ALL));
+  }
+
+  @Test
+  void aWindowThatSlidesOverAllKeysReadsNoFile() {
+    StoreRig store = new StoreRig(random, 0, ROOMY);
+    for (int file = 0; file < 5; file++) {
+      RowBatch rows = SampleRows.random(random, LARGE, START);
+      long first = START + 50_000 + 3_000L * file;
+      Arrays.setAll(rows.column(0).values(), _ -> first + random.nextInt(40_000));
+      store.append(START, rows);
+    }
+    int withoutFiles = 0;
+    for (long from = START + 48_000; from < START + 68_000; from += random.nextInt(400)) {
+      String sql =
+          "SELECT \"key\", TIME_FLOOR(__time, 'PT1M'), SUM(amount) FROM t WHERE %s AND __time < MILLIS_TO_TIMESTAMP(%d) GROUP BY 1, 2"
+              .formatted(since(from), from + 20_000);
+      assertThat(store.ask(sql, Slots.ALL, true))
+          .as(sql)
+          .isEqualTo(store.ask(sql, Slots.ALL, false));
+      withoutFiles += store.readBy(sql).rawRows() == 0 ? 1 : 0;
+      if (random.nextInt(4) == 0) {
+        store.pass(REVIEW);
+      }
+    }
+    assertThat(withoutFiles).isGreaterThan(30);
   }
 
   @Test
