@@ -63,10 +63,6 @@ final class SegmentBytes {
     return (int) crc.getValue() == getInt(to);
   }
 
-  byte getByte(long at) {
-    return (byte) getBits(at * Byte.SIZE, Byte.SIZE);
-  }
-
   int getInt(long at) {
     long stamp;
     int value;

@@ -128,16 +128,23 @@ final class StoredDictionary implements Dictionary {
   private boolean holds(int code, String value) {
     int start = start(code);
     int length = start(code + 1) - start;
-    for (int i = 0; i < length; i++) {
-      byte next = file.getByte((long) start + i);
-      if (next < 0) {
-        return decode(code).equals(value);
-      }
-      if (i == value.length() || next != value.charAt(i)) {
-        return false;
+    if (length != value.length()) {
+      // Only a string with characters beyond ASCII has more bytes than characters.
+      return length > value.length() && !isAscii(value) && decode(code).equals(value);
+    }
+    for (int done = 0; done < length; done += Long.BYTES) {
+      long word = file.getLong((long) start + done);
+      for (int i = done; i < Math.min(length, done + Long.BYTES); i++, word >>>= Byte.SIZE) {
+        if ((byte) word != value.charAt(i)) {
+          return false;
+        }
       }
     }
-    return length == value.length();
+    return true;
+  }
+
+  private static boolean isAscii(String value) {
+    return value.chars().allMatch(unit -> unit < 0x80);
   }
 
   private String decode(int code) {
