@@ -99,6 +99,7 @@ public record Report(
    * @param answers the latency of those that were answered
    * @param refusals the time to a 429
    * @param failed in any way but a refusal or a time-out
+   * @param marked answers that were marked stale or partial
    */
   public record Traffic(
       long sent,
@@ -107,7 +108,8 @@ public record Report(
       Latency refusals,
       Latency sendLag,
       long timedOut,
-      long failed) {}
+      long failed,
+      long marked) {}
 
   /**
    * A stretch at one query rate.

@@ -180,7 +180,7 @@ public final class ReportText {
   private void traffic(String name, Report.Traffic its) {
     if (its.sent() + its.answers().count() > 0) {
       line(
-          "%s: sent %d/s (lag p99 %.0f ms), served %d/s, p50 %.1f p99 %.1f ms; refused %d, p50 %.1f p99 %.1f ms; timed out %d, failed %d",
+          "%s: sent %d/s (lag p99 %.0f ms), served %d/s, p50 %.1f p99 %.1f ms; refused %d, p50 %.1f p99 %.1f ms; timed out %d, failed %d, marked %d",
           name,
           its.sent(),
           its.sendLag().p99(),
@@ -191,7 +191,8 @@ public final class ReportText {
           its.refusals().p50(),
           its.refusals().p99(),
           its.timedOut(),
-          its.failed());
+          its.failed(),
+          its.marked());
     }
   }
 

@@ -82,7 +82,8 @@ final class SurgeFigures {
         due.stream().filter(Receipt::timedOut).count(),
         due.stream()
             .filter(receipt -> receipt.failed() && !receipt.refused() && !receipt.timedOut())
-            .count());
+            .count(),
+        due.stream().filter(receipt -> receipt.stale() || receipt.partial()).count());
   }
 
   private long served(List<Receipt> all) {
