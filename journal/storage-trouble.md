@@ -8,6 +8,9 @@ A proxy in front of SeaweedFS was the obvious choice. It cannot tell nodes apart
 The rig has a small S3 server instead, and each node's SDK names the node in its user agent (`sdk.ua.appId`), so the product has no hook. In the simulation,
 seeds below zero have the latency and the cuts. The summed fingerprint of seeds 100 to 209 was the same before and after.
 
+With 48 writers and 300,000 events a second on 8 cores, it served 61 puts and 280 gets a second, and ingestion held. The standard 1,500 queries a second did not: two thirds were
+refused or failed, with every core busy and no answer wrong. That run cannot say how much of it was the storage's latency.
+
 ## Elections
 
 The release claimed the term inside the real vote: a listing, a get and a put, within Ratis's 250 to 375 ms. At 80 ms a request each vote timed out,
