@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.query.sql.PlanRunner;
 import io.varve.query.sql.ReplacePlan;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.SqlQuery;
@@ -19,15 +20,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What one worker does under a job's lock, whether it holds that lock or helps its holder. */
 final class JobWork {
-  /** Planning waits for a statement's subqueries, which need the lane's threads. */
-  private static final Executor PLANNERS = Thread::startVirtualThread;
-
   private final WorkerContext context;
   private final Team team;
   private final JobSpec spec;
@@ -46,19 +44,18 @@ final class JobWork {
   CompletableFuture<JobSource> source() {
     if (source == null) {
       source =
-          pinned.thenApplyAsync(
-              this::sourceOf, spec.compaction() ? context.jobs().executor() : PLANNERS);
+          spec.compaction()
+              ? pinned.thenApplyAsync(this::compaction, context.jobs().executor())
+              : planned((tables, plan) ->
+                  new SqlSource(context, tables, spec, plan.query(), () -> cancelled));
     }
     return source;
   }
 
   /** For a DELETE or an UPDATE. */
   CompletableFuture<SegmentEditor> editor() {
-    return pinned.thenApplyAsync(
-        tables ->
-            new SegmentEditor(
-                context, tables.requireTable(spec.table()), plan(tables), () -> cancelled),
-        PLANNERS);
+    return planned((tables, plan) ->
+        new SegmentEditor(context, tables.requireTable(spec.table()), plan, () -> cancelled));
   }
 
   /** Stops the work soon. It is for a lock that has ended, so nothing could be committed anyway. */
@@ -124,17 +121,28 @@ final class JobWork {
         .collect(Collectors.toSet());
   }
 
-  private JobSource sourceOf(Timeline tables) {
+  private JobSource compaction(Timeline tables) {
     TableView table = tables.requireTable(spec.table());
-    return spec.compaction()
-        ? JobSource.Compaction.of(
-            table, spec.interval(), Rewriter.merging(context, context.jobs(), table.schema()))
-        : new SqlSource(context, tables, spec, plan(tables).query(), () -> cancelled);
+    return JobSource.Compaction.of(
+        table, spec.interval(), Rewriter.merging(context, context.jobs(), table.schema()));
   }
 
-  private ReplacePlan plan(Timeline tables) {
-    return SqlPlanner.planReplace(
-        request(), tables, new SubqueryRunner(context, tables, () -> cancelled));
+  /**
+   * Planning waits for any subqueries, which need the lane's threads, so it then leaves the lane.
+   */
+  private <T> CompletableFuture<T> planned(BiFunction<Timeline, ReplacePlan, T> use) {
+    return pinned.thenComposeAsync(
+        tables -> {
+          SqlQuery request = request();
+          ReplacePlan plan = SqlPlanner.planReplace(request, tables, null);
+          PlanRunner runner = new SubqueryRunner(context, tables, () -> cancelled);
+          return plan.compound()
+              ? CompletableFuture.supplyAsync(
+                  () -> use.apply(tables, SqlPlanner.planReplace(request, tables, runner)),
+                  Thread::startVirtualThread)
+              : CompletableFuture.completedFuture(use.apply(tables, plan));
+        },
+        context.jobs().executor());
   }
 
   private SqlQuery request() {

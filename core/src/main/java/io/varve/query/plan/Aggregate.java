@@ -70,6 +70,14 @@ public record Aggregate(
     return distinct || kind == Kind.MIN || kind == Kind.MAX || kind == Kind.APPROX_COUNT_DISTINCT;
   }
 
+  /** Whether no pre-aggregate can stand for its rows. */
+  public boolean needsRawRows() {
+    return switch (kind) {
+      case COUNT, SUM, MIN, MAX, AVG, APPROX_COUNT_DISTINCT -> false;
+      case APPROX_QUANTILE, EARLIEST, LATEST, VAR_POP, VAR_SAMP, STRING_AGG -> !distinct;
+    };
+  }
+
   /** The expressions that it reads. */
   public List<Expr> exprs() {
     return Stream.of(argument, filter, order == null ? null : order.expr())

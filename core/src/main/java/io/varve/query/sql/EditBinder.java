@@ -94,7 +94,8 @@ final class EditBinder {
             certain.size() == terms.size() ? counting : counting(rows, Exprs.andIfAny(certain)),
             schema),
         plan(rows.then(List.of(rewrite), scope.names())),
-        new ReplacePlan.Edit(update == null, counting));
+        new ReplacePlan.Edit(update == null, counting),
+        binding.evaluation().used());
   }
 
   private static List<SqlNode> termsOf(@Nullable SqlNode where) {

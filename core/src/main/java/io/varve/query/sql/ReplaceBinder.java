@@ -49,7 +49,8 @@ final class ReplaceBinder {
       throw SqlErrors.unsupported("A REPLACE that reads no table");
     }
     Template template = Template.of(shapedAs(schema.columns(), query), binding, false);
-    return new ReplacePlan(target.name(), interval, template.fill(lexed), null);
+    return new ReplacePlan(
+        target.name(), interval, template.fill(lexed), null, binding.evaluation().used());
   }
 
   private BoundQuery shapedAs(List<Column> columns, BoundQuery query) {

@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
  * @param interval whole buckets of the target; either end may be unbounded
  * @param query gives exactly the target's columns, in its order and with its types
  * @param edit null for a REPLACE
+ * @param compound whether it has subqueries or joins, so that its query is right only if they were
+ *     run
  */
 public record ReplacePlan(
-    String target, Interval interval, PlannedQuery query, @Nullable Edit edit) {
+    String target, Interval interval, PlannedQuery query, @Nullable Edit edit, boolean compound) {
   /**
    * Which rows a DELETE or an UPDATE changes.
    *

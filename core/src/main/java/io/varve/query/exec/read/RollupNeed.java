@@ -28,6 +28,9 @@ public record RollupNeed(
     Set<Integer> measures = new TreeSet<>();
     boolean extremes = false;
     for (Aggregate aggregate : aggregates) {
+      if (aggregate.needsRawRows()) {
+        return null;
+      }
       if (aggregate.filter() != null) {
         onDimensions.add(aggregate.filter());
       }
