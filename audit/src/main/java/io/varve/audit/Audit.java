@@ -165,6 +165,7 @@ public final class Audit implements Callable<Integer> {
                 queries::censuses,
                 replaces::currentHour,
                 replaces::earlierHours,
+                replaces::snapshot,
                 replaces::fromOutside));
     IntStream.range(session.events.partitions(), session.events.historyLane())
         .forEach(lane -> clients.add(() -> appends.push(lane)));
@@ -195,7 +196,7 @@ public final class Audit implements Callable<Integer> {
     double eventRate = appends.produced() / seconds;
     double queryRate = history.answers.size() / seconds;
     String volume =
-        "%.0f s of %.0f events and %.0f queries a second; %d replaces upgraded %s segments and carried %s; %s jobs restarted"
+        "%.0f s of %.0f events and %.0f queries a second; %d replaces upgraded %s segments and carried %s; %s jobs restarted, %s undone"
             .formatted(
                 seconds,
                 eventRate,
@@ -203,7 +204,8 @@ public final class Audit implements Callable<Integer> {
                 history.replaces.size(),
                 replaces.upgraded,
                 replaces.carried,
-                replaces.retried);
+                replaces.retried,
+                replaces.undone);
     Tasks.say(volume);
     history.observe(
         Promise.COVERAGE, Math.min(eventRate / 300_000, queryRate / 1500) > 0.95 * scale, volume);

@@ -32,7 +32,7 @@ final class History {
     LIVE,
     /** With {@code live: false}. */
     COMMITTED,
-    /** What a running replace will hide. Its commit is the lock's. */
+    /** What a running replace will hide, or a named snapshot. Its commit is theirs. */
     LOCKED,
     /** After the load has stopped and everything has been acknowledged. */
     FINAL
@@ -79,13 +79,31 @@ final class History {
    * A replace that succeeded.
    *
    * @param gen what it set in the rows before {@code positions}, or 0 if it changed nothing
+   * @param undoneAt the commit that took it back, or {@code Long.MAX_VALUE}
    */
   record Replace(
-      int gen, long from, long to, long asked, long lockCommit, long[] positions, long commit) {
+      int gen,
+      long from,
+      long to,
+      long asked,
+      long lockCommit,
+      long[] positions,
+      long commit,
+      long undoneAt) {
+    Replace(
+        int gen, long from, long to, long asked, long lockCommit, long[] positions, long commit) {
+      this(gen, from, to, asked, lockCommit, positions, commit, Long.MAX_VALUE);
+    }
+
+    boolean holdsAt(long laterCommit) {
+      return commit <= laterCommit && laterCommit < undoneAt;
+    }
+
     @Override
     public String toString() {
-      return "Replace gen=%d from=%d to=%d asked=%d lockCommit=%d commit=%d positions=%s"
-          .formatted(gen, from, to, asked, lockCommit, commit, Arrays.toString(positions));
+      return "Replace gen=%d from=%d to=%d asked=%d lockCommit=%d commit=%d undoneAt=%d positions=%s"
+          .formatted(
+              gen, from, to, asked, lockCommit, commit, undoneAt, Arrays.toString(positions));
     }
   }
 

@@ -21,6 +21,7 @@ final class Replaces {
 
   final LongAdder upgraded = new LongAdder();
   final LongAdder carried = new LongAdder();
+  final LongAdder undone = new LongAdder();
   final LongAdder retried = new LongAdder();
   private final Session session;
   private final Queries queries;
@@ -97,12 +98,7 @@ final class Replaces {
         Promise.RETRIES_AND_CONFLICTS,
         id == again,
         "jobs " + id + " and " + again + " share a requestId");
-    JsonNode job;
-    do {
-      Tasks.sleep(200);
-      job = session.cluster.router().get("/v1/jobs/" + id).json();
-    } while (!job.path("state").asString("").matches("succeeded|failed")
-        && Tasks.now() < asked + 120_000);
+    JsonNode job = await(id, asked);
     boolean succeeded = job.path("state").asString("").equals("succeeded");
     session.history.observe(Promise.REPLACES_SUCCEED, succeeded, "job " + id + " " + job);
     if (succeeded) {
@@ -117,7 +113,46 @@ final class Replaces {
               asked,
               job.path("lockCommit").asLong(),
               positions(job),
-              job.path("commit").asLong()));
+              job.path("commit").asLong(),
+              backfill && number % 3 == 0 ? undo(job.path("commit").asLong()) : Long.MAX_VALUE));
+    }
+  }
+
+  private JsonNode await(long id, long asked) {
+    JsonNode job;
+    do {
+      Tasks.sleep(200);
+      job = session.cluster.router().get("/v1/jobs/" + id).json();
+    } while (!job.path("state").asString("").matches("succeeded|failed")
+        && Tasks.now() < asked + 120_000);
+    return job;
+  }
+
+  /** Gives merges time to run, and then the undo's commit, unless another replace came between. */
+  private long undo(long commit) {
+    Tasks.sleep(2000);
+    Reply reply = session.write(Session.TABLE + "/undo", Map.of("commit", commit), "200", "409");
+    if (reply.status() != 200) {
+      return Long.MAX_VALUE;
+    }
+    undone.increment();
+    return await(reply.json().path("job").asLong(), Tasks.now()).path("commit").asLong();
+  }
+
+  /** Names a snapshot, and reads it while the hours that it holds are replaced and merged. */
+  void snapshot() {
+    Reply named = null;
+    while (rest(2000)) {
+      if (named == null || named.status() != 200) {
+        named = session.cluster.router().send("PUT", "/v1/snapshots/audit", Map.of());
+      } else {
+        queries.ask(
+            session.cluster.router(),
+            Question.CENSUS,
+            Mode.LOCKED,
+            Map.of("snapshot", "audit"),
+            named.json().path("commit").asLong());
+      }
     }
   }
 

@@ -255,7 +255,7 @@ final class RowChecks {
   /** The latest backfill of an hour set gen in exactly the rows before its positions. */
   private long gen(Run run, long commit) {
     for (Replace replace : newestFirst) {
-      if (replace.commit() <= commit && replace.from() <= run.hour() && run.hour() < replace.to()) {
+      if (replace.holdsAt(commit) && replace.from() <= run.hour() && run.hour() < replace.to()) {
         return (long) replace.gen() * run.countBefore(replace.positions()[run.lane()]);
       }
     }

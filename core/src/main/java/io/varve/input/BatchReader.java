@@ -43,15 +43,17 @@ public final class BatchReader {
     return read(body, format, schema, window, onGrowth, _ -> true);
   }
 
-  /** Hands the rows over a few thousand at a time, so some may come before a bad row is met. */
-  public static void stream(
+  /**
+   * Hands the rows over a few thousand at a time, so some may come before a bad row is met. Gives
+   * the {@link Batch#digest}.
+   */
+  public static long stream(
       byte[] body,
       InputFormat format,
       TableSchema schema,
       TimeWindow window,
       Consumer<RowBatch> sink) {
-    var _ =
-        read(
+    return read(
             body,
             format,
             schema,
@@ -60,7 +62,8 @@ public final class BatchReader {
             piece -> {
               sink.accept(piece);
               return false;
-            });
+            })
+        .digest();
   }
 
   private static Batch read(

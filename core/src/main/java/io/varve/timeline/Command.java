@@ -205,11 +205,12 @@ public sealed interface Command {
    * Adds output to a replace, from any node. A part number counts once. {@link Outcome.Staged}.
    *
    * @param early whether a compaction made it of the entries through their bucket's undo cut
+   * @param hash of the text that came from outside, or 0
    */
-  record StagePart(long lock, long part, List<StoredSegment> segments, boolean early)
+  record StagePart(long lock, long part, List<StoredSegment> segments, boolean early, long hash)
       implements Command {
     public StagePart(long lock, long part, List<StoredSegment> segments) {
-      this(lock, part, segments, false);
+      this(lock, part, segments, false, 0);
     }
   }
 

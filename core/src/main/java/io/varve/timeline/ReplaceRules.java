@@ -73,6 +73,7 @@ final class ReplaceRules {
     return once(
         command.lock(),
         command.part(),
+        command.hash(),
         command.segments(),
         (lock, book) -> {
           JobSpec.Kind kind = kindOf(lock);
@@ -117,6 +118,7 @@ final class ReplaceRules {
     return once(
         command.lock(),
         command.part(),
+        0,
         command.edits().stream().flatMap(edit -> edit.outputs().stream()).toList(),
         (lock, book) -> {
           if (!kindOf(lock).edits()) {
@@ -153,6 +155,7 @@ final class ReplaceRules {
   private Outcome once(
       long id,
       long part,
+      long hash,
       List<StoredSegment> segments,
       BiFunction<ReplaceLock, LockBook, LockBook> staging) {
     return under(
@@ -160,13 +163,17 @@ final class ReplaceRules {
         (lock, book) -> {
           Part first = book.partIndex().find(part);
           if (first != null) {
+            // The first rules kept no hash.
+            if (first.hash() != hash && first.hash() != 0) {
+              throw Refusal.conflict("Part " + part + " was already sent with other contents");
+            }
             return new Outcome.Staged(first.rows(), true);
           }
           Refusal.limit(book.parts().size() + 1, MAX_PARTS, "parts in one replace");
           Refusal.limit(
               segments.size(), BucketEditor.MAX_SEGMENTS_A_COMMAND, "segments in one part");
           long rows = segments.stream().mapToLong(segment -> segment.summary().rows()).sum();
-          locks.put(staging.apply(lock, book).with(new Part(part, rows)));
+          locks.put(staging.apply(lock, book).with(new Part(part, rows, hash)));
           return new Outcome.Staged(rows, false);
         });
   }

@@ -9,10 +9,8 @@ import io.varve.input.TimeWindow;
 import io.varve.timeline.Command;
 import io.varve.timeline.Outcome;
 import io.varve.timeline.ReplaceLock;
-import io.varve.timeline.StoredSegment;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -49,38 +47,35 @@ public final class PartStager {
         .jobs()
         .supply(() -> upload(part, lock))
         .whenComplete((_, _) -> queuedBytes.addAndGet(-bytes))
-        .thenCompose(segments ->
+        .thenCompose(staging ->
             context
-                .warm(new StoreApi.Warm(lock.table(), segments, false), WARM_WAIT)
+                .warm(new StoreApi.Warm(lock.table(), staging.segments(), false), WARM_WAIT)
                 .thenCompose(_ ->
                     // Not retried here: the client hears of an unknown outcome, and sends the part
                     // again.
-                    context
-                        .metadata()
-                        .submit(
-                            new Command.StagePart(lock.id(), part.part(), segments),
-                            Outcome.Staged.class)));
+                    context.metadata().submit(staging, Outcome.Staged.class)));
   }
 
-  private List<StoredSegment> upload(WorkerApi.Part part, ReplaceLock lock) {
+  private Command.StagePart upload(WorkerApi.Part part, ReplaceLock lock) {
     Packer packer = new Packer(context);
     ResultWriter result =
         new ResultWriter(lock.schema(), lock.interval(), context.capacity().heldBytes(), packer);
     AtomicLong parsed = new AtomicLong();
-    BatchReader.stream(
-        part.body(),
-        part.format(),
-        lock.schema(),
-        TimeWindow.replacing(lock.interval()),
-        rows -> {
-          if (parsed.addAndGet(rows.heapBytes()) > MAX_PARSED_BYTES) {
-            throw new VarveException(
-                ErrorCode.TOO_LARGE, "The part has too many rows for their width: split it");
-          }
-          result.add(rows);
-        });
+    long hash =
+        BatchReader.stream(
+            part.body(),
+            part.format(),
+            lock.schema(),
+            TimeWindow.replacing(lock.interval()),
+            rows -> {
+              if (parsed.addAndGet(rows.heapBytes()) > MAX_PARSED_BYTES) {
+                throw new VarveException(
+                    ErrorCode.TOO_LARGE, "The part has too many rows for their width: split it");
+              }
+              result.add(rows);
+            });
     result.flush();
-    return packer.finish();
+    return new Command.StagePart(lock.id(), part.part(), packer.finish(), false, hash);
   }
 
   private static CompletableFuture<Outcome.Staged> refuse(ErrorCode code, String message) {

@@ -9,6 +9,7 @@ import io.varve.segment.BlockView;
 import io.varve.segment.RowBatch;
 import io.varve.segment.Segment;
 import io.varve.segment.SegmentWriter;
+import io.varve.segment.Utf8List;
 import io.varve.segment.Vector;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -106,14 +107,9 @@ final class Spill {
   }
 
   private long[] partitionsOf(BlockView rows) {
-    RowBatch keys =
-        RowBatch.concat(List.of(rows.project(IntStream.range(width, rows.width()).toArray())));
     long[] hashes = new long[rows.rows()];
-    for (int column = 0; column < keys.width(); column++) {
-      Vector key = keys.column(column);
-      for (int row = 0; row < hashes.length; row++) {
-        hashes[row] = HashCommon.murmurHash3(hashes[row] + hashOf(key, row));
-      }
+    for (int column = width; column < rows.width(); column++) {
+      mix(rows, column, hashes);
     }
     byte[] slots =
         slotColumn < 0
@@ -129,17 +125,25 @@ final class Spill {
     return hashes;
   }
 
-  /** The same for values that group together, such as a double's two zeros. */
-  private static long hashOf(Vector key, int row) {
-    long value = key.values()[row];
-    if (key.isNull(row)) {
-      return 0;
+  /** Values that group together, such as a double's two zeros, change the hashes alike. */
+  private static void mix(BlockView rows, int column, long[] hashes) {
+    long[] values = new long[hashes.length];
+    boolean[] nulls = new boolean[hashes.length];
+    rows.read(column, 0, hashes.length, values);
+    rows.readNulls(column, 0, hashes.length, nulls);
+    ColumnType type = rows.type(column);
+    Utf8List text = new Utf8List();
+    for (int row = 0; row < hashes.length; row++) {
+      long value = nulls[row] ? 0 : values[row];
+      if (type == ColumnType.DOUBLE) {
+        value = Double.doubleToLongBits(Double.longBitsToDouble(value) + 0.0);
+      } else if (type == ColumnType.STRING && !nulls[row]) {
+        text.clear();
+        rows.dictionary(column).copyTo((int) value, text);
+        value = text.hash(0);
+      }
+      hashes[row] = HashCommon.murmurHash3(hashes[row] + value);
     }
-    return switch (key.type()) {
-      case STRING -> key.dictionary().get((int) value).hashCode();
-      case DOUBLE -> Double.doubleToLongBits(Double.longBitsToDouble(value) + 0.0);
-      default -> value;
-    };
   }
 
   /** All partitions, in ranges of at most so many rows unless one partition has more. */

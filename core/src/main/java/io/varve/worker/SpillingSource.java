@@ -26,8 +26,8 @@ import java.util.function.Function;
  * group lies in one partition. Then each thread groups a few partitions at a time.
  */
 final class SpillingSource implements JobSource {
-  /** A first guess at what a group takes. Partitions that need more are halved. */
-  private static final int BYTES_PER_GROUP_COLUMN = 32;
+  /** A guess at what a group takes. A range of partitions that needs more is halved. */
+  private static final int BYTES_PER_GROUP_COLUMN = 128;
 
   private final WorkerContext context;
   private final TableSchema source;

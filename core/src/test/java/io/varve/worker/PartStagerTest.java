@@ -44,6 +44,7 @@ class PartStagerTest {
   void partsCountOnceAndAreCompactedAfterTheCommit() {
     assertThat(send(0, "5,1\n3600005,2\n")).isCompletedWithValue(new Outcome.Staged(2, false));
     assertThat(send(0, "5,1\n3600005,2\n")).isCompletedWithValue(new Outcome.Staged(2, true));
+    assertThat(send(0, "5,1\n3600005,3\n").exceptionNow()).hasMessageContaining("other contents");
     assertThat(send(1, "6,1\n")).isCompletedWithValue(new Outcome.Staged(1, false));
     assertThat(send(2, "")).isCompletedWithValue(new Outcome.Staged(0, false));
     rig.done(new Command.CommitReplace(lock, 3));

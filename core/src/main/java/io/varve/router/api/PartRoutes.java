@@ -1,6 +1,5 @@
 package io.varve.router.api;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.varve.base.ErrorCode;
@@ -61,10 +60,8 @@ record PartRoutes(CatalogLink catalog, Session session, WorkerPool workers) {
       var part = new WorkerApi.Part(begin.lock(), begin.part(), format, body);
       return begun
           .thenComposeAsync(
-              outcome ->
-                  outcome instanceof Outcome.Staged staged
-                      ? completedFuture(staged)
-                      : workers.stage(part),
+              // A repeat goes to a worker too, so that its contents are compared.
+              _ -> workers.stage(part),
               CatalogLink.SLOW)
           .thenApply(staged ->
               HttpResponse.json(new Stored(begin.part(), staged.rows(), staged.duplicate())))
