@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A rollup that is kept in the process's own memory and in no file. It is laid out as those in
@@ -29,8 +30,54 @@ public record DerivedRollup(Rollup rollup, long bytes, long rowsLeftOut) {
       RowBatch groups,
       int minKeyRows,
       long rowsLeftOut) {
-    List<Vector> lanes = sortedLanes(shape, groups);
-    ByteSink body = new ByteSink((long) groups.rows() * lanes.size() * BYTES_PER_CELL);
+    return encode(shape, types, sortedLanes(shape, groups), minKeyRows, rowsLeftOut);
+  }
+
+  /**
+   * Rolls up some of a segment's raw rows, as its own rollups were. Null if that takes more rows or
+   * heap than given, or a sum does not fit.
+   *
+   * @param shape is of all slots, and of columns that the rows have
+   * @param ranges ascending {@link RowRange ranges} of whole keys, at least one
+   */
+  public static @Nullable DerivedRollup of(
+      RollupShape shape, Block raw, long[] ranges, int minKeyRows, long maxRows, long maxBytes) {
+    RollupRows rows;
+    try {
+      Grouping grouping =
+          new Grouping(
+              raw,
+              shape.grainMillis(),
+              shape.groupedBy(),
+              shape.measures(),
+              new HeapBudget(maxBytes));
+      if (!grouping.addUp(ranges, maxRows)) {
+        return null;
+      }
+      rows = grouping.rollup();
+    } catch (HeapBudget.Exceeded _) {
+      return null;
+    }
+    if (!rows.shape().measures().equals(shape.measures())) {
+      return null;
+    }
+    List<Vector> lanes =
+        shape.columns().stream()
+            .map(column -> rows.lanes().get(rows.shape().laneOf(column)).compacted())
+            .toList();
+    List<ColumnType> types = IntStream.range(0, raw.width()).mapToObj(raw::type).toList();
+    long rowsLeftOut = raw.rows() - Arrays.stream(ranges).map(RowRange::size).sum();
+    return encode(shape, types, lanes, minKeyRows, rowsLeftOut);
+  }
+
+  private static DerivedRollup encode(
+      RollupShape shape,
+      List<ColumnType> types,
+      List<Vector> lanes,
+      int minKeyRows,
+      long rowsLeftOut) {
+    int rows = lanes.getFirst().values().length;
+    ByteSink body = new ByteSink((long) rows * lanes.size() * BYTES_PER_CELL);
     body.reserve(Long.BYTES); // An offset of 0 means none.
     ByteSink contents = new ByteSink(0);
     Set<Integer> favoured = Set.copyOf(shape.measures());
@@ -48,7 +95,7 @@ public record DerivedRollup(Rollup rollup, long bytes, long rowsLeftOut) {
       Dictionary dictionary = Dictionary.EMPTY;
       if (size > 0) {
         StoredDictionary stored = new StoredDictionary(bytes, dictionaries[lane], size);
-        dictionary = stored.worthSharing(groups.rows()) ? stored.shared() : stored;
+        dictionary = stored.worthSharing(rows) ? stored.shared() : stored;
       }
       columns.add(new Vector(types.get(column), new long[0], null, dictionary));
     }

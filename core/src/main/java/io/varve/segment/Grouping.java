@@ -84,20 +84,30 @@ final class Grouping {
 
   /** Reads all rows, or gives up and returns false once they make more groups than given. */
   boolean addUp(long maxGroups) {
+    return addUp(new long[] {RowRange.of(0, block.rows())}, maxGroups);
+  }
+
+  /** The same for some ascending {@link RowRange ranges} of whole keys. */
+  boolean addUp(long[] ranges, long maxGroups) {
     int leader = groupedBy.getFirst();
     boolean keyLeads = leader != 0 && leader == block.sortColumn(0);
-    for (int from = 0, to; from < block.rows(); from = to) {
-      int limit = Math.min(block.rows(), from + STEP_ROWS);
-      boolean finishing = keyLeads && index.size() >= FINISH_FROM_GROUPS;
-      to = finishing ? RowRange.endOfRun(block, leader, from, limit) : limit;
-      add(from, to - from);
-      rowsRead = to;
-      if (groups + index.size() > maxGroups) {
-        return false;
+    for (long range : ranges) {
+      for (int from = RowRange.from(range), to; from < RowRange.to(range); from = to) {
+        int limit = Math.min(RowRange.to(range), from + STEP_ROWS);
+        boolean finishing = keyLeads && index.size() >= FINISH_FROM_GROUPS;
+        to = finishing ? RowRange.endOfRun(block, leader, from, limit) : limit;
+        add(from, to - from);
+        rowsRead += to - from;
+        if (groups + index.size() > maxGroups) {
+          return false;
+        }
+        if (to < limit || (finishing && to == RowRange.to(range))) {
+          finishOpenGroups();
+        }
       }
-      if (to < limit || to == block.rows()) {
-        finishOpenGroups();
-      }
+    }
+    if (index.size() > 0) {
+      finishOpenGroups();
     }
     return true;
   }

@@ -2,6 +2,7 @@ package io.varve.store.layout;
 
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
+import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.Block;
 import io.varve.segment.DerivedRollup;
@@ -12,10 +13,13 @@ import io.varve.segment.RowRange;
 import io.varve.segment.RowSet;
 import io.varve.segment.Segment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +48,12 @@ final class FileDeriver {
   /** With fewer values than this, testing all rows is nearly as quick as seeking. */
   private static final int MIN_SOUGHT_VALUES = 16;
 
-  private record Keys(List<Value> values, long rows) {}
+  /** Some of a file's keys and where their rows are: those with {@code minRows}, or all for 0. */
+  private record Keys(int minRows, long[] ranges) {
+    long rows() {
+      return Arrays.stream(ranges).map(RowRange::size).sum();
+    }
+  }
 
   private final Layout layout;
   private final TableSchema schema;
@@ -127,12 +136,12 @@ final class FileDeriver {
     if (layout.keyed() && segment.raw().sortColumn(0) == schema.keyColumn()) {
       return offerForLargeKeys(shape);
     }
-    if (offer(shape, List.of(), 0, segment.rows(), MIN_SHRINK)) {
+    if (offer(shape, keysWith(0), MIN_SHRINK)) {
       return true;
     }
     if (seeksWell()) {
       rollups.clear();
-      offer(layout.shape(Grains.EXACT), List.of(), 0, segment.rows(), 1);
+      offer(layout.shape(Grains.EXACT), keysWith(0), 1);
     }
     return false;
   }
@@ -143,22 +152,16 @@ final class FileDeriver {
     int least = grain < Grains.MINUTE ? FIRST_KEY_ROWS_BELOW_A_MINUTE : 0;
     while (true) {
       int minRows = layout.minKeyRows().merge(grain, least, Math::max);
-      Keys keys = minRows == 0 ? new Keys(List.of(), segment.rows()) : keysWith(minRows);
-      if (keys.rows == 0) {
+      Keys keys = keysWith(minRows);
+      if (keys.rows() == 0) {
         return false;
       }
       boolean last = minRows >= LAST_KEY_ROWS;
       boolean whole = grain == schema.segmentGranularity().millis();
       // With all its keys, it can go into a summary.
-      boolean nearlyAll = !last && grain >= Grains.MINUTE && keys.rows >= segment.rows() / 4 * 3L;
-      if (nearlyAll
-          ? offer(shape, List.of(), 0, segment.rows(), MIN_SHRINK)
-          : offer(
-              shape,
-              keys.values,
-              minRows,
-              keys.rows,
-              last && whole && seeksWell() ? 1 : MIN_SHRINK)) {
+      boolean nearlyAll = !last && grain >= Grains.MINUTE && keys.rows() >= segment.rows() / 4 * 3L;
+      int shrink = last && whole && seeksWell() ? 1 : MIN_SHRINK;
+      if (offer(shape, nearlyAll ? keysWith(0) : keys, shrink)) {
         return true;
       }
       if (last) {
@@ -168,11 +171,21 @@ final class FileDeriver {
     }
   }
 
-  private boolean offer(RollupShape shape, List<Value> keys, int minKeyRows, long raw, int shrink) {
-    RollupQuery query = new RollupQuery(schema, shape, keys, raw / shrink, maxBytes);
-    DerivedRollup made = query.run(scan -> scan.add(rows()), minKeyRows, segment.rows() - raw);
-    rowsRead += query.rowsRead();
-    if (made != null && (seeksWell() || made.rollup().rows() <= query.rowsRead() / 2)) {
+  private boolean offer(RollupShape shape, Keys keys, int shrink) {
+    long raw = keys.rows();
+    RollupQuery query = new RollupQuery(schema, shape, valuesOf(keys), raw / shrink, maxBytes);
+    long cost = query.cost(rows());
+    boolean hasColumns =
+        Stream.concat(shape.groupedBy().stream(), shape.measures().stream())
+            .allMatch(column -> column < segment.raw().width());
+    // From raw rows, the way that segments are written is several times as quick as a query.
+    DerivedRollup made =
+        cost >= raw && hasColumns && shape.slots() == Slots.ALL
+            ? DerivedRollup.of(
+                shape, segment.raw(), keys.ranges, keys.minRows, raw / shrink, maxBytes)
+            : query.run(scan -> scan.add(rows()), keys.minRows, segment.rows() - raw);
+    rowsRead += cost;
+    if (made != null && (seeksWell() || made.rollup().rows() <= cost / 2)) {
       rollups.add(made);
     }
     return made != null;
@@ -198,23 +211,34 @@ final class FileDeriver {
 
   private Keys keysWith(int minRows) {
     Block raw = segment.raw();
+    if (minRows == 0) {
+      return new Keys(0, new long[] {RowRange.of(0, raw.rows())});
+    }
     int column = schema.keyColumn();
-    ColumnType type = schema.columns().get(column).type();
-    List<Value> values = new ArrayList<>();
-    long rows = 0;
+    LongStream.Builder ranges = LongStream.builder();
     // Steps of that size cannot pass over such a key.
     for (int row = 0, end; row < raw.rows(); row = Math.max(end, row + minRows)) {
-      long key = raw.get(column, row);
-      long range = raw.isNull(column, row) ? RowRange.EMPTY : raw.keyRange(key);
+      long range = raw.isNull(column, row) ? RowRange.EMPTY : raw.keyRange(raw.get(column, row));
       end = RowRange.to(range);
       if (RowRange.size(range) >= minRows) {
-        rows += RowRange.size(range);
-        values.add(
-            type == ColumnType.STRING
-                ? Value.ofString(raw.dictionary(column).get((int) key))
-                : new Value(type, false, key, null));
+        ranges.add(range);
       }
     }
-    return new Keys(values, rows);
+    return new Keys(minRows, ranges.build().toArray());
+  }
+
+  /** None stands for all. */
+  private List<Value> valuesOf(Keys keys) {
+    Block raw = segment.raw();
+    int column = schema.keyColumn();
+    List<Value> values = new ArrayList<>();
+    for (int i = 0; keys.minRows > 0 && i < keys.ranges.length; i++) {
+      long key = raw.get(column, RowRange.from(keys.ranges[i]));
+      values.add(
+          raw.type(column) == ColumnType.STRING
+              ? Value.ofString(raw.dictionary(column).get((int) key))
+              : new Value(raw.type(column), false, key, null));
+    }
+    return values;
   }
 }

@@ -87,10 +87,6 @@ final class RollupQuery {
     return scan.cost(file);
   }
 
-  long rowsRead() {
-    return scan.stats().rawRows() + scan.stats().projectionRows();
-  }
-
   /**
    * The rollup of what {@code input} adds to a scan. Null if that has no rows or too many, or a sum
    * that does not fit.

@@ -56,9 +56,8 @@ record SummaryWriter(Layout layout, TableSchema schema, long maxBytes) {
       Rollup source = finer.projections().getFirst();
       Span all = new Span(finer.minTime(), finer.maxTime());
       DerivedRollup coarser = query(grain).run(scan -> scan.add(finer, source, all, 0, 1), 0, 0);
-      // The bucket's own grain fits most queries, and so is worth more.
-      long most = grain == bucket ? source.rows() / 4 * 3L : source.rows() / 2;
-      if (coarser != null && coarser.rollup().rows() <= most) {
+      // The large keys, which are asked for most, shrink far more than all do together.
+      if (coarser != null && coarser.rollup().rows() <= source.rows() / 4 * 3L) {
         rollups.addFirst(coarser);
       }
     }

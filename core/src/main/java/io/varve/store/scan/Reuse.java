@@ -8,7 +8,6 @@ import io.varve.segment.RowSet;
 import io.varve.store.image.HeldFile;
 import io.varve.store.scan.ResultCache.Address;
 import io.varve.store.tail.TailBlock;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of one request's files are answered from the {@link ResultCache}, and which results
- * it adds to that. There are three sizes, each made from the smaller: all the window's files, a run
- * of a shelf, and one costly file.
+ * it adds to that: those of a run of a shelf, and of one costly file, which may be part of a run.
  *
  * <p>Where an end of the window cuts a file, the file's core stops short of it, at a line of a
  * coarse grid, and the rest is read each time. So windows with nearby ends share results.
@@ -69,12 +67,7 @@ final class Reuse {
 
   /** Adds pieces that count each of the window's rows in files once. */
   void addAll() {
-    if (files.runs.size() + files.singles.size() < 2 || !files.stretches.isEmpty()) {
-      addCores(null);
-    } else {
-      Address address = new Address(question, Address.WHOLE_WINDOW, core.start(), core.end());
-      addCached(address, contents(), null, this::addCores);
-    }
+    addCores();
     files.singles.forEach(this::addFringes);
   }
 
@@ -104,34 +97,19 @@ final class Reuse {
     addCached(address, chunks, null, into -> reads.forEach(read -> pieces.add(read, into)));
   }
 
-  /** Names the files, and for each single one, the ends that cut it. */
-  private long[] contents() {
-    LongArrayList names = new LongArrayList(1 + 3 * files.runs.size() + files.singles.size());
-    names.add(files.runs.size());
-    for (WindowFiles.Run run : files.runs) {
-      names.add(run.set().id);
-      names.add(run.from());
-      names.add(run.to());
-    }
-    for (HeldFile file : files.singles) {
-      names.add(file.copy().id << 2 | (cutByStart(file) ? 2 : 0) | (cutByEnd(file) ? 1 : 0));
-    }
-    return names.toLongArray();
-  }
-
-  private void addCores(@Nullable Recording into) {
+  private void addCores() {
     for (WindowFiles.Run run : files.runs) {
       long source = run.bulk() ? Address.BULK_RUN : Address.EXTRA_RUN;
       addCached(
           new Address(question, source, run.buckets().start(), run.buckets().end()),
           new long[] {run.set().id},
-          into,
+          null,
           recording -> files.filesOf(run).forEach(file -> addFile(file, Span.ALL, recording)));
     }
     for (HeldFile file : files.singles) {
       Span times = coreOf(file);
       if (!times.isEmpty()) {
-        addFile(file, times, into);
+        addFile(file, times, null);
       }
     }
   }
@@ -170,11 +148,11 @@ final class Reuse {
     }
   }
 
-  /** A busy table's files change every second, and most questions are not asked that often. */
+  /** Fresh rows change every second, and most questions are not asked that often. */
   private boolean likelyToRecur(Address address, long[] contents) {
-    boolean fleeting =
-        address.source() == Address.WHOLE_WINDOW || address.source() == Address.FRESH;
-    return !fleeting || cache.wasUsed(address) || cache.missedBefore(address, contents);
+    return address.source() != Address.FRESH
+        || cache.wasUsed(address)
+        || cache.missedBefore(address, contents);
   }
 
   private void addFringes(HeldFile file) {
