@@ -25,11 +25,6 @@ public final class Pools {
         Math.max(1, threads), TimeSlices.of(PROMPT_SLICE, named(name)));
   }
 
-  /** A pool for work that goes before all else, where the process may raise its priority. */
-  public static ExecutorService favoured(String name, int threads) {
-    return Executors.newFixedThreadPool(Math.max(1, threads), TimeSlices.favoured(named(name)));
-  }
-
   /** A pool for work that nothing urgent waits for. */
   public static ExecutorService patient(String name, int threads) {
     return Executors.newFixedThreadPool(

@@ -14,20 +14,8 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private final ScheduledThreadPoolExecutor executor;
 
   public ThreadLoop(String name) {
-    this(named(name));
-  }
-
-  private ThreadLoop(ThreadFactory thread) {
+    ThreadFactory thread = Thread.ofPlatform().name(name).daemon().factory();
     executor = new ScheduledThreadPoolExecutor(1, thread, new ThreadPoolExecutor.DiscardPolicy());
-  }
-
-  /** A loop that must keep up even when other threads fill the machine. */
-  public static ThreadLoop favoured(String name) {
-    return new ThreadLoop(TimeSlices.favoured(named(name)));
-  }
-
-  private static ThreadFactory named(String name) {
-    return Thread.ofPlatform().name(name).daemon().factory();
   }
 
   @Override

@@ -39,9 +39,6 @@ public final class TimeSlices {
 
   private static final long THIS_THREAD = 0;
 
-  /** This niceness weighs nine times as much as the usual. */
-  private static final int FAVOURED = -10;
-
   private TimeSlices() {}
 
   /** A factory whose threads run in slices of a given length. */
@@ -59,19 +56,6 @@ public final class TimeSlices {
     return changing(
         attributes ->
             attributes.set(JAVA_INT, NICE, Math.max(niceness, attributes.get(JAVA_INT, NICE))),
-        threads);
-  }
-
-  /**
-   * A factory whose threads get a whole core on a busy machine, where the process may raise its
-   * priority. Elsewhere the request is refused, and they run as usual.
-   */
-  public static ThreadFactory favoured(ThreadFactory threads) {
-    return changing(
-        attributes -> {
-          attributes.set(JAVA_LONG, FLAGS, RESET_ON_FORK);
-          attributes.set(JAVA_INT, NICE, Math.min(FAVOURED, attributes.get(JAVA_INT, NICE)));
-        },
         threads);
   }
 

@@ -30,6 +30,9 @@ record JvmFlags(
   /** A store takes up to as much again for its segments' pages. */
   private static final int ALONE_PERCENT = 40;
 
+  /** A store may take as much again in direct memory, and again in checked pages. */
+  private static final int ALONE_STORE_PERCENT = 30;
+
   private static final int ALONE_CAP_FACTOR = 4;
   private static final long MIN_DIRECT_MEBIBYTES = 768;
 
@@ -109,7 +112,8 @@ record JvmFlags(
   /** For a node with a machine to itself. */
   static JvmFlags alone(Role role, Machine machine) {
     Share share = Share.of(role);
-    long heap = machine.mebibytes() * ALONE_PERCENT / 100;
+    long heap =
+        machine.mebibytes() * (role == Role.STORE ? ALONE_STORE_PERCENT : ALONE_PERCENT) / 100;
     long cap = share.maxMebibytes() * ALONE_CAP_FACTOR;
     return new JvmFlags(
         role, Math.clamp(heap, share.minMebibytes(), cap), machine.cores(), false, false);

@@ -31,21 +31,17 @@ public final class StoreNode implements RoleNode {
   private static final int MAX_DERIVERS = 6;
 
   private static final int MAX_SUSPENDED_SCANS = 256;
-  private static final int SCANS_HEAP_PERCENT = 25;
-
-  /** Older images keep blocks that have left the tail, which matters most in a small heap. */
-  private static final long OLD_IMAGES_BYTES = 256 << 20;
-
-  private static final long MAX_DEFAULT_RESULT_BYTES = 256 << 20;
   private static final Duration LEFTOVER_CHECK = Duration.ofSeconds(30);
 
-  /** If it falls behind, fresh rows pile up and must be fetched again, which slows it further. */
-  private final ThreadLoop loop = ThreadLoop.favoured("store");
+  /**
+   * Scans run on at most as many threads as there are cores. So this and the sorters are sure of
+   * their share of the machine, without going before queries.
+   */
+  private final ThreadLoop loop = new ThreadLoop("store");
 
   private final ExecutorService loaders = Pools.fixed("load", LOADERS);
 
-  /** Likewise: scans that take their cores would only find more rows unsorted. */
-  private final ExecutorService sorters = Pools.favoured("sort", Pools.CORES / 2);
+  private final ExecutorService sorters = Pools.fixed("sort", Pools.CORES / 2);
 
   private final ExecutorService scanThreads = Pools.growingPrompt("scan");
   private final ExecutorService derivers = Pools.patient("layout", MAX_DERIVERS + 1);
@@ -57,20 +53,18 @@ public final class StoreNode implements RoleNode {
   private StoreNode(NodeContext node, Function<MetaClient, Runnable> guest) {
     NodeConfig config = node.config();
     int lanes = (int) config.setting("store.lanes", Math.max(1, Pools.CORES / 4));
-    long heap = Runtime.getRuntime().maxMemory();
+    StoreMemory memory = StoreMemory.ofThisProcess();
     copies =
-        new DiskCopies(node.objects(), config.dataDir().resolve("segments"), pages(node, heap));
+        new DiskCopies(node.objects(), config.dataDir().resolve("segments"), pages(node, memory));
     long disk = config.dataDir().toFile().getTotalSpace();
     var bounds =
         new Surroundings.Bounds(
             config.setting("store.cacheBytes", disk / 10 * 8),
-            Math.max(heap / 8, heap / 4 - OLD_IMAGES_BYTES),
+            memory.tails(),
             TailBlock.FINAL_ROWS,
-            // An array that doubles takes three times its size for a moment.
-            Math.min(heap / 2 / (lanes + 1), heap / 8),
-            QueryLimits.pool(node, SCANS_HEAP_PERCENT),
-            config.setting(
-                "store.resultCacheBytes", Math.min(MAX_DEFAULT_RESULT_BYTES, heap / 16)));
+            memory.oneScan(lanes),
+            QueryLimits.pool(node, StoreMemory.SCANS_HEAP_PERCENT),
+            config.setting("store.resultCacheBytes", memory.results()));
     var around =
         new Surroundings(
             loop,
@@ -84,7 +78,7 @@ public final class StoreNode implements RoleNode {
             LivePace.of(config),
             new SlotMeter(),
             bounds);
-    store = new Store(config.name(), around, layouts(config, heap), node.rpcServer());
+    store = new Store(config.name(), around, layouts(config, memory), node.rpcServer());
     store.export(node.metrics());
     meta = MetaClient.connect(node);
     meta.feed().subscribe(store::accept);
@@ -92,15 +86,15 @@ public final class StoreNode implements RoleNode {
     loop.schedule(LEFTOVER_CHECK, this::removeLeftoversOnceWarm);
   }
 
-  private Layouts layouts(NodeConfig config, long heap) {
-    long bytes = config.setting("store.layoutBytes", heap / 2);
-    int threads = Math.clamp(Math.min(Pools.CORES / 4, heap >> 30), 1, MAX_DERIVERS);
-    var bounds = new Layouts.Bounds(bytes, heap / 4 / Math.max(2, threads), threads);
+  private Layouts layouts(NodeConfig config, StoreMemory memory) {
+    long bytes = config.setting("store.layoutBytes", memory.layouts());
+    int threads = Math.clamp(Math.min(Pools.CORES / 4, memory.heap() >> 30), 1, MAX_DERIVERS);
+    var bounds = new Layouts.Bounds(bytes, memory.deriving() / Math.max(2, threads), threads);
     return new Layouts(loop, derivers, bounds, System::gc);
   }
 
-  private static PagePool pages(NodeContext node, long heap) {
-    PagePool pages = new PagePool(node.config().setting("store.pageBytes", heap));
+  private static PagePool pages(NodeContext node, StoreMemory memory) {
+    PagePool pages = new PagePool(node.config().setting("store.pageBytes", memory.pages()));
     Gauge.builder("varve.store.pages.bytes", pages::residentBytes).register(node.metrics());
     FunctionCounter.builder("varve.store.pages.read.bytes", pages, PagePool::readBytes)
         .register(node.metrics());

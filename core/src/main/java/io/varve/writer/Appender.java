@@ -48,11 +48,12 @@ public final class Appender {
   /**
    * What an appender may hold, and when batches share segments.
    *
+   * @param minWindowBytes so many bytes of rows may wait for stores that lag a little
    * @param scatteredBuckets a batch with a few rows in each of so many buckets is scattered
    */
-  public record Bounds(long memoryBytes, int scatteredBuckets) {
+  public record Bounds(long memoryBytes, long minWindowBytes, int scatteredBuckets) {
     public Bounds(long memoryBytes) {
-      this(memoryBytes, 16);
+      this(memoryBytes, 16 << 20, 16);
     }
   }
 
@@ -106,7 +107,7 @@ public final class Appender {
     this.latest = latest;
     this.decoders = decoders;
     this.random = random;
-    throttle = new PushThrottle(loop, rpc);
+    throttle = new PushThrottle(loop, rpc, bounds.minWindowBytes);
     memory = new MemoryBudget(bounds.memoryBytes);
     recent = new RecentPacks(loop, bounds.memoryBytes / RECENT_SHARE);
     ackTime = TaskMeters.timer("varve.append.ack", Tags.empty(), env.metrics());
@@ -173,7 +174,7 @@ public final class Appender {
   private CompletableFuture<Appended> commitAlone(ParsedBatch batch, TableView table) {
     return CompletableFuture.supplyAsync(() -> encode(batch), decoders)
         .thenComposeAsync(encoded -> queueOf(table).add(encoded), loop)
-        .thenApply(outcome -> acknowledge(table, outcome));
+        .thenApply(outcome -> acknowledge(batch, table, outcome));
   }
 
   private CompletableFuture<Appended> commitShared(ParsedBatch batch, TableView table) {
@@ -181,7 +182,7 @@ public final class Appender {
         .thenComposeAsync(_ -> sharedQueueOf(table).add(batch), loop)
         .thenCompose(outcome ->
             outcome.isPresent()
-                ? CompletableFuture.completedFuture(acknowledge(table, outcome.get()))
+                ? CompletableFuture.completedFuture(acknowledge(batch, table, outcome.get()))
                 : commitAlone(batch, table));
   }
 
@@ -226,10 +227,10 @@ public final class Appender {
         table.id(), id -> new PushQueue(loop, env, recent, random, table.name(), id));
   }
 
-  private Appended acknowledge(TableView table, Outcome outcome) {
+  private Appended acknowledge(ParsedBatch batch, TableView table, Outcome outcome) {
     Outcome.Pushed pushed = outcome.expect(Outcome.Pushed.class);
     if (!pushed.duplicate()) {
-      throttle.acknowledged(pushed.commit());
+      throttle.acknowledged(pushed.commit(), batch.rows().heapBytes());
       env.metrics()
           .counter("varve.append.rows", "table", table.name())
           .increment((double) pushed.rows());

@@ -1,5 +1,6 @@
 package io.varve.writer;
 
+import io.varve.base.Counts;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.LiveChunk;
@@ -123,7 +124,7 @@ final class HeldChunk {
     for (byte slot : slots) {
       starts[slot + 1]++;
     }
-    Arrays.parallelPrefix(starts, Integer::sum);
+    Counts.accumulate(starts);
     int[] next = starts.clone();
     int[] rows = new int[slots.length];
     for (int row = 0; row < slots.length; row++) {

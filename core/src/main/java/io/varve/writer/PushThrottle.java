@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,25 +33,41 @@ final class PushThrottle {
   /** Leaves stores time to work off what was let in, within the five seconds that are promised. */
   private static final Duration MAX_LAG = Duration.ofSeconds(2);
 
+  /**
+   * From this lag on, no more is let in than stores have lately shown in {@link #MAX_LAG}. Else a
+   * flood would have all of that time to pile up.
+   */
+  private static final Duration SOME_LAG = Duration.ofMillis(500);
+
+  /** Over about this time, the rate at which stores show rows is averaged. */
+  private static final Duration LATELY = Duration.ofSeconds(5);
+
   /** Asking gets rarer as stores get many, but stays well within the lag. */
   private static final Duration ASK_EACH_STORE = Duration.ofMillis(20);
 
   private static final int MIN_SPACINGS = 8;
   private static final int MAX_SPACINGS = 40;
 
-  private record Acknowledged(long commit, long atNanos) {}
+  private record Acknowledged(long commit, long bytes, long atNanos) {}
 
   private final Loop loop;
   private final Rpc rpc;
-  private final Deque<Acknowledged> recent = new ArrayDeque<>();
+  private final long minWindowBytes;
+  private final Deque<Acknowledged> unshown = new ArrayDeque<>();
   private final Map<String, Status> statuses = new LinkedHashMap<>();
   private final Set<String> asking = new HashSet<>();
   private List<String> stores = List.of();
-  private long dueCommit = -1;
+  private long unshownBytes;
+  private double shownLately;
+  private long askedAtNanos;
+  private boolean lagging;
   private long usedAtNanos;
   private boolean watching;
 
-  PushThrottle(Loop loop, Rpc rpc) {
+  /** Until stores are {@link #MAX_LAG} behind, {@code minWindowBytes} may always be unshown. */
+  PushThrottle(Loop loop, Rpc rpc, long minWindowBytes) {
+    this.minWindowBytes = minWindowBytes;
+    askedAtNanos = loop.nanos();
     this.loop = loop;
     this.rpc = rpc;
   }
@@ -63,34 +80,55 @@ final class PushThrottle {
       watching = true;
       loop.execute(this::watch);
     }
-    Shards followed = Shards.NONE;
-    Shards keptUp = Shards.NONE;
-    for (Status status : statuses.values()) {
-      Shards held = status.holding().current().shards();
-      followed = followed.plus(held);
-      boolean strained =
-          LongStream.of(status.epochs().strainedTables()).anyMatch(id -> id == table.id());
-      keptUp = strained || status.commit() < dueCommit ? keptUp : keptUp.plus(held);
-    }
-    if (!keptUp.equals(followed)) {
+    boolean hasRoom =
+        coveredBy(status ->
+            LongStream.of(status.epochs().strainedTables()).noneMatch(id -> id == table.id()));
+    if (!hasRoom || isBehind()) {
       throw new VarveException(
           ErrorCode.OVERLOADED,
           "Stores are behind with the rows of table %s: retry shortly".formatted(table.name()));
     }
   }
 
-  synchronized void acknowledged(long commit) {
-    if (watching && (recent.isEmpty() || recent.getLast().commit < commit)) {
-      recent.add(new Acknowledged(commit, loop.nanos()));
+  private boolean isBehind() {
+    double window = shownLately * (double) MAX_LAG.toNanos() / (double) LATELY.toNanos();
+    return !unshown.isEmpty()
+        && (loop.nanos() - unshown.getFirst().atNanos > MAX_LAG.toNanos()
+            || (lagging && (double) unshownBytes > Math.max((double) minWindowBytes, window)));
+  }
+
+  /** Whether the stores that pass a test hold every shard that any store does. */
+  private boolean coveredBy(Predicate<Status> test) {
+    Shards followed = Shards.NONE;
+    Shards passed = Shards.NONE;
+    for (Status status : statuses.values()) {
+      Shards held = status.holding().current().shards();
+      followed = followed.plus(held);
+      passed = test.test(status) ? passed.plus(held) : passed;
+    }
+    return passed.equals(followed);
+  }
+
+  synchronized void acknowledged(long commit, long bytes) {
+    if (watching) {
+      unshown.add(new Acknowledged(commit, bytes, loop.nanos()));
+      unshownBytes += bytes;
     }
   }
 
+  /** Takes in the answers to the last round of asking, and starts the next. */
   private synchronized void watch() {
-    long horizon = loop.nanos() - MAX_LAG.toNanos();
-    while (!recent.isEmpty() && recent.getFirst().atNanos - horizon < 0) {
-      dueCommit = Math.max(dueCommit, recent.removeFirst().commit);
+    long now = loop.nanos();
+    shownLately *= Math.exp((double) (askedAtNanos - now) / (double) LATELY.toNanos());
+    while (!unshown.isEmpty()
+        && coveredBy(status -> status.commit() >= unshown.getFirst().commit)) {
+      long bytes = unshown.removeFirst().bytes;
+      unshownBytes -= bytes;
+      shownLately += (double) bytes;
     }
-    watching = !recent.isEmpty() || usedAtNanos - horizon > 0;
+    lagging = !unshown.isEmpty() && askedAtNanos - unshown.getFirst().atNanos > SOME_LAG.toNanos();
+    askedAtNanos = now;
+    watching = !unshown.isEmpty() || now - usedAtNanos < MAX_LAG.toNanos();
     if (!watching) {
       statuses.clear();
       return;

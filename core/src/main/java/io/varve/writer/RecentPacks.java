@@ -1,5 +1,6 @@
 package io.varve.writer;
 
+import io.varve.base.Counts;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
@@ -8,7 +9,6 @@ import io.varve.cluster.LiveChunk;
 import io.varve.segment.RowBatch;
 import io.varve.timeline.Entry;
 import io.varve.timeline.StoredSegment;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -44,7 +44,7 @@ final class RecentPacks {
     long[] offsets =
         IntStream.of(small).mapToLong(run -> segments.get(run).file().offset()).toArray();
     int[] ends = IntStream.of(small).map(run -> rows.get(run).rows()).toArray();
-    Arrays.parallelPrefix(ends, Integer::sum);
+    Counts.accumulate(ends);
     var held = new Held(new HeldChunk(0, offsets, ends, all), all.heapBytes(), loop.nanos());
     synchronized (this) {
       packs.put(segments.getFirst().file().key(), held);

@@ -56,6 +56,15 @@ final class Cluster {
           }
 
           @Override
+          public byte[] get(String key, long offset, int length) {
+            Member caller = world.storage.caller == null ? null : members.get(world.storage.caller);
+            if (caller != null && caller.host.core != null) {
+              caller.host.core.chargeFetch(length);
+            }
+            return super.get(key, offset, length);
+          }
+
+          @Override
           protected boolean isFailing() {
             return super.isFailing() || world.storage.refusesCaller();
           }

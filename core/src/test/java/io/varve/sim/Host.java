@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One life of one process: its loop, other threads, clocks and sockets. */
 final class Host implements Loop, Rpc, RpcServer {
@@ -38,6 +39,9 @@ final class Host implements Loop, Rpc, RpcServer {
 
   /** How much longer than usual a blocking task may take. */
   long slownessMillis;
+
+  /** Without one, its work takes no time. */
+  @Nullable Core core;
 
   private final Network network;
   private final long bootNanos;
@@ -97,8 +101,23 @@ final class Host implements Loop, Rpc, RpcServer {
   private void resumeLoop() {
     loopPaused = paused;
     while (alive && !loopPaused && !loopBacklog.isEmpty()) {
-      loopBacklog.removeFirst().run();
+      step(loopBacklog.removeFirst());
     }
+  }
+
+  private void step(Runnable task) {
+    if (core == null) {
+      task.run();
+    } else {
+      core.run(task);
+    }
+  }
+
+  private ByteBuf received(ByteBuf message) {
+    if (core != null) {
+      core.chargeMessage(message.readableBytes());
+    }
+    return message;
   }
 
   private long jitter() {
@@ -113,7 +132,7 @@ final class Host implements Loop, Rpc, RpcServer {
           if (alive && paused) {
             threadBacklog.add(task);
           } else if (alive) {
-            task.run();
+            step(task);
           }
         });
   }
@@ -178,7 +197,7 @@ final class Host implements Loop, Rpc, RpcServer {
           if (alive && loopPaused) {
             loopBacklog.add(task);
           } else if (alive) {
-            task.run();
+            step(task);
           }
         });
   }
@@ -206,7 +225,7 @@ final class Host implements Loop, Rpc, RpcServer {
         method.name(),
         bytes ->
             handler
-                .apply(method.request().read(bytes))
+                .apply(method.request().read(received(bytes)))
                 .thenApply(reply -> encode(method.reply(), reply)));
   }
 
@@ -221,7 +240,7 @@ final class Host implements Loop, Rpc, RpcServer {
             method.name(),
             timeout,
             callee -> requireNonNull(callee.handlers.get(method.name())).apply(bytes))
-        .thenApply(method.reply()::read);
+        .thenApply(reply -> method.reply().read(received(reply)));
   }
 
   private static <T> ByteBuf encode(Codec<T> codec, T value) {

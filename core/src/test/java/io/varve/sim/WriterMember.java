@@ -29,6 +29,9 @@ import java.util.concurrent.CompletableFuture;
 final class WriterMember extends Member {
   private static final long ROOMY_BYTES = 64 << 20;
 
+  /** A simulated row stands for hundreds. */
+  private static final long MIN_WINDOW_BYTES = 8 << 10;
+
   private final Cluster cluster;
   private final WriterEnv env;
   private final Map<Long, StreamTask> tasks = new TreeMap<>();
@@ -49,7 +52,10 @@ final class WriterMember extends Member {
             host.quickPool(),
             host.world.random.split(),
             // The table has only four hours, so in most clusters two count as many.
-            new Appender.Bounds(ROOMY_BYTES, cluster.shape.partitions() > 1 ? 2 : Table.HOURS + 1));
+            new Appender.Bounds(
+                ROOMY_BYTES,
+                MIN_WINDOW_BYTES,
+                cluster.shape.partitions() > 1 ? 2 : Table.HOURS + 1));
     host.serve(WriterApi.APPEND, appender::append);
     host.serve(Gatherer.GATHER, appender::gather);
     host.serve(WriterApi.PING, _ -> CompletableFuture.completedFuture(Empty.INSTANCE));

@@ -1,5 +1,6 @@
 package io.varve.store.replica;
 
+import io.varve.base.Counts;
 import io.varve.base.Futures;
 import io.varve.base.Loop;
 import io.varve.cluster.LiveApi;
@@ -17,7 +18,6 @@ import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.Timeline;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -197,7 +197,7 @@ final class EntryLoader {
             .toList();
     context.intake().countBytes(stored.stream().mapToLong(each -> each.file().length()).sum());
     int[] ends = runs.stream().mapToInt(RowBatch::rows).toArray();
-    Arrays.parallelPrefix(ends, Integer::sum);
+    Counts.accumulate(ends);
     return new Runs(RowBatch.concat(runs), ends);
   }
 
