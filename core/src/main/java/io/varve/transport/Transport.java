@@ -9,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -43,10 +44,12 @@ public final class Transport implements AutoCloseable {
   private static final int DEAD_LINK_MILLIS = 10_000;
 
   private static final int KEEP_ALIVE_SECONDS = 5;
+  private static final int ACCEPTS_AT_ONCE = 1_024;
 
   /** Enough for most queries, and short enough to go before whatever else is running. */
   public static final Duration QUICK_SLICE = Duration.ofNanos(500_000);
 
+  private final EventLoopGroup acceptor = group(new DefaultThreadFactory("accept", true), 1);
   private final EventLoopGroup quickGroup;
   private final EventLoopGroup bulkGroup;
   private final List<EventLoop> quick;
@@ -74,13 +77,19 @@ public final class Transport implements AutoCloseable {
     return bulk.get(Math.floorMod(key.hashCode(), bulk.size()));
   }
 
-  /** Listens, and sets up each accepted connection on one of the quick loops. */
+  /**
+   * Listens, and sets up each accepted connection on one of the quick loops. Those do not accept:
+   * clients connect most when they are busiest, and one that overflows the backlog waits seconds.
+   */
   public Channel listen(String host, int port, Consumer<Channel> setUp) {
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(quick.getFirst(), quickGroup)
+            .group(acceptor, quickGroup)
             .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_AT_ONCE))
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(initializer(setUp))
             .bind(host, port)
@@ -116,6 +125,7 @@ public final class Transport implements AutoCloseable {
   /** Closes every connection. */
   @Override
   public void close() {
+    acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     quickGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     bulkGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
