@@ -211,6 +211,47 @@ class SqlApiTest extends OnEventsCluster {
   }
 
   @Test
+  void explainsItsTimesAndWhyAProjectionWasPassedOver() {
+    Map.of(
+            "SELECT s, SUM(n) FROM events GROUP BY 1", "It lacks the dimension s.",
+            "SELECT SUM(id) FROM events", "It lacks the measure id.",
+            "SELECT SUM(n) FROM events WHERE n > 1", "It lacks each row's n.",
+            "SELECT STDDEV(n) FROM events", "VAR_SAMP needs raw rows.",
+            "SELECT TIME_FLOOR(__time, 'PT5S'), COUNT(*) FROM events GROUP BY 1",
+                "cut through its buckets",
+            "SELECT k FROM events LIMIT 1", "does not group")
+        .forEach((sql, reason) -> {
+          JsonNode plan =
+              Mappers.JSON.readTree(client.rows("EXPLAIN " + sql).get(0).path("PLAN").asString());
+          assertThat(plan.path("passedOver").path("PT1M by [k]").asString())
+              .as(sql)
+              .contains(reason);
+          JsonNode millis = plan.path("millis");
+          assertThat(millis.path("stores").asDouble())
+              .isPositive()
+              .isLessThan(millis.path("total").asDouble());
+        });
+  }
+
+  @Test
+  void listsItsQueries() {
+    client.sql("SELECT COUNT(DISTINCT id) FROM events", Map.of("sqlQueryId", "listed-1"));
+    client.sql("SELECT nope FROM events", Map.of("sqlQueryId", "listed-2"));
+    assertThat(
+            client
+                .sql(
+                    "SELECT status, result_rows AS n, rows_read > 0 AS r, error FROM sys.queries WHERE query_id LIKE 'listed-%' ORDER BY query_id",
+                    Map.of("sqlQueryId", "listed-3"))
+                .body())
+        .isEqualToIgnoringWhitespace(
+            """
+            [{"status": "SUCCESS", "n": 1, "r": true, "error": null},
+             {"status": "FAILED", "n": null, "r": null, "error": "SQL_INVALID"},
+             {"status": "RUNNING", "n": null, "r": null, "error": null}]
+            """);
+  }
+
+  @Test
   void describesTablesSegmentsAndServers() {
     assertThat(
             client.rows(

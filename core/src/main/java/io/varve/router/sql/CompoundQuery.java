@@ -25,24 +25,35 @@ final class CompoundQuery implements PlanRunner {
   private final PinnedSnapshot snapshot;
   private final LookupCache lookups;
   private final Limits limits;
+  private final Function<Source, RowBatch> systemTables;
 
   /** The scans of tables, in the order in which they ended. */
   private final List<Explanation.Part> parts = Collections.synchronizedList(new ArrayList<>());
 
-  CompoundQuery(PinnedSnapshot snapshot, LookupCache lookups, Limits limits) {
+  CompoundQuery(
+      PinnedSnapshot snapshot,
+      LookupCache lookups,
+      Limits limits,
+      Function<Source, RowBatch> systemTables) {
+    this.systemTables = systemTables;
     this.snapshot = snapshot;
     this.lookups = lookups;
     this.limits = limits;
   }
 
-  SqlResult answer(SqlPlanner planner, Lexed query) {
+  SqlResult answer(SqlPlanner planner, Lexed query, long startNanos) {
     PlannedQuery last = planner.resolve(query, SqlService.schemasOf(snapshot.timeline()), this);
     RowBatch rows = run(last, false).join();
     boolean partial = parts.stream().anyMatch(part -> part.answer().partial());
     SqlResult result =
         new SqlResult(
-            last.columns(), rows, snapshot.timeline().commit(), snapshot.stale(), partial);
-    return last.explain() ? Explanation.ofParts(last, result, parts) : result;
+            last.columns(),
+            rows,
+            snapshot.timeline().commit(),
+            snapshot.stale(),
+            partial,
+            parts.stream().map(Explanation.Part::answer).mapToLong(SqlResult::rowsRead).sum());
+    return last.explain() ? Explanation.of(last, result, parts, startNanos) : result;
   }
 
   /** A table that no stream feeds is looked up by its committed rows alone. */
@@ -51,22 +62,22 @@ final class CompoundQuery implements PlanRunner {
     if (!(plan.source() instanceof Source.Table(String name))) {
       return CompletableFuture.completedFuture(
           plan.source() instanceof Source.SystemTable
-              ? LocalStages.run(
-                  plan, 0, SystemTables.rows(plan.source(), snapshot.timeline()), limits)
+              ? LocalStages.run(plan, 0, systemTables.apply(plan.source()), limits)
               : LocalStages.runAll(plan, limits));
     }
     TableView table = snapshot.timeline().requireTable(name);
     boolean settled = lookup && table.streams().isEmpty();
     return settled && limits.fastPaths()
-        ? lookups.get(table, plan, () -> scan(plan, false))
-        : scan(plan, !settled);
+        ? lookups.get(table, plan, () -> scan(table, plan, false))
+        : scan(table, plan, !settled);
   }
 
-  private CompletableFuture<RowBatch> scan(PlannedQuery plan, boolean live) {
+  private CompletableFuture<RowBatch> scan(TableView table, PlannedQuery plan, boolean live) {
+    long sent = System.nanoTime();
     CompletableFuture<Answer> answer = snapshot.run(SqlService.scanOf(plan), live);
     Function<Answer, RowBatch> rest =
         first -> {
-          parts.add(new Explanation.Part(plan, first));
+          parts.add(new Explanation.Part(plan, table.schema(), first, sent, System.nanoTime()));
           return LocalStages.run(plan, 1, first.rows(), limits);
         };
     return plan.stages().size() == 1

@@ -1,16 +1,28 @@
 package io.varve.router.sql;
 
 import io.varve.base.Mappers;
+import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.ScanStats;
+import io.varve.query.exec.read.ProjectionVerdict;
+import io.varve.query.function.Functions;
+import io.varve.query.plan.Select;
 import io.varve.query.sql.PlannedQuery;
 import io.varve.query.sql.Source;
 import io.varve.router.scatter.Answer;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
+import io.varve.schema.Projection;
+import io.varve.schema.TableSchema;
 import io.varve.segment.RowBatchBuilder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,61 +34,130 @@ final class Explanation {
 
   private Explanation() {}
 
+  /**
+   * One scan of a table, with the stages that follow it.
+   *
+   * @param sentNanos when stores were asked
+   * @param answeredNanos when their replies had been merged
+   */
+  record Part(
+      PlannedQuery plan, TableSchema table, Answer answer, long sentNanos, long answeredNanos) {}
+
   /** {@code projections} gives the rows read from each. */
   private record Read(
       long segments, long freshBatches, long rawRows, Map<String, Long> projections) {}
 
-  private static Read read(ScanStats stats, List<Column> table) {
-    Map<String, Long> projections = new LinkedHashMap<>();
-    stats.projections().forEach(use -> projections.put(use.describe(table), use.rows()));
-    return new Read(stats.segments(), stats.blocks(), stats.rawRows(), projections);
+  /** The last three add up to the total. Scans that ran side by side count once. */
+  private record Millis(double total, double planning, double stores, double router) {}
+
+  /** {@code parts} may include the scan of the {@code last} plan itself. */
+  static SqlResult of(PlannedQuery last, SqlResult result, List<Part> parts, long startNanos) {
+    Millis millis = millis(parts, startNanos, System.nanoTime());
+    Map<String, Object> facts =
+        facts(last, parts.stream().filter(part -> part.plan.equals(last)).findAny().orElse(null));
+    facts.put("commit", result.commit());
+    facts.put("resultRows", result.rows().rows());
+    facts.put("millis", millis);
+    List<Map<String, Object>> others = new ArrayList<>();
+    for (Part part : parts) {
+      if (!part.plan.equals(last)) {
+        others.add(facts(part.plan, part));
+        others.getLast().put("millis", millis(part.answeredNanos - part.sentNanos));
+      }
+    }
+    if (!others.isEmpty()) {
+      facts.put("parts", others);
+    }
+    RowBatchBuilder rows = new RowBatchBuilder(List.of(ColumnType.STRING));
+    rows.putString(0, Mappers.JSON.writeValueAsString(facts));
+    rows.endRow();
+    return new SqlResult(
+        COLUMNS,
+        rows.build(),
+        result.commit(),
+        result.stale(),
+        result.partial(),
+        result.rowsRead());
   }
 
-  /** One scan of a table, with the stages that follow it. */
-  record Part(PlannedQuery plan, Answer answer) {}
-
-  /** {@code answer} is null if no store was needed. */
-  static SqlResult of(PlannedQuery plan, SqlResult result, @Nullable Answer answer) {
-    return cell(facts(plan, answer), result);
-  }
-
-  /** For a compound query, whose last plan may read the rows of its parts. */
-  static SqlResult ofParts(PlannedQuery last, SqlResult result, List<Part> parts) {
-    Answer answer =
-        parts.stream()
-            .filter(part -> part.plan().equals(last))
-            .map(Part::answer)
-            .findAny()
-            .orElse(null);
-    Map<String, Object> facts = facts(last, answer);
-    facts.put(
-        "parts",
-        parts.stream()
-            .filter(part -> !part.plan().equals(last))
-            .map(part -> facts(part.plan(), part.answer()))
-            .toList());
-    return cell(facts, result);
-  }
-
-  private static Map<String, Object> facts(PlannedQuery plan, @Nullable Answer answer) {
+  private static Map<String, Object> facts(PlannedQuery plan, @Nullable Part scan) {
     Map<String, Object> facts = new LinkedHashMap<>();
     if (plan.source() instanceof Source.Table || plan.source() instanceof Source.SystemTable) {
       facts.put("table", plan.source().toString());
     }
     facts.put("stages", PlanText.stagesOf(plan));
-    facts.put("nodes", answer == null ? List.of() : answer.nodes());
-    if (answer != null) {
-      facts.put("read", read(answer.stats(), plan.input()));
+    facts.put("nodes", scan == null ? List.of() : scan.answer.nodes());
+    if (scan != null) {
+      ScanStats stats = scan.answer.stats();
+      Map<String, Long> projections = new LinkedHashMap<>();
+      stats.projections().forEach(use -> projections.put(use.describe(plan.input()), use.rows()));
+      facts.put("read", new Read(stats.segments(), stats.blocks(), stats.rawRows(), projections));
+      facts.put("passedOver", passedOver(scan));
     }
     return facts;
   }
 
-  private static SqlResult cell(Map<String, Object> facts, SqlResult result) {
-    facts.put("commit", result.commit());
-    facts.put("resultRows", result.rows().rows());
-    RowBatchBuilder rows = new RowBatchBuilder(List.of(ColumnType.STRING));
-    rows.putString(0, Mappers.JSON.writeValueAsString(facts));
-    rows.endRow();
-    return new SqlResult(COLUMNS, rows.build(), result.commit(), result.stale(), result.partial());
+  /** Why each of the table's projections that was not read was not. */
+  private static Map<String, String> passedOver(Part scan) {
+    Select stage = scan.plan.stages().getFirst();
+    long start =
+        CompiledSelect.compile(stage, scan.table.types(), Functions.LIBRARY)
+            .timeRange(scan.plan.params())
+            .start();
+    long time =
+        start > 0 && start < System.currentTimeMillis() ? start : System.currentTimeMillis();
+    ScanStats stats = scan.answer.stats();
+    Map<String, String> reasons = new LinkedHashMap<>();
+    for (Projection projection : scan.table.projections()) {
+      if (stats.projections().stream().noneMatch(use -> isOf(use, projection, scan.table))) {
+        String obstacle = ProjectionVerdict.obstacle(stage, scan.table, projection, time);
+        reasons.put(
+            Duration.ofMillis(projection.granularity().millis()) + " by " + projection.dimensions(),
+            obstacle != null ? obstacle : withoutObstacle(stats));
+      }
+    }
+    return reasons;
+  }
+
+  private static boolean isOf(
+      ScanStats.ProjectionUse use, Projection projection, TableSchema table) {
+    Set<String> dimensions =
+        use.columns().stream()
+            .filter(column -> column != 0)
+            .map(column -> table.columns().get(column).name())
+            .collect(Collectors.toSet());
+    return use.grainMillis() == projection.granularity().millis()
+        && dimensions.equals(Set.copyOf(projection.dimensions()));
+  }
+
+  private static String withoutObstacle(ScanStats stats) {
+    if (!stats.projections().isEmpty()) {
+      return "It would do, but another was cheaper.";
+    }
+    return stats.rawRows() == 0
+        ? "It would do, but no rows had to be read."
+        : "It would do, but these rows are too fresh or too few to have it, or the time range cuts through its buckets.";
+  }
+
+  private static Millis millis(List<Part> parts, long startNanos, long endNanos) {
+    List<Part> inOrder =
+        parts.stream()
+            .sorted(Comparator.comparingLong(part -> part.sentNanos - startNanos))
+            .toList();
+    long planning = inOrder.isEmpty() ? 0 : inOrder.getFirst().sentNanos - startNanos;
+    long waiting = 0;
+    long counted = 0;
+    for (Part part : inOrder) {
+      long from = Math.max(counted, part.sentNanos - startNanos);
+      counted = Math.max(from, part.answeredNanos - startNanos);
+      waiting += counted - from;
+    }
+    long total = endNanos - startNanos;
+    return new Millis(
+        millis(total), millis(planning), millis(waiting), millis(total - planning - waiting));
+  }
+
+  private static double millis(long nanos) {
+    return (double) TimeUnit.NANOSECONDS.toMicros(nanos) / 1000;
   }
 }

@@ -37,7 +37,7 @@ final class JdbcEndpoint {
   }
 
   private HttpResponse respond(HttpRequest http) {
-    JdbcMeta meta = new JdbcMeta(connections, service, metrics, http.abandoned());
+    JdbcMeta meta = new JdbcMeta(connections, service, metrics, http.abandoned(), http.askedBy());
     Handler.HandlerResponse<String> response =
         new Protocol(meta).apply(new String(http.body(), UTF_8));
     return HttpResponse.of(

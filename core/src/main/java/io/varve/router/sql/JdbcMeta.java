@@ -30,12 +30,15 @@ final class JdbcMeta extends MetaImpl {
   private final SqlService service;
   private final QueryMetrics metrics;
   private final CompletableFuture<Void> abandoned;
+  private final String askedBy;
 
   JdbcMeta(
       JdbcConnections connections,
       SqlService service,
       QueryMetrics metrics,
-      CompletableFuture<Void> abandoned) {
+      CompletableFuture<Void> abandoned,
+      String askedBy) {
+    this.askedBy = askedBy;
     super(null);
     this.connections = connections;
     this.service = service;
@@ -140,6 +143,7 @@ final class JdbcMeta extends MetaImpl {
               .execute(
                   query(sql, parameters, context),
                   context.options(abandoned),
+                  new QueryLog.Caller(QueryEndpoint.newQueryId(), askedBy),
                   (whole, _) -> CompletableFuture.completedFuture(whole))
               .join();
       metrics.answered(result, start);

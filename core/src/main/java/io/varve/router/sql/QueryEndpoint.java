@@ -33,7 +33,8 @@ final class QueryEndpoint {
     this.pool = pool;
   }
 
-  private record Call(SqlQuery query, ResultWriter.Layout layout, String id, long startNanos) {}
+  private record Call(
+      SqlQuery query, ResultWriter.Layout layout, QueryLog.Caller caller, long startNanos) {}
 
   CompletableFuture<HttpResponse> query(HttpRequest http, ErrorStyle errors) {
     long start = System.nanoTime();
@@ -63,7 +64,7 @@ final class QueryEndpoint {
         new Call(
             request.toQuery(System.currentTimeMillis()),
             request.layout(),
-            givenId == null ? newQueryId() : givenId,
+            new QueryLog.Caller(givenId == null ? newQueryId() : givenId, http.askedBy()),
             start);
     return givenId == null
         ? execute(call, context.options(http.abandoned()))
@@ -80,6 +81,7 @@ final class QueryEndpoint {
     return service.execute(
         call.query(),
         options,
+        call.caller(),
         (result, memory) ->
             (long) result.rows().rows() * result.columns().size() <= MAX_INLINE_CELLS
                 ? CompletableFuture.completedFuture(respond(call, result, memory))
@@ -105,7 +107,7 @@ final class QueryEndpoint {
     if (call.layout().names()) {
       headers.put("X-Druid-SQL-Header-Included", "yes");
     }
-    headers.put(QUERY_ID_HEADER, call.id());
+    headers.put(QUERY_ID_HEADER, call.caller().queryId());
     HttpResponse response =
         new HttpResponse(
             200,

@@ -1,6 +1,7 @@
 package io.varve.router.sql;
 
 import io.netty.buffer.ByteBufUtil;
+import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.Pools;
 import io.varve.base.VarveException;
@@ -12,6 +13,7 @@ import io.varve.cluster.TimelineFeed;
 import io.varve.http.Access;
 import io.varve.http.HttpRoutes;
 import io.varve.router.scatter.QueryRunner;
+import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -22,6 +24,7 @@ public final class SqlRoutes {
   /** How much parsing and writing of big results may wait, before more is refused with 429. */
   private static final int MAX_WAITING = 4096;
 
+  private static final long SLOW_MILLIS = 1000;
   private static final int THREADS = 4;
   private static final int QUERIES_HEAP_PERCENT = 40;
 
@@ -32,7 +35,14 @@ public final class SqlRoutes {
       NodeContext node, QueryRunner runner, TimelineFeed feed, Metadata metadata, Session session) {
     Executor pool = pool();
     SqlService service =
-        new SqlService(runner, feed, pool, QueryLimits.pool(node, QUERIES_HEAP_PERCENT));
+        new SqlService(
+            runner,
+            feed,
+            pool,
+            QueryLimits.pool(node, QUERIES_HEAP_PERCENT),
+            new QueryLog(
+                Clock.SYSTEM,
+                Duration.ofMillis(node.config().setting("query.slowMillis", SLOW_MILLIS))));
     service.warmUp();
     QueryMetrics metrics = new QueryMetrics(node.metrics(), service);
     QueryEndpoint queries = new QueryEndpoint(service, metrics, pool);

@@ -20,6 +20,7 @@ import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.router.scatter.QueryRunner;
 import io.varve.router.scatter.TableScan;
+import io.varve.schema.TableSchema;
 import io.varve.segment.RowBatch;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
@@ -48,11 +49,14 @@ final class SqlService {
   private final TimelineFeed feed;
   private final Executor pool;
   private final MemoryPool memory;
+  private final QueryLog log;
 
   final LongAdder planHits = new LongAdder();
   final LongAdder planMisses = new LongAdder();
 
-  SqlService(QueryRunner runner, TimelineFeed feed, Executor pool, MemoryPool memory) {
+  SqlService(
+      QueryRunner runner, TimelineFeed feed, Executor pool, MemoryPool memory, QueryLog log) {
+    this.log = log;
     this.memory = memory;
     this.runner = runner;
     this.feed = feed;
@@ -63,16 +67,26 @@ final class SqlService {
   <T> CompletableFuture<T> execute(
       SqlQuery query,
       QueryOptions options,
+      QueryLog.Caller caller,
       BiFunction<SqlResult, QueryMemory, CompletableFuture<T>> use) {
+    QueryLog.Entry entry = log.start(caller, options.tenant(), query);
     QueryMemory account = memory.open();
     return CompletableFuture.completedFuture(options.chargedTo(account))
         .thenCompose(charged -> execute(query, charged))
-        .thenCompose(result -> use.apply(result, account))
-        .whenComplete((_, _) -> account.close());
+        .thenCompose(result -> {
+          log.answered(entry, query, result);
+          return use.apply(result, account);
+        })
+        .whenComplete((_, failure) -> {
+          account.close();
+          if (failure != null) {
+            log.failed(entry, query, VarveException.of(failure));
+          }
+        });
   }
 
   private CompletableFuture<SqlResult> execute(SqlQuery query, QueryOptions options) {
-    Execution execution = new Execution(Lexed.of(query), options);
+    Execution execution = Execution.of(Lexed.of(query), options);
     Timeline serving = runner.serving();
     PlannedQuery known =
         serving == null ? null : planner.cached(execution.query, schemasOf(serving));
@@ -96,7 +110,7 @@ final class SqlService {
         "SELECT TIME_FLOOR(MILLIS_TO_TIMESTAMP(size), 'P1D'), SUM(num_rows) FROM sys.segments"
             + " WHERE datasource = '' AND size >= 0 GROUP BY 1 ORDER BY 2 DESC LIMIT 1";
     Lexed query = Lexed.of(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0));
-    Execution execution = new Execution(query, QueryOptions.within(Duration.ofMinutes(1)));
+    Execution execution = Execution.of(query, QueryOptions.within(Duration.ofMinutes(1)));
     pool.execute(() -> planAndRun(execution, Timeline.EMPTY).join());
   }
 
@@ -142,11 +156,12 @@ final class SqlService {
       return runCompound(execution.afterWaiting());
     }
     RowBatch rows =
-        LocalStages.run(plan, 0, SystemTables.rows(plan.source(), timeline), execution.limits());
+        LocalStages.run(
+            plan, 0, systemRows(plan.source(), timeline, execution), execution.limits());
     SqlResult result =
-        new SqlResult(plan.columns(), rows, timeline.commit(), runner.stale(), false);
+        new SqlResult(plan.columns(), rows, timeline.commit(), runner.stale(), false, 0);
     return CompletableFuture.completedFuture(
-        plan.explain() ? Explanation.of(plan, result, null) : result);
+        plan.explain() ? Explanation.of(plan, result, List.of(), execution.startNanos) : result);
   }
 
   private CompletableFuture<SqlResult> runCompound(Execution execution) {
@@ -158,10 +173,20 @@ final class SqlService {
         .thenCompose(runner::pin)
         .thenApplyAsync(
             snapshot ->
-                new CompoundQuery(snapshot, lookups, execution.limits())
-                    .answer(planner, execution.query),
+                new CompoundQuery(
+                        snapshot,
+                        lookups,
+                        execution.limits(),
+                        table -> systemRows(table, snapshot.timeline(), execution))
+                    .answer(planner, execution.query, execution.startNanos),
             Thread::startVirtualThread)
         .whenComplete((_, _) -> compounds.release());
+  }
+
+  private RowBatch systemRows(Source table, Timeline timeline, Execution execution) {
+    return table.equals(QueriesTable.TABLE.name())
+        ? QueriesTable.rows(log, execution.options.tenant())
+        : SystemTables.rows(table, timeline);
   }
 
   static Schemas schemasOf(Timeline timeline) {
@@ -174,9 +199,10 @@ final class SqlService {
         ((Source.Table) plan.source()).name(), plan.stages().getFirst(), plan.params());
   }
 
-  private record Execution(Lexed query, QueryOptions options, long deadlineNanos) {
-    Execution(Lexed query, QueryOptions options) {
-      this(query, options, System.nanoTime() + options.timeout().toNanos());
+  private record Execution(Lexed query, QueryOptions options, long startNanos, long deadlineNanos) {
+    static Execution of(Lexed query, QueryOptions options) {
+      long now = System.nanoTime();
+      return new Execution(query, options, now, now + options.timeout().toNanos());
     }
 
     Duration left() {
@@ -185,7 +211,7 @@ final class SqlService {
 
     /** With a timeout of what is left. */
     Execution afterWaiting() {
-      return new Execution(query, options.withTimeout(left()), deadlineNanos);
+      return new Execution(query, options.withTimeout(left()), startNanos, deadlineNanos);
     }
 
     Limits limits() {
@@ -204,7 +230,9 @@ final class SqlService {
    */
   private final class TableQuery {
     private final Execution execution;
+    private final long sentNanos = System.nanoTime();
     private volatile PlannedQuery plan;
+    private volatile Timeline read = Timeline.EMPTY;
 
     TableQuery(Execution execution, PlannedQuery plan) {
       this.execution = execution;
@@ -219,6 +247,7 @@ final class SqlService {
     }
 
     private TableScan scanAt(Timeline timeline) {
+      read = timeline;
       Schemas schemas = schemasOf(timeline);
       if (!plan.input().equals(schemas.columns(plan.source()))) {
         plan = planner.plan(execution.query, schemas);
@@ -227,10 +256,25 @@ final class SqlService {
     }
 
     private SqlResult finish(Answer answer) {
+      long answeredNanos = plan.explain() ? System.nanoTime() : 0;
       RowBatch rows = LocalStages.run(plan, 1, answer.rows(), execution.limits());
       SqlResult result =
-          new SqlResult(plan.columns(), rows, answer.commit(), answer.stale(), answer.partial());
-      return plan.explain() ? Explanation.of(plan, result, answer) : result;
+          new SqlResult(
+              plan.columns(),
+              rows,
+              answer.commit(),
+              answer.stale(),
+              answer.partial(),
+              SqlResult.rowsRead(answer));
+      if (!plan.explain()) {
+        return result;
+      }
+      TableSchema table = read.requireTable(plan.source().toString()).schema();
+      return Explanation.of(
+          plan,
+          result,
+          List.of(new Explanation.Part(plan, table, answer, sentNanos, answeredNanos)),
+          execution.startNanos);
     }
   }
 }

@@ -52,8 +52,12 @@ final class SystemTable<T> {
   }
 
   RowBatch rows(Timeline timeline) {
+    return rowsOf(items.apply(timeline));
+  }
+
+  RowBatch rowsOf(Stream<T> given) {
     RowBatchBuilder rows = new RowBatchBuilder(columns.stream().map(Column::type).toList());
-    items.apply(timeline).forEach(item -> add(item, rows));
+    given.forEach(item -> add(item, rows));
     return rows.build();
   }
 

@@ -1,0 +1,51 @@
+package io.varve.router.sql;
+
+import io.varve.router.sql.QueryLog.Outcome;
+import io.varve.schema.ColumnType;
+import io.varve.segment.RowBatch;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code sys.queries}: the one system table that comes from the router, and not from a snapshot.
+ */
+final class QueriesTable {
+  private static final double NANOS_IN_MILLI = 1e6;
+
+  /** An entry as it was at one moment. */
+  record Row(QueryLog.Entry query, @Nullable Outcome outcome, long nanos) {
+    @Nullable Object answer(Function<Outcome, Object> figure) {
+      return outcome == null || outcome.failure() != null ? null : figure.apply(outcome);
+    }
+  }
+
+  static final SystemTable<Row> TABLE =
+      new SystemTable<Row>("sys", "queries", _ -> Stream.empty())
+          .text("query_id", row -> row.query.caller.queryId())
+          .with("started", ColumnType.TIMESTAMP, row -> row.query.startMillis)
+          .with("duration_ms", ColumnType.DOUBLE, row -> (double) row.nanos / NANOS_IN_MILLI)
+          .text(
+              "status",
+              row ->
+                  row.outcome == null
+                      ? "RUNNING"
+                      : row.outcome.failure() == null ? "SUCCESS" : "FAILED")
+          .text("query", row -> row.query.sql)
+          .text("asked_by", row -> row.query.caller.askedBy())
+          .text("tenant", row -> row.query.tenant.isEmpty() ? null : row.query.tenant)
+          .number("commit", row -> row.answer(Outcome::commit))
+          .number("result_rows", row -> row.answer(Outcome::rows))
+          .number("rows_read", row -> row.answer(Outcome::rowsRead))
+          .number("is_stale", row -> row.answer(Outcome::stale))
+          .number("is_partial", row -> row.answer(Outcome::partial))
+          .text("error", row -> row.outcome == null ? null : row.outcome.failure())
+          .text("error_msg", row -> row.outcome == null ? null : row.outcome.message());
+
+  private QueriesTable() {}
+
+  static RowBatch rows(QueryLog log, String tenant) {
+    return TABLE.rowsOf(
+        log.visibleTo(tenant).map(query -> new Row(query, query.outcome, log.nanosOf(query))));
+  }
+}

@@ -1,0 +1,167 @@
+package io.varve.router.sql;
+
+import io.varve.base.Clock;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.query.sql.Lexed;
+import io.varve.query.sql.SqlQuery;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One router's running and recent queries, for {@code sys.queries}. Thread-safe, and takes no lock
+ * for a query that is quick and succeeds.
+ *
+ * <p>Every query enters a ring, which a busy router goes round in seconds. One that is running, was
+ * slow or failed when its place is taken moves to a second ring, and so is kept for much longer.
+ */
+final class QueryLog {
+  static final int RECENT = 2048;
+  static final int NOTABLE = 1024;
+  private static final int MAX_SQL_CHARS = 2000;
+
+  /** In an overload every query is slow, and writing them all would add to it. */
+  private static final long NANOS_BETWEEN_LINES = Duration.ofMillis(100).toNanos();
+
+  private static final Logger LOG = LoggerFactory.getLogger(QueryLog.class);
+
+  /** Who sent a query, and the id that its answer carries. */
+  record Caller(String queryId, String askedBy) {}
+
+  /** How a query ended. Without a failure, the other figures are those of its answer. */
+  record Outcome(
+      long nanos,
+      @Nullable ErrorCode failure,
+      @Nullable String message,
+      long commit,
+      long rows,
+      long rowsRead,
+      boolean stale,
+      boolean partial) {}
+
+  /** One query. */
+  static final class Entry {
+    final Caller caller;
+    final String tenant;
+    final String sql;
+    final long startMillis;
+    final long startNanos;
+    volatile @Nullable Outcome outcome;
+
+    private Entry(Caller caller, String tenant, String sql, Clock clock) {
+      this.caller = caller;
+      this.tenant = tenant;
+      this.sql = StringUtils.abbreviate(sql, MAX_SQL_CHARS);
+      this.startMillis = clock.wallMillis();
+      this.startNanos = clock.nanos();
+    }
+  }
+
+  private static final class Ring {
+    private final AtomicReferenceArray<@Nullable Entry> entries;
+    private final AtomicLong added = new AtomicLong();
+
+    Ring(int size) {
+      entries = new AtomicReferenceArray<>(size);
+    }
+
+    /** Gives the entry that made room. */
+    @Nullable Entry add(Entry entry) {
+      return entries.getAndSet((int) (added.getAndIncrement() % entries.length()), entry);
+    }
+
+    Stream<Entry> stream() {
+      return IntStream.range(0, entries.length()).mapToObj(entries::get).filter(Objects::nonNull);
+    }
+  }
+
+  private final Clock clock;
+  private final long slowNanos;
+  private final Ring recent = new Ring(RECENT);
+  private final Ring notable = new Ring(NOTABLE);
+  private final AtomicLong lastLineNanos;
+
+  QueryLog(Clock clock, Duration slow) {
+    this.clock = clock;
+    this.slowNanos = slow.toNanos();
+    this.lastLineNanos = new AtomicLong(clock.nanos() - NANOS_BETWEEN_LINES);
+  }
+
+  Entry start(Caller caller, String tenant, SqlQuery query) {
+    Entry entry = new Entry(caller, tenant, query.sql(), clock);
+    Entry oldest = recent.add(entry);
+    if (oldest != null && isNotable(oldest.outcome)) {
+      notable.add(oldest);
+    }
+    return entry;
+  }
+
+  /** Refusals come by the thousand, and would push out the queries that caused them. */
+  private boolean isNotable(@Nullable Outcome outcome) {
+    return outcome == null
+        || outcome.nanos >= slowNanos
+        || (outcome.failure != null && outcome.failure != ErrorCode.OVERLOADED);
+  }
+
+  void answered(Entry entry, SqlQuery query, SqlResult result) {
+    end(
+        entry,
+        query,
+        new Outcome(
+            nanosOf(entry),
+            null,
+            null,
+            result.commit(),
+            result.rows().rows(),
+            result.rowsRead(),
+            result.stale(),
+            result.partial()));
+  }
+
+  void failed(Entry entry, SqlQuery query, VarveException failure) {
+    String message = StringUtils.abbreviate(failure.getMessage(), MAX_SQL_CHARS);
+    end(entry, query, new Outcome(nanosOf(entry), failure.code(), message, 0, 0, 0, false, false));
+  }
+
+  /** How long a query ran, or has run so far. */
+  long nanosOf(Entry entry) {
+    Outcome outcome = entry.outcome;
+    return outcome == null ? clock.nanos() - entry.startNanos : outcome.nanos;
+  }
+
+  /** A tenant sees only its own. The empty name is no tenant, and sees all. */
+  Stream<Entry> visibleTo(String tenant) {
+    return Stream.concat(recent.stream(), notable.stream())
+        .distinct()
+        .filter(entry -> tenant.isEmpty() || entry.tenant.equals(tenant));
+  }
+
+  /** A log outlives an erasure, so it gets none of a query's values. */
+  private void end(Entry entry, SqlQuery query, Outcome outcome) {
+    entry.outcome = outcome;
+    if (outcome.nanos >= slowNanos && outcome.failure != ErrorCode.SQL_SYNTAX && mayWriteLine()) {
+      LOG.warn(
+          "Slow query {} took {} ms and {}: {}",
+          entry.caller.queryId,
+          Duration.ofNanos(outcome.nanos).toMillis(),
+          outcome.failure == null
+              ? "read " + outcome.rowsRead + " rows"
+              : "failed with " + outcome.failure,
+          StringUtils.abbreviate(Lexed.withoutValues(query), MAX_SQL_CHARS));
+    }
+  }
+
+  private boolean mayWriteLine() {
+    long last = lastLineNanos.get();
+    long now = clock.nanos();
+    return now - last >= NANOS_BETWEEN_LINES && lastLineNanos.compareAndSet(last, now);
+  }
+}
