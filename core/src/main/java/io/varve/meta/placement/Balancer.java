@@ -40,7 +40,10 @@ public final class Balancer {
   private static final Duration ASK_EVERY = Duration.ofSeconds(1);
 
   /** Moves must lower the highest load, as a multiple of the mean, by this much to be worth it. */
-  private static final double WORTHWHILE = 0.1;
+  private static final double WORTHWHILE = 0.2;
+
+  /** And for so many reports in a row. A change of load first shows as noise in the weights. */
+  private static final int CONVINCING_REPORTS = 15;
 
   private final Loop loop;
   private final Rpc rpc;
@@ -56,6 +59,7 @@ public final class Balancer {
   private Set<String> planned = Set.of();
   private Map<String, ShardRanges> loaded = Map.of();
   private boolean reported;
+  private int unevenReports;
 
   /** {@code leading} gives the timeline while this replica leads, and otherwise null. */
   public Balancer(
@@ -183,9 +187,11 @@ public final class Balancer {
     }
     DoubleSummaryStatistics before = planner.loads();
     planner.balance();
-    if (!someoneIdle && before.getMax() - planner.loads().getMax() < WORTHWHILE) {
+    unevenReports = before.getMax() - planner.loads().getMax() < WORTHWHILE ? 0 : unevenReports + 1;
+    if (!someoneIdle && unevenReports < CONVINCING_REPORTS) {
       return least;
     }
+    unevenReports = 0;
     LOG.info(
         "Moving shards among {} stores. The busiest goes from {} to {} times the mean load.",
         holders.size(),
