@@ -164,6 +164,7 @@ public final class Catalog {
       case Command.AbandonPart abandon -> replaces.abandonPart(abandon);
       case Command.StagePart stage -> replaces.stagePart(stage);
       case Command.StageEdits stage -> replaces.stageEdits(stage);
+      case Command.CountRows count -> switches.count(count.lock());
       case Command.CommitReplace commit -> switches.commit(commit);
       case Command.AbortReplace abort -> locks.abort(abort.lock(), abort.reason(), abort.retry());
       case Command.SubmitJob submit -> jobs.submit(submit.spec());

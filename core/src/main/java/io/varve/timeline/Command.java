@@ -217,6 +217,12 @@ public sealed interface Command {
   /** The part of a DELETE or an UPDATE. {@link Outcome.Staged}. */
   record StageEdits(long lock, long part, List<Edit> edits) implements Command {}
 
+  /**
+   * Adds up a share of a job's input and output, which its commit would otherwise do all at once.
+   * {@link Outcome.Ticked}.
+   */
+  record CountRows(long lock) implements Command {}
+
   /** What takes the place of one entry of a lock's input. */
   record Edit(long bucket, Entry.Key input, List<StoredSegment> outputs) {}
 

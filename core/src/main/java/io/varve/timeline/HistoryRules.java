@@ -11,7 +11,10 @@ import java.util.Objects;
  * compactions leave no history: they keep to one side of a bucket's {@link Bucket#undoCut}.
  */
 final class HistoryRules {
-  /** Of all tables. Beyond it the oldest revisions end early, but never the only one. */
+  /**
+   * Of all tables, beside the largest revision, which may be a whole table. Beyond it the oldest
+   * end early.
+   */
   private static final long MAX_SEGMENTS = 1_000_000;
 
   private static final int REVISIONS_ENDED_A_TICK = 64;
@@ -48,7 +51,7 @@ final class HistoryRules {
                 starts.getFirst(),
                 earlier.schema().segmentGranularity().bucketOf(starts.getLast()).end());
     Change change = new Change(state.commit, kind, job, interval, state.wallMillis);
-    put(of(earlier).with(new Revision(change, cut, state.now, before)));
+    put(of(earlier).with(Revision.of(change, cut, state.now, before)));
     if (kind != Change.Kind.DROP) {
       BucketEditor buckets = new BucketEditor(state, earlier.name());
       starts.forEach(start -> buckets.put(buckets.open(start).withUndoCut(cut)));
@@ -111,8 +114,11 @@ final class HistoryRules {
   }
 
   private boolean isTooLarge() {
-    return state.histories.stream().mapToLong(TableHistory::segments).sum() > MAX_SEGMENTS
-        && state.histories.stream().mapToLong(history -> history.revisions().size()).sum() > 1;
+    long excess = state.histories.stream().mapToLong(TableHistory::segments).sum() - MAX_SEGMENTS;
+    return excess > 0
+        && state.histories.stream()
+            .flatMap(history -> history.revisions().stream())
+            .allMatch(revision -> revision.size() < excess);
   }
 
   /** Ends every revision of every table that has had a name. */

@@ -2,6 +2,7 @@ package io.varve.timeline;
 
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replace lock's lease and parts.
@@ -9,6 +10,7 @@ import java.util.Objects;
  * @param leaseMillis 0 for a job's lock, which lasts as long as its worker's session
  * @param balances for a compaction, each staged bucket's input less its output
  * @param edited for a DELETE or an UPDATE, the entries that its output stands for
+ * @param counted how far a job's rows have been added up since its last part, if at all
  */
 record LockBook(
     long id,
@@ -17,7 +19,8 @@ record LockBook(
     List<Part> parts,
     List<Arrival> arrivals,
     List<Balance> balances,
-    List<Bucket> edited) {
+    List<Bucket> edited,
+    @Nullable Count counted) {
   static final Order<Long, LockBook> ORDER = Order.byLong(LockBook::id);
 
   private static final Order<Long, Part> PARTS = Order.byLong(Part::number);
@@ -29,6 +32,11 @@ record LockBook(
   record Arrival(long request, long part, long session) {}
 
   record Balance(long bucket, Totals totals) {}
+
+  /** The totals of the input and the output in the buckets before a time. */
+  record Count(long until, Totals input, Totals output) {
+    static final Count NONE = new Count(Long.MIN_VALUE, Totals.NONE, Totals.NONE);
+  }
 
   LockBook {
     parts = Index.of(PARTS, parts);
@@ -49,22 +57,22 @@ record LockBook(
   }
 
   LockBook renewed(long now) {
-    return new LockBook(id, leaseMillis, now, parts, arrivals, balances, edited);
+    return new LockBook(id, leaseMillis, now, parts, arrivals, balances, edited, counted);
   }
 
   LockBook withArrivals(List<Arrival> others) {
-    return new LockBook(id, leaseMillis, renewedAt, parts, others, balances, edited);
+    return new LockBook(id, leaseMillis, renewedAt, parts, others, balances, edited, counted);
   }
 
   LockBook withBalances(List<Balance> others) {
-    return new LockBook(id, leaseMillis, renewedAt, parts, arrivals, others, edited);
+    return new LockBook(id, leaseMillis, renewedAt, parts, arrivals, others, edited, counted);
   }
 
   LockBook with(Part part) {
     List<Arrival> others =
         arrivals.stream().filter(arrival -> arrival.part() != part.number()).toList();
     return new LockBook(
-        id, leaseMillis, renewedAt, partIndex().with(part), others, balances, edited);
+        id, leaseMillis, renewedAt, partIndex().with(part), others, balances, edited, null);
   }
 
   Index<Long, Bucket> editedIndex() {
@@ -72,6 +80,10 @@ record LockBook(
   }
 
   LockBook withEdited(List<Bucket> others) {
-    return new LockBook(id, leaseMillis, renewedAt, parts, arrivals, balances, others);
+    return new LockBook(id, leaseMillis, renewedAt, parts, arrivals, balances, others, counted);
+  }
+
+  LockBook with(Count count) {
+    return new LockBook(id, leaseMillis, renewedAt, parts, arrivals, balances, edited, count);
   }
 }

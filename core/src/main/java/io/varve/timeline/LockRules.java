@@ -89,7 +89,8 @@ final class LockRules {
                 List.of()));
     state.lockBooks =
         state.lockBooks.with(
-            new LockBook(id, leaseMillis, state.now, List.of(), List.of(), List.of(), List.of()));
+            new LockBook(
+                id, leaseMillis, state.now, List.of(), List.of(), List.of(), List.of(), null));
     keep(LockPositions.of(id, table, state.book(name)));
     state.pinned = state.pinned.with(Timeline.ofTables(id, state.nextId, state.tables));
     return state.done();
@@ -194,7 +195,7 @@ final class LockRules {
     }
     ReplaceLock lock = use(id);
     String why = TaskRules.shorten(reason);
-    lock.staged().forEach(bucket -> files.hideInBulk(bucket.committed()));
+    discardOutput(lock);
     release(
         lock, new Outcome.Refused(Outcome.Reason.FENCED, "Replace " + id + " has ended: " + why));
     Job job = state.jobs.find(lock.job());
@@ -203,6 +204,15 @@ final class LockRules {
       jobs.put(job.stopped(again ? Job.State.QUEUED : Job.State.FAILED, why));
     }
     return state.done();
+  }
+
+  /** Hides what a lock has staged, and gives back the references that its edits took. */
+  void discardOutput(ReplaceLock lock) {
+    lock.staged().forEach(bucket -> files.hideInBulk(bucket.committed()));
+    for (Bucket edited : book(lock.id()).edited()) {
+      Bucket bucket = Objects.requireNonNull(state.table(lock.table()).bucket(edited.start()));
+      files.hideInBulk(bucket.committedThrough(lock.cut()));
+    }
   }
 
   /** Ends a lock, and remembers what to answer a later commit of it. */

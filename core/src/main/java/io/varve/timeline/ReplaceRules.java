@@ -142,6 +142,13 @@ final class ReplaceRules {
         || edited.findCommitted(edit.input()) != null) {
       throw Refusal.invalid("Origin " + edit.input().origin() + " is not there to be edited");
     }
+    if (soFar == null) {
+      // Merges may mix the entries that stay with the output, so an undo will need them all.
+      buckets
+          .open(edit.bucket())
+          .committedThrough(lock.cut())
+          .forEach(entry -> files.refer(entry.stored().file()));
+    }
     edit.outputs().forEach(output -> buckets.requireIn(edit.bucket(), output));
     stage(
         lock.id(),

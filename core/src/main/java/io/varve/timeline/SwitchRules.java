@@ -1,7 +1,7 @@
 package io.varve.timeline;
 
 import io.varve.timeline.LockBook.Arrival;
-import java.util.ArrayList;
+import io.varve.timeline.LockBook.Count;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A replace's commit, which switches all its buckets in one step. */
 final class SwitchRules {
+  private static final int SEGMENTS_COUNTED_A_COMMAND = 10_000;
+
   private final State state;
   private final LockRules locks;
   private final ReplaceRules replaces;
@@ -66,9 +68,9 @@ final class SwitchRules {
   }
 
   private void finish(Job job, ReplaceLock lock, LockBook book) {
-    Job.Figures figures = state.rules.since(Rules.V2) ? figures(job, lock, book) : null;
+    Job.Figures figures = state.rules.since(Rules.V2) ? figures(lock, book) : null;
     if (job.spec().mode() == JobSpec.Mode.DRY_RUN) {
-      lock.staged().forEach(bucket -> files.hideInBulk(bucket.committed()));
+      locks.discardOutput(lock);
       jobs.put(job.succeeded(0, 0, 0, 0, figures));
       return;
     }
@@ -90,11 +92,54 @@ final class SwitchRules {
     }
   }
 
-  private Job.Figures figures(Job job, ReplaceLock lock, LockBook book) {
-    List<Entry> input = new ArrayList<>();
-    (job.spec().kind().edits() ? book.edited() : state.table(lock.table()).buckets(lock.interval()))
-        .forEach(bucket -> input.addAll(bucket.committedThrough(lock.cut())));
-    return Totals.compare(lock.schema(), input, Bucket.committedOf(lock.staged()));
+  /** Does a share of the adding up, so that a commit of any size holds up no other. */
+  Outcome count(long id) {
+    return replaces.under(
+        id,
+        (lock, book) -> {
+          Count count = count(lock, book, SEGMENTS_COUNTED_A_COMMAND);
+          locks.put(book.with(count));
+          return new Outcome.Ticked(count.until() != Long.MAX_VALUE);
+        });
+  }
+
+  private Count count(ReplaceLock lock, LockBook book, long segments) {
+    Count done = Objects.requireNonNullElse(book.counted(), Count.NONE);
+    Index<Long, Bucket> inputs =
+        replaces.kindOf(lock).edits()
+            ? book.editedIndex()
+            : state.table(lock.table()).bucketIndex();
+    long from = Math.max(done.until(), lock.interval().start());
+    long end = lock.interval().end();
+    long until =
+        Math.min(
+            endOfShare(inputs.between(from, end), segments),
+            endOfShare(lock.stagedIndex().between(from, end), segments));
+    Totals input = done.input();
+    for (Bucket bucket : inputs.between(from, Math.min(until, end))) {
+      input = input.plus(bucket.committedThrough(lock.cut()));
+    }
+    return new Count(
+        until,
+        input,
+        done.output().plus(Bucket.committedOf(lock.stagedIndex().between(from, until))));
+  }
+
+  /** The start of the first bucket after so many segments. */
+  private static long endOfShare(List<Bucket> buckets, long segments) {
+    long left = segments;
+    for (Bucket bucket : buckets) {
+      if (left <= 0) {
+        return bucket.start();
+      }
+      left -= bucket.committed().size();
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private Job.Figures figures(ReplaceLock lock, LockBook book) {
+    Count count = count(lock, book, Long.MAX_VALUE);
+    return Totals.compare(lock.schema(), count.input(), count.output());
   }
 
   /** Gives the starts of the buckets that have a new version. */
@@ -130,10 +175,7 @@ final class SwitchRules {
 
   private List<Long> edit(ReplaceLock lock, LockBook book, BucketEditor buckets) {
     for (Bucket edited : book.edited()) {
-      // Merges may mix the entries that stay with the output, so an undo needs those too.
-      buckets.open(edited.start()).committedThrough(lock.cut()).stream()
-          .filter(entry -> edited.findCommitted(entry.key()) == null)
-          .forEach(entry -> files.refer(entry.stored().file()));
+      files.hideInBulk(edited.committed());
       buckets.edit(edited.start(), lock.id(), edited.committed(), lock.output(edited.start()));
     }
     return book.edited().stream().map(Bucket::start).toList();

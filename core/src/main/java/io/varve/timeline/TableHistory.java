@@ -24,8 +24,9 @@ record TableHistory(
    *
    * @param at the lease clock at its commit
    * @param before the buckets that it switched, with their entries through its cut
+   * @param size one for itself, and one for each of those buckets and entries
    */
-  record Revision(Change change, long cut, long at, List<Bucket> before) {
+  record Revision(Change change, long cut, long at, List<Bucket> before, long size) {
     Revision {
       before = Index.of(Bucket.ORDER, before);
     }
@@ -34,8 +35,9 @@ record TableHistory(
       return change.commit();
     }
 
-    long size() {
-      return 1 + before.stream().mapToLong(bucket -> 1 + bucket.committed().size()).sum();
+    static Revision of(Change change, long cut, long at, List<Bucket> before) {
+      long size = 1 + before.stream().mapToLong(bucket -> 1 + bucket.committed().size()).sum();
+      return new Revision(change, cut, at, before, size);
     }
 
     boolean overlaps(Revision other) {

@@ -14,8 +14,14 @@ import java.util.stream.IntStream;
  * modulo 2^64. Outputs are subtracted from inputs, and every figure must come to zero.
  */
 record Totals(List<Long> figures) {
+  static final Totals NONE = new Totals(List.of());
+
   static Totals of(List<Entry> entries) {
-    return new Totals(List.of()).add(1, entries.stream().map(Entry::stored).toList());
+    return NONE.plus(entries);
+  }
+
+  Totals plus(List<Entry> entries) {
+    return add(1, entries.stream().map(Entry::stored).toList());
   }
 
   Totals minus(List<StoredSegment> segments) {
@@ -39,7 +45,7 @@ record Totals(List<Long> figures) {
   }
 
   /** What users are shown of a change from some entries to others. */
-  static Job.Figures compare(TableSchema schema, List<Entry> before, List<Entry> after) {
+  static Job.Figures compare(TableSchema schema, Totals before, Totals after) {
     List<Column> columns = schema.columns();
     List<Integer> summed =
         IntStream.range(0, columns.size())
@@ -47,9 +53,7 @@ record Totals(List<Long> figures) {
             .boxed()
             .toList();
     return new Job.Figures(
-        summed.stream().map(columns::get).toList(),
-        of(before).tally(summed),
-        of(after).tally(summed));
+        summed.stream().map(columns::get).toList(), before.tally(summed), after.tally(summed));
   }
 
   private Job.Tally tally(List<Integer> columns) {

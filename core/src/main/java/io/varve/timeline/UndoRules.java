@@ -152,7 +152,8 @@ final class UndoRules {
     }
     buckets.save();
     files.hide(hidden);
-    return Totals.compare(state.table(rest.name()).schema(), hidden, restored);
+    return Totals.compare(
+        state.table(rest.name()).schema(), Totals.of(hidden), Totals.of(restored));
   }
 
   /** The entries of one bucket that another lacks. */

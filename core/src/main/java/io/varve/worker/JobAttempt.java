@@ -94,6 +94,7 @@ final class JobAttempt {
   CompletableFuture<Outcome> run(List<Node> helpers) {
     return (job.spec().kind().edits() ? edit() : replace(helpers))
         .thenComposeAsync(_ -> Futures.allOf(warming), context.loop())
+        .thenCompose(_ -> countRows())
         .thenCompose(
             _ -> context.settle(new Command.CommitReplace(lock, stagedParts), Outcome.Done.class))
         .<Outcome>thenApply(done -> {
@@ -108,6 +109,12 @@ final class JobAttempt {
           return done;
         })
         .exceptionallyCompose(failure -> abort(VarveException.of(failure)));
+  }
+
+  private CompletableFuture<Void> countRows() {
+    return context
+        .settle(new Command.CountRows(lock), Outcome.Ticked.class)
+        .thenCompose(share -> share.more() ? countRows() : CompletableFuture.completedFuture(null));
   }
 
   private CompletableFuture<Outcome> abort(VarveException failure) {

@@ -3,11 +3,16 @@ package io.varve.timeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.timeline.Command.CancelJob;
+import io.varve.timeline.Command.CommitReplace;
 import io.varve.timeline.Command.DropTable;
 import io.varve.timeline.Command.PutStream;
+import io.varve.timeline.Command.PutTable;
+import io.varve.timeline.Command.StagePart;
 import io.varve.timeline.Command.SubmitJob;
 import io.varve.timeline.Outcome.Reason;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -87,6 +92,29 @@ final class BoundsTest {
 
     assertThat(world.refuses(new DropTable(world.request(), large), Reason.NOT_FOUND))
         .hasSizeLessThan(3_000);
+  }
+
+  @Test
+  void historyBeyondItsLargestChangeAndAMillionSegmentsEndsOldestFirst() {
+    Catalog catalog = world.catalog;
+    world.done(
+        new PutTable(world.request(), World.TABLE, World.SCHEMA.undoableFor(Duration.ofDays(1))));
+    List<StoredSegment> many = Collections.nCopies(99_000, world.upload(World.H, List.of(1L)));
+    List<Long> commits = new ArrayList<>();
+    for (int round = 0; round < 14; round++) {
+      long lock = apply(catalog, world.lockOf(World.THE_HOUR, null));
+      catalog.apply(world.wall, List.of(new StagePart(lock, 0, many)));
+      commits.add(apply(catalog, new CommitReplace(lock, 1)));
+      catalog.apply(world.wall, List.of(new Command.Tick()));
+    }
+    assertThat(catalog.image().history(World.TABLE).changes().reversed())
+        .extracting(Change::commit)
+        .isEqualTo(commits.subList(3, 14));
+  }
+
+  private long apply(Catalog catalog, Command command) {
+    Outcome outcome = catalog.apply(world.wall, List.of(command)).outcomes().getFirst();
+    return outcome.expect(Outcome.Done.class).commit();
   }
 
   private long submitAndCancel(String sql) {

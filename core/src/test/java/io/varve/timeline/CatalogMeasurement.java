@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import io.varve.base.Interval;
 import io.varve.segment.SegmentSummary;
 import io.varve.timeline.Command.Advance;
 import io.varve.timeline.Command.Allocate;
@@ -23,6 +24,7 @@ import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -62,7 +64,7 @@ final class CatalogMeasurement {
   }
 
   private void run(int segments, int abandoned) throws IOException {
-    done(new PutTable(++counter, World.TABLE, World.SCHEMA));
+    done(new PutTable(++counter, World.TABLE, World.SCHEMA.undoableFor(Duration.ofSeconds(30))));
     worker = join("worker", Node.WORKER);
     long empty = heap();
     replaceAll(segments, "load");
@@ -77,6 +79,8 @@ final class CatalogMeasurement {
     samples.clear();
     append(10, "steady");
     replaceAll(segments, "replace");
+    undoAJob("one hour", World.hours(0, 1));
+    undoAJob("every hour", World.hours(0, HOURS));
     crashers.forEach(
         session -> apply("close a crashed writer", List.of(new CloseSession(session))));
     for (long waited = 0; waited < FileRules.GRACE_MILLIS; waited += 1_000) {
@@ -90,6 +94,9 @@ final class CatalogMeasurement {
     }
     samples.forEach(CatalogMeasurement::print);
     snapshot();
+    long start = cpuMicros();
+    System.out.printf(
+        "digest %x in %d ms%n", catalog.image().digest(), (cpuMicros() - start) / 1_000);
   }
 
   private static long heap() {
@@ -170,6 +177,23 @@ final class CatalogMeasurement {
     }
     append(appenders.isEmpty() ? 0 : 1, name);
     apply(name + ", switch", List.of(new CommitReplace(lock, null)))
+        .getFirst()
+        .expect(Outcome.Done.class);
+  }
+
+  /** Empties some hours, and takes that back. */
+  private void undoAJob(String name, Interval hours) {
+    long job = done(new Command.SubmitJob(++counter, new JobSpec(World.TABLE, hours, "sql", null)));
+    while (!catalog.timeline().claimable(catalog.timeline().job(job))) {
+      wall += 1_000;
+      apply("tick", List.of(new Tick()));
+    }
+    long lock = done(new Command.ClaimJob(++counter, job, worker));
+    List<Command> count = List.of(new Command.CountRows(lock));
+    while (apply(name + ", count", count).getFirst().expect(Outcome.Ticked.class).more()) {}
+    Outcome done = apply(name + ", switch", List.of(new CommitReplace(lock, 0))).getFirst();
+    long commit = done.expect(Outcome.Done.class).commit();
+    apply(name + ", undo", List.of(new Command.Undo(++counter, World.TABLE, commit, "", false)))
         .getFirst()
         .expect(Outcome.Done.class);
   }

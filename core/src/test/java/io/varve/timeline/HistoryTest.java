@@ -22,6 +22,7 @@ import io.varve.timeline.Command.Undo;
 import io.varve.timeline.Outcome.Reason;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -198,6 +199,28 @@ final class HistoryTest {
     assertThat(job.erasure().snapshots()).containsExactly("march");
     assertThat(world.objects).as("the snapshot's, and the output").hasSize(2);
     assertThat(world.rows()).containsExactly(11L);
+  }
+
+  @Test
+  void aLargeJobIsAddedUpInSharesThatMissNoBucket() {
+    long lock = claim(new JobSpec(TABLE, World.hours(-2, 2), "sql", null));
+    for (long hour = -2; hour < 2; hour++) {
+      long start = H + hour * HOUR;
+      String pack = world.newObject(world.worker);
+      world.submit(
+          new StagePart(
+              lock,
+              hour,
+              Stream.generate(() -> world.segment(pack, start, List.of(5L)))
+                  .limit(6_000)
+                  .toList()));
+      world.submit(new Command.CountRows(lock));
+    }
+    // The rows repeat, so this commit goes past the world's own checks.
+    world.catalog.apply(world.wall, List.of(new CommitReplace(lock, 4)));
+    Job.Figures figures = world.catalog.timeline().jobs().getLast().figures();
+    assertThat(figures.before()).isEqualTo(new Job.Tally(2, List.of(3L)));
+    assertThat(figures.after()).isEqualTo(new Job.Tally(24_000, List.of(120_000L)));
   }
 
   private long replaceWith(Long... rows) {
