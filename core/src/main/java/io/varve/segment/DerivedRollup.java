@@ -30,52 +30,32 @@ public record DerivedRollup(Rollup rollup, long bytes, long rowsLeftOut) {
       RowBatch groups,
       int minKeyRows,
       long rowsLeftOut) {
-    return encode(shape, types, sortedLanes(shape, groups), minKeyRows, rowsLeftOut);
+    return of(new RollupRows(shape, sortedLanes(shape, groups)), types, minKeyRows, rowsLeftOut);
   }
 
   /**
-   * Rolls up some of a segment's raw rows, as its own rollups were. Null if that takes more rows or
-   * heap than given, or a sum does not fit.
+   * Rolls up some raw rows that it {@link RollupMerger#canRollUp}, or a finer rollup. Null if that
+   * takes more rows or heap than given, or a sum does not fit.
    *
-   * @param shape is of all slots, and of columns that the rows have
    * @param ranges ascending {@link RowRange ranges} of whole keys, at least one
    */
   public static @Nullable DerivedRollup of(
-      RollupShape shape, Block raw, long[] ranges, int minKeyRows, long maxRows, long maxBytes) {
-    RollupRows rows;
-    try {
-      Grouping grouping =
-          new Grouping(
-              raw,
-              shape.grainMillis(),
-              shape.groupedBy(),
-              shape.measures(),
-              new HeapBudget(maxBytes));
-      if (!grouping.addUp(ranges, maxRows)) {
-        return null;
-      }
-      rows = grouping.rollup();
-    } catch (HeapBudget.Exceeded _) {
-      return null;
-    }
-    if (!rows.shape().measures().equals(shape.measures())) {
-      return null;
-    }
-    List<Vector> lanes =
-        shape.columns().stream()
-            .map(column -> rows.lanes().get(rows.shape().laneOf(column)).compacted())
-            .toList();
-    List<ColumnType> types = IntStream.range(0, raw.width()).mapToObj(raw::type).toList();
-    long rowsLeftOut = raw.rows() - Arrays.stream(ranges).map(RowRange::size).sum();
-    return encode(shape, types, lanes, minKeyRows, rowsLeftOut);
-  }
-
-  private static DerivedRollup encode(
       RollupShape shape,
       List<ColumnType> types,
-      List<Vector> lanes,
+      Block source,
+      long[] ranges,
       int minKeyRows,
-      long rowsLeftOut) {
+      long maxRows,
+      long maxBytes) {
+    RollupRows rows = RollupRows.of(shape, source, ranges, maxRows, maxBytes);
+    long rowsLeftOut = source.rows() - Arrays.stream(ranges).map(RowRange::size).sum();
+    return rows == null ? null : of(rows, types, minKeyRows, rowsLeftOut);
+  }
+
+  static DerivedRollup of(
+      RollupRows rolled, List<ColumnType> types, int minKeyRows, long rowsLeftOut) {
+    RollupShape shape = rolled.shape();
+    List<Vector> lanes = withoutWaste(rolled);
     int rows = lanes.getFirst().values().length;
     ByteSink body = new ByteSink((long) rows * lanes.size() * BYTES_PER_CELL);
     body.reserve(Long.BYTES); // An offset of 0 means none.
@@ -115,7 +95,13 @@ public record DerivedRollup(Rollup rollup, long bytes, long rowsLeftOut) {
     lanes.set(shape.laneOf(0), Vector.of(ColumnType.TIMESTAMP, grains));
     int[] order = RowSorter.order(lanes.subList(0, shape.groupedBy().size()), groups.rows());
     lanes.replaceAll(lane -> lane.take(order));
+    return lanes;
+  }
 
+  private static List<Vector> withoutWaste(RollupRows rolled) {
+    RollupShape shape = rolled.shape();
+    List<Vector> lanes = new ArrayList<>(rolled.lanes());
+    lanes.replaceAll(Vector::compacted);
     Vector rowCounts = lanes.get(shape.laneOf(Rollup.ROW_COUNT));
     for (int measure : shape.measures()) {
       int lane = shape.laneOf(Rollup.countOf(measure));
@@ -132,7 +118,7 @@ public record DerivedRollup(Rollup rollup, long bytes, long rowsLeftOut) {
     }
     Utf8List strings = new Utf8List();
     int[] order = IntStream.range(0, sorted.size()).toArray();
-    Arrays.stream(order).mapToObj(sorted::get).forEach(strings::add);
+    Arrays.stream(order).forEach(code -> sorted.copyTo(code, strings));
     return StoredDictionary.write(strings, order, body);
   }
 }

@@ -202,6 +202,21 @@ final class Grouping {
 
   /** The rollup, leaving out any measure whose sum would not be exact. It may be asked once. */
   RollupRows rollup() {
+    Lanes lanes = lanes();
+    return new RollupRows(RollupShape.of(grain, groupedBy, lanes.measures), lanes.vectors);
+  }
+
+  /** The groups' columns, their sizes, and then the count, sum, min and max of each measure. */
+  record Lanes(int groups, List<Integer> measures, List<Vector> vectors) {
+    static final int FIGURES = 4;
+
+    Vector of(int measure, int figure) {
+      return vectors.get(groups + 1 + FIGURES * measures.indexOf(measure) + figure);
+    }
+  }
+
+  /** The same, for measures that need not be a table's columns. */
+  Lanes lanes() {
     List<Vector> lanes = new ArrayList<>(List.of(firstKey()));
     for (int key = 1; key < keys.size(); key++) {
       lanes.add(lane(key));
@@ -214,7 +229,7 @@ final class Grouping {
         lanes.addAll(totals.get(measure).lanes(sizes()));
       }
     }
-    return new RollupRows(RollupShape.of(grain, groupedBy, kept), lanes);
+    return new Lanes(keys.size(), kept, lanes);
   }
 
   private Vector firstKey() {

@@ -43,8 +43,14 @@ final class SortedRows {
   private final int[] used;
 
   SortedRows(TableSchema schema, List<? extends Block> blocks, HeapBudget budget) {
+    this(schema.types(), RowBatch.sortColumnsOf(schema), blocks, budget);
+  }
+
+  /** In the order of any columns. Those beyond the {@code known} types have the blocks' own. */
+  SortedRows(
+      List<ColumnType> known, int[] sortColumns, List<? extends Block> blocks, HeapBudget budget) {
     this.budget = budget;
-    List<ColumnType> types = new ArrayList<>(schema.types());
+    List<ColumnType> types = new ArrayList<>(known);
     for (Block block : blocks) {
       while (types.size() < block.width()) {
         types.add(block.type(types.size()));
@@ -62,7 +68,6 @@ final class SortedRows {
     slices = new Chunk(parts.size() > 1 ? rows : 0);
     sorted = new Chunk(parts.size() > 1 ? rows : 0);
     used = new int[parts.size()];
-    int[] sortColumns = RowBatch.sortColumnsOf(schema);
     if (!merge(Arrays.stream(sortColumns).mapToObj(this::column).toList())) {
       sort(sortColumns);
     }

@@ -2,12 +2,12 @@ package io.varve.store.layout;
 
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
-import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.Block;
 import io.varve.segment.DerivedRollup;
 import io.varve.segment.IndexedSegment;
 import io.varve.segment.Rollup;
+import io.varve.segment.RollupMerger;
 import io.varve.segment.RollupShape;
 import io.varve.segment.RowRange;
 import io.varve.segment.RowSet;
@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -175,14 +174,17 @@ final class FileDeriver {
     long raw = keys.rows();
     RollupQuery query = new RollupQuery(schema, shape, valuesOf(keys), raw / shrink, maxBytes);
     long cost = query.cost(rows());
-    boolean hasColumns =
-        Stream.concat(shape.groupedBy().stream(), shape.measures().stream())
-            .allMatch(column -> column < segment.raw().width());
     // From raw rows, the way that segments are written is several times as quick as a query.
     DerivedRollup made =
-        cost >= raw && hasColumns && shape.slots() == Slots.ALL
+        cost >= raw && RollupMerger.canRollUp(shape, segment.raw())
             ? DerivedRollup.of(
-                shape, segment.raw(), keys.ranges, keys.minRows, raw / shrink, maxBytes)
+                shape,
+                schema.types(),
+                segment.raw(),
+                keys.ranges,
+                keys.minRows,
+                raw / shrink,
+                maxBytes)
             : query.run(scan -> scan.add(rows()), keys.minRows, segment.rows() - raw);
     rowsRead += cost;
     if (made != null && (seeksWell() || made.rollup().rows() <= cost / 2)) {

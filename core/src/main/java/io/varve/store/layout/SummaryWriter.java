@@ -1,18 +1,18 @@
 package io.varve.store.layout;
 
 import io.varve.base.Interval;
-import io.varve.query.exec.Scan;
 import io.varve.query.exec.read.Span;
 import io.varve.schema.TableSchema;
 import io.varve.segment.DerivedRollup;
-import io.varve.segment.IndexedSegment;
 import io.varve.segment.Rollup;
-import io.varve.segment.RollupSet;
+import io.varve.segment.RollupMerger;
+import io.varve.segment.RollupShape;
+import io.varve.segment.RowRange;
+import io.varve.segment.RowSet;
 import io.varve.segment.Segment;
 import io.varve.store.image.HeldFile;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the rollups of one layout's summaries. {@code maxBytes} bounds the heap for that. */
@@ -33,16 +33,15 @@ record SummaryWriter(Layout layout, TableSchema schema, long maxBytes) {
    * many, or a file is no longer loaded.
    */
   @Nullable Summary write(Interval span, long finestGrain, List<HeldFile> files) {
-    List<Consumer<Scan>> inputs = new ArrayList<>();
+    List<RowSet> inputs = new ArrayList<>();
     for (HeldFile file : files) {
       Segment segment = file.copy().segment;
       if (segment == null) {
         return null;
       }
-      inputs.add(scan -> read(file, segment, span, scan));
+      inputs.add(layout.rowsOf(file.copy(), segment));
     }
-    DerivedRollup finest =
-        query(finestGrain).run(scan -> inputs.forEach(input -> input.accept(scan)), 0, 0);
+    DerivedRollup finest = rollUp(inputs, span, finestGrain);
     if (finest == null) {
       return null;
     }
@@ -52,26 +51,33 @@ record SummaryWriter(Layout layout, TableSchema schema, long maxBytes) {
     // The summary above one of less than a bucket has the grain of its whole span.
     long coarsest = length < bucket ? length - 1 : length;
     for (long grain = above(finestGrain); grain <= coarsest; grain = above(grain)) {
-      RollupSet finer = new Summary(span, files, rollups.subList(0, 1)).fitting(0);
-      Rollup source = finer.projections().getFirst();
-      Span all = new Span(finer.minTime(), finer.maxTime());
-      DerivedRollup coarser = query(grain).run(scan -> scan.add(finer, source, all, 0, 1), 0, 0);
+      Rollup source = rollups.getFirst().rollup();
+      long[] all = {RowRange.of(0, source.rows())};
       // The large keys, which are asked for most, shrink far more than all do together.
-      if (coarser != null && coarser.rollup().rows() <= source.rows() / 4 * 3L) {
+      long most = source.rows() / 4 * 3L;
+      DerivedRollup coarser =
+          DerivedRollup.of(layout.shape(grain), schema.types(), source, all, 0, most, maxBytes);
+      if (coarser != null) {
         rollups.addFirst(coarser);
       }
     }
     return new Summary(span, files, rollups);
   }
 
-  private void read(HeldFile file, Segment segment, Interval span, Scan scan) {
-    if (span.start() <= file.minTime() && file.maxTime() < span.end()) {
-      List<DerivedRollup> derived = layout.rollupsOf(file.copy());
-      segment.readOnce(own -> scan.add(new IndexedSegment(own, derived, null)));
-    } else {
-      // The next span will want the same pages.
-      scan.add(layout.rowsOf(file.copy(), segment), new Span(span.start(), span.end() - 1), 0, 1);
+  private @Nullable DerivedRollup rollUp(List<RowSet> files, Interval span, long grain) {
+    RollupShape shape = layout.shape(grain);
+    if (files.stream()
+        .allMatch(file ->
+            span.contains(file.minTime())
+                && span.contains(file.maxTime())
+                && RollupMerger.canRollUp(shape, file.raw()))) {
+      RollupMerger merger = new RollupMerger(shape, schema.types(), maxRows(maxBytes), maxBytes);
+      files.forEach(merger::add);
+      return merger.finish();
     }
+    // Only a query can leave out some times or slots.
+    Span times = new Span(span.start(), span.end() - 1);
+    return query(grain).run(scan -> files.forEach(file -> scan.add(file, times, 0, 1)), 0, 0);
   }
 
   /** A query that seeks reads so few rows of a bucket that grains within it would spare little. */

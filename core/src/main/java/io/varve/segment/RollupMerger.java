@@ -1,0 +1,117 @@
+package io.varve.segment;
+
+import io.varve.schema.ColumnType;
+import io.varve.schema.Slots;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one rollup of many segments. Each is rolled up by itself and the results are merged in
+ * order, so no hash table outgrows the processor's cache. For one thread.
+ */
+public final class RollupMerger {
+  private final RollupShape shape;
+  private final List<ColumnType> types;
+  private final long maxRows;
+  private final long maxBytes;
+  private final List<RollupRows> parts = new ArrayList<>();
+  private long unmergedRows;
+  private boolean failed;
+
+  /** The shape is of all slots. {@code maxBytes} bounds the heap for grouping. */
+  public RollupMerger(RollupShape shape, List<ColumnType> types, long maxRows, long maxBytes) {
+    this.shape = shape;
+    this.types = types;
+    this.maxRows = maxRows;
+    this.maxBytes = maxBytes;
+  }
+
+  /** Whether a shape can be made from some raw rows alone. */
+  public static boolean canRollUp(RollupShape shape, Block raw) {
+    return shape.slots() == Slots.ALL
+        && Stream.concat(shape.groupedBy().stream(), shape.measures().stream())
+            .allMatch(column -> column < raw.width());
+  }
+
+  /** Adds rows that it {@link #canRollUp}, from their smallest rollup that will do. */
+  public void add(RowSet rows) {
+    if (failed) {
+      return;
+    }
+    Block source =
+        rows.projections().stream()
+            .filter(this::willDo)
+            .<Block>map(each -> each)
+            .findFirst()
+            .orElse(rows.raw());
+    keep(rollUp(source));
+    if (unmergedRows > maxRows / 2) {
+      merge();
+    }
+  }
+
+  private boolean willDo(Rollup rollup) {
+    return rollup.minKeyRows() == 0
+        && rollup.shape().slots() == Slots.ALL
+        && shape.grainMillis() % rollup.shape().grainMillis() == 0
+        && shape.columns().stream().allMatch(rollup.shape()::has);
+  }
+
+  /** Null if it has no rows or too many, or a sum does not fit. */
+  public @Nullable DerivedRollup finish() {
+    merge();
+    return failed || parts.isEmpty() ? null : DerivedRollup.of(parts.getFirst(), types, 0, 0);
+  }
+
+  private @Nullable RollupRows rollUp(Block source) {
+    return RollupRows.of(
+        shape, source, new long[] {RowRange.of(0, source.rows())}, maxRows, maxBytes);
+  }
+
+  private void keep(@Nullable RollupRows part) {
+    failed |= part == null;
+    if (part == null) {
+      parts.clear();
+    } else {
+      parts.add(part);
+      unmergedRows += part.rows();
+    }
+  }
+
+  private void merge() {
+    if (parts.size() > 1) {
+      List<RowBatch> blocks =
+          parts.stream().map(part -> RowBatch.of(part.rows(), part.lanes())).toList();
+      parts.clear();
+      int[] groups = IntStream.range(0, shape.groupedBy().size()).toArray();
+      SortedRows sorted = new SortedRows(List.of(), groups, blocks, HeapBudget.unlimited());
+      List<Vector> lanes =
+          IntStream.range(0, shape.lanes()).mapToObj(lane -> copy(sorted, lane)).toList();
+      keep(rollUp(new HeapRollup(new RollupRows(shape, lanes), types.size())));
+    }
+    unmergedRows = 0;
+  }
+
+  private static Vector copy(SortedRows sorted, int lane) {
+    JoinedColumn column = sorted.column(lane);
+    long[] values = new long[sorted.rows()];
+    boolean[] nulls = new boolean[column.nullable() ? values.length : 0];
+    int[] at = {0};
+    sorted.read(
+        column,
+        chunk -> {
+          System.arraycopy(chunk.values, 0, values, at[0], chunk.size);
+          if (chunk.nullable) {
+            System.arraycopy(chunk.nulls, 0, nulls, at[0], chunk.size);
+          }
+          at[0] += chunk.size;
+        });
+    String[] strings =
+        IntStream.of(column.idOfCode()).mapToObj(column.strings()::get).toArray(String[]::new);
+    sorted.release(lane);
+    return new Vector(column.type(), values, nulls, Dictionary.of(strings));
+  }
+}
