@@ -44,7 +44,10 @@ public final class StoreNode implements RoleNode {
   private final ExecutorService sorters = Pools.fixed("sort", Pools.CORES / 2);
 
   private final ExecutorService scanThreads = Pools.growingPrompt("scan");
-  private final ExecutorService derivers = Pools.patient("layout", MAX_DERIVERS + 1);
+
+  /** They do not make way for scans, since scans crowd the cores when layouts are missing. */
+  private final ExecutorService derivers = Pools.fixed("layout", MAX_DERIVERS + 1);
+
   private final DiskCopies copies;
   private final Store store;
   private final MetaClient meta;

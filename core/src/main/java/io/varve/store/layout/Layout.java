@@ -118,7 +118,7 @@ public final class Layout {
   }
 
   /** Whether its queries name the table's key. */
-  boolean keyed() {
+  public boolean keyed() {
     return key.need.sought().contains(key.keyColumn);
   }
 

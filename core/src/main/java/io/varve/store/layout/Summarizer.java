@@ -151,7 +151,11 @@ final class Summarizer {
         if (segment != null
             && (file.slots() & slots) != 0
             && window.overlaps(new Interval(file.minTime(), file.maxTime() + 1))) {
-          rows += Layout.ROWS_PER_FILE + scan.cost(layout.rowsOf(file.copy(), segment));
+          // A list of keys costs a search for each, and their slots tell about how many there are.
+          int searches = layout.keyed() ? Long.bitCount(file.slots() & slots) : 1;
+          rows +=
+              (long) searches * Layout.ROWS_PER_FILE
+                  + scan.cost(layout.rowsOf(file.copy(), segment));
         }
       }
       return rows;

@@ -63,7 +63,8 @@ final class Pieces {
 
   Pieces(Scan estimator, long slots, @Nullable Layout layout) {
     this.layout = layout;
-    largeRows = Long.bitCount(slots) > 1 ? LARGE_ROWS_IF_WIDE : LARGE_ROWS;
+    boolean wide = Long.bitCount(slots) > 1 && (layout == null || !layout.keyed());
+    largeRows = wide ? LARGE_ROWS_IF_WIDE : LARGE_ROWS;
     this.estimator = estimator;
   }
 

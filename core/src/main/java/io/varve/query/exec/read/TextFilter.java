@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TextFilter extends ValueFilter {
   private final String @Nullable [] texts;
+  private @Nullable Dictionary lookedUpIn;
   private @Nullable String least;
   private @Nullable String greatest;
 
@@ -55,6 +56,7 @@ final class TextFilter extends ValueFilter {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality") // Codes mean the same only in the very same dictionary.
   Verdict bind(Block block) {
     Dictionary dictionary = block.dictionary(column);
     if (texts == null) {
@@ -64,18 +66,22 @@ final class TextFilter extends ValueFilter {
       setRange(
           least == null ? 0 : firstAtLeast(dictionary, least),
           greatest == null ? dictionary.size() : firstAtLeast(dictionary, greatest));
-    } else if (texts.length == 1) {
-      int code = dictionary.codeOf(texts[0]);
-      setRange(Math.max(code, 0), code);
-    } else {
-      setMembers(
-          Arrays.stream(texts)
-              .mapToLong(dictionary::codeOf)
-              .filter(c -> c >= 0)
-              .sorted()
-              .toArray());
+    } else if (dictionary != lookedUpIn) {
+      lookUp(texts, dictionary);
     }
     return judge(block, block.min(column), block.max(column));
+  }
+
+  private void lookUp(String[] sought, Dictionary dictionary) {
+    long[] codes = new long[sought.length];
+    int found = 0;
+    for (String text : sought) {
+      codes[found] = dictionary.codeOf(text);
+      found += codes[found] < 0 ? 0 : 1;
+    }
+    Arrays.sort(codes, 0, found);
+    setMembers(found == codes.length ? codes : Arrays.copyOf(codes, found));
+    lookedUpIn = dictionary;
   }
 
   private boolean isSorted(Block block) {
