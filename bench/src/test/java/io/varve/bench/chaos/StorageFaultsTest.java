@@ -33,6 +33,9 @@ class StorageFaultsTest {
   /** Enough that a store keeps the segment in a file. */
   private static final int ROWS = 20_000;
 
+  /** What a store appends to a cached segment, to know it again. */
+  private static final int LABEL_BYTES = 44;
+
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path dir;
 
@@ -182,7 +185,7 @@ class StorageFaultsTest {
     Path folder = cluster.node(store).dataDir().resolve("segments");
     List<Long> sizes =
         table.segments(FIRST_HOUR, "committed").stream()
-            .map(s -> s.path("bytes").asLong())
+            .map(s -> s.path("bytes").asLong() + LABEL_BYTES)
             .toList();
     Processes.await(
         "only the visible files",
