@@ -28,13 +28,14 @@ final class World {
   final StorageLink storage = new StorageLink(this);
 
   final long seed;
+  private final Thread thread = Thread.currentThread();
   private final Queue<Event> events = new PriorityQueue<>();
   private final Map<String, Long> tally = new TreeMap<>();
   private long now;
   private long scheduled;
   private long fingerprint;
   private @Nullable Consumer<String> tracer;
-  private @Nullable Violation violation;
+  private volatile @Nullable Violation violation;
 
   World(long seed) {
     this.seed = seed;
@@ -51,6 +52,12 @@ final class World {
   }
 
   void after(long nanos, Runnable task) {
+    if (!Thread.currentThread().equals(thread)) {
+      brokeDown(
+          "a real thread entered the simulation",
+          new IllegalStateException(Thread.currentThread().toString()));
+      return;
+    }
     events.add(new Event(now + Math.max(0, nanos), scheduled++, task));
   }
 
