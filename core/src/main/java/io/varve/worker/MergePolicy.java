@@ -100,10 +100,11 @@ final class MergePolicy {
 
   /** Whether only a change to the bucket, and not time, could give reason to merge. */
   boolean isAtRest(List<Entry> entries) {
+    if (entries.stream().anyMatch(Entry::fresh)) {
+      return false;
+    }
     List<Run> runs = Run.of(entries);
-    return runs.size() <= 1
-        && entries.stream().noneMatch(Entry::fresh)
-        && runs.stream().noneMatch(this::needsRewriting);
+    return runs.size() <= 1 && runs.stream().noneMatch(this::needsRewriting);
   }
 
   private boolean needsRewriting(Run run) {

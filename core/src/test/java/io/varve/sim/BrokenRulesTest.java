@@ -38,7 +38,7 @@ final class BrokenRulesTest {
         "true"),
     RULE_3_A_STORE_LOSES_A_FILE(
         Promise.NOTHING_BREAKS_DOWN,
-        "store/image/Shelver",
+        "store/image/FileTiers",
         "new FileSet(ids.getAsLong(), files)",
         "new FileSet(ids.getAsLong(), files.stream().skip(1).toList())"),
     RULE_3_A_STORE_LOSES_FRESH_ROWS(

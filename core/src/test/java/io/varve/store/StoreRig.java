@@ -49,9 +49,9 @@ import io.varve.store.cache.SegmentCache;
 import io.varve.store.env.SlotMeter;
 import io.varve.store.env.Surroundings;
 import io.varve.store.image.BucketImage;
+import io.varve.store.image.FileTiers;
 import io.varve.store.image.HeldFile;
 import io.varve.store.image.Images;
-import io.varve.store.image.Shelver;
 import io.varve.store.image.TableImage;
 import io.varve.store.layout.Layouts;
 import io.varve.store.scheduler.RunQueue;
@@ -132,7 +132,7 @@ public final class StoreRig {
   private final SortedMap<Long, List<Stored>> buckets = new TreeMap<>();
   private final SegmentCache segments;
   private final Images images;
-  private final Shelver shelver;
+  private final FileTiers tiers;
   private final ScanService service;
   private final Layouts layouts;
   private TableSchema schema =
@@ -172,7 +172,7 @@ public final class StoreRig {
     int lanes = timed == null ? LANES : 1;
     segments = new SegmentCache(copies, Runnable::run, loop, Long.MAX_VALUE);
     images = new Images(loop);
-    shelver = new Shelver(fileTime, segments::nextId);
+    tiers = new FileTiers(fileTime, segments::nextId);
     var bounds =
         new Surroundings.Bounds(
             ROOMY, ROOMY, TailBlock.FINAL_ROWS, ROOMY, new MemoryPool(ROOMY), resultBytes);
@@ -303,7 +303,7 @@ public final class StoreRig {
 
   public void pass(Duration time) {
     fileTime.run(time.toMillis());
-    shelver.promote();
+    tiers.promote();
     publish(new TreeMap<>());
   }
 
@@ -319,7 +319,7 @@ public final class StoreRig {
         new TableImage(
             schema,
             Slots.ALL,
-            shelver.with(changes, Granularity.HOUR),
+            tiers.with(changes, Granularity.HOUR),
             tail,
             tail.stream().mapToLong(TailSlice::coverage).sum(),
             LiveCut.NONE,

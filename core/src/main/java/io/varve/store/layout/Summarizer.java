@@ -7,8 +7,8 @@ import io.varve.query.exec.Scan;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import io.varve.segment.Segment;
+import io.varve.store.image.FileTiers;
 import io.varve.store.image.HeldFile;
-import io.varve.store.image.Shelver;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -81,7 +81,7 @@ final class Summarizer {
     NavigableMap<Long, Part> buckets = bucketsOf(table, goal.wants(), writer);
     List<Part> parts = new ArrayList<>();
     buckets.keySet().stream()
-        .map(start -> Shelver.spanOf(start, bucket))
+        .map(start -> FileTiers.spanOf(start, bucket))
         .distinct()
         .forEach(shelf -> divide(shelf, buckets, parts));
     drop(old -> parts.stream().noneMatch(part -> part.span.overlaps(old.part.span)), bucket);
@@ -104,7 +104,7 @@ final class Summarizer {
         waste.remove(part.span);
         made.removeAll(olds);
         made.add(new Made(part, summary));
-        publish(Shelver.spanOf(part.span.start(), bucket), bucket);
+        publish(FileTiers.spanOf(part.span.start(), bucket), bucket);
         refine(ends, writer);
       }
     }
@@ -165,7 +165,7 @@ final class Summarizer {
   private void drop(Predicate<Made> unwanted, Granularity bucket) {
     for (Made old : made.stream().filter(unwanted).toList()) {
       made.remove(old);
-      publish(Shelver.spanOf(old.part.span.start(), bucket), bucket);
+      publish(FileTiers.spanOf(old.part.span.start(), bucket), bucket);
     }
   }
 

@@ -5,8 +5,8 @@ import io.varve.cluster.BucketArray;
 import io.varve.cluster.LiveCut;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.env.Surroundings;
+import io.varve.store.image.FileTiers;
 import io.varve.store.image.Shelf;
-import io.varve.store.image.Shelver;
 import io.varve.store.image.TableImage;
 import io.varve.store.tail.Tail;
 import io.varve.store.tail.TailBlocks;
@@ -38,7 +38,7 @@ public final class TableReplica {
   private final EntryPlaces places;
   private final TailSpiller spiller;
   private final Runnable onNews;
-  private Shelver shelver;
+  private FileTiers tiers;
   private @Nullable TableView followed;
   private @Nullable TableView prepared;
   private @Nullable TableView published;
@@ -54,7 +54,7 @@ public final class TableReplica {
             new TailBlocks(
                 around.loop(), around.sorters(), around.bounds().loopSortRows(), this::noteNews));
     mirrors = new Mirrors(new TaskMirror.Target(context, tail, share, this::noteNews));
-    shelver = new Shelver(around.loop(), context.cache()::nextId);
+    tiers = new FileTiers(around.loop(), context.cache()::nextId);
     loader = new EntryLoader(context, tail, mirrors, share);
     places = new EntryPlaces(share, context.cache(), tail);
     spiller = new TailSpiller(around.loop(), context.cache(), tail, this::spill);
@@ -69,7 +69,7 @@ public final class TableReplica {
     EntryPlaces places = new EntryPlaces(share, cache, null);
     places.follow(orEmpty(null, table), table);
     BucketArray<Shelf> shelves =
-        new Shelver(clock, cache::nextId)
+        new FileTiers(clock, cache::nextId)
             .with(places.takeChanges(), table.schema().segmentGranularity());
     places.close();
     boolean lacksRows =
@@ -141,7 +141,7 @@ public final class TableReplica {
         new TableImage(
             table.schema(),
             share.slots(),
-            shelver.with(places.takeChanges(), table.schema().segmentGranularity()),
+            tiers.with(places.takeChanges(), table.schema().segmentGranularity()),
             tail.freeze(table.schema(), cut),
             tail.coverage(),
             cut,
@@ -154,14 +154,14 @@ public final class TableReplica {
    * cached for files that both have then stay in use.
    */
   void succeed(TableReplica predecessor) {
-    shelver = predecessor.shelver;
-    places.touch(shelver.buckets());
+    tiers = predecessor.tiers;
+    places.touch(tiers.buckets());
   }
 
   /** Moves origins that no merge has taken from the tail to their files, and shelves files. */
   void upkeep(long publishedCommit) {
     spiller.round(publishedCommit);
-    if (shelver.promote()) {
+    if (tiers.promote()) {
       noteNews();
     }
   }

@@ -5,9 +5,9 @@ import io.varve.cluster.BucketArray;
 import io.varve.query.exec.read.Span;
 import io.varve.schema.Granularity;
 import io.varve.store.image.FileSet;
+import io.varve.store.image.FileTiers;
 import io.varve.store.image.HeldFile;
 import io.varve.store.image.Shelf;
-import io.varve.store.image.Shelver;
 import io.varve.store.layout.Layout;
 import io.varve.store.layout.ShelfCover;
 import io.varve.store.layout.Summary;
@@ -55,7 +55,7 @@ final class WindowFiles {
     touched = new Interval(bucket.floor(window.start()), ceiling(window.end(), bucket));
     enclosed = inward(window, bucket);
     if (window.start() < window.end()) {
-      long first = Shelver.spanOf(window.start(), bucket).start();
+      long first = FileTiers.spanOf(window.start(), bucket).start();
       shelves.overlapping(new Interval(first, window.end()), bucket).forEach(this::add);
       singles.removeIf(file -> file.maxTime() < window.start() || file.minTime() >= window.end());
     }

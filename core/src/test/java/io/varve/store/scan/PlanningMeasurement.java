@@ -8,9 +8,9 @@ import io.varve.schema.Slots;
 import io.varve.store.HeapCopies;
 import io.varve.store.cache.CachedSegment;
 import io.varve.store.image.BucketImage;
+import io.varve.store.image.FileTiers;
 import io.varve.store.image.HeldFile;
 import io.varve.store.image.Shelf;
-import io.varve.store.image.Shelver;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -63,6 +63,6 @@ public final class PlanningMeasurement {
               .toList();
       buckets.put(time, Optional.of(new BucketImage(0, files)));
     }
-    return new Shelver(Clock.SYSTEM, ids::incrementAndGet).with(buckets, Granularity.HOUR);
+    return new FileTiers(Clock.SYSTEM, ids::incrementAndGet).with(buckets, Granularity.HOUR);
   }
 }

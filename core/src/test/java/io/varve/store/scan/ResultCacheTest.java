@@ -7,7 +7,7 @@ import io.varve.schema.Slots;
 import io.varve.segment.SampleRows;
 import io.varve.store.StoreRig;
 import io.varve.store.StoreRig.Answer;
-import io.varve.store.image.Shelver;
+import io.varve.store.image.FileTiers;
 import io.varve.store.tail.FreshOrigin;
 import io.varve.store.tail.TailBlock;
 import io.varve.store.tail.TailSlice;
@@ -181,7 +181,7 @@ final class ResultCacheTest {
 
     store.append(START + 70 * HOUR, 3);
     assertThat(store.segmentsReadBy(since(START), true)).isEqualTo(1);
-    store.pass(Shelver.QUIET);
+    store.pass(FileTiers.QUIET);
     assertThat(store.segmentsReadBy(since(START), true)).isEqualTo(1);
   }
 
@@ -221,7 +221,7 @@ final class ResultCacheTest {
     for (int hour = 0; hour < HOURS; hour++) {
       store.append(START + hour * HOUR, 100);
     }
-    store.pass(Shelver.QUIET);
+    store.pass(FileTiers.QUIET);
     return store;
   }
 

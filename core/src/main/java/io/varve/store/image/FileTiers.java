@@ -25,7 +25,7 @@ import java.util.function.LongSupplier;
  * only when it looks likely to stay, and leaves it only by leaving the table: late rows disturb
  * neither their bucket's old files nor its neighbours'. No answer depends on these guesses.
  */
-public final class Shelver {
+public final class FileTiers {
   /** A bucket that is unchanged for this long has no merge under way, most likely. */
   public static final Duration QUIET = Duration.ofSeconds(5);
 
@@ -68,7 +68,7 @@ public final class Shelver {
   private BucketArray<Shelf> shelves = BucketArray.empty();
   private boolean first = true;
 
-  public Shelver(Clock clock, LongSupplier ids) {
+  public FileTiers(Clock clock, LongSupplier ids) {
     this.clock = clock;
     this.ids = ids;
   }
