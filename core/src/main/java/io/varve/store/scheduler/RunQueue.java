@@ -30,6 +30,9 @@ public final class RunQueue {
   /** A suspended thread may hold a lock that those with the cores need, so it goes on by itself. */
   private static final Duration LONGEST_SUSPENSION = Duration.ofSeconds(1);
 
+  /** Background work that has begun holds memory, so it keeps a small share of the time. */
+  private static final int BACKGROUND_PRICE = 16;
+
   /** What waits for a core. */
   private sealed interface Job {}
 
@@ -220,7 +223,7 @@ public final class RunQueue {
 
     private void endTurn(long now) {
       if (turn != null) {
-        queue.charge(turn, now - sinceNanos);
+        queue.charge(turn, (now - sinceNanos) * (flow == null ? BACKGROUND_PRICE : 1));
         turn = null;
       }
     }
@@ -248,7 +251,7 @@ public final class RunQueue {
       }
     }
 
-    /** Waits for another turn. Background work gets its turns as one more tenant would. */
+    /** Waits for another turn. Background work gets them as a tenant would, at a higher price. */
     private void suspend() {
       var job = new Suspended(flow == null ? List.of(0, 0, 0) : flow, new CompletableFuture<>());
       synchronized (RunQueue.this) {
