@@ -34,7 +34,9 @@ record Episode(Kind kind, List<Fault> faults, Span span, long repaired) {
     /** One node is cut off from object storage, and commits must go on without it. */
     STORAGE_CUT,
     /** Every node is cut off from object storage. */
-    STORAGE_OUTAGE;
+    STORAGE_OUTAGE,
+    /** A router is cut off from every replica, for longer than stores keep a commit. */
+    ROUTER_CUT;
 
     /** Whether it takes the rig's S3 server, and not a directory. */
     boolean needsS3() {
@@ -71,7 +73,7 @@ record Episode(Kind kind, List<Fault> faults, Span span, long repaired) {
   boolean sparesQueries() {
     return switch (kind) {
       case KILL, PAUSE, WIPE, ROLLBACK, KAFKA -> !strikesRouter();
-      case STORAGE_CUT, STORAGE_OUTAGE -> true;
+      case STORAGE_CUT, STORAGE_OUTAGE, ROUTER_CUT -> true;
       case PARTITION, STORM, QUORUM_LOSS, FORGETFUL_MAJORITY, BLACKOUT -> false;
     };
   }
@@ -86,7 +88,8 @@ record Episode(Kind kind, List<Fault> faults, Span span, long repaired) {
           FORGETFUL_MAJORITY,
           BLACKOUT,
           STORAGE_CUT,
-          STORAGE_OUTAGE ->
+          STORAGE_OUTAGE,
+          ROUTER_CUT ->
           true;
     };
   }

@@ -23,6 +23,8 @@ final class Script {
   /** Past every retry of a request. */
   private static final int MAX_STORAGE_OUTAGE_MILLIS = 15_000;
 
+  private static final int ROUTER_CUT_MILLIS = 20_000;
+
   /** Long enough for some commits. */
   private static final int COMMITS_MILLIS = 1_500;
 
@@ -55,6 +57,10 @@ final class Script {
       case FORGETFUL_MAJORITY -> leaveForgetfulMajority();
       case BLACKOUT -> saboteur.killAll();
       case STORAGE_CUT -> cutOneFromStorage(anyNode());
+      case ROUTER_CUT -> {
+        saboteur.cut(List.of(saboteur.separable(pick(nodes("router")))), replicas, Cut.BOTH_WAYS);
+        sleep(ROUTER_CUT_MILLIS);
+      }
       case STORAGE_OUTAGE -> {
         saboteur.cutAllFromStorage();
         sleep(random.nextInt(MIN_HOLD_MILLIS, MAX_STORAGE_OUTAGE_MILLIS));
