@@ -70,8 +70,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean stopping;
   private boolean advancing;
 
-  /** Whether the last request that reached its handler got 429. */
-  private boolean refused;
+  private long refusedAtNanos = System.nanoTime() - LoadShedder.REFUSAL_REMEMBERED.toNanos();
 
   private long discarded;
   private int idleChecks;
@@ -141,7 +140,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     discarded = 0;
     boolean waitsForContinue = HttpUtil.is100ContinueExpected(head);
     byte[] shed = admission.routes().refusalOf(head.uri());
-    if (shed != null && !waitsForContinue && !LoadShedder.admits(channel.eventLoop(), refused)) {
+    if (shed != null
+        && !waitsForContinue
+        && !LoadShedder.admits(channel.eventLoop(), refusedAtNanos)) {
       int status = HttpResponseStatus.TOO_MANY_REQUESTS.code();
       respond(new Outgoing(HttpResponse.of(status, HttpResponse.JSON, shed), 0), State.DISCARDING);
       return;
@@ -218,8 +219,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void respond(Outgoing outgoing, State next) {
     HttpResponse response = outgoing.response();
-    if (state == State.HANDLING) {
-      refused = response.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code();
+    if (state == State.HANDLING
+        && response.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code()) {
+      refusedAtNanos = System.nanoTime();
     }
     endExchange();
     state = State.SENDING;

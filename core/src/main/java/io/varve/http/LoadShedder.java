@@ -11,14 +11,19 @@ import java.time.Duration;
  * connections that are ready in one round, so it has credits for so many requests a round.
  */
 final class LoadShedder {
-  private static final int LEAST_CREDITS = 64;
-  private static final int MOST_CREDITS = 1_024;
+  private static final int LEAST_CREDITS = 32;
+  private static final int MOST_CREDITS = 768;
 
   /** A query waits for two rounds, one to be read and one to be answered. */
-  private static final Duration LATE = Duration.ofMillis(5);
+  private static final Duration LATE = Duration.ofMillis(2);
 
-  /** Nothing else is known of an unread request's sender, and a flood keeps its connections. */
-  private static final int PRICE_AFTER_A_REFUSAL = 2;
+  /**
+   * Nothing is known of an unread request but its connection. Those that no handler has refused
+   * lately get so many more, which a flood cannot take from them.
+   */
+  private static final int RESERVE = 256;
+
+  static final Duration REFUSAL_REMEMBERED = Duration.ofSeconds(5);
 
   private static final FastThreadLocal<Credits> CREDITS =
       new FastThreadLocal<>() {
@@ -30,14 +35,12 @@ final class LoadShedder {
 
   private LoadShedder() {}
 
-  /**
-   * Call on an I/O thread. {@code refusedBefore} is whether its handler last refused this
-   * connection.
-   */
-  static boolean admits(EventLoop loop, boolean refusedBefore) {
+  /** Call on an I/O thread, with the time at which a handler last refused the connection. */
+  static boolean admits(EventLoop loop, long refusedAtNanos) {
     Credits credits = CREDITS.get();
     long now = System.nanoTime();
-    if (IoTurn.requests() * (refusedBefore ? PRICE_AFTER_A_REFUSAL : 1) >= credits.at(now)) {
+    if (IoTurn.requests()
+        >= credits.at(now) + (now - refusedAtNanos < REFUSAL_REMEMBERED.toNanos() ? 0 : RESERVE)) {
       return false;
     }
     credits.noteDelay(IoTurn.nanos(), now);
