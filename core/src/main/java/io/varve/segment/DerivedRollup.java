@@ -62,7 +62,7 @@ public record DerivedRollup(Rollup rollup, long bytes, long rowsLeftOut) {
     ByteSink contents = new ByteSink(0);
     Set<Integer> favoured = Set.copyOf(shape.measures());
     RollupWriter.write(
-        new RollupRows(shape, lanes), favoured, body, contents, HeapBudget.unlimited());
+        new RollupRows(shape, lanes), favoured, true, body, contents, HeapBudget.unlimited());
     int[] dictionaries = lanes.stream().mapToInt(lane -> write(lane.dictionary(), body)).toArray();
     int contentsOffset = body.add(contents.toArray());
     body.reserve(Long.BYTES); // Every load is a whole long.

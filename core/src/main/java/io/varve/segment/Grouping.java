@@ -67,6 +67,12 @@ final class Grouping {
         block.hasNulls(column));
   }
 
+  /** Whether rows that differ in a column may share a group. */
+  private boolean coarsens(int column) {
+    return column == 0
+        && !(block instanceof Rollup rollup && rollup.shape().grainMillis() == grain);
+  }
+
   private boolean followsSortOrder() {
     int varying = keys.size();
     while (varying > 0 && keys.get(varying - 1).isConstant()) {
@@ -75,7 +81,7 @@ final class Grouping {
     for (int key = 0; key < varying; key++) {
       int column = groupedBy.get(key);
       // Rows that share a grain are in order of time, and of nothing after it.
-      if (column != block.sortColumn(key) || (column == 0 && key + 1 < varying)) {
+      if (column != block.sortColumn(key) || (coarsens(column) && key + 1 < varying)) {
         return false;
       }
     }
@@ -90,7 +96,7 @@ final class Grouping {
   /** The same for some ascending {@link RowRange ranges} of whole keys. */
   boolean addUp(long[] ranges, long maxGroups) {
     int leader = groupedBy.getFirst();
-    boolean keyLeads = leader != 0 && leader == block.sortColumn(0);
+    boolean keyLeads = !coarsens(leader) && leader == block.sortColumn(0);
     for (long range : ranges) {
       for (int from = RowRange.from(range), to; from < RowRange.to(range); from = to) {
         int limit = Math.min(RowRange.to(range), from + STEP_ROWS);

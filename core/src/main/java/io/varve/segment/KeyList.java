@@ -9,20 +9,26 @@ final class KeyList {
   private static final int BYTES_PER_KEY = 30;
 
   private final int rows;
+  private final boolean anyNumber;
   private final HeapBudget budget;
   private final LongArrayList keys = new LongArrayList();
   private final IntArrayList starts = new IntArrayList();
   private int nullRows;
   private int added;
 
-  /** For a column of so many rows. It takes over a scope of a budget. */
-  KeyList(int rows, HeapBudget budget) {
+  /**
+   * For a column of so many rows. It takes over a scope of a budget.
+   *
+   * @param anyNumber whether the keys get a directory even if it is as large as their rows
+   */
+  KeyList(int rows, boolean anyNumber, HeapBudget budget) {
+    this.anyNumber = anyNumber;
     this.rows = rows;
     this.budget = budget;
   }
 
   void add(Chunk chunk) {
-    if (!KeyDirectory.pays(rows, runs())) {
+    if (!wantsDirectory()) {
       return;
     }
     budget.resize((long) (keys.size() + chunk.size) * BYTES_PER_KEY);
@@ -37,6 +43,10 @@ final class KeyList {
       }
     }
     added += chunk.size;
+  }
+
+  boolean wantsDirectory() {
+    return KeyDirectory.pays(rows, anyNumber ? 0 : runs());
   }
 
   /** The keys, and one more if there are nulls. Beyond what pays, the count stops. */

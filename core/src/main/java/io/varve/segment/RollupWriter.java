@@ -24,10 +24,14 @@ final class RollupWriter {
     chunk = new Chunk(rows);
   }
 
-  /** Writes a rollup, with the counts and sums of {@code favoured} measures beside its groups. */
+  /**
+   * Writes a rollup, with the counts and sums of {@code favoured} measures beside its groups. A
+   * {@code derived} one is there to be sought, and so always gets a key directory.
+   */
   static void write(
       RollupRows rollup,
       Set<Integer> favoured,
+      boolean derived,
       ByteSink body,
       ByteSink contents,
       HeapBudget budget) {
@@ -35,7 +39,7 @@ final class RollupWriter {
     List<Vector> lanes = rollup.lanes();
     RollupWriter writer = new RollupWriter(body, rollup.rows());
     try (HeapBudget listing = budget.scope()) {
-      KeyList keys = new KeyList(rollup.rows(), listing);
+      KeyList keys = new KeyList(rollup.rows(), derived, listing);
       for (int from = 0; from < rollup.rows(); from += Chunk.MAX_ROWS) {
         keys.add(writer.load(lanes.getFirst(), from));
       }

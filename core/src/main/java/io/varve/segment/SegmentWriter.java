@@ -141,7 +141,7 @@ public final class SegmentWriter {
   private long writeHead(SortedRows rows, int firstSortColumn) {
     long[] slots = {schema.keyColumn() < 0 ? Slots.ALL : 0};
     try (HeapBudget listing = budget.scope()) {
-      KeyList keys = new KeyList(rows.rows(), listing);
+      KeyList keys = new KeyList(rows.rows(), false, listing);
       if (schema.keyColumn() >= 0) {
         JoinedColumn key = rows.column(schema.keyColumn());
         rows.read(
@@ -187,7 +187,7 @@ public final class SegmentWriter {
           budget,
           rollup -> {
             ByteSink entry = new ByteSink(BYTES_PER_COLUMN);
-            RollupWriter.write(rollup, favoured, file, entry, budget);
+            RollupWriter.write(rollup, favoured, false, file, entry, budget);
             written.add(new WrittenRollup(rollup.rows(), entry));
           });
     }

@@ -18,7 +18,7 @@ abstract sealed class StoredBlock implements Block permits RawBlock, RollupBlock
   static void writeHead(
       int rows, int firstSortColumn, KeyList keys, ByteSink body, ByteSink contents) {
     contents.addInt(rows);
-    if (firstSortColumn != 0 && KeyDirectory.pays(rows, keys.runs())) {
+    if (firstSortColumn != 0 && keys.wantsDirectory()) {
       KeyDirectory.write(rows, keys, body, contents);
     } else {
       KeyDirectory.writeNone(contents);

@@ -68,7 +68,7 @@ final class Summarizer {
     this.layout = layout;
     this.clock = clock;
     this.maxBytes = maxBytes;
-    maxInputRows = HOPED_SHRINK * SummaryWriter.maxRows(maxBytes);
+    maxInputRows = HOPED_SHRINK * SummaryWriter.maxRows(layout, maxBytes);
   }
 
   /** Makes the summaries that are due, newest first, while {@code hasRoom} agrees. */
@@ -99,7 +99,8 @@ final class Summarizer {
       if (wasted > cost && (!olds.isEmpty() || hasRoom.getAsBoolean())) {
         Summary summary = writer.write(part.span, part.grain, part.files);
         if (summary == null) {
-          maxInputRows = Math.clamp(part.rows - 1, SummaryWriter.maxRows(maxBytes), maxInputRows);
+          maxInputRows =
+              Math.clamp(part.rows - 1, SummaryWriter.maxRows(layout, maxBytes), maxInputRows);
         }
         waste.remove(part.span);
         made.removeAll(olds);

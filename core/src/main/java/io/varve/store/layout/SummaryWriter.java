@@ -17,15 +17,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes the rollups of one layout's summaries. {@code maxBytes} bounds the heap for that. */
 record SummaryWriter(Layout layout, TableSchema schema, long maxBytes) {
-  /** The heap that making a summary takes, for each of its rows. */
-  private static final int WORK_BYTES_PER_ROW = 200;
+  /** The heap that making a summary takes, for each of its values. */
+  private static final int WORK_BYTES_PER_CELL = 32;
 
-  static long maxRows(long maxBytes) {
-    return maxBytes / WORK_BYTES_PER_ROW;
+  static long maxRows(Layout layout, long maxBytes) {
+    return maxBytes / WORK_BYTES_PER_CELL / layout.shape(1).columns().size();
   }
 
   RollupQuery query(long grain) {
-    return new RollupQuery(schema, layout.shape(grain), List.of(), maxRows(maxBytes), maxBytes);
+    return new RollupQuery(
+        schema, layout.shape(grain), List.of(), maxRows(layout, maxBytes), maxBytes);
   }
 
   /**
@@ -71,7 +72,8 @@ record SummaryWriter(Layout layout, TableSchema schema, long maxBytes) {
             span.contains(file.minTime())
                 && span.contains(file.maxTime())
                 && RollupMerger.canRollUp(shape, file.raw()))) {
-      RollupMerger merger = new RollupMerger(shape, schema.types(), maxRows(maxBytes), maxBytes);
+      RollupMerger merger =
+          new RollupMerger(shape, schema.types(), maxRows(layout, maxBytes), maxBytes);
       files.forEach(merger::add);
       return merger.finish();
     }

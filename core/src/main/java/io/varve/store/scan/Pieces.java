@@ -56,6 +56,7 @@ final class Pieces {
   private final List<Piece> list = new ArrayList<>();
   private final List<Missing> missing = new ArrayList<>();
   private @Nullable List<RowSet> prefetched;
+  private @Nullable List<Rollup> prefetchedRollups;
   private final AtomicInteger unread = new AtomicInteger();
   private volatile boolean satisfied;
   private int segments;
@@ -137,6 +138,12 @@ final class Pieces {
   }
 
   private void read(RollupSet summary, Rollup rollup, Span span) {
+    if (prefetchedRollups == null || prefetchedRollups.size() == Scan.PREFETCH_SEGMENTS) {
+      List<Rollup> upcoming = new ArrayList<>(Scan.PREFETCH_SEGMENTS);
+      list.add(scan -> scan.prefetchBlocks(upcoming));
+      prefetchedRollups = upcoming;
+    }
+    prefetchedRollups.add(rollup);
     long cost = layout != null && layout.seeks() ? 0 : estimator.cost(summary, rollup, span);
     knownRows += cost;
     int parts = 1 + (int) (cost / ROWS_PER_PART);

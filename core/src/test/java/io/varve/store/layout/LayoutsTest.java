@@ -161,6 +161,21 @@ final class LayoutsTest {
   }
 
   @Test
+  void aSummaryOfAllKeysByTheMinuteFitsTheHeapThatItsRowsAreAllowed() {
+    StoreRig store = new StoreRig(random, 0, ROOMY);
+    for (int file = 0; file < 3; file++) {
+      RowBatch rows = SampleRows.random(random, 300_000, START);
+      Arrays.setAll(
+          rows.column(1).values(), row -> rows.isNull(1, row) ? 0 : random.nextInt(30_000));
+      store.append(START, rows);
+    }
+    String sql =
+        "SELECT \"key\", SUM(amount) FROM t WHERE " + since(START + 60_000) + " GROUP BY 1";
+    choose(store, sql);
+    assertThat(store.readBy(sql).rawRows()).isZero();
+  }
+
+  @Test
   void aNewVersionHasItsRollupsBeforeItsFirstQuery() {
     StoreRig store = new StoreRig(random, 0, ROOMY);
     store.append(START, LARGE);

@@ -186,7 +186,7 @@ public final class InputReader {
     prefetch(blocks, source.shape == null ? plan.raw().sources() : ROW_COUNT_ONLY);
   }
 
-  /** The same for blocks of raw rows. */
+  /** The same for blocks that are read as they are. */
   public void prefetchBlocks(List<? extends Block> blocks) {
     if (!blocks.isEmpty() && hasEquality()) {
       prefetch(new ArrayList<>(blocks), plan.raw().sources());
