@@ -15,6 +15,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,8 @@ public final class ExactNumbers {
   private static final Pattern NUMBER =
       Pattern.compile("[+-]?(\\d{1,400}(\\.\\d{0,400})?|\\.\\d{1,400})([eE][+-]?\\d{1,3})?");
   private static final RoundingMode[] MODES = RoundingMode.values();
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> power * 10).limit(Decimal.MAX_PRECISION + 1).toArray();
   private static final BigDecimal BEYOND_ALL = BigDecimal.ONE.scaleByPowerOfTen(2000);
 
   /** Doubles hold every whole number up to this. */
@@ -173,6 +176,9 @@ public final class ExactNumbers {
 
   /** Takes a number and a target. Text that is no number gives null. */
   private static void rescale(Arguments in, Result out) {
+    if (in.getLong(1) >= 0 && storeLong(in.getLong(0), (int) in.getLong(1), in, 2, out)) {
+      return;
+    }
     BigDecimal value = read(in, 0);
     if (value != null) {
       store(value, in, 2, out);
@@ -181,7 +187,30 @@ public final class ExactNumbers {
 
   /** Takes two decimals and a target. The product may be too big before it is rounded. */
   private static void product(Arguments in, Result out) {
-    store(scaled(in, 0).multiply(scaled(in, 2)), in, 4, out);
+    long units = in.getLong(0) * in.getLong(2);
+    boolean fits = Math.multiplyHigh(in.getLong(0), in.getLong(2)) == units >> (Long.SIZE - 1);
+    if (!fits || !storeLong(units, (int) (in.getLong(1) + in.getLong(3)), in, 4, out)) {
+      store(scaled(in, 0).multiply(scaled(in, 2)), in, 4, out);
+    }
+  }
+
+  /** The usual rounding, without a BigDecimal. False if {@link #store} is needed. */
+  private static boolean storeLong(long units, int scale, Arguments in, int target, Result out) {
+    long dropped = scale - in.getLong(target + 1);
+    if (dropped < 0
+        || dropped >= POWERS_OF_TEN.length
+        || MODES[(int) in.getLong(target + 2)] != RoundingMode.HALF_UP) {
+      return false;
+    }
+    long unit = POWERS_OF_TEN[(int) dropped];
+    long rounded = units / unit + units % unit * 2 / unit;
+    int precision = (int) in.getLong(target);
+    if (precision < POWERS_OF_TEN.length
+        && (rounded >= POWERS_OF_TEN[precision] || rounded <= -POWERS_OF_TEN[precision])) {
+      return false;
+    }
+    out.setLong(rounded);
+    return true;
   }
 
   private static void quotient(Arguments in, Result out) {

@@ -5,10 +5,13 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.varve.query.plan.Value;
 import io.varve.segment.RowBatch;
+import io.varve.segment.RowBatchBuilder;
 import io.varve.segment.Vector;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +70,37 @@ public final class LookupTable {
 
   public KeyIndex index() {
     return index;
+  }
+
+  public int size() {
+    return rows.rows();
+  }
+
+  /** The table of only some values of its one key, encoded. */
+  public String restrictedTo(List<Value> wanted) {
+    int[] found =
+        wanted.stream()
+            .filter(value -> !value.missing())
+            .mapToInt(value -> index.find(new OneKey(value)))
+            .filter(row -> row != KeyIndex.NONE)
+            .distinct()
+            .toArray();
+    // Through a builder, so that the strings of other rows are left behind.
+    RowBatchBuilder few = new RowBatchBuilder(rows.types());
+    Arrays.stream(found).forEach(row -> few.addRow(rows, row));
+    return encode(few.build(), keys, rows.width() > keys ? keys : -1);
+  }
+
+  private record OneKey(Value value) implements KeyIndex.Keys {
+    @Override
+    public long bits(int key) {
+      return value.bits();
+    }
+
+    @Override
+    public String text(int key) {
+      return String.valueOf(value.text());
+    }
   }
 
   public RowBatch keys() {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The rows of a small query, as constants that another query's expressions can match with. */
 final class Lookup {
@@ -70,6 +71,24 @@ final class Lookup {
     return keys.isEmpty() && rows.rows() > 0
         ? literal(rows, column, 0)
         : call(column, rows.type(column));
+  }
+
+  static boolean isCall(Expr expr) {
+    return expr instanceof Expr.Call call && call.name().equals(Lookups.NAME);
+  }
+
+  /** The outermost calls in an expression. */
+  static Stream<Expr> callsIn(Expr expr) {
+    return isCall(expr) ? Stream.of(expr) : expr.children().stream().flatMap(Lookup::callsIn);
+  }
+
+  static List<Expr> keysOf(Expr call) {
+    return call.children().subList(1, call.children().size());
+  }
+
+  static LookupTable tableOf(Expr call) {
+    return LookupTable.decode(
+        String.valueOf(((Expr.Literal) call.children().getFirst()).value().text()));
   }
 
   static Expr literal(RowBatch rows, int column, int row) {

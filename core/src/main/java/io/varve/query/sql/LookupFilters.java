@@ -3,14 +3,10 @@ package io.varve.query.sql;
 import io.varve.query.function.Lookups;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
-import io.varve.query.plan.Value;
-import io.varve.query.rows.LookupTable;
 import io.varve.segment.RowBatch;
 import io.varve.segment.RowBatchBuilder;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Turns a filter on looked-up values into one on their key: {@code a.name = 'Acme'} becomes {@code
@@ -22,10 +18,9 @@ record LookupFilters(Evaluation evaluation) {
   }
 
   private Expr reversedTerm(Expr term) {
-    Set<Expr> calls = new LinkedHashSet<>();
-    collect(term, calls);
+    List<Expr> calls = Lookup.callsIn(term).distinct().toList();
     List<Expr> keys =
-        calls.stream().flatMap(call -> call.children().stream().skip(1)).distinct().toList();
+        calls.stream().flatMap(call -> Lookup.keysOf(call).stream()).distinct().toList();
     if (keys.size() != 1 || calls.stream().anyMatch(call -> call.children().size() != 2)) {
       return term;
     }
@@ -35,11 +30,7 @@ record LookupFilters(Evaluation evaluation) {
       return term;
     }
     List<RowBatch> candidates = new ArrayList<>();
-    for (Expr call : calls) {
-      if (call.children().getFirst() instanceof Expr.Literal(Value table)) {
-        candidates.add(LookupTable.decode(String.valueOf(table.text())).keys());
-      }
-    }
+    calls.forEach(call -> candidates.add(Lookup.tableOf(call).keys()));
     // Null stands for every key that has no row.
     RowBatchBuilder absent = new RowBatchBuilder(candidates.getFirst().types());
     absent.endRow();
@@ -49,20 +40,8 @@ record LookupFilters(Evaluation evaluation) {
     return found.hasNulls(0) ? term : new Lookup(found, keys).matches();
   }
 
-  private static boolean isLookup(Expr expr) {
-    return expr instanceof Expr.Call call && call.name().equals(Lookups.NAME);
-  }
-
-  private static void collect(Expr expr, Set<Expr> calls) {
-    if (isLookup(expr)) {
-      calls.add(expr);
-    } else {
-      expr.children().forEach(child -> collect(child, calls));
-    }
-  }
-
   private static Expr withKey(Expr expr, Expr key) {
-    return isLookup(expr)
+    return Lookup.isCall(expr)
         ? Exprs.call(Lookups.NAME, expr.type(), expr.children().getFirst(), key)
         : Exprs.mapChildren(expr, child -> withKey(child, key));
   }

@@ -73,7 +73,8 @@ final class SelectBinder {
     Evaluation evaluation = binding.evaluation();
     boolean plain = sets.sets().size() == 1 && !grouping.asksForSets();
     Function<Select, Step> withSets =
-        first -> plain ? new Step(from, first) : sets.apply(new Step(from, first), evaluation);
+        first ->
+            plain ? placed(new Step(from, first)) : sets.apply(new Step(from, first), evaluation);
     Step last =
         windowing.isEmpty() && qualify == null
             ? withSets.apply(stage)
@@ -84,6 +85,10 @@ final class SelectBinder {
                 evaluation.limits());
     return last.from()
         .then(select.isDistinct() ? distinct(last.stage()) : List.of(last.stage()), items.names());
+  }
+
+  private Step placed(Step step) {
+    return binding.evaluation().used() ? new LookupPlacement(queries).apply(step) : step;
   }
 
   private @Nullable Expr condition(String clause, @Nullable SqlNode node, Scope aliases) {

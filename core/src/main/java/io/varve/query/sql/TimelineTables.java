@@ -34,6 +34,18 @@ public record TimelineTables(Timeline timeline, Schemas others) implements Schem
   }
 
   @Override
+  public boolean isDimension(Source source, int column) {
+    TableSchema schema = source instanceof Source.Table(String name) ? schema(name) : null;
+    if (schema == null) {
+      return false;
+    }
+    String name = schema.columns().get(column).name();
+    return schema.clusterBy().contains(name)
+        || schema.projections().stream()
+            .anyMatch(projection -> projection.dimensions().contains(name));
+  }
+
+  @Override
   public long approximateRows(Source source) {
     long rows = 0;
     if (source instanceof Source.Table(String name)) {
