@@ -98,6 +98,20 @@ class JdbcTest extends OnEventsCluster {
   }
 
   @Test
+  void keepsEveryDigitOfADecimal() throws SQLException {
+    BigDecimal amount = new BigDecimal("9007199254740993.10");
+    try (Connection connection = connect();
+        PreparedStatement statement =
+            connection.prepareStatement(
+                "SELECT CAST(? AS DECIMAL(18,2)) + id FROM events WHERE id = (SELECT MIN(id) + 1 FROM events)")) {
+      statement.setBigDecimal(1, amount);
+      ResultSet result = statement.executeQuery();
+      assertThat(result.getMetaData().getColumnType(1)).isEqualTo(Types.DECIMAL);
+      assertThat(rows(result)).containsExactly(List.of(amount.add(BigDecimal.ONE)));
+    }
+  }
+
+  @Test
   void describesTheCatalog() throws SQLException {
     try (Connection connection = connect()) {
       DatabaseMetaData meta = connection.getMetaData();

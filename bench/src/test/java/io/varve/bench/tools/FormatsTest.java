@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +67,32 @@ final class FormatsTest extends OnToolsCluster {
 
     assertThat(row("SELECT * FROM " + codec))
         .isEqualTo("2027-01-05T00:00:00.000Z,4000000000,0.1,12.50,true,2027-01-01T01:02:03.456Z");
+  }
+
+  @Test
+  void decimalsSurviveEveryFormat() throws Exception {
+    client.putTable(
+        "money",
+        """
+        {"time": {"field": "ts", "format": "millis"}, "columns": [{"name": "price", "type": "decimal(18,4)"}]}
+        """);
+    String prices =
+        "CREATE TABLE t AS SELECT "
+            + HOUR
+            + " AS ts, unnest([-0.0001, 7, 99999999999999.9999, NULL])::DECIMAL(18, 4) AS price";
+    duck(prices, "COPY t TO '@money.parquet'");
+
+    varve("load", "money", "money.parquet").succeeded();
+    for (String file : List.of("money.csv", "money.ndjson")) {
+      varve("export", "money", file).succeeded();
+      varve("backfill", "money", file, "--interval=" + INTERVAL, "--overwrite").succeeded();
+    }
+    varve("export", "money", "kept.parquet").succeeded();
+
+    assertThat(
+            duck(
+                "SELECT string_agg(COALESCE(price::VARCHAR, 'null'), ' ' ORDER BY price) FROM '@kept.parquet'"))
+        .isEqualTo("-0.0001 7.0000 99999999999999.9999 null");
   }
 
   @Test

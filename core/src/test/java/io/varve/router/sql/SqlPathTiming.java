@@ -2,6 +2,7 @@ package io.varve.router.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.varve.base.Clock;
 import io.varve.http.JsonBody;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.Lexed;
@@ -12,6 +13,7 @@ import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.segment.RowBatch;
 import io.varve.segment.RowBatchBuilder;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -51,6 +53,17 @@ final class SqlPathTiming {
         ("{\"query\":\"" + sample.sql() + "\",\"context\":{\"timeout\":5000}}").getBytes(UTF_8);
     time("read the request", _ -> JsonBody.parse(body, SqlRequest.class).toQuery(0).sql().length());
     RowBatch rows = hourOfMinutes();
+    QueryLog log = new QueryLog(Clock.SYSTEM, Duration.ofSeconds(1));
+    SqlResult result = new SqlResult(COLUMNS, rows, 1, false, false, 0);
+    time(
+        "name and log the query",
+        i -> {
+          log.answered(
+              log.start(new QueryLog.Caller(QueryEndpoint.newQueryId(), ""), "", sample),
+              sample,
+              result);
+          return i;
+        });
     ResultWriter.Layout layout = new ResultWriter.Layout(ResultFormat.OBJECT, false, false, false);
     for (ZoneId zone : List.of(ZoneOffset.UTC, ZoneId.of("America/New_York"))) {
       time(
