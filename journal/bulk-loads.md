@@ -39,3 +39,26 @@ between slots, else between segments. Passes reserve their room on the disk in t
 
 A merge that must be cut between segments leaves a key's rows in one segment for each pass, and nothing tidies a merge's own output
 until its next tier. That takes unmerged input of more than a quarter of the heap, or a very small disk.
+
+## A load was written eight times
+
+A real hour of about 20 GB filled 70 GB of disk before it had loaded. A hidden file stays for a minute, and for two more if a backup names it, and a load climbs
+all the size tiers within that time. Each large append was first rewritten alone, though it was already sorted and had its projections.
+
+| Option | Verdict |
+| --- | --- |
+| A shorter grace, from what routers really use | Reasoned only. It changes the rule by which files die, and backups would still hold them. |
+| Gather large appends for some seconds | Reasoned only. One more timer, for a level and a half. |
+| A large append is a run as it stands, and tiers grow eightfold while such appends come | Built. |
+
+On row counts (`MergePolicyTest`), merges write each row of a billion 1.9 times at 5 million rows a second, and 2.7 times at 300,000, against 6.5.
+The price is up to 33 runs in that hour while it loads, against 10.
+
+`bin/varve bench --variant full --events 15000 --history-hours 24` loads 56 million rows in 30 s, so nothing has been deleted when it ends. One run each, on 8 reserved cores:
+
+| Peak, as a multiple of the settled segments | Object storage | The store's disk, over its own settled size | Rows a second |
+| --- | --- | --- | --- |
+| Before | 4.97 | 2.38 | 1.82 million |
+| After | 3.83 | 1.78 | 1.88 million |
+
+A load that is shorter than the grace cannot stay within twice its size: the appends themselves are one and a half times as large as merged segments.
