@@ -11,6 +11,9 @@ final class FileBook {
   /** The holder of segments that only wait for their grace to pass. */
   static final long NO_HOLDER = -1;
 
+  /** The {@link Hidden#leftAt} of files that were never in the timeline. */
+  static final long NEVER_VISIBLE = 1;
+
   private static final Order<ObjectKeys.Upload, References> REFERENCES =
       new Order<>(
           References::upload,
@@ -79,8 +82,7 @@ final class FileBook {
     }
 
     boolean needs(Hidden hidden, Use use) {
-      return use.origin() > 0
-          && use.origin() < nextOrigin
+      return use.origin() < nextOrigin
           && commit < (hidden.leftAt() == 0 ? hidden.commit() : hidden.leftAt());
     }
   }

@@ -79,7 +79,11 @@ final class FileRules {
   /** A job's request waits as a segment older than any backup does. */
   void hideRequest(FileRef file) {
     Upload upload = uploadOf(file);
-    queue(FileBook.NO_HOLDER, state.commit, List.of(new Use(0, upload.session(), upload.number())));
+    queue(
+        FileBook.NO_HOLDER,
+        state.commit,
+        List.of(new Use(0, upload.session(), upload.number())),
+        FileBook.NEVER_VISIBLE);
   }
 
   /** Files of rejected records wait like segments, for a listing under way or for a backup. */
@@ -92,7 +96,8 @@ final class FileRules {
               Upload upload = uploadOf(each.file());
               return new Use(each.origin(), upload.session(), upload.number());
             })
-            .toList());
+            .toList(),
+        FileBook.NEVER_VISIBLE);
   }
 
   /** Queues any number of entries in constant time. The list must not change. */

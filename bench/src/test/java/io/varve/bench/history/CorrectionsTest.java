@@ -165,7 +165,10 @@ class CorrectionsTest {
       varve.append(
           "erased",
           Clicks.row(1, 5_000, 1).replace("person-5000", secret) + "\n" + Clicks.row(4, 5_001, 1));
+      varve.send("PUT", "/v1/snapshots/brief", "").orThrow();
       clicks.run("UPDATE erased SET spend = 2 WHERE id = 5000");
+      varve.sql("SELECT MAX(person) FROM erased", Map.of("snapshot", "brief")).orThrow();
+      varve.send("DELETE", "/v1/snapshots/brief", "").orThrow();
       assertThat(filesHolding(secret)).isNotEmpty();
 
       JsonNode job =
