@@ -20,17 +20,24 @@ final class ErasureRules {
   void begin(Job job) {
     String table = job.spec().table();
     history.erase(table);
+    long discarded =
+        state.rejectBooks.stream()
+            .filter(book -> book.table().equals(table))
+            .flatMap(book -> book.files().stream())
+            .mapToLong(RejectFile::records)
+            .sum();
     rejects.tableDropped(table);
     for (Job earlier : state.jobs) {
       if (earlier.finished() && earlier.spec().table().equals(table)) {
         state.jobs =
-            state.jobs.with(earlier.id() == job.id() ? purging(earlier) : redacted(earlier));
+            state.jobs.with(
+                earlier.id() == job.id() ? purging(earlier, discarded) : redacted(earlier));
       }
     }
   }
 
-  private Job purging(Job job) {
-    return job.with(new Job.Erasure(false, snapshots(job)));
+  private Job purging(Job job, long discarded) {
+    return job.with(new Job.Erasure(false, snapshots(job), discarded));
   }
 
   /** A statement or an error may quote the values. Those of erasures and undos quote none. */
@@ -45,10 +52,11 @@ final class ErasureRules {
 
   Outcome confirm(long id) {
     Job job = state.jobs.find(id);
-    if (job != null && job.purging()) {
+    Job.Erasure begun = job == null ? null : job.erasure();
+    if (job != null && begun != null && !begun.complete()) {
       state.jobs =
           state.jobs.with(
-              job.with(new Job.Erasure(true, snapshots(job)))
+              job.with(new Job.Erasure(true, snapshots(job), begun.rejectedRecords()))
                   .recorded(job.spec().statement(), null, state.wallMillis));
     }
     return state.done();

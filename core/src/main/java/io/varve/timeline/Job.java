@@ -57,8 +57,9 @@ public record Job(
    *
    * @param complete whether the files that held its input are deleted
    * @param snapshots the named snapshots that may hold those rows all the same
+   * @param rejectedRecords how many it discarded
    */
-  public record Erasure(boolean complete, List<String> snapshots) {}
+  public record Erasure(boolean complete, List<String> snapshots, long rejectedRecords) {}
 
   static Job queued(long id, JobSpec spec, long millis) {
     return new Job(id, spec, State.QUEUED, 0, 0, 0, 0, 0, 0, 0, 0, null, millis, 0, null, null);
@@ -71,6 +72,11 @@ public record Job(
   /** Whether it has committed an erasure whose files are not all gone yet. */
   public boolean purging() {
     return erasure != null && !erasure.complete();
+  }
+
+  /** Users may take an erasure's success to mean that nothing is left. */
+  public State shownState() {
+    return purging() ? State.RUNNING : state;
   }
 
   Job claimed(long bySession, long newLock) {

@@ -58,7 +58,7 @@ record JobView(
         TableDefinition.label(spec.kind()),
         spec.table(),
         spec.interval().toString(),
-        TableDefinition.label(job.purging() ? Job.State.RUNNING : job.state()),
+        TableDefinition.label(job.shownState()),
         spec.mode() == JobSpec.Mode.DRY_RUN,
         job.progress(),
         job.attempts(),

@@ -46,7 +46,7 @@ final class RecentReplaces {
   private static boolean committed(ReplaceLock lock, Timeline next, TableView table) {
     Job job = next.job(lock.job());
     return job != null
-        ? job.state() == Job.State.SUCCEEDED && job.lock() == lock.id()
+        ? job.commit() != 0 && job.lock() == lock.id()
         : table.buckets(lock.interval()).stream().anyMatch(bucket -> bucket.version() == lock.id());
   }
 

@@ -152,7 +152,7 @@ final class SystemTables {
   private static SystemTable<Job> tasks() {
     return new SystemTable<Job>(SYS, "tasks", timeline -> timeline.jobs().stream())
         .text("task_id", job -> Long.toString(job.id()))
-        .text("type", job -> job.spec().compaction() ? "compact" : "replace")
+        .text("type", job -> job.spec().kind().name().toLowerCase(Locale.ROOT))
         .text("datasource", job -> job.spec().table())
         .text("start", job -> time(job.spec().interval().start()))
         .text("end", job -> time(job.spec().interval().end()))
@@ -160,15 +160,17 @@ final class SystemTables {
         .text(
             "runner_status",
             job ->
-                job.finished() ? "NONE" : job.state() == Job.State.QUEUED ? "PENDING" : "RUNNING")
+                job.finished() && !job.purging()
+                    ? "NONE"
+                    : job.state() == Job.State.QUEUED ? "PENDING" : "RUNNING")
         .with("progress", ColumnType.DOUBLE, Job::progress)
         .number("attempts", Job::attempts)
-        .number("commit", job -> job.state() == Job.State.SUCCEEDED ? job.commit() : null)
+        .number("commit", job -> job.commit() == 0 ? null : job.commit())
         .text("error_msg", Job::error);
   }
 
   private static String status(Job job) {
-    return switch (job.state()) {
+    return switch (job.shownState()) {
       case QUEUED, RUNNING -> "RUNNING";
       case SUCCEEDED -> "SUCCESS";
       case FAILED -> "FAILED";

@@ -2,11 +2,13 @@ package io.varve.router.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.cluster.Metadata;
 import io.varve.cluster.Session;
 import io.varve.cluster.TimelineFeed;
+import io.varve.http.Access;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.objects.ObjectStore;
@@ -36,6 +38,9 @@ record TaskEndpoint(
 
   CompletableFuture<HttpResponse> submit(HttpRequest http) {
     SqlRequest request = SqlRequest.ofWrite(http);
+    if (request.queryContext().isOn("final") && !http.access().includes(Access.ADMIN)) {
+      throw new VarveException(ErrorCode.FORBIDDEN, "A final erasure needs ADMIN access");
+    }
     long minCommit = request.queryContext().minCommit();
     String queryId =
         Objects.requireNonNullElseGet(request.queryContext().queryId(), QueryEndpoint::newQueryId);
