@@ -110,7 +110,8 @@ record FrozenRules(Map<String, String> constants, List<List<Step>> logs) {
     try (Stream<Path> sources = Files.list(Path.of("src/main/java/io/varve/timeline"))) {
       for (Path source : sources.toList()) {
         String name = source.getFileName().toString().replace(".java", "");
-        if (name.matches(".*Rules|Catalog|State|BucketEditor|Definitions")
+        if (name.matches(
+                ".*Rules|Catalog|State|BucketEditor|Definitions|JobRecords|Memory|Sizes|TableHistory")
             && !name.equals("Rules")) {
           for (Field field : Class.forName("io.varve.timeline." + name).getDeclaredFields()) {
             if (Modifier.isStatic(field.getModifiers())

@@ -11,11 +11,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Replays logs under the rules of each release. A failure means that users' logs would lead to
- * another catalog: put the change behind a new {@link Rules} version, and leave the recording.
+ * another catalog: put the change behind a new {@link Rules} version, and leave the recording. Only
+ * a version that no release has had yet may be recorded again, as {@link FrozenRules} says.
  */
 final class FrozenRulesTest {
   @ParameterizedTest
-  @EnumSource(names = "V1")
+  @EnumSource
   void everyOutcomeStateAndConstantIsAsReleased(Rules rules) throws IOException {
     FrozenRules frozen =
         FrozenRules.read(Path.of("src/test/frozen", "rules-" + rules.number() + ".gz"));
