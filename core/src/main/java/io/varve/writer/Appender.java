@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Timer;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
+import io.varve.cluster.AppendWindows;
 import io.varve.cluster.LiveApi;
 import io.varve.cluster.LiveChunk;
 import io.varve.cluster.WriterApi.Append;
@@ -74,6 +75,7 @@ public final class Appender {
   private final MemoryBudget memory;
   private final RecentPacks recent;
   private final PushThrottle throttle;
+  private final AppendWindows windows;
 
   /** When each batch that waits for a decoder began to. */
   private final Queue<Long> undecoded = new ConcurrentLinkedQueue<>();
@@ -107,6 +109,7 @@ public final class Appender {
     this.latest = latest;
     this.decoders = decoders;
     this.random = random;
+    windows = new AppendWindows(loop);
     throttle = new PushThrottle(loop, rpc, bounds.minWindowBytes);
     memory = new MemoryBudget(bounds.memoryBytes);
     recent = new RecentPacks(loop, bounds.memoryBytes / RECENT_SHARE);
@@ -127,9 +130,14 @@ public final class Appender {
   private CompletableFuture<Appended> append(Append append, Elsewhere other) {
     long start = loop.nanos();
     MemoryBudget.Share share = memory.newShare();
-    return CompletableFuture.runAsync(() -> admit(append, share), Runnable::run)
-        .thenCompose(_ -> latest.get())
-        .thenCompose(timeline -> append(append, timeline, share, other))
+    return windows
+        .pass(
+            append.table(),
+            append.body().length,
+            () -> {
+              admit(append, share);
+              return latest.get().thenCompose(timeline -> append(append, timeline, share, other));
+            })
         .whenComplete((_, failure) -> {
           share.release();
           if (failure == null) {
@@ -155,24 +163,26 @@ public final class Appender {
     TableView table = timeline.requireTable(append.table());
     throttle.admit(table, timeline);
     undecoded.add(loop.nanos());
-    return CompletableFuture.supplyAsync(
-            () -> {
+    return CompletableFuture.completedFuture(append)
+        .thenComposeAsync(
+            _ -> {
               undecoded.remove();
-              return parse(append, table.schema(), share);
+              ParsedBatch batch = parse(append, table.schema(), share);
+              if (!batch.scattered(scatteredBuckets)) {
+                return commitAlone(batch, table);
+              }
+              return other
+                  .offer(append, table.id(), timeline)
+                  .thenCompose(done ->
+                      done.map(CompletableFuture::completedFuture)
+                          .orElseGet(() -> commitShared(batch, table)));
             },
-            decoders)
-        .thenCompose(batch ->
-            !batch.scattered(scatteredBuckets)
-                ? commitAlone(batch, table)
-                : other
-                    .offer(append, table.id(), timeline)
-                    .thenCompose(done ->
-                        done.map(CompletableFuture::completedFuture)
-                            .orElseGet(() -> commitShared(batch, table))));
+            decoders);
   }
 
+  /** It encodes on this thread. */
   private CompletableFuture<Appended> commitAlone(ParsedBatch batch, TableView table) {
-    return CompletableFuture.supplyAsync(() -> encode(batch), decoders)
+    return CompletableFuture.completedFuture(encode(batch))
         .thenComposeAsync(encoded -> queueOf(table).add(encoded), loop)
         .thenApply(outcome -> acknowledge(batch, table, outcome));
   }
@@ -183,7 +193,8 @@ public final class Appender {
         .thenCompose(outcome ->
             outcome.isPresent()
                 ? CompletableFuture.completedFuture(acknowledge(batch, table, outcome.get()))
-                : commitAlone(batch, table));
+                : CompletableFuture.completedFuture(batch)
+                    .thenComposeAsync(_ -> commitAlone(batch, table), decoders));
   }
 
   private ParsedBatch parse(Append append, TableSchema schema, MemoryBudget.Share share) {

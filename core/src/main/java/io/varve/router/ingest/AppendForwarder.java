@@ -1,7 +1,9 @@
 package io.varve.router.ingest;
 
+import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.cluster.AppendWindows;
 import io.varve.cluster.RoleCalls;
 import io.varve.cluster.TimelineFeed;
 import io.varve.cluster.WriterApi;
@@ -20,6 +22,7 @@ final class AppendForwarder {
   private static final Duration APPEND_TIMEOUT = Duration.ofMinutes(2);
 
   private final RoleCalls calls;
+  private final AppendWindows windows = new AppendWindows(Clock.SYSTEM);
 
   AppendForwarder(Rpc rpc, TimelineFeed feed) {
     calls = new RoleCalls(Node.WRITER, feed, rpc);
@@ -32,7 +35,7 @@ final class AppendForwarder {
           ErrorCode.UNAVAILABLE,
           "No writer is registered: start one, or check the metadata quorum");
     }
-    return attempt(append, writers);
+    return windows.pass(append.table(), append.body().length, () -> attempt(append, writers));
   }
 
   /**
