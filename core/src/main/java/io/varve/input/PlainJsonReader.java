@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.schema.ColumnType;
 import io.varve.schema.FieldPaths;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +26,8 @@ final class PlainJsonReader {
   private static final int MAX_NUMBER_BYTES = 100;
   private static final int MAX_NAME_CHARS = 200;
   private static final int MAX_REMEMBERED_NAMES = 2_000;
-  private static final long[] POWERS_OF_TEN =
-      LongStream.iterate(1, power -> 10 * power).limit(Long.BYTES + 1).toArray();
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
   private static final byte[] NULL = "null".getBytes(UTF_8);
   private static final byte[] TRUE = "true".getBytes(UTF_8);
   private static final byte[] FALSE = "false".getBytes(UTF_8);
@@ -145,11 +147,6 @@ final class PlainJsonReader {
     if (first == '-' || isDigit(first)) {
       return readNumber(from, column);
     }
-    int plainEnd = first == '"' ? skipPlain(from + 1) : end;
-    if (byteAt(plainEnd) == '"') {
-      row.setUtf8(column, bytes, from + 1, plainEnd - from - 1);
-      return plainEnd + 1;
-    }
     if (first == 'n') {
       return skipWord(from, NULL);
     }
@@ -172,14 +169,10 @@ final class PlainJsonReader {
     int first = in[from] == '-' ? from + 1 : from;
     int at = first;
     long value = 0;
-    for (int count = Long.BYTES;
-        count == Long.BYTES && at - first <= Numbers.DIGITS_THAT_ALWAYS_FIT + 1;
-        at += count) {
-      long word = Words.at(in, at, limit - at);
-      count = Words.digits(word);
-      value = count == 0 ? value : value * POWERS_OF_TEN[count] + Words.valueOf(word, count);
+    int next = 0;
+    for (; at < limit && (next = in[at]) >= '0' && next <= '9'; at++) {
+      value = value * 10 + (next - '0');
     }
-    int next = byteAt(at);
     int digits = at - first;
     if (next != '.'
         && next != 'e'
@@ -224,17 +217,26 @@ final class PlainJsonReader {
     return at == from ? GIVE_UP : at;
   }
 
-  /** Goes on to the first byte of a string that does not simply stand for itself. */
-  private int skipPlain(int from) {
-    int at = from;
-    for (int count = Long.BYTES; count == Long.BYTES; at += count) {
-      count = Words.plainBytes(Words.at(bytes, at, end - at));
-    }
-    return at;
-  }
-
   /** Puts the string that follows an opening quote in {@link #text}. */
   private int readString(int from) {
+    byte[] in = bytes;
+    char[] out = text;
+    int limit = Math.min(end, from + out.length);
+    for (int at = from; at < limit; at++) {
+      byte next = in[at];
+      if (next == '"') {
+        textLength = at - from;
+        return at + 1;
+      }
+      if (next < ' ' || next == '\\') {
+        break;
+      }
+      out[at - from] = (char) next;
+    }
+    return readOtherString(from);
+  }
+
+  private int readOtherString(int from) {
     textLength = 0;
     for (int at = from; at < end; ) {
       if (textLength + 2 > text.length) {
@@ -297,7 +299,7 @@ final class PlainJsonReader {
 
   private int skipValue(int from, int depth) {
     return switch (byteAt(from)) {
-      case '"' -> skipString(from + 1);
+      case '"' -> readString(from + 1);
       case '{' -> skipMembers(from + 1, '}', depth + 1);
       case '[' -> skipMembers(from + 1, ']', depth + 1);
       case 't' -> skipWord(from, TRUE);
@@ -305,11 +307,6 @@ final class PlainJsonReader {
       case 'n' -> skipWord(from, NULL);
       default -> skipNumber(from);
     };
-  }
-
-  private int skipString(int from) {
-    int at = skipPlain(from);
-    return byteAt(at) == '"' ? at + 1 : readString(at);
   }
 
   private int skipMembers(int from, char closer, int depth) {
@@ -345,14 +342,14 @@ final class PlainJsonReader {
     }
     int last = expected.length - Long.BYTES;
     if (last < 0) {
-      return Words.at(in, from, expected.length) == Words.at(expected, 0, expected.length);
+      return Arrays.equals(in, from, from + expected.length, expected, 0, expected.length);
     }
     for (int i = 0; i < last; i += Long.BYTES) {
-      if (Words.at(in, from + i) != Words.at(expected, i)) {
+      if ((long) WORDS.get(in, from + i) != (long) WORDS.get(expected, i)) {
         return false;
       }
     }
-    return Words.at(in, from + last) == Words.at(expected, last);
+    return (long) WORDS.get(in, from + last) == (long) WORDS.get(expected, last);
   }
 
   private int skipSpace(int from) {

@@ -20,8 +20,6 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -39,9 +37,6 @@ final class RowAssembler {
   /** A piece also ends at this much text, which bounds one of long strings. */
   private static final int PIECE_CHARS = 4 << 20;
 
-  /** Shared by the string columns. A slot and its string take about 100 bytes. */
-  private static final int SHORT_STRING_SLOTS = 1 << 15;
-
   private final List<String> fieldNames;
   private final FieldPaths paths;
   private final int[] required;
@@ -51,7 +46,6 @@ final class RowAssembler {
   private EventTimes eventTimes;
   private final EventTimes otherTimes;
   private final RowBatchBuilder builder;
-  private final @Nullable ShortStrings[] shortStrings;
   private final Predicate<RowBatch> keep;
   private final List<RowBatch> pieces = new ArrayList<>();
 
@@ -81,15 +75,6 @@ final class RowAssembler {
     eventTimes = new EventTimes(schema.time().format(), window);
     otherTimes = EventTimes.ofAnyYear(schema.time().format());
     builder = new RowBatchBuilder(schema.types());
-    int slots =
-        Integer.highestOneBit(
-            SHORT_STRING_SLOTS
-                / Math.max(1, Collections.frequency(schema.types(), ColumnType.STRING)));
-    shortStrings = new ShortStrings[types.length];
-    Arrays.setAll(
-        shortStrings,
-        column ->
-            types[column] == ColumnType.STRING ? new ShortStrings(builder, column, slots) : null);
     claimedBy = new long[types.length];
     this.keep = keep;
   }
@@ -132,16 +117,12 @@ final class RowAssembler {
   }
 
   void setInteger(int column, long value) {
-    if (types[column] == ColumnType.LONG && decimals[column] == null) {
-      builder.putLong(column, value);
-    } else {
-      setOtherInteger(column, value);
-    }
-  }
-
-  private void setOtherInteger(int column, long value) {
     switch (types[column]) {
-      case LONG -> setDecimal(column, BigDecimal.valueOf(value));
+      case LONG -> {
+        Decimal decimal = decimals[column];
+        builder.putLong(
+            column, decimal == null ? value : Numbers.units(BigDecimal.valueOf(value), decimal));
+      }
       case TIMESTAMP -> setTime(column, times(column).fromNumber(value));
       case DOUBLE -> builder.putDouble(column, (double) value);
       case BOOLEAN, STRING -> parse(column, Long.toString(value));
@@ -191,15 +172,6 @@ final class RowAssembler {
   }
 
   void setUtf8(int column, byte[] bytes, int offset, int length) {
-    ShortStrings known = shortStrings[column];
-    if (known != null && length <= ShortStrings.MAX_BYTES && known.put(bytes, offset, length)) {
-      chars += length;
-    } else {
-      setOtherUtf8(column, bytes, offset, length);
-    }
-  }
-
-  private void setOtherUtf8(int column, byte[] bytes, int offset, int length) {
     if (length >= BatchReader.MAX_ROW_BYTES) {
       throw new BadValue(BatchReader.ROW_TOO_LONG);
     }
@@ -365,11 +337,6 @@ final class RowAssembler {
   private void endPiece() {
     RowBatch piece = builder.build();
     builder.clear();
-    for (ShortStrings known : shortStrings) {
-      if (known != null) {
-        known.nextBatch();
-      }
-    }
     chars = 0;
     if (keep.test(piece)) {
       pieces.add(piece);

@@ -47,11 +47,6 @@ public final class RowBatchBuilder {
     putLong(column, strings[column].add(value));
   }
 
-  /** The string's code until {@link #clear}, which {@link #putLong} then takes. */
-  public int codeOf(int column, String value) {
-    return strings[column].add(value);
-  }
-
   /** Puts a string straight from a parser's buffer, allocating only if it is new. */
   public void putString(int column, char[] text, int offset, int length) {
     putLong(column, strings[column].add(text, offset, length));
