@@ -6,11 +6,9 @@ import io.varve.base.Digests;
 import io.varve.base.VarveException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -18,6 +16,7 @@ import java.util.HexFormat;
 /** The few things that the commands keep on the user's disk, and how they name them. */
 final class Disk {
   private static final int DIGEST_BYTES = 16;
+  private static final int READ_BYTES = 256 << 10;
 
   interface Work<T> {
     T run() throws IOException;
@@ -73,8 +72,11 @@ final class Disk {
     return at(
         file,
         () -> {
-          try (InputStream in = new DigestInputStream(Files.newInputStream(file), sum)) {
-            in.transferTo(OutputStream.nullOutputStream());
+          try (InputStream in = Files.newInputStream(file)) {
+            byte[] buffer = new byte[READ_BYTES];
+            for (int count = in.read(buffer); count >= 0; count = in.read(buffer)) {
+              sum.update(buffer, 0, count);
+            }
           }
           return hex(sum.digest(salt.getBytes(UTF_8)));
         });

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.ObjDoubleConsumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 
@@ -41,9 +40,7 @@ final class ParquetSlicer implements AutoCloseable {
 
   private ParquetSlicer() {}
 
-  /** {@code slices} also hears of the share of the file's rows that ends with each. */
-  static void slice(
-      Path file, TableSchema schema, int sliceRows, ObjDoubleConsumer<RowFile.Decoder> slices)
+  static void slice(Path file, TableSchema schema, int sliceRows, RowFile.Decoders slices)
       throws IOException {
     try (ParquetFileReader parquet = ParquetFileReader.open(InputFile.of(file));
         ParquetSlicer slicer = new ParquetSlicer()) {
@@ -111,8 +108,7 @@ final class ParquetSlicer implements AutoCloseable {
     return VarveException.badInput(new BadValue(problem).inColumn(column).getMessage());
   }
 
-  private void slice(long total, int sliceRows, ObjDoubleConsumer<RowFile.Decoder> slices)
-      throws IOException {
+  private void slice(long total, int sliceRows, RowFile.Decoders slices) throws IOException {
     for (long done = 0; done < total; ) {
       List<Batch> batches = new ArrayList<>();
       long end = Math.min(total, done + sliceRows);
@@ -122,7 +118,10 @@ final class ParquetSlicer implements AutoCloseable {
         done += batch.rows();
         bytes += batch.columns().stream().mapToLong(ParquetValues::textBytes).sum();
       }
-      slices.accept(row -> batches.forEach(batch -> decode(batch, row)), (double) done / total);
+      slices.accept(
+          row -> batches.forEach(batch -> decode(batch, row)),
+          batches.stream().mapToInt(Batch::rows).sum(),
+          (double) done / total);
     }
     if (sources.getFirst().reader().nextBatch()) {
       throw new IOException("it holds more than the " + total + " rows that its footer promises");

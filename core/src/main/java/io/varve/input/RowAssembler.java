@@ -46,7 +46,7 @@ final class RowAssembler {
   private EventTimes eventTimes;
   private final EventTimes otherTimes;
   private final RowBatchBuilder builder;
-  private final Predicate<RowBatch> keep;
+  private final @Nullable Predicate<RowBatch> keep;
   private final List<RowBatch> pieces = new ArrayList<>();
 
   /** The last attempt at a row that named each column, which saves clearing flags for each row. */
@@ -61,8 +61,18 @@ final class RowAssembler {
     this(schema, window, _ -> true);
   }
 
+  /** For at most about so many rows, which are then gathered in one piece. */
+  RowAssembler(TableSchema schema, TimeWindow window, int rows) {
+    this(schema, window, null, rows);
+  }
+
   /** {@code keep} sees each piece as it ends, and says whether {@link #finish} should return it. */
   RowAssembler(TableSchema schema, TimeWindow window, Predicate<RowBatch> keep) {
+    this(schema, window, keep, 0);
+  }
+
+  private RowAssembler(
+      TableSchema schema, TimeWindow window, @Nullable Predicate<RowBatch> keep, int rows) {
     fieldNames = schema.fieldNames();
     paths = FieldPaths.of(schema);
     required =
@@ -74,7 +84,7 @@ final class RowAssembler {
     timeFormat = schema.time().format();
     eventTimes = new EventTimes(schema.time().format(), window);
     otherTimes = EventTimes.ofAnyYear(schema.time().format());
-    builder = new RowBatchBuilder(schema.types());
+    builder = new RowBatchBuilder(schema.types(), rows);
     claimedBy = new long[types.length];
     this.keep = keep;
   }
@@ -319,7 +329,7 @@ final class RowAssembler {
     }
     builder.endRow();
     startRow();
-    if (builder.rows() * types.length >= PIECE_CELLS || chars >= PIECE_CHARS) {
+    if (keep != null && (builder.rows() * types.length >= PIECE_CELLS || chars >= PIECE_CHARS)) {
       endPiece();
     }
   }
@@ -338,7 +348,7 @@ final class RowAssembler {
     RowBatch piece = builder.build();
     builder.clear();
     chars = 0;
-    if (keep.test(piece)) {
+    if (keep == null || keep.test(piece)) {
       pieces.add(piece);
     }
   }

@@ -55,6 +55,11 @@ public final class RowFile {
     void decode(RowAssembler row) throws IOException;
   }
 
+  /** Hears of a slice, about how many rows it has, and the share of the file that ends with it. */
+  interface Decoders {
+    void accept(Decoder decoder, int rows, double share);
+  }
+
   private final Path file;
   private final TableSchema schema;
   private final TimeWindow window;
@@ -87,11 +92,11 @@ public final class RowFile {
     return VarveException.badInput(file + ": it is unreadable, damaged or cut short: " + failure);
   }
 
-  private void offer(Decoder decoder, double share) {
+  private void offer(Decoder decoder, int rows, double share) {
     slices.accept(
         () -> {
           try {
-            RowAssembler row = new RowAssembler(schema, window);
+            RowAssembler row = new RowAssembler(schema, window, rows);
             decoder.decode(row);
             return new Rows(row.finish(), row.namedColumns());
           } catch (IOException | VarveException e) {
@@ -137,6 +142,7 @@ public final class RowFile {
           csv == null
               ? row -> new NdjsonReader(row, line).read(text)
               : row -> CsvRowReader.read(text, csv, line, row),
+          slice.lines(),
           (double) channel.position() / channel.size());
     }
   }

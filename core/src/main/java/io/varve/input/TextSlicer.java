@@ -20,7 +20,7 @@ final class TextSlicer {
   private static final int MAX_BYTES = RowFile.SLICE_BYTES + 4 * BatchReader.MAX_ROW_BYTES;
 
   /** Whole rows. */
-  record Slice(byte[] text, long firstLine) {}
+  record Slice(byte[] text, long firstLine, int lines) {}
 
   private final InputStream input;
   private final @Nullable CsvHeader csv;
@@ -107,7 +107,7 @@ final class TextSlicer {
   }
 
   private Slice take(int end) {
-    Slice slice = new Slice(Arrays.copyOf(buffer, end), firstLine);
+    Slice slice = new Slice(Arrays.copyOf(buffer, end), firstLine, Math.min(lines + 1, maxLines));
     firstLine += lines;
     filled -= end;
     System.arraycopy(buffer, end, buffer, 0, filled);

@@ -18,10 +18,16 @@ public final class RowBatchBuilder {
   private final long[][] values;
   private final boolean[][] present;
   private final DictionaryBuilder[] strings;
-  private int capacity = FIRST_CAPACITY;
+  private int capacity;
   private int rows;
 
   public RowBatchBuilder(List<ColumnType> types) {
+    this(types, 0);
+  }
+
+  /** With room for so many rows from the start. */
+  public RowBatchBuilder(List<ColumnType> types, int expectedRows) {
+    capacity = Math.max(FIRST_CAPACITY, expectedRows + 1);
     this.types = List.copyOf(types);
     values = new long[types.size()][capacity];
     present = new boolean[types.size()][capacity];
