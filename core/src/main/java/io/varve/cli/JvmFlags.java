@@ -39,6 +39,7 @@ record JvmFlags(
   private static final int FEW_CORES = 4;
   private static final int CROWD_A_CORE = 3;
   private static final long MIN_WORKING_MEBIBYTES = 256;
+  private static final long WRITER_START_MEBIBYTES = 512;
   private static final int WORKING_FRACTION = 4;
   private static final int MAX_UNCROWDED_STORES = 8;
 
@@ -179,13 +180,26 @@ record JvmFlags(
               "-XX:ZUncommitDelay=20");
       // Its limit follows the timeline's size by itself.
       case META -> List.of(max, "-Xms96m", "-XX:SoftMaxHeapSize=" + MIN_WORKING_MEBIBYTES + "m");
-      case WRITER, WORKER -> List.of(max, "-Xms64m");
+      // From a small heap, G1 collects a busy writer's fetches and batches many times a second.
+      case WRITER ->
+          List.of(
+              max,
+              isSmallWriter()
+                  ? "-Xms64m"
+                  : "-Xms"
+                      + Math.min(heapMebibytes / WORKING_FRACTION, WRITER_START_MEBIBYTES)
+                      + "m");
+      case WORKER -> List.of(max, "-Xms64m");
     };
   }
 
   /** One of a crowd. Its pauses are short, and no core is spare for collecting beside it. */
   private boolean isSmallStore() {
     return role == Role.STORE && compilesLightly;
+  }
+
+  private boolean isSmallWriter() {
+    return cores <= 2;
   }
 
   private List<String> collector() {
@@ -196,7 +210,9 @@ record JvmFlags(
       // Queries and commits wait on these. The regular cycle closes files that are no longer used.
       case STORE, ROUTER -> List.of("-XX:+UseZGC", "-XX:ZCollectionIntervalMajor=30");
       case META -> List.of("-XX:+UseZGC");
-      case WRITER -> cores <= 2 ? SMALL_WRITER : List.of("-XX:+UseG1GC");
+      // In smaller regions, each fetch would be a humongous object, and start a marking cycle.
+      case WRITER ->
+          isSmallWriter() ? SMALL_WRITER : List.of("-XX:+UseG1GC", "-XX:G1HeapRegionSize=8m");
       // The parallel collector's full pauses could outlast a worker's lease.
       // A collection on every core would hold up the queries beside it.
       // Rewrites stream through fresh memory, where small pages cost a third of their time.
