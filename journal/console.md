@@ -36,3 +36,17 @@ send a token.
 The test of comparing a floored time with the largest long hung instead of failing. Flooring to days in
 a zone with daylight saving multiplied past 2^63 unchecked, and its search never ended. Any query could
 have held a thread that way. The multiplication is now checked.
+
+## After the release
+
+| Found in a browser | Cause | Fix |
+| --- | --- | --- |
+| Without quorum, navigation froze for 8 s | One request is in flight for the page, and the next page waited for it. | Leaving a view aborts its requests. |
+| Old lag looked current | A card kept its figures while its request hung. | Each answer starts a 4 s timer, which redraws the card with unknown ends. It needs no failure to be noticed. |
+| A held lineage switched | The router sends only the latest replaces, and a held one fell back to the first of them. | The page keeps its own copy. |
+| A link showed another table | A name that was not yet in the list, or was percent-encoded, fell back to the first table. | No table stands in for a named one. |
+| Text was overprinted at 390 px | Pictures were drawn at the screen's width. | They have a least width, and scroll. The test compares every pair of labels' boxes. |
+
+History is asked of the metadata leader, which the timeline page had never done. So it is fetched every 5 s beside the picture,
+which does not wait for it. Reading every answer's long numbers as `BigInt`, for the sake of its sums, broke the lineage of a `DELETE`
+with no bounds in time, whose ends are such numbers. Only the sums are read that way now.

@@ -137,4 +137,22 @@ final class FileRulesTest extends RaceSetting {
     }
     assertThat(catalog.image().condemned(200)).hasSize(103);
   }
+
+  @Test
+  void rejectedRecordsOfTheFirstRulesAreTakenOver() {
+    FileRef file = new FileRef(world.newObject(writer.task.session()), 0, 9);
+    Catalog catalog = new Catalog(world.catalog.image());
+    catalog.apply(
+        Rules.V1,
+        0,
+        List.of(
+            new CommitAppend(
+                writer.task.id(), 99, List.of(), List.of(), List.of(), 2, file, List.of(), 0)));
+
+    catalog.apply(0, List.of(new Command.Tick(), new Command.Tick()));
+
+    StreamProgress progress = catalog.image().progress(TABLE, World.STREAM);
+    assertThat(progress.rejected()).isEqualTo(2);
+    assertThat(progress.rejectedFiles()).extracting(RejectFile::file).containsExactly(file);
+  }
 }

@@ -4,8 +4,8 @@ import io.varve.bench.rig.Processes;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.openqa.selenium.By;
-import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -17,6 +17,8 @@ import org.openqa.selenium.logging.LogType;
 /** Headless Chromium. The console redraws all the time, so each look is one script. */
 final class Browser implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  static final int WIDE = 1360;
 
   private final ChromeDriver driver;
 
@@ -36,7 +38,26 @@ final class Browser implements AutoCloseable {
             .usingDriverExecutable(Programs.require("chromedriver").toFile())
             .build();
     driver = new ChromeDriver(service, options);
-    driver.manage().window().setSize(new Dimension(1360, 1100));
+    setWidth(WIDE);
+  }
+
+  /** Emulated, since a window cannot be as narrow as a phone. */
+  void setWidth(int pixels) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", pixels, "height", 1100, "deviceScaleFactor", 1, "mobile", false));
+  }
+
+  void reload() {
+    driver.navigate().refresh();
+  }
+
+  String evaluate(String expression) {
+    return String.valueOf(driver.executeScript("return " + expression));
+  }
+
+  void awaitTrue(String expression) {
+    Processes.await(expression, PATIENCE, () -> evaluate(expression).equals("true"));
   }
 
   void open(URI page) {

@@ -75,6 +75,8 @@ class ConsoleTest {
     admin = cluster.client().withToken(tokens.at("/admin/0").asString());
 
     browser.open(admin.base());
+    signIn("“a token”");
+    browser.await("#login[open] #refusal", "curly quotes");
     signIn("not the token at all");
     browser.await("#login[open] #refusal", "not valid");
     signIn(tokens.at("/read/0").asString());
@@ -91,6 +93,7 @@ class ConsoleTest {
 
   @AfterEach
   void noScriptFailedAndNoTextBecameMarkup() {
+    browser.setWidth(Browser.WIDE);
     assertThat(browser.errors()).isEmpty();
     assertThat(browser.texts("main img, #injected")).isEmpty();
   }
@@ -185,7 +188,7 @@ class ConsoleTest {
     browser.await("#strata .layer", "month_2024-10-19T00:00:00Z_v0");
 
     String job = admin.compact("month", new Interval(START, START + HOUR));
-    show("jobs");
+    show("jobs/month");
     browser.await("tr", job + "compactmonthOct 4 00:00 – 01:00succeeded 100%");
   }
 
@@ -206,6 +209,128 @@ class ConsoleTest {
   }
 
   @Test
+  void aChartShowsTheLargestSeriesAtTheWidthThatItHas() {
+    admin.putTable("series", TABLE);
+    admin.append(
+        "series",
+        LongStream.range(0, 30)
+            .mapToObj(i -> row(START + i / 10 * HOUR, "a", i % 10))
+            .collect(joining("\n")));
+    show("sql");
+    browser.type(
+        "textarea", "SELECT __time, n, SUM(n) AS total FROM series GROUP BY 1, 2 ORDER BY 2");
+    browser.evaluate(
+        "(window.result = document.querySelector('#result'), document.querySelector('#run').click(), result.closest('main > div').remove(), location.hash = 'nodes')");
+    browser.awaitTrue("result.querySelector('td') !== null");
+    show("sql");
+
+    browser.await("#chart .legend", "9876543Only the largest 7 of 10");
+    browser.setWidth(700);
+    browser.awaitTrue("document.querySelector('#chart svg').getAttribute('width') < 700");
+  }
+
+  private static String task(String sql, boolean dryRun) {
+    String body =
+        Mappers.JSON.writeValueAsString(Map.of("query", sql, "context", Map.of("dryRun", dryRun)));
+    String job = admin.send("POST", "/v1/sql/task", body).orThrow().json().path("job").asString();
+    admin.awaitJob(job, PATIENCE);
+    return job;
+  }
+
+  @Test
+  void jobsArePagedFilteredAndLookedUpAndAHeldLineageStays() {
+    admin.putTable("dépenses", TABLE);
+    admin.putTable("idle", TABLE);
+    admin.append("dépenses", row(START, "a", 1));
+    String first = task("UPDATE \"dépenses\" SET n = 2", false);
+    show("timeline/dépenses");
+    browser.await("h2", "made by job " + first);
+    browser.await(".replaces button", "0 upgraded · 0 carried");
+    browser.click(".replaces button");
+    browser.await("h2 .pill", "held");
+    String held = browser.texts("#lineage").getFirst();
+    for (int job = 0; job < 26; job++) {
+      task("UPDATE \"dépenses\" SET n = n + 1", false);
+    }
+    browser.await("#history", "27 → 28");
+    assertThat(browser.texts("#lineage")).containsExactly(held);
+
+    browser.click("nav a[href*='#jobs']");
+    browser.reload();
+    browser.await("#jobs code", "n + 1");
+    assertThat(browser.texts("#jobs tbody tr")).hasSize(25);
+    browser.click("#older");
+    browser.await("#jobs tr", first + "updatedépenses");
+    browser.evaluate(
+        "(e => { e.value = 'failed'; e.dispatchEvent(new Event('change')); })(document.querySelector('#job-state'))");
+    browser.await("#jobs", "no such job");
+    browser.type("#job-id", first);
+    browser.await("#jobs code", "SET n = 2");
+    show("jobs/idle");
+    browser.reload();
+    browser.await("#jobs", "no such job");
+    browser.click("#all-tables");
+    browser.await("#jobs tr", "dépenses");
+    browser.reload();
+  }
+
+  @Test
+  void theTimelineShowsDryRunsUndoAndSnapshots() {
+    admin.putTable("bills", TABLE);
+    admin.append("bills", row(START, "bot", 5) + "\n" + row(START, "real", 7));
+    admin.send("PUT", "/v1/snapshots/january", "").orThrow();
+    task("DELETE FROM bills WHERE name = 'bot'", true);
+    String job = task("DELETE FROM bills WHERE name = 'bot'", false);
+    show("timeline/bills");
+
+    browser.await("#history tr", "snapshotjanuary");
+    browser.await("#history tr", "can be undonedelete, job " + job);
+    browser.await("#history tr:has(.plain)", "2 → 1n: 12 → 7");
+    browser.await("#overview .mark.undoable", job);
+    admin
+        .send(
+            "POST",
+            "/v1/tables/bills/undo",
+            "{\"commit\": " + admin.get("/v1/jobs/" + job).path("commit") + "}")
+        .orThrow();
+    browser.await("#history tr", "undo, job");
+    assertThat(browser.texts("#history .warn")).isEmpty();
+  }
+
+  @Test
+  void onAPhoneNoTextIsOverprintedAndATableStaysScrolled() {
+    startStream("phone");
+    admin.append(
+        "phone",
+        LongStream.range(0, 12)
+            .mapToObj(hour -> row(START + hour * HOUR, "a", 1))
+            .collect(joining("\n")));
+    task("UPDATE phone SET n = 2", false);
+    browser.setWidth(390);
+    show("timeline/phone");
+    browser.await("#strata .layer", "phone_");
+    browser.await("#lineage .flow", "rewritten");
+
+    assertThat(
+            browser.evaluate(
+                """
+                [...document.querySelectorAll('svg text')].map(e => e.getBoundingClientRect()).some((a, i, all) =>
+                  all.slice(0, i).some(b => a.left < b.right && b.left < a.right && a.top < b.bottom && b.top < a.bottom))\
+                """))
+        .isEqualTo("false");
+    assertThat(browser.evaluate("document.documentElement.scrollWidth <= 390")).isEqualTo("true");
+    try (ExecutorService _ = pump("phone")) {
+      show("streams/phone");
+      browser.await("th", "Committed");
+      String table = "document.querySelector('.scroll:has(progress)')";
+      browser.awaitTrue(table + " !== null");
+      browser.evaluate("(window.before = " + table + ").scrollLeft = 40");
+      browser.awaitTrue("!before.isConnected && " + table + " !== null");
+      assertThat(browser.evaluate(table + ".scrollLeft")).isEqualTo("40");
+    }
+  }
+
+  @Test
   void aStreamShowsItsPartitionsAndRejectedRecords() {
     startStream("dirty");
     produce("dirty", row(START, "fine", 1));
@@ -214,6 +339,14 @@ class ConsoleTest {
     browser.await(".rejects code", MARKUP);
     browser.await("tr", "0writer-12220");
     browser.await(".figures", "1rejected");
+
+    admin.putTable("astray", TABLE);
+    admin.putStream("astray", "events", kafka.address(), "no-such-topic", 1);
+    browser.await("#all-streams tr", "astrayeventsno-such-topicstalled");
+    browser.await("#alerts", "astray");
+    browser.click("#all-streams a");
+    browser.await(".figures", "unknownlag");
+    admin.send("DELETE", "/v1/tables/astray", "").orThrow();
   }
 
   @Test
@@ -223,8 +356,15 @@ class ConsoleTest {
       show("timeline/marks");
       browser.await("#strata .layer", "marks_");
       browser.await("#strata .pending", "marks_");
+      show("streams/marks");
+      browser.await("h2 .pill", "running");
       cluster.pause("meta-1");
       cluster.pause("writer-1");
+      browser.await("h2 .pill", "was running");
+      browser.await(".figures", "unknownlag");
+      // The streams' request is still waiting, and the next page must not wait for it.
+      browser.evaluate("new Promise(done => { location.hash = 'nodes'; setTimeout(done, 1000); })");
+      assertThat(browser.texts(".node")).isNotEmpty();
       browser.await("#health", "no quorum");
       Processes.await(
           "both marks",

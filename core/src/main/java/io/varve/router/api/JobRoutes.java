@@ -15,6 +15,7 @@ import io.varve.timeline.Timeline;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts compactions, and shows and cancels jobs of every kind. */
@@ -54,14 +55,22 @@ record JobRoutes(CatalogLink catalog) {
 
   private CompletableFuture<HttpResponse> list(HttpRequest request) {
     String table = request.query("table");
+    String state = request.query("state");
+    if (state != null
+        && Stream.of(Job.State.values()).map(TableDefinition::label).noneMatch(state::equals)) {
+      throw VarveException.badInput("'state' must be queued, running, succeeded or failed");
+    }
+    long before = Objects.requireNonNullElse(request.queryNumber("before"), Long.MAX_VALUE);
     long limit = Objects.requireNonNullElse(request.queryNumber("limit"), Long.MAX_VALUE);
     return catalog.show(timeline ->
         Map.of(
             "jobs",
             timeline.jobs().reversed().stream()
                 .filter(job -> table == null || job.spec().table().equals(table))
-                .limit(limit)
+                .filter(job -> job.id() < before)
                 .map(job -> JobView.of(job, null))
+                .filter(job -> state == null || job.state().equals(state))
+                .limit(limit)
                 .toList()));
   }
 

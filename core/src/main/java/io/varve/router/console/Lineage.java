@@ -2,6 +2,7 @@ package io.varve.router.console;
 
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
+import io.varve.timeline.Job;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
 import java.util.Comparator;
@@ -15,7 +16,8 @@ import java.util.function.ToLongFunction;
  *
  * @param id the lock, which is also the version that it makes
  * @param job 0 for a replace from outside
- * @param upgraded the carried and pending segments of all its buckets
+ * @param upgraded the pending segments of all its buckets, as a job counts them
+ * @param carried their segments that were committed meanwhile
  */
 record Lineage(
     long id,
@@ -25,6 +27,7 @@ record Lineage(
     long cut,
     boolean running,
     long upgraded,
+    long carried,
     List<Step> steps) {
   private static final int MAX_STEPS = 6;
   private static final int MAX_LAYERS = 8;
@@ -60,6 +63,12 @@ record Lineage(
         });
   }
 
+  /** A job counted at its very commit, and the snapshot before it may be a moment older. */
+  Lineage countedAs(Job finished) {
+    return new Lineage(
+        id, job, start, end, cut, running, finished.upgraded(), finished.carried(), steps);
+  }
+
   private static Lineage of(
       ReplaceLock lock, boolean running, TableView table, Function<Bucket, Step> stepOf) {
     List<Bucket> buckets = table.buckets(lock.interval());
@@ -78,7 +87,8 @@ record Lineage(
         lock.interval().end(),
         lock.cut(),
         running,
-        buckets.stream().mapToLong(upgrades).sum(),
+        buckets.stream().mapToLong(bucket -> bucket.pending().size()).sum(),
+        buckets.stream().mapToLong(bucket -> bucket.committedAfter(lock.cut()).size()).sum(),
         steps);
   }
 

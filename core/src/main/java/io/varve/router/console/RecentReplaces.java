@@ -29,7 +29,9 @@ final class RecentReplaces {
           && before != null
           && after != null
           && committed(lock, next, after)) {
-        keep(new Kept(after.id(), Lineage.committed(lock, before, after)));
+        Lineage lineage = Lineage.committed(lock, before, after);
+        Job job = next.job(lock.job());
+        keep(new Kept(after.id(), job == null ? lineage : lineage.countedAs(job)));
       }
     }
     last = next;

@@ -7,12 +7,18 @@ import io.varve.timeline.Command;
 import io.varve.timeline.Outcome;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.StreamView;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Creates, shows, resets and deletes streams. */
 final class StreamEndpoints {
@@ -23,6 +29,14 @@ final class StreamEndpoints {
 
   private static final Executor AFTER_A_PAUSE =
       CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
+
+  private record Summary(
+      String table,
+      String name,
+      String topic,
+      String state,
+      @Nullable String error,
+      @Nullable String warning) {}
 
   private final MetaClient meta;
   private final StreamStatusReader statuses;
@@ -38,6 +52,26 @@ final class StreamEndpoints {
         .thenApply(timeline -> timeline.requireTable(request.path("table")).streams())
         .thenApply(streams -> streams.stream().map(StreamView::name).toList())
         .thenApply(names -> HttpResponse.json(Map.of("streams", names)));
+  }
+
+  /** Every table's streams, from the timeline that this router has, so that it needs no quorum. */
+  CompletableFuture<HttpResponse> listAll(HttpRequest request) {
+    List<Summary> all = new ArrayList<>();
+    for (TableView table :
+        Objects.requireNonNullElse(meta.feed().current(), Timeline.EMPTY).tables()) {
+      for (StreamView stream : table.streams()) {
+        String error = StreamProblems.obstacle(table, stream);
+        all.add(
+            new Summary(
+                table.name(),
+                stream.name(),
+                stream.spec().topic(),
+                StreamStatusReader.state(stream, error),
+                error,
+                StreamProblems.warning(table, stream)));
+      }
+    }
+    return CompletableFuture.completedFuture(HttpResponse.json(Map.of("streams", all)));
   }
 
   CompletableFuture<HttpResponse> get(HttpRequest request) {

@@ -125,18 +125,20 @@ final class StreamStatusReader {
         writer == null ? null : writer.name());
   }
 
+  static String state(StreamView stream, @Nullable String problem) {
+    return switch (stream.state()) {
+      case FAILED -> "failed";
+      case RUNNING -> problem == null ? "running" : "stalled";
+      case STARTING, RESETTING -> problem == null ? STARTING : "stalled";
+    };
+  }
+
   private static Status status(
       TableView table, StreamView stream, StreamProgress progress, List<Partition> partitions) {
     String problem = StreamProblems.obstacle(table, stream);
-    String state =
-        switch (stream.state()) {
-          case FAILED -> "failed";
-          case RUNNING -> problem == null ? "running" : "stalled";
-          case STARTING, RESETTING -> problem == null ? STARTING : "stalled";
-        };
     StreamSpec spec = stream.spec();
     return new Status(
-        state,
+        state(stream, problem),
         problem,
         StreamProblems.warning(table, stream),
         progress.rejected(),

@@ -11,7 +11,21 @@ export class ApiError extends Error {
 }
 
 export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
-export const setToken = (token) => sessionStorage.setItem(TOKEN, token);
+
+/** Says whether the token can go in a header at all. One that can't would fail every request unsent. */
+export function setToken(token) {
+  const sendable = /^[ -~]+$/.test(token);
+  if (sendable) sessionStorage.setItem(TOKEN, token);
+  return sendable;
+}
+
+let view = new AbortController();
+
+/** Gives up the requests of the view that is being left, which may be waiting for a quorum. */
+export function leaveView() {
+  view.abort();
+  view = new AbortController();
+}
 
 /** Keeps a long's digits, which a JavaScript number would round. */
 function exactLongs(_key, value, context) {
@@ -29,10 +43,16 @@ async function send(path, options) {
   throw new ApiError(response.status, failure.errorMessage ?? `HTTP ${response.status}`);
 }
 
-export async function get(path) {
-  const response = await send(path, { signal: AbortSignal.timeout(POLL_TIMEOUT_MILLIS) });
-  return response.json();
-}
+const poll = (path, ...signals) =>
+  send(path, { signal: AbortSignal.any([AbortSignal.timeout(POLL_TIMEOUT_MILLIS), ...signals]) });
+
+/** It outlasts the view. */
+export const getForFrame = async (path) => (await poll(path)).json();
+
+export const get = async (path) => (await poll(path, view.signal)).json();
+
+/** For sums, which may need a BigInt. */
+export const getExact = async (path) => JSON.parse(await (await poll(path, view.signal)).text(), exactLongs);
 
 /** Aborting the signal closes the connection, which cancels the query. */
 export async function query(text, context, signal) {

@@ -1,14 +1,14 @@
 // Charts a result: lines over its time column, or else bars for its rows.
 
 import { html, label, svg } from "./dom.js";
-import { iso, PALETTE, short } from "./format.js";
+import { iso, PALETTE, short, sum } from "./format.js";
 import { timeAxis } from "./overview.js";
 
 const [LEFT, TOP, BASE] = [56, 12, 230];
 const MAX_POINTS = 20_000;
 const MAX_DOTS = 600;
 const MAX_BARS = 40;
-const NUMERIC = ["BIGINT", "DOUBLE"];
+const NUMERIC = ["BIGINT", "DOUBLE", "DECIMAL"];
 
 export const isNumeric = (column) => NUMERIC.includes(column.type);
 
@@ -41,7 +41,9 @@ function lines(rows, time, names, measure, width) {
     points.map(({ value }) => Number(value)),
     width,
   );
-  const series = [...Map.groupBy(points, ({ name }) => name)];
+  const series = [...Map.groupBy(points, ({ name }) => name)]
+    .map(([name, own]) => [name, own, sum(own, ({ value }) => Math.abs(Number(value)))])
+    .sort((a, b) => b[2] - a[2]);
   const shown = series.slice(0, PALETTE.length);
   const drawn = shown.map(([name, own], index) => {
     const path = own.map(({ at, value }) => `${x(at)},${y(Number(value))}`).join(" ");
@@ -57,7 +59,7 @@ function lines(rows, time, names, measure, width) {
   return {
     shapes: [marks, end > start && timeAxis(start, end, x, BASE + 2), drawn],
     keys: shown.map(([name]) => name),
-    omitted: series.length > shown.length && `${shown.length} of ${series.length} series`,
+    omitted: series.length > shown.length && `the largest ${shown.length} of ${series.length} series`,
   };
 }
 
@@ -92,14 +94,25 @@ function key(name, index) {
   return html("span", {}, swatch, name);
 }
 
-/** Null if the result has nothing to plot. Columns that are not numbers name the series or bars. */
+/** The text columns, and as many of the numeric ones as it takes to give a series one point at a time. */
+function seriesColumns(rows, time, texts, numbers) {
+  const naming = [...texts];
+  const points = () => new Set(rows.map((row) => [time, ...naming].map(({ index }) => row[index]).join("\0")));
+  for (const number of numbers) {
+    if (points().size < rows.length) naming.push(number);
+  }
+  return naming;
+}
+
+/** Null if the result has nothing to plot. */
 export function drawChart({ columns, rows: all }, measure, width) {
   const rows = measure ? all.filter((row) => isPlottable(row[measure.index])) : [];
-  if (rows.length < 2 || rows.length > MAX_POINTS) return null;
+  if (width === 0 || rows.length < 2 || rows.length > MAX_POINTS) return null;
   const time = columns.find((column) => column.type === "TIMESTAMP");
   const others = columns.filter((column) => column !== time && column !== measure);
   const texts = others.filter((column) => !isNumeric(column));
-  const naming = time || texts.length > 0 ? texts : others.slice(0, 1);
+  const barColumns = texts.length > 0 ? texts : others.slice(0, 1);
+  const naming = time ? seriesColumns(rows, time, texts, others.filter(isNumeric)) : barColumns;
   const names = (row) => naming.map((column) => String(row[column.index])).join(", ") || (time ? measure.name : "");
   const {
     shapes,

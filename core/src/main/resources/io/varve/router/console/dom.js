@@ -26,12 +26,15 @@ export const label = (x, y, text, style = "") => svg("text", { x, y, class: styl
 
 const drawnFrom = new WeakMap();
 
-/** Redraws only if the data has changed, so that a poll disturbs no selection or click. */
+/** Redraws only if the data has changed, so that a poll disturbs no selection, click or scroll. */
 export function refill(element, data, draw) {
-  const key = JSON.stringify(data);
+  const key = JSON.stringify(data, (_, value) => (typeof value === "bigint" ? String(value) : value));
   if (drawnFrom.get(element) !== key) {
     drawnFrom.set(element, key);
+    const tables = () => [...element.querySelectorAll(".scroll")];
+    const scrolled = tables().map((each) => each.scrollLeft);
     fill(element, draw());
+    for (const [index, each] of tables().entries()) each.scrollLeft = scrolled[index] ?? 0;
   }
 }
 

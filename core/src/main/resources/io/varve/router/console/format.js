@@ -31,6 +31,12 @@ export function span(start, end) {
 /** After a restore, versions have 14 digits. */
 export const version = (number) => (number < 1e9 ? `v${number}` : `v…${String(number).slice(-6)}`);
 
+export const address = (page, table) => (table ? `#${page}/${encodeURIComponent(table)}` : `#${page}`);
+
+/** An interval or a time as the API spells it. */
+export const interval = (text) => span(...text.split("/").map(Date.parse));
+export const when = (text) => (text ? `${day(Date.parse(text))} ${text.slice(11, 19)}` : "");
+
 export const segmentId = (table, start, ofVersion, partition) => `${table}_${iso(start)}_v${ofVersion}_${partition}`;
 
 const colours = new Map();

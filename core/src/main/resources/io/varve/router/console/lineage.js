@@ -3,13 +3,14 @@
 import { card, fill, html, label, note, pill, refill, svg } from "./dom.js";
 import { colour, count, moment, segmentId, span, version } from "./format.js";
 
+const MIN_WIDTH = 800;
 const TOP = 24;
 const INPUT_HEIGHT = 44;
 const ROW = 22;
 const GAP = 4;
 const MAX_ROWS_OF_A_KIND = 4;
 
-const upgrades = (replace) => replace.upgraded;
+const upgrades = (replace) => replace.upgraded + replace.carried;
 const sized = (tally) => `${count(tally.segments, "segment")} · ${count(tally.rows, "row")}`;
 
 /** A row for each upgraded segment of one kind, and one for those that don't fit. */
@@ -43,7 +44,7 @@ function rowsOf(table, replace, step) {
 }
 
 function drawStep(table, replace, step, width) {
-  const side = Math.min(290, width * 0.36);
+  const side = Math.min(290, width * 0.33);
   const [from, to] = [colour(step.from), colour(replace.id)];
   let bottom = TOP;
 
@@ -88,46 +89,71 @@ function entry(replace, chosen, click) {
     swatch,
     html("b", {}, version(replace.id)),
     html("span", { class: "dim" }, span(replace.start, replace.end)),
-    replace.running ? pill("running", "warn") : html("span", { class: "dim" }, `${upgrades(replace)} upgraded`),
+    replace.running
+      ? pill("running", "warn")
+      : html("span", { class: "dim" }, `${replace.upgraded} upgraded · ${replace.carried} carried`),
   );
 }
 
 export function lineagePanel() {
   const list = html("div", { class: "replaces" });
   const hours = html("div", { class: "controls" });
-  const drawing = html("div", { id: "lineage" });
+  const drawing = html("div", { id: "lineage", class: "scroll" });
   const title = html("span");
   const element = card(title, hours, html("div", { class: "split" }, list, drawing));
   let picture;
-  let choice = {};
+  let held = null;
 
-  function choose(next) {
-    choice = next;
+  function hold(replace, step) {
+    held = replace && { replace, step };
     show(picture);
   }
 
-  /** Until one is chosen, it follows the latest replace that has met appends. */
+  /** What is held stays as it was last seen, once the router no longer sends it. */
+  function withHeld(replaces) {
+    if (!held) return replaces;
+    const latest = replaces.find(({ id }) => id === held.replace.id) ?? held.replace;
+    const step = latest.steps.find(({ start }) => start === held.step?.start) ?? held.step ?? latest.steps[0];
+    const steps = !step || latest.steps.includes(step) ? latest.steps : [...latest.steps, step];
+    held = { replace: { ...latest, steps }, step };
+    return [...replaces.filter(({ id }) => id !== latest.id), held.replace].sort((a, b) => b.id - a.id);
+  }
+
+  /** Until one is held, it follows the latest replace that has met appends. */
   function show(next) {
+    if (picture?.table !== next.table) held = null;
     picture = next;
-    const { table, replaces } = picture;
-    const replace = replaces.find(({ id }) => id === choice.id) ?? replaces.find(upgrades) ?? replaces[0];
+    const { table } = picture;
+    const replaces = withHeld(picture.replaces);
+    const replace = held?.replace ?? replaces.find(upgrades) ?? replaces[0];
     const steps = replace?.steps ?? [];
-    const step = steps.find(({ start }) => start === choice.start) ?? steps[0];
+    const step = held?.step ?? steps[0];
     const maker = replace && (replace.job ? `job ${replace.job}` : "a replace from outside");
-    fill(title, "Lineage", replace && html("small", {}, `${version(replace.id)}, made by ${maker}`));
+    fill(
+      title,
+      "Lineage",
+      replace && html("small", {}, `${version(replace.id)}, made by ${maker}`),
+      held && pill("held", "plain"),
+    );
     const listed = replaces.map((each) => [each.id, each.running, !each.running && upgrades(each)]);
     refill(list, [listed, replace?.id], () =>
-      replaces.map((each) => entry(each, each === replace, () => choose(each.id === choice.id ? {} : { id: each.id }))),
+      replaces.map((each) =>
+        entry(each, each === replace, () => hold(each.id === held?.replace.id ? null : each, each.steps[0])),
+      ),
     );
     const starts = steps.map(({ start }) => start).sort((a, b) => a - b);
     refill(hours, [replace?.id, starts, step?.start], () =>
       starts.map((start) => {
-        const click = () => choose({ id: replace.id, start });
+        const click = () =>
+          hold(
+            replace,
+            steps.find((each) => each.start === start),
+          );
         return html("button", { type: "button", "aria-pressed": String(start === step.start), click }, moment(start));
       }),
     );
     const nothing = replace ? "Its interval held no segments." : "This router has seen no replace of this table yet.";
-    fill(drawing, step ? drawStep(table, replace, step, drawing.clientWidth) : note(nothing));
+    fill(drawing, step ? drawStep(table, replace, step, Math.max(MIN_WIDTH, drawing.clientWidth)) : note(nothing));
   }
 
   return { element, show };

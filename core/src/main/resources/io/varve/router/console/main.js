@@ -1,9 +1,9 @@
 // The frame around the pages: which one shows, polling, the cluster's health and signing in.
 // A page is {element, refresh(cluster)}, and is refreshed while it shows.
 
-import { ApiError, get, hasToken, setToken } from "./api.js";
+import { ApiError, getForFrame, hasToken, leaveView, setToken } from "./api.js";
 import { fill, html, note, pill, refill, watchTips } from "./dom.js";
-import { exact } from "./format.js";
+import { address, exact } from "./format.js";
 import { jobsPage } from "./jobs.js";
 import { nodesPage } from "./nodes.js";
 import { sqlPage } from "./sql.js";
@@ -14,6 +14,8 @@ const STATUS_EVERY_MILLIS = 2000;
 const PAGE_EVERY_MILLIS = 1000;
 const NO_TABLE = { element: note("There are no tables yet. Create one with PUT /v1/tables/NAME."), refresh() {} };
 
+const UNKNOWN_TABLE = { element: note("The table in this address does not exist."), refresh() {} };
+
 const [main, tablePicker, login] = ["main", "#table", "#login"].map((name) => document.querySelector(name));
 const cluster = { status: null, tables: null, table: null };
 const failures = { status: null, page: null };
@@ -21,7 +23,7 @@ const pages = new Map([
   ["timeline", timelinePage(() => refreshPage())],
   ["sql", sqlPage()],
   ["streams", streamsPage()],
-  ["jobs", jobsPage()],
+  ["jobs", jobsPage(() => lookAgain())],
   ["nodes", nodesPage()],
 ]);
 
@@ -48,6 +50,7 @@ async function attempt(name, work) {
     await work();
     failures[name] = null;
   } catch (error) {
+    if (error.name === "AbortError") return;
     if (error.status === 401) askForToken(error);
     else if (error instanceof ApiError) failures[name] = error.message;
     else failures[name] = `No answer from this router, so what is shown may be old (${error.message}).`;
@@ -82,43 +85,59 @@ function showHealth() {
 
 /** The address is #PAGE/TABLE, so that a view can be linked to. */
 function route() {
-  const [asked, table] = location.hash.slice(1).split("/");
+  const [asked, spelled] = location.hash.slice(1).split("/");
+  const table = cluster.tables?.find((each) => encodeURIComponent(each) === spelled);
   const name = pages.has(asked) ? asked : "timeline";
   const tables = cluster.tables ?? [];
-  cluster.table = [table, cluster.table, tables[0]].find((each) => tables.includes(each)) ?? null;
+  // Another table must not stand in for the one that a link names.
+  cluster.table = (spelled ? table : [cluster.table, tables[0]].find((each) => tables.includes(each))) ?? null;
   refill(tablePicker, tables, () => tables.map((each) => html("option", {}, each)));
   if (tablePicker.value !== cluster.table) tablePicker.value = cluster.table;
   for (const link of document.querySelectorAll("nav a")) {
-    link.ariaCurrent = link.hash === `#${name}` ? "page" : null;
+    const [page] = link.hash.slice(1).split("/");
+    link.ariaCurrent = page === name ? "page" : null;
+    link.hash = address(page, cluster.table);
   }
+  if (!spelled && cluster.table) history.replaceState(null, "", address(name, cluster.table));
   return name;
 }
 
 const refreshStatus = poll("status", STATUS_EVERY_MILLIS, async () => {
   const first = cluster.tables === null;
-  cluster.status = await get("/v1/status");
-  cluster.tables = (await get("/v1/tables")).tables;
+  cluster.status = await getForFrame("/v1/status");
+  showHealth();
+  cluster.tables = (await getForFrame("/v1/tables")).tables;
   if (first) refreshPage();
 });
 
 const refreshPage = poll("page", PAGE_EVERY_MILLIS, async () => {
   if (!cluster.status) return;
   const asked = pages.get(route());
-  const page = asked.needsTable && cluster.table === null ? NO_TABLE : asked;
-  if (page === NO_TABLE && cluster.tables === null) return;
+  const lacking = cluster.tables?.length > 0 ? UNKNOWN_TABLE : NO_TABLE;
+  const page = asked.needsTable && cluster.table === null ? lacking : asked;
+  if (page === lacking && cluster.tables === null) return;
   if (main.firstChild !== page.element) fill(main, page.element);
   await page.refresh({ ...cluster });
 });
 
-addEventListener("hashchange", refreshPage);
+function lookAgain() {
+  leaveView();
+  refreshPage();
+}
+
+addEventListener("hashchange", lookAgain);
 tablePicker.addEventListener("change", () => {
   const table = tablePicker.value;
-  location.hash = `${route()}/${table}`;
+  location.hash = address(route(), table);
 });
 login.querySelector("form").addEventListener("submit", (event) => {
   event.preventDefault();
-  setToken(login.querySelector("input").value.trim());
+  const taken = setToken(login.querySelector("input").value.trim());
   event.target.reset();
+  if (!taken) {
+    fill(document.querySelector("#refusal"), "A token has only plain characters. Leave out any curly quotes.");
+    return;
+  }
   login.close();
   refreshStatus();
 });

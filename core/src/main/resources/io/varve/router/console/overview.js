@@ -27,13 +27,20 @@ export function timeAxis(start, end, x, y) {
   return labels;
 }
 
-export function drawOverview({ window: { start, end }, focus, step, buckets, locks }, width) {
+export function drawOverview({ window: { start, end }, focus, step, buckets, locks }, marks, width) {
   const x = (time) => ((Math.min(end, Math.max(start, time)) - start) / (end - start)) * width;
   const slot = x(start + step);
   const inset = slot > 6 ? 1 : 0;
   const most = Math.max(1, ...buckets.map((bucket) => bucket.rows));
   const band = (range, style) =>
     svg("rect", { x: x(range.start), y: 1, width: x(range.end) - x(range.start), height: BASE, rx: 3, class: style });
+
+  /** An interval that is too wide for a date covers everything. */
+  function mark({ kind, start: from, end: to, tip }) {
+    const [left, right] = [Number.isNaN(from) ? 0 : x(from), Number.isNaN(to) ? width : x(to)];
+    const box = { x: left, y: kind === "undoable" ? 0 : 4, width: right - left, height: 3 };
+    return svg("rect", { ...box, class: `mark ${kind}`, "data-tip": tip });
+  }
 
   function bar(bucket) {
     const height = Math.max(2, stature(bucket.rows, most) * (BASE - TOP));
@@ -53,6 +60,7 @@ export function drawOverview({ window: { start, end }, focus, step, buckets, loc
     band(focus, "focus"),
     buckets.map(bar),
     locks.map((lock) => band(lock, "lock")),
+    marks.map(mark),
     timeAxis(start, end, x, BASE + 2),
   );
 }

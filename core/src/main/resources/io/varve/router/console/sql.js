@@ -48,7 +48,13 @@ function showResult(output, result, millis) {
   picker.selectedIndex = measures.length - 1;
   const aside = html("div", { class: "controls" }, marks(result, millis), picker);
   fill(output, card("Result", aside, chart, resultGrid(result)));
-  plot();
+  // The chart has no width while another page shows.
+  let width = 0;
+  new ResizeObserver(() => {
+    if (chart.clientWidth === width) return;
+    width = chart.clientWidth;
+    requestAnimationFrame(plot);
+  }).observe(chart);
 }
 
 export function sqlPage() {

@@ -1,10 +1,11 @@
-// A table's streams: how far behind each partition is, and the records that were skipped.
+// All streams, and for the chosen table's: how far behind each partition is, and the records that were skipped.
 
 import { get } from "./api.js";
 import { card, figure, fill, grid, html, note, pill, refill } from "./dom.js";
-import { exact, short, sum } from "./format.js";
+import { address, exact, short, sum } from "./format.js";
 
 const TONES = { running: "good", starting: "warn", stalled: "bad", failed: "bad" };
+const OLD_AFTER_MILLIS = 4000;
 const REJECTS_SHOWN = 20;
 const VALUE_CHARS_SHOWN = 300;
 
@@ -21,7 +22,7 @@ function partitionGrid(partitions) {
       ["Read", (each) => exact(each.read), "number"],
       ["End", (each) => known(each.end), "number"],
       ["Lag", (each) => known(lagOf(each)), "number"],
-      ["", (each) => html("progress", { max, value: lagOf(each) ?? 0, class: "lag" })],
+      ["", (each) => each.end !== null && html("progress", { max, value: lagOf(each), class: "lag" })],
     ],
     partitions,
   );
@@ -32,8 +33,8 @@ function rejectGrid(records) {
   const columns = [
     ["Partition", (record) => String(record.partition)],
     ["Offset", (record) => exact(record.offset), "number"],
-    ["Reason", (record) => record.reason],
-    ["Record", (record) => html("code", {}, clipped(record))],
+    ["Reason", (record) => record.reason, "prose"],
+    ["Record", (record) => html("code", {}, clipped(record)), "prose"],
   ];
   return [html("h3", {}, "Latest rejected records"), grid(columns, records)];
 }
@@ -41,47 +42,76 @@ function rejectGrid(records) {
 function streamCard(path, name) {
   const [title, totals, progress] = [html("span"), html("div", { class: "figures" }), html("div")];
   const rejects = html("div", { class: "rejects" });
-  let listedAt = 0;
+  let listedAt = "0 0";
+  let aging;
 
-  async function refresh() {
-    const { state, topic, partitions: heard, rejected, error } = await get(path);
-    // A stream that cannot read has only an old end, so having reached it means nothing.
-    const partitions = heard.map((each) => (error && each.end === each.read ? { ...each, end: null } : each));
+  /** Once figures are old, nobody knows where the partitions end. */
+  function draw({ state, topic, partitions: heard, rejected, error, warning }, old) {
+    const partitions = heard.map((each) => (old || (error && each.end === each.read) ? { ...each, end: null } : each));
     const lags = partitions.map(lagOf);
-    fill(title, name, html("small", {}, `topic ${topic}`), pill(state, TONES[state]));
+    fill(
+      title,
+      name,
+      html("small", {}, `topic ${topic}`),
+      old ? pill(`was ${state}`, "plain") : pill(state, TONES[state]),
+    );
     fill(
       totals,
-      figure(lags.includes(null) ? "unknown" : short(sum(lags, Number)), "lag"),
+      figure(lags.length === 0 || lags.includes(null) ? "unknown" : short(sum(lags, Number)), "lag"),
       figure(short(sum(partitions, (each) => each.read - each.committed)), "read, not committed"),
       figure(exact(rejected), "rejected"),
     );
-    refill(progress, [error, partitions], () => [
+    refill(progress, [error, warning, partitions], () => [
       error && html("p", { class: "error" }, error),
+      warning && html("p", { class: "warn" }, warning),
       partitionGrid(partitions),
     ]);
-    // A listing reads object storage, so it is fetched only when there is more to list.
-    if (rejected !== listedAt) {
-      fill(rejects, rejectGrid((await get(`${path}/rejected?limit=${REJECTS_SHOWN}`)).records));
-      listedAt = rejected;
+  }
+
+  async function refresh() {
+    const stream = await get(path);
+    draw(stream, false);
+    clearTimeout(aging);
+    aging = setTimeout(() => draw(stream, true), OLD_AFTER_MILLIS);
+    // A listing reads object storage, so it is fetched only when it has changed.
+    const kept = `${stream.rejected} ${stream.rejectedBytes}`;
+    if (kept !== listedAt) {
+      const { records } = await get(`${path}/rejected?limit=${REJECTS_SHOWN}`);
+      refill(rejects, records, () => records.length > 0 && rejectGrid(records));
+      listedAt = kept;
     }
   }
 
   return { element: card(title, totals, progress, rejects), refresh };
 }
 
+const SUMMARY = [
+  ["Table", ({ table }) => html("a", { href: address("streams", table) }, table)],
+  ["Stream", ({ name }) => name],
+  ["Topic", ({ topic }) => topic],
+  ["State", ({ state }) => pill(state, TONES[state])],
+  ["Problem", ({ error, warning }) => error ?? warning, "error prose"],
+];
+
 export function streamsPage() {
-  const element = html("div");
+  const [all, own] = [html("div", { id: "all-streams" }), html("div")];
+  const troubled = ({ error, warning }) => Number(Boolean(error ?? warning));
   let cards = [];
 
   async function refresh({ table }) {
-    const path = `/v1/tables/${table}/streams`;
-    const { streams } = await get(path);
-    refill(element, [table, streams], () => {
-      cards = streams.map((name) => streamCard(`${path}/${name}`, name));
+    const { streams } = await get("/v1/streams");
+    streams.sort((a, b) => troubled(b) - troubled(a));
+    refill(all, streams, () => (streams.length > 0 ? grid(SUMMARY, streams) : note("No table has a stream.")));
+    const names = streams
+      .filter((each) => each.table === table)
+      .map(({ name }) => name)
+      .sort();
+    refill(own, [table, names], () => {
+      cards = names.map((name) => streamCard(`/v1/tables/${table}/streams/${name}`, name));
       return cards.length > 0 ? cards.map((each) => each.element) : note(`The table ${table} has no streams.`);
     });
     await Promise.all(cards.map((each) => each.refresh()));
   }
 
-  return { element, refresh, needsTable: true };
+  return { element: html("div", {}, card("All streams", null, all), own), refresh, needsTable: true };
 }

@@ -3,14 +3,17 @@
 import { get } from "./api.js";
 import { card, figure, fill, html, refill } from "./dom.js";
 import { bytes, colour, exact, short, span, sum } from "./format.js";
+import { historyPanel } from "./history.js";
 import { lineagePanel } from "./lineage.js";
 import { drawOverview } from "./overview.js";
 import { drawStrata } from "./strata.js";
 
 const MAX_BUCKETS = 744;
+/** Twelve captions fit side by side. A narrower screen scrolls. */
+const MIN_STRATA_WIDTH = 1150;
 const LEGEND = [
   ["version", "segment, in the colour of its version"],
-  ["upgraded", "upgraded from an older version"],
+  ["upgraded", "carried or upgraded from an older version"],
   ["pending", "pending"],
   ["frozen", "input of a replace"],
 ];
@@ -46,11 +49,12 @@ export function timelinePage(refreshNow) {
     html("div", { class: "figures" }),
     html("div", { class: "controls" }),
     html("div", { id: "overview" }),
-    html("div", { id: "strata" }),
+    html("div", { id: "strata", class: "scroll" }),
     html("span"),
   ];
   const title = html("span");
   const lineage = lineagePanel();
+  const history = historyPanel();
   const keys = LEGEND.map(([style, text]) => html("span", {}, html("i", { class: style }), text));
   const element = html(
     "div",
@@ -58,6 +62,7 @@ export function timelinePage(refreshNow) {
     card(title, [totals, controls], overview),
     card(focusTitle, html("div", { class: "legend" }, keys), strata),
     lineage.element,
+    history.element,
   );
   let view = {};
   let paused = false;
@@ -91,8 +96,10 @@ export function timelinePage(refreshNow) {
     fill(focusTitle, "Segments", html("small", {}, span(shown.focus.start, shown.focus.end)));
     fill(totals, figures(shown));
     refill(controls, [shown.earlier, shown.later, view, paused], buttons);
-    fill(overview, drawOverview(shown, overview.clientWidth));
-    fill(strata, drawStrata(shown, strata.clientWidth));
+    fill(overview, drawOverview(shown, history.marks(), overview.clientWidth));
+    const atLatest = strata.scrollLeft + strata.clientWidth >= strata.scrollWidth - 1;
+    fill(strata, drawStrata(shown, Math.max(MIN_STRATA_WIDTH, strata.clientWidth)));
+    if (atLatest) strata.scrollLeft = strata.scrollWidth;
     lineage.show(shown);
   }
 
@@ -110,6 +117,7 @@ export function timelinePage(refreshNow) {
   async function refresh({ table }) {
     if (shown?.table !== table) [view, paused] = [{}, false];
     if (paused) return;
+    history.follow(table);
     const picture = await get(`/console/timeline/${table}?${new URLSearchParams(view)}`);
     if (paused) return;
     chooseColours(picture);
