@@ -34,8 +34,8 @@ public record DerivedRollup(Rollup rollup, long bytes, long rowsLeftOut) {
   }
 
   /**
-   * Rolls up some raw rows that it {@link RollupMerger#canRollUp}, or a finer rollup. Null if that
-   * takes more rows or heap than given, or a sum does not fit.
+   * Rolls up some raw rows of the shape's slots, or a finer rollup. Null if that takes more rows or
+   * heap than given, or a sum does not fit.
    *
    * @param ranges ascending {@link RowRange ranges} of whole keys, at least one
    */

@@ -2,6 +2,7 @@ package io.varve.segment;
 
 import io.varve.schema.ColumnType;
 import io.varve.schema.Slots;
+import io.varve.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,23 +16,28 @@ import org.jspecify.annotations.Nullable;
 public final class RollupMerger {
   private final RollupShape shape;
   private final List<ColumnType> types;
+
+  /** The lane by which rows of other slots are left out, or -1 if none is. */
+  private final int keyLane;
+
   private final long maxRows;
   private final long maxBytes;
   private final List<RollupRows> parts = new ArrayList<>();
   private long unmergedRows;
   private boolean failed;
 
-  /** The shape is of all slots. {@code maxBytes} bounds the heap for grouping. */
-  public RollupMerger(RollupShape shape, List<ColumnType> types, long maxRows, long maxBytes) {
+  /** {@code maxBytes} bounds the heap for grouping. */
+  public RollupMerger(RollupShape shape, TableSchema schema, long maxRows, long maxBytes) {
     this.shape = shape;
-    this.types = types;
+    types = schema.types();
+    keyLane = shape.slots() == Slots.ALL ? -1 : shape.laneOf(schema.keyColumn());
     this.maxRows = maxRows;
     this.maxBytes = maxBytes;
   }
 
-  /** Whether a shape can be made from some raw rows alone. */
-  public static boolean canRollUp(RollupShape shape, Block raw) {
-    return shape.slots() == Slots.ALL
+  /** Whether it can tell a shape's slots apart, and some raw rows have all its columns. */
+  public static boolean canRollUp(RollupShape shape, int keyColumn, Block raw) {
+    return (shape.slots() == Slots.ALL || (keyColumn > 0 && shape.has(keyColumn)))
         && Stream.concat(shape.groupedBy().stream(), shape.measures().stream())
             .allMatch(column -> column < raw.width());
   }
@@ -47,15 +53,25 @@ public final class RollupMerger {
             .<Block>map(each -> each)
             .findFirst()
             .orElse(rows.raw());
-    keep(rollUp(source));
+    RollupRows part = rollUp(source);
+    keep(part == null || keyLane < 0 ? part : inSlots(part));
     if (unmergedRows > maxRows / 2) {
       merge();
     }
   }
 
+  private RollupRows inSlots(RollupRows part) {
+    byte[] slots = RowBatch.of(part.rows(), part.lanes()).slots(keyLane);
+    int[] kept =
+        IntStream.range(0, slots.length)
+            .filter(row -> Slots.contains(shape.slots(), slots[row]))
+            .toArray();
+    return new RollupRows(shape, part.lanes().stream().map(lane -> lane.take(kept)).toList());
+  }
+
   private boolean willDo(Rollup rollup) {
     return rollup.minKeyRows() == 0
-        && rollup.shape().slots() == Slots.ALL
+        && (shape.slots() & ~rollup.shape().slots()) == 0
         && shape.grainMillis() % rollup.shape().grainMillis() == 0
         && shape.columns().stream().allMatch(rollup.shape()::has);
   }
@@ -75,7 +91,7 @@ public final class RollupMerger {
     failed |= part == null;
     if (part == null) {
       parts.clear();
-    } else {
+    } else if (part.rows() > 0) {
       parts.add(part);
       unmergedRows += part.rows();
     }

@@ -273,6 +273,11 @@ public final class StoreRig {
     append(hour, count);
   }
 
+  public void dropNewest(long hour) {
+    buckets.get(hour).removeLast();
+    publish(hour);
+  }
+
   public void drop(long hour) {
     buckets.remove(hour);
     publish(hour);

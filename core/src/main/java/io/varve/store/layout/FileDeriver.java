@@ -2,6 +2,7 @@ package io.varve.store.layout;
 
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
+import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.Block;
 import io.varve.segment.DerivedRollup;
@@ -176,7 +177,9 @@ final class FileDeriver {
     long cost = query.cost(rows());
     // From raw rows, the way that segments are written is several times as quick as a query.
     DerivedRollup made =
-        cost >= raw && RollupMerger.canRollUp(shape, segment.raw())
+        cost >= raw
+                && shape.slots() == Slots.ALL
+                && RollupMerger.canRollUp(shape, schema.keyColumn(), segment.raw())
             ? DerivedRollup.of(
                 shape,
                 schema.types(),

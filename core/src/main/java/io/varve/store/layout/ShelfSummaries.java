@@ -5,7 +5,7 @@ import io.varve.store.image.Shelf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A layout's summaries within one shelf. Their spans do not overlap. Safe for many threads. */
+/** A layout's summaries within one shelf. No file is in two. Safe for many threads. */
 @SuppressWarnings("ReferenceEquality") // A shelf that did not change is the same object.
 final class ShelfSummaries {
   private final List<Summary> summaries;

@@ -9,8 +9,10 @@ import io.varve.schema.TableSchema;
 import io.varve.segment.Segment;
 import io.varve.store.image.FileTiers;
 import io.varve.store.image.HeldFile;
+import io.varve.store.layout.SettledFiles.Layer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,7 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class Summarizer {
   private static final int MIN_FILES = 3;
 
-  /** Summarizing a row costs as much as reading so many. A first summary is made sooner. */
+  /**
+   * Summarizing a row costs as much as reading so many. One that none stands in for is made sooner.
+   */
   private static final int COST_PER_ROW = 32;
 
   private static final int FIRST_COST_PER_ROW = 4;
@@ -44,7 +48,17 @@ final class Summarizer {
   private static final int HOPED_SHRINK = 8;
 
   /** What one summary is to be made of. */
-  private record Part(Interval span, long grain, List<HeldFile> files, long rows) {}
+  private record Part(Layer layer, Interval span, long grain, List<HeldFile> files, long rows) {
+    boolean overlaps(Part other) {
+      return layer == other.layer && span.overlaps(other.span);
+    }
+
+    Place place() {
+      return new Place(layer, span);
+    }
+  }
+
+  private record Place(Layer layer, Interval span) {}
 
   /** It has no summary if that failed. */
   private record Made(Part part, @Nullable Summary summary) {}
@@ -54,11 +68,11 @@ final class Summarizer {
   private final long maxBytes;
   private final List<Made> made = new ArrayList<>();
 
-  /** By the span of a part: the rows that queries have read for want of its summary. */
-  private final Map<Interval, Long> waste = new HashMap<>();
+  /** For each part: the rows that queries have read for want of its summary. */
+  private final Map<Place, Long> waste = new HashMap<>();
 
   private long queriesSeen;
-  private final SettledFiles settled = new SettledFiles();
+  private final SettledFiles settled;
 
   /** Rows mostly shrink, so more may be read than kept. It falls when a summary comes out large. */
   private long maxInputRows;
@@ -67,6 +81,7 @@ final class Summarizer {
   Summarizer(Layout layout, Clock clock, long maxBytes) {
     this.layout = layout;
     this.clock = clock;
+    settled = new SettledFiles(!layout.seeks());
     this.maxBytes = maxBytes;
     maxInputRows = HOPED_SHRINK * SummaryWriter.maxRows(layout, maxBytes);
   }
@@ -78,31 +93,34 @@ final class Summarizer {
     SummaryWriter writer = new SummaryWriter(layout, table.schema(), maxBytes);
     SlidingEnds ends = new SlidingEnds(layout.seeks() ? List.of() : goal.recent(), table);
     refine(ends, writer);
-    NavigableMap<Long, Part> buckets = bucketsOf(table, goal.wants(), writer);
     List<Part> parts = new ArrayList<>();
-    buckets.keySet().stream()
-        .map(start -> FileTiers.spanOf(start, bucket))
-        .distinct()
-        .forEach(shelf -> divide(shelf, buckets, parts));
-    drop(old -> parts.stream().noneMatch(part -> part.span.overlaps(old.part.span)), bucket);
-    waste.keySet().retainAll(parts.stream().map(Part::span).collect(Collectors.toSet()));
+    for (NavigableMap<Long, Part> buckets : bucketsOf(table, goal.wants(), writer).values()) {
+      buckets.keySet().stream()
+          .map(start -> FileTiers.spanOf(start, bucket))
+          .distinct()
+          .forEach(shelf -> divide(shelf, buckets, parts));
+    }
+    drop(old -> parts.stream().noneMatch(old.part::overlaps), bucket);
+    waste.keySet().retainAll(parts.stream().map(Part::place).collect(Collectors.toSet()));
     long queries = goal.queries() - queriesSeen;
     queriesSeen = goal.queries();
     List<Sample> samples =
         goal.recent().stream().limit(SAMPLES).map(ask -> new Sample(ask, table.schema())).toList();
     for (Part part : parts.reversed()) {
-      List<Made> olds = made.stream().filter(old -> old.part.span.overlaps(part.span)).toList();
+      List<Made> olds = made.stream().filter(old -> old.part.overlaps(part)).toList();
       List<HeldFile> unserved = unserved(part, olds, bucket);
       long each = samples.stream().mapToLong(sample -> sample.cost(unserved)).sum();
-      long wasted = waste.merge(part.span, each * queries / Math.max(1, samples.size()), Long::sum);
-      long cost = part.rows * (olds.isEmpty() ? FIRST_COST_PER_ROW : COST_PER_ROW);
+      long wasted =
+          waste.merge(part.place(), each * queries / Math.max(1, samples.size()), Long::sum);
+      boolean wholly = unserved.size() == part.files.size();
+      long cost = part.rows * (wholly ? FIRST_COST_PER_ROW : COST_PER_ROW);
       if (wasted > cost && (!olds.isEmpty() || hasRoom.getAsBoolean())) {
         Summary summary = writer.write(part.span, part.grain, part.files);
         if (summary == null) {
           maxInputRows =
               Math.clamp(part.rows - 1, SummaryWriter.maxRows(layout, maxBytes), maxInputRows);
         }
-        waste.remove(part.span);
+        waste.remove(part.place());
         made.removeAll(olds);
         made.add(new Made(part, summary));
         publish(FileTiers.spanOf(part.span.start(), bucket), bucket);
@@ -181,28 +199,33 @@ final class Summarizer {
   }
 
   /** A part for each wanted bucket that has settled files, unless they are too much to read. */
-  private NavigableMap<Long, Part> bucketsOf(
+  private Map<Layer, NavigableMap<Long, Part>> bucketsOf(
       TableFiles table, Map<Long, Demand.Want> wants, SummaryWriter writer) {
     Granularity bucket = table.schema().segmentGranularity();
     Map<Long, RollupQuery> estimators = new HashMap<>();
-    NavigableMap<Long, Part> buckets = new TreeMap<>();
+    Map<Layer, NavigableMap<Long, Part>> buckets = new EnumMap<>(Layer.class);
     wants.forEach((start, want) -> {
       // A query that seeks reads an end from few files, and any other from all of them.
       long needed = layout.seeks() ? want.groups() : Math.min(want.groups(), want.ends());
       long grain = Math.max(needed, Math.min(Grains.MINUTE, bucket.millis()));
       RollupQuery estimator = estimators.computeIfAbsent(grain, writer::query);
-      List<HeldFile> files = new ArrayList<>();
-      long rows = 0;
-      for (HeldFile file : settled.of(table.in(start), clock.nanos())) {
-        Segment segment = file.copy().segment;
-        if (segment != null) {
-          files.add(file);
-          rows += estimator.cost(layout.rowsOf(file.copy(), segment));
-        }
-      }
-      if (!files.isEmpty() && rows <= maxInputRows) {
-        buckets.put(start, new Part(bucket.bucketOf(start), grain, files, rows));
-      }
+      settled
+          .of(table.in(start), clock.nanos())
+          .forEach((layer, all) -> {
+            List<HeldFile> files = new ArrayList<>();
+            long rows = 0;
+            for (HeldFile file : all) {
+              Segment segment = file.copy().segment;
+              if (segment != null) {
+                files.add(file);
+                rows += estimator.cost(layout.rowsOf(file.copy(), segment));
+              }
+            }
+            if (!files.isEmpty() && rows <= maxInputRows) {
+              Part part = new Part(layer, bucket.bucketOf(start), grain, files, rows);
+              buckets.computeIfAbsent(layer, _ -> new TreeMap<>()).put(start, part);
+            }
+          });
     });
     settled.endRound();
     return buckets;
@@ -215,9 +238,9 @@ final class Summarizer {
       return;
     }
     long rows = inside.stream().mapToLong(Part::rows).sum();
-    long grain = inside.iterator().next().grain;
-    if (rows <= maxInputRows && inside.stream().allMatch(part -> part.grain == grain)) {
-      parts.add(new Part(span, grain, files, rows));
+    Part first = inside.iterator().next();
+    if (rows <= maxInputRows && inside.stream().allMatch(part -> part.grain == first.grain)) {
+      parts.add(new Part(first.layer, span, first.grain, files, rows));
     } else {
       long middle = span.start() + (span.end() - span.start()) / 2;
       divide(new Interval(span.start(), middle), buckets, parts);

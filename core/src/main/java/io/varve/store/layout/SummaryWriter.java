@@ -71,13 +71,12 @@ record SummaryWriter(Layout layout, TableSchema schema, long maxBytes) {
         .allMatch(file ->
             span.contains(file.minTime())
                 && span.contains(file.maxTime())
-                && RollupMerger.canRollUp(shape, file.raw()))) {
-      RollupMerger merger =
-          new RollupMerger(shape, schema.types(), maxRows(layout, maxBytes), maxBytes);
+                && RollupMerger.canRollUp(shape, schema.keyColumn(), file.raw()))) {
+      RollupMerger merger = new RollupMerger(shape, schema, maxRows(layout, maxBytes), maxBytes);
       files.forEach(merger::add);
       return merger.finish();
     }
-    // Only a query can leave out some times or slots.
+    // Only a query can leave out some times, or slots that the shape does not tell.
     Span times = new Span(span.start(), span.end() - 1);
     return query(grain).run(scan -> files.forEach(file -> scan.add(file, times, 0, 1)), 0, 0);
   }

@@ -158,6 +158,22 @@ final class LayoutsTest {
       }
     }
     assertThat(withoutFiles).isGreaterThan(30);
+
+    String sql =
+        "SELECT \"key\", SUM(amount) FROM t WHERE " + since(START + 60_000) + " GROUP BY 1";
+    for (int late = 0; late < 3; late++) {
+      store.append(START, 100);
+    }
+    for (int round = 0; round < 3; round++) {
+      choose(store, sql);
+      store.pass(SettledFiles.AGE);
+    }
+    assertThat(store.readBy(sql).rawRows()).isZero();
+    assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(store.truth(sql, Slots.ALL));
+    store.dropNewest(START);
+    assertThat(store.readBy(sql).segments()).as("only late rows are read from files").isLessThan(9);
+    assertThat(store.readBy(sql).rawRows()).isBetween(1L, 200L);
+    assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(store.truth(sql, Slots.ALL));
   }
 
   @Test
