@@ -141,6 +141,7 @@ public final class StoreRig {
           new Projection(Granularity.MINUTE, List.of("key"), List.of("amount")),
           new Projection(Granularity.HOUR, List.of("key", "text", "flag"), List.of("amount")));
   private List<TailSlice> tail = List.of();
+  private long followed = Slots.ALL;
   private long commit;
   private boolean warming;
 
@@ -323,7 +324,7 @@ public final class StoreRig {
     var image =
         new TableImage(
             schema,
-            Slots.ALL,
+            followed,
             tiers.with(changes, Granularity.HOUR),
             tail,
             tail.stream().mapToLong(TailSlice::coverage).sum(),
@@ -415,6 +416,18 @@ public final class StoreRig {
     long before = count("varve.store.segments.read");
     ask(sql, Slots.ALL, fastPaths);
     return count("varve.store.segments.read") - before;
+  }
+
+  public long segmentsReadBy(String sql, long slots) {
+    long before = count("varve.store.segments.read");
+    ask(sql, slots, true);
+    return count("varve.store.segments.read") - before;
+  }
+
+  /** Narrows the slots that the store says it has. */
+  public void follow(long slots) {
+    followed = slots;
+    publish(new TreeMap<>());
   }
 
   public long hits() {

@@ -41,7 +41,7 @@ public final class Layout {
   /**
    * Which queries a layout serves.
    *
-   * @param slots those that the queries read, if they take all of their keys. Otherwise all.
+   * @param slots those that its rollups stand for
    * @param stripes name the image that they read, for each has files of its own
    */
   record Key(long table, RollupNeed need, int keyColumn, long slots, int stripes) {}

@@ -12,7 +12,6 @@ import io.varve.query.exec.Scan;
 import io.varve.query.exec.read.RollupNeed;
 import io.varve.schema.Column;
 import io.varve.schema.ShardRange;
-import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.DerivedRollup;
 import io.varve.segment.IndexedSegment;
@@ -84,12 +83,10 @@ public final class Layouts {
   /**
    * The layout for a query, which may have nothing yet.
    *
-   * @param range what it reads, with all slots if its filter passes no other
+   * @param range the rows that its rollups are to stand for
    */
   public @Nullable Layout of(long table, TableSchema schema, RollupNeed need, ShardRange range) {
-    int keyColumn = schema.keyColumn();
-    long slots = need.sought().contains(keyColumn) ? Slots.ALL : range.slots();
-    var key = new Layout.Key(table, need, keyColumn, slots, range.stripes());
+    var key = new Layout.Key(table, need, schema.keyColumn(), range.slots(), range.stripes());
     Keeper keeper = keepers.get(key);
     if (keeper == null && bounds.bytes > 0 && keepers.size() < MAX_LAYOUTS) {
       keeper =

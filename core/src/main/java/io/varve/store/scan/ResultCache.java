@@ -44,6 +44,7 @@ public final class ResultCache {
    * @param from with {@code to}, the times that the result is of
    */
   record Address(Question question, long source, long from, long to) {
+    static final long WHOLE_WINDOW = -1;
     static final long BULK_RUN = -2;
     static final long EXTRA_RUN = -3;
 

@@ -8,6 +8,7 @@ import io.varve.segment.RowSet;
 import io.varve.store.image.HeldFile;
 import io.varve.store.scan.ResultCache.Address;
 import io.varve.store.tail.TailBlock;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of one request's files are answered from the {@link ResultCache}, and which results
- * it adds to that: those of a run of a shelf, and of one costly file, which may be part of a run.
+ * it adds to that. There are three sizes, each made from the smaller: all the window's files, a run
+ * of a shelf, and one costly file.
  *
  * <p>Where an end of the window cuts a file, the file's core stops short of it, at a line of a
  * coarse grid, and the rest is read each time. So windows with nearby ends share results.
@@ -67,7 +69,13 @@ final class Reuse {
 
   /** Adds pieces that count each of the window's rows in files once. */
   void addAll() {
-    addCores();
+    // A summary leaves few files, and of those a query that seeks reads few rows.
+    if (files.runs.size() + files.singles.size() < 2 || files.seeksSummaries()) {
+      addCores(null);
+    } else {
+      Address address = new Address(question, Address.WHOLE_WINDOW, core.start(), core.end());
+      addCached(address, contents(), null, this::addCores);
+    }
     files.singles.forEach(this::addFringes);
   }
 
@@ -97,19 +105,34 @@ final class Reuse {
     addCached(address, chunks, null, into -> reads.forEach(read -> pieces.add(read, into)));
   }
 
-  private void addCores() {
+  /** Names the files, and for each single one, the ends that cut it. */
+  private long[] contents() {
+    LongArrayList names = new LongArrayList(1 + 3 * files.runs.size() + files.singles.size());
+    names.add(files.runs.size());
+    for (WindowFiles.Run run : files.runs) {
+      names.add(run.set().id);
+      names.add(run.from());
+      names.add(run.to());
+    }
+    for (HeldFile file : files.singles) {
+      names.add(file.copy().id << 2 | (cutByStart(file) ? 2 : 0) | (cutByEnd(file) ? 1 : 0));
+    }
+    return names.toLongArray();
+  }
+
+  private void addCores(@Nullable Recording into) {
     for (WindowFiles.Run run : files.runs) {
       long source = run.bulk() ? Address.BULK_RUN : Address.EXTRA_RUN;
       addCached(
           new Address(question, source, run.buckets().start(), run.buckets().end()),
           new long[] {run.set().id},
-          null,
+          into,
           recording -> files.filesOf(run).forEach(file -> addFile(file, Span.ALL, recording)));
     }
     for (HeldFile file : files.singles) {
       Span times = coreOf(file);
       if (!times.isEmpty()) {
-        addFile(file, times, null);
+        addFile(file, times, into);
       }
     }
   }
@@ -148,11 +171,11 @@ final class Reuse {
     }
   }
 
-  /** Fresh rows change every second, and most questions are not asked that often. */
+  /** A busy table's files change every second, and most questions are not asked that often. */
   private boolean likelyToRecur(Address address, long[] contents) {
-    return address.source() != Address.FRESH
-        || cache.wasUsed(address)
-        || cache.missedBefore(address, contents);
+    boolean fleeting =
+        address.source() == Address.WHOLE_WINDOW || address.source() == Address.FRESH;
+    return !fleeting || cache.wasUsed(address) || cache.missedBefore(address, contents);
   }
 
   private void addFringes(HeldFile file) {

@@ -107,7 +107,7 @@ public final class Scanner {
             results,
             reuses ? question(request, stage, key, words) : null,
             results.mayRecord(lanes.running()) ? scans : null);
-    Layout layout = layoutFor(request, select, image.schema());
+    Layout layout = layoutFor(request, select, image);
     ScanWork work = new ScanWork(image, request, select, scan, caching, layout);
     CompletableFuture<Scan> scanned =
         work.needsFetch()
@@ -125,16 +125,21 @@ public final class Scanner {
     });
   }
 
-  private @Nullable Layout layoutFor(
-      ScanRequest request, CompiledSelect select, TableSchema schema) {
+  private @Nullable Layout layoutFor(ScanRequest request, CompiledSelect select, TableImage image) {
     RollupNeed need = select.rollupNeed();
     if (need == null || !request.query().fastPaths() || request.view() != null) {
       return null;
     }
-    boolean shared = schema.keyColumn() < 0 || request.want() == ScanRequest.Want.PARTIAL;
-    ShardRange range =
-        shared ? request.range() : new ShardRange(Slots.ALL, request.range().stripes());
-    return layouts.of(request.query().table(), schema, need, range);
+    int key = image.schema().keyColumn();
+    long slots = request.slots();
+    if (key >= 0 && (request.want() == ScanRequest.Want.ROWS || need.sought().contains(key))) {
+      slots = Slots.ALL; // Its filter passes no other key.
+    } else if (need.others().contains(key)) {
+      // Which slots a store is asked for varies with the load, and the key tells them apart.
+      slots = image.slots();
+    }
+    ShardRange range = new ShardRange(slots, request.range().stripes());
+    return layouts.of(request.query().table(), image.schema(), need, range);
   }
 
   /** An ad hoc image's sets of files are never seen again. */

@@ -114,6 +114,10 @@ final class WindowFiles {
     }
   }
 
+  boolean seeksSummaries() {
+    return layout != null && layout.seeks() && !stretches.isEmpty();
+  }
+
   /** A summary's files that may have rows within some times. */
   List<HeldFile> filesOf(Summary summary, Span times) {
     List<HeldFile> files = new ArrayList<>();

@@ -192,6 +192,20 @@ final class LayoutsTest {
   }
 
   @Test
+  void oneLayoutServesWhicheverSlotsAStoreIsAskedFor() {
+    StoreRig store = fill(new StoreRig(random, ROOMY, ROOMY), 100);
+    store.follow(Slots.ALL >>> 16);
+    String sql = "SELECT \"key\", SUM(amount) FROM t GROUP BY 1";
+    for (int round = 0; round < 5 * Keeper.MIN_QUERIES; round++) {
+      long slots = round % 4 == 0 ? Slots.ALL >>> 16 : random.nextLong() >>> 16;
+      assertThat(store.ask(sql, slots, true)).isEqualTo(store.truth(sql, slots));
+      store.pass(REVIEW);
+    }
+    assertThat(store.layouts()).singleElement().matches(use -> use.summaries() > 0);
+    assertThat(store.segmentsReadBy(sql, Slots.ALL >>> 20)).isZero();
+  }
+
+  @Test
   void aNewVersionHasItsRollupsBeforeItsFirstQuery() {
     StoreRig store = new StoreRig(random, 0, ROOMY);
     store.append(START, LARGE);

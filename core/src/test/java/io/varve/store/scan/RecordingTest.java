@@ -34,7 +34,7 @@ final class RecordingTest {
     RowBatch many = SampleRows.random(random, 20_000, 0);
     ResultCache cache = new ResultCache(1 << 20);
     var question = new ResultCache.Question(new byte[0]);
-    Address whole = new Address(question, Address.BULK_RUN, 0, 0);
+    Address whole = new Address(question, Address.WHOLE_WINDOW, 0, 0);
     Recording outer = new Recording(cache, whole, CONTENTS, scans, null);
     Recording inner = new Recording(cache, new Address(question, 1, 0, 0), CONTENTS, scans, outer);
 

@@ -186,6 +186,16 @@ final class ResultCacheTest {
   }
 
   @Test
+  void aWindowThatWasOfUseIsRecordedAgainAtItsFirstMiss() {
+    StoreRig store = history(ROOMY);
+    IntStream.range(0, 3).forEach(_ -> store.ask(since(START), Slots.ALL, true));
+
+    store.append(START + 70 * HOUR, 3);
+    assertThat(store.segmentsReadBy(since(START), true)).isEqualTo(1);
+    assertThat(store.segmentsReadBy(since(START), true)).isZero();
+  }
+
+  @Test
   void aCacheOfNoBytesIsOffAndASmallOneKeepsItsBound() {
     StoreRig off = history(0);
     StoreRig small = history(50_000);

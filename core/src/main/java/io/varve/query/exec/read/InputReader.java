@@ -270,7 +270,7 @@ public final class InputReader {
 
   /** Aims the time filter at a span, and returns the filters that its rows need. */
   private int filtersFor(RollupSet set, @Nullable Rollup rollup, long first, long last) {
-    boolean onlyOurSlots = rollup != null && rollup.shape().slots() != Slots.ALL;
+    boolean onlyOurSlots = rollup != null && rollup.shape().slots() == slots;
     int needed = onlyOurSlots ? filters & ~slotFilter : filters;
     if (first == set.minTime() && last == set.maxTime()) {
       return needed & ~TIME_FILTER;
@@ -300,9 +300,8 @@ public final class InputReader {
       }
     }
     boolean tellsSlots =
-        shape.slots() == Slots.ALL
-            ? slotColumn < 0 || shape.has(slotColumn)
-            : shape.slots() == slots;
+        (slots & ~shape.slots()) == 0
+            && (slotColumn < 0 || shape.has(slotColumn) || shape.slots() == slots);
     projections.add(new Source(shape, tellsSlots ? plan.of(shape) : null));
     return projections.getLast();
   }
