@@ -79,3 +79,28 @@ In a profile of `DISTINCT *` over 20 million rows with a unique text each, a qua
 ranges that had overflowed and been halved, and 15% in copying keys to hash them. The guess at a group's size
 went from 32 to 128 bytes a column, and keys are hashed in place. What is left is mostly the engine's handling
 of strings that never repeat.
+
+## Timings
+
+One run through HTTP on 8 reserved cores of a 32-core virtual machine, at commit 8e480b0, with one node of each role, no warm-up, and a
+directory as object storage. The table has 7 columns, one of them a text that never repeats, and a skewed key. The large one also has 719
+earlier hours of 5,000 rows. A client appended a row at a time throughout: all were found once, and none waited over 0.2 s in the large run.
+Times are in seconds, until the job was seen to have succeeded.
+
+| | 30,000 rows in the hour | 20,000,000 |
+| --- | --- | --- |
+| `REPLACE` of one column, and its dry run, which ran first | 0.39, 0.51 | 4.1, 6.9 |
+| undo of a correction, or of a drop | 0.06 to 0.10 | 0.04 to 0.08 |
+| name a snapshot; first query on it; later ones | 0.03; 0.19; 0.05 | 0.06; 0.09; 0.05 |
+| `DELETE` of 8 ids, in one segment | 0.33 | 0.64 |
+| `UPDATE` of one key | 0.25 | 1.1 |
+| dry `DELETE` of 50,000 numbers, which touch nearly every row's segment; of 50,000 texts, in one segment | 1.8; 1.4 | 9.7; 4.6 |
+| `DISTINCT *`; dry `GROUP BY` the text | 0.40; 0.45 | 16; 20 |
+| dry roll-up to 5.1 million groups; to 40 | 0.30; 0.21 | 10; 0.54 |
+
+`DISTINCT` took 24 to 29 s before the two changes above, but on shared cores, so the gain is not measured. At this rate the billion rows
+of a full hour would take a quarter of an hour on one such worker. That was not run, and other workers do not help with a grouping.
+
+The guess that a long list's time went to binding it again for each segment was not borne out. With one scan reused by each thread, the
+search alone still took 8 to 11 s on shared cores, in the engine's filters: a binary search for each row's number, and a look-up of every
+text in every segment's dictionary. The change was dropped. A hash set for long lists is what would help.
