@@ -33,12 +33,16 @@ public final class Credits {
     return most - (int) (Math.max(0, wholeAtNanos - nowNanos) / NANOS_PER_RETURN);
   }
 
-  public void noteDelay(long delayNanos, long nowNanos) {
+  /** Tells whether the item was late. */
+  public boolean noteDelay(long delayNanos, long nowNanos) {
     if (delayNanos > lateNanos) {
-      synchronized (this) {
-        long owed = Math.max(0, wholeAtNanos - nowNanos) + NANOS_PER_RETURN;
-        wholeAtNanos = nowNanos + Math.min(owed, (most - least) * NANOS_PER_RETURN);
-      }
+      take(1, nowNanos);
     }
+    return delayNanos > lateNanos;
+  }
+
+  public synchronized void take(int credits, long nowNanos) {
+    long owed = Math.max(0, wholeAtNanos - nowNanos) + credits * NANOS_PER_RETURN;
+    wholeAtNanos = nowNanos + Math.min(owed, (most - least) * NANOS_PER_RETURN);
   }
 }

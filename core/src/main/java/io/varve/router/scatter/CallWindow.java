@@ -18,6 +18,15 @@ final class CallWindow {
   private static final Duration LATE = Duration.ofMillis(25);
   private static final int BUCKETS = 1 << 14;
 
+  /** A call that failed after this long shows a queue that is useless, at however low a rate. */
+  private static final long WASTED_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final int CREDITS_FOR_WASTE = 128;
+
+  /** A query is refused if its own flow's backlog would take this long, or half its time. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final FlowPace pace = new FlowPace();
   private final Credits credits;
   private final AtomicInteger waiting = new AtomicInteger();
 
@@ -32,22 +41,31 @@ final class CallWindow {
     return waiting.get();
   }
 
-  int credits(long nowNanos) {
-    return credits.at(nowNanos);
-  }
-
-  boolean admits(Flow flow, long nowNanos) {
+  boolean admits(Flow flow, long deadlineNanos, long nowNanos) {
     int halves = surcharge(flow.table()) + surcharge(flow.shape()) + surcharge(flow.key());
-    return waiting.get() + halves / 2 < credits.at(nowNanos);
+    return waiting.get() + halves / 2 < credits.at(nowNanos)
+        && pace.expectedWaitNanos(flow)
+            <= Math.clamp((deadlineNanos - nowNanos) / 2, 0, PATIENCE_NANOS);
   }
 
-  void enter(Flow flow) {
+  /** {@code scans} is false for a call that the store answers without queueing it. */
+  void enter(Flow flow, boolean scans) {
     count(flow, 1);
+    if (scans) {
+      pace.enter(flow);
+    }
   }
 
-  void leave(Flow flow, long delayNanos, long nowNanos) {
+  void leave(Flow flow, boolean scans, boolean answered, long delayNanos, long nowNanos) {
     count(flow, -1);
-    credits.noteDelay(delayNanos, nowNanos);
+    if (!credits.noteDelay(delayNanos, nowNanos)) {
+      pace.notePromptReply(nowNanos);
+    } else if (!answered && delayNanos > WASTED_NANOS) {
+      credits.take(CREDITS_FOR_WASTE, nowNanos);
+    }
+    if (scans) {
+      pace.leave(flow, answered);
+    }
   }
 
   private int surcharge(int hash) {

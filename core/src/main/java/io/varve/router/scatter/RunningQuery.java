@@ -8,7 +8,6 @@ import io.varve.router.scatter.StoreLink.Health;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -118,7 +117,7 @@ final class RunningQuery {
     for (List<Leg> legs = preferred; ; ) {
       int before = passedOver.size();
       for (Leg leg : legs) {
-        if (!leg.store().admits(plan.flow())) {
+        if (!leg.store().admits(plan.flow(), plan.deadlineNanos())) {
           passedOver.add(leg.store());
         }
       }
@@ -187,7 +186,8 @@ final class RunningQuery {
   }
 
   private void launch(Plan plan, List<Leg> legs) {
-    Attempt attempt = new Attempt(plan, legs, needsView(), limits, this::hedge);
+    Attempt attempt =
+        new Attempt(plan, legs, needsView(plan.snapshot().commit()), limits, this::hedge);
     admitted = true;
     attempts.add(attempt);
     var _ =
@@ -201,11 +201,11 @@ final class RunningQuery {
    * The first time that a store lacks the commit, a newer snapshot is the cheaper cure. After that,
    * the stores that hold it are spared an ad hoc image, unless too many turn out not to.
    */
-  private Predicate<StoreLink> needsView() {
+  private Predicate<StoreLink> needsView(long commit) {
     if (pinned || lacking.size() > MAX_LACKING) {
       return _ -> true;
     }
-    return lacking.size() > 1 ? Set.copyOf(lacking)::contains : _ -> false;
+    return store -> lacking.size() > 1 && lacking.contains(store) && !store.status().holds(commit);
   }
 
   private void ended(Attempt attempt, Attempt.Result result, @Nullable Throwable failure) {

@@ -26,6 +26,10 @@ final class StoreLink {
   private static final Duration STUCK = Duration.ofSeconds(1);
   private static final int MAX_HANDICAP = 3;
   private static final Duration STATUS_TIMEOUT = StoreApi.STATUS_WAIT.multipliedBy(3);
+
+  /** A store that is only starved must not seem gone, or its queries become ad hoc scans. */
+  private static final Duration GONE_AFTER = Duration.ofSeconds(4);
+
   private static final Duration STATUS_RETRY = Duration.ofMillis(100);
 
   private static final long SHORTEST_SILENCE_NANOS = Duration.ofMillis(15).toNanos();
@@ -150,15 +154,20 @@ final class StoreLink {
           heard();
           watcher.statusEnded(this, Duration.ZERO);
         },
-        _ -> {
-          health = Health.UNREACHABLE;
+        failure -> {
+          long quiet = loop.nanos() - heardAtNanos;
+          if (failure.code() != ErrorCode.TIMEOUT || quiet > GONE_AFTER.toNanos()) {
+            health = Health.UNREACHABLE;
+          } else if (health == Health.ANSWERING && quiet >= STATUS_TIMEOUT.toNanos()) {
+            health = Health.SILENT;
+          }
           watcher.statusEnded(this, STATUS_RETRY);
         });
   }
 
   /** Whether a query has credit here now. */
-  boolean admits(Flow flow) {
-    return window.admits(flow, loop.nanos());
+  boolean admits(Flow flow, long deadlineNanos) {
+    return window.admits(flow, deadlineNanos, loop.nanos());
   }
 
   /** {@code onSilence} runs again and again while this call is waiting on a silent store. */
@@ -170,13 +179,13 @@ final class StoreLink {
     }
     long sentAt = loop.nanos();
     Duration timeout = Duration.ofNanos(Math.max(1, deadlineNanos - sentAt));
-    window.enter(flow);
+    boolean scans = request.want() != ScanRequest.Want.CUT;
+    window.enter(flow, scans);
     CompletableFuture<ScanReply> reply = rpc.call(address, StoreApi.SCAN, request, timeout);
     calls.add(new Call(sentAt, reply, onSilence));
-    boolean scans = request.want() != ScanRequest.Want.CUT;
     return reply.whenComplete((_, failure) -> {
       long now = loop.nanos();
-      window.leave(flow, now - sentAt, now);
+      window.leave(flow, scans, failure == null, now - sentAt, now);
       if (scans) {
         // On any thread: a lost update does no harm.
         long usual = usualReplyNanos;

@@ -40,6 +40,8 @@ public final class ScanService {
   /** They come in bursts, as when this store wakes from a pause or a slot loses its copies. */
   private static final int MAX_AD_HOC_WAITING = 256;
 
+  private static final Duration LONG_WAIT = Duration.ofSeconds(2);
+
   /** How long a request may wait for the feed to bring its commit. */
   private static final Duration COMMIT_WAIT = Duration.ofMillis(400);
 
@@ -145,12 +147,24 @@ public final class ScanService {
             query.key(),
             nanos -> meter.addScan(request.slots(), nanos));
     Supplier<CompletableFuture<ScanReply>> scan =
-        () -> scanner.scan(request, image, arrivedAt, flow);
+        () ->
+            waitedTooLong(query, arrivedAt)
+                ? CompletableFuture.failedFuture(
+                    new VarveException(
+                        ErrorCode.OVERLOADED,
+                        "The query waited for half of its time at a store. Try again shortly."))
+                : scanner.scan(request, image, arrivedAt, flow);
     return (onIoThread ? inline.start(flow, scan) : InlineStart.queued(flow, scan))
         .exceptionallyCompose(failure ->
             failure.getCause() instanceof Vocabulary.Full
                 ? start(request, image, arrivedAt, false)
                 : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Begun now, it would probably be stopped half done. A short timeout is left to end in 504. */
+  private boolean waitedTooLong(ScanRequest.Query query, long arrivedAt) {
+    long millis = (clock.nanos() - arrivedAt) / 1_000_000;
+    return millis > Math.max(LONG_WAIT.toMillis(), query.timeoutMillis() / 2);
   }
 
   private @Nullable TableImage heldFor(ScanRequest request) {

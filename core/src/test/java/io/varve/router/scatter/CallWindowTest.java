@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 /** A store that answers in order at a steady rate, in steps of 100 microseconds. */
 class CallWindowTest {
   private static final int STEPS_A_SECOND = 10_000;
+  private static final long TIMEOUT_NANOS = 60_000_000_000L;
   private static final Flow NEIGHBOUR = new Flow(1, 10, 99);
 
   private record Call(Flow flow, long sentAt) {}
@@ -51,7 +52,7 @@ class CallWindowTest {
 
   @Test
   void aFloodOfOneKeyOneShapeOrOneTableLeavesCreditForOthers() {
-    eachStep = () -> assertThat(window.admits(NEIGHBOUR, now)).isTrue();
+    eachStep = () -> assertThat(window.admits(NEIGHBOUR, now + TIMEOUT_NANOS, now)).isTrue();
     run(5, 50_000, 5_000, () -> new Flow(1, 10, 100));
     run(1, 0, 5_000, this::anyKey);
     run(5, 50_000, 50, () -> new Flow(1, 11, 100 + random.nextInt(10_000)));
@@ -59,6 +60,32 @@ class CallWindowTest {
     run(5, 50_000, 5_000, () -> new Flow(2, 20 + random.nextInt(8), 100 + random.nextInt(10_000)));
 
     assertThat(refused).isGreaterThan(500_000);
+  }
+
+  @Test
+  void aHeavyFlowBesideLightOnesQueuesForAboutTwoSeconds() {
+    eachStep =
+        () -> {
+          assertThat(window.admits(NEIGHBOUR, now + TIMEOUT_NANOS, now)).isTrue();
+          window.enter(NEIGHBOUR, true);
+          window.leave(NEIGHBOUR, true, true, 0, now);
+        };
+    run(60, 160, 10, () -> new Flow(1, 11, 100));
+
+    assertThat(delayMillis.size()).isGreaterThan(595);
+    assertThat(delayMillis.longStream().max().orElseThrow()).isLessThan(3_000);
+  }
+
+  @Test
+  void callsThatTimeOutShortenTheQueueAtAnyRate() {
+    run(10, 100, 0, this::anyKey);
+    assertThat(refused).isZero();
+    for (int i = 0; i < 20; i++) {
+      window.leave(waiting.remove().flow, true, false, TIMEOUT_NANOS, now);
+    }
+    run(1, 100, 0, this::anyKey);
+
+    assertThat(refused).isEqualTo(100);
   }
 
   private Flow anyKey() {
@@ -70,7 +97,7 @@ class CallWindowTest {
       now += MICROSECONDS.toNanos(100);
       for (long i = dueAt(step, capacity); i > 0 && !waiting.isEmpty(); i--) {
         Call call = waiting.remove();
-        window.leave(call.flow, now - call.sentAt, now);
+        window.leave(call.flow, true, true, now - call.sentAt, now);
         delayMillis.add((now - call.sentAt) / 1_000_000);
       }
       for (long i = dueAt(step, offered); i > 0; i--) {
@@ -81,8 +108,8 @@ class CallWindowTest {
   }
 
   private void offer(Flow flow) {
-    if (window.admits(flow, now)) {
-      window.enter(flow);
+    if (window.admits(flow, now + TIMEOUT_NANOS, now)) {
+      window.enter(flow, true);
       waiting.add(new Call(flow, now));
     } else {
       refused++;
