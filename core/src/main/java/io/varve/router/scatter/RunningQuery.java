@@ -24,6 +24,10 @@ final class RunningQuery {
   private static final Duration PATIENCE = Duration.ofSeconds(8);
 
   private static final int MAX_LACKING = 4;
+
+  /** Dividing a wider query anew gives stores slots for which they have no cached results. */
+  private static final int MAX_LEGS_MOVED = 2;
+
   private static final Duration RETRY = Duration.ofMillis(100);
 
   /** Made once, and already wrapped as futures would, since a refusal must cost little. */
@@ -123,6 +127,8 @@ final class RunningQuery {
       }
       if (passedOver.size() == before) {
         return legs;
+      } else if (legs.size() > MAX_LEGS_MOVED) {
+        return null;
       }
       legs = means.stores.route(plan.slots(), plan.snapshot().commit(), passedOver);
       if (legs == null || !promising(plan, legs)) {

@@ -32,9 +32,6 @@ final class StoreLink {
 
   private static final Duration STATUS_RETRY = Duration.ofMillis(100);
 
-  private static final long SHORTEST_SILENCE_NANOS = Duration.ofMillis(15).toNanos();
-  private static final int REPLIES_REMEMBERED = 16;
-
   /** How well the store has been answering, best first. */
   enum Health {
     ANSWERING,
@@ -71,7 +68,7 @@ final class StoreLink {
   private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
   private final CallWindow window;
   private final Semaphore views = new Semaphore(MAX_VIEWS);
-  private volatile long usualReplyNanos;
+  private final Silences silences = new Silences();
   private volatile Status status = Status.UNKNOWN;
   private volatile Health health = Health.UNREACHABLE;
   private volatile long heardAtNanos;
@@ -187,10 +184,7 @@ final class StoreLink {
       long now = loop.nanos();
       window.leave(flow, scans, failure == null, now - sentAt, now);
       if (scans) {
-        // On any thread: a lost update does no harm.
-        long usual = usualReplyNanos;
-        usualReplyNanos =
-            usual + (Math.min(now - sentAt, STUCK.toNanos()) - usual) / REPLIES_REMEMBERED;
+        silences.noteReply(now - sentAt);
       }
       if (hasView) {
         views.release();
@@ -206,10 +200,7 @@ final class StoreLink {
     rpc.call(address, StoreApi.CANCEL, query, STATUS_TIMEOUT);
   }
 
-  /**
-   * Looks for silence, and tells whether any call is waiting. Hedging on silence, not on one slow
-   * reply, spares a busy cluster from running its heavy queries twice.
-   */
+  /** Looks for silence. Tells whether any call is waiting. */
   boolean watch(BooleanSupplier hedgeable) {
     calls.removeIf(call -> call.reply.isDone());
     Call oldest = calls.peek();
@@ -217,12 +208,13 @@ final class StoreLink {
       return false;
     }
     long now = loop.nanos();
-    long quiet = now - Math.max(oldest.sentAtNanos, heardAtNanos);
-    if (health == Health.ANSWERING
-        && quiet > Math.clamp(2 * usualReplyNanos, SHORTEST_SILENCE_NANOS, STUCK.toNanos())) {
+    long quietSince = Math.max(oldest.sentAtNanos, heardAtNanos);
+    if (health == Health.ANSWERING && silences.begins(quietSince, now)) {
       health = Health.SILENT;
     }
-    if (health != Health.ANSWERING && quiet > SHORTEST_SILENCE_NANOS && hedgeable.getAsBoolean()) {
+    if (health != Health.ANSWERING
+        && now - quietSince > Silences.SHORTEST.toNanos()
+        && hedgeable.getAsBoolean()) {
       calls.forEach(call -> call.reportSilence(this, now));
     }
     return true;
