@@ -4,6 +4,8 @@ package io.varve.segment;
 public interface Dictionary {
   Dictionary EMPTY = new HeapDictionary(new String[0]);
 
+  int TOUCH_STEPS = 3;
+
   /** Wraps strings that are all different. */
   static Dictionary of(String... distinct) {
     return new HeapDictionary(distinct);
@@ -18,4 +20,10 @@ public interface Dictionary {
 
   /** The string's code, or -1. */
   int codeOf(String value);
+
+  /**
+   * Reads the memory that {@link #codeOf} would wait for at one of its {@link #TOUCH_STEPS} steps.
+   * The result means nothing, but must be used, or the compiler drops the read.
+   */
+  long touch(String value, int step);
 }

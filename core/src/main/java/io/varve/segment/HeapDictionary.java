@@ -37,6 +37,11 @@ final class HeapDictionary implements Dictionary {
   }
 
   @Override
+  public long touch(String value, int step) {
+    return 0;
+  }
+
+  @Override
   public int codeOf(String value) {
     DictionaryBuilder built = index;
     if (built == null) {

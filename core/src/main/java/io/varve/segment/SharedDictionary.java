@@ -39,6 +39,11 @@ final class SharedDictionary implements Dictionary {
   }
 
   @Override
+  public long touch(String value, int step) {
+    return 0;
+  }
+
+  @Override
   public int codeOf(String value) {
     return lookup.codeOf(value);
   }

@@ -113,15 +113,25 @@ final class StoredDictionary implements Dictionary {
 
   @Override
   public int codeOf(String value) {
-    long index = (offset + (size + 1L) * Integer.BYTES) * Byte.SIZE;
-    int width = Bits.needed(size);
     int capacity = capacity(size);
     for (int entry = Bits.home(value.hashCode(), capacity); ; entry = (entry + 1) % capacity) {
-      int code = (int) file.getBits(index + (long) entry * width, width) - 1;
+      int code = codeAt(entry);
       if (code < 0 || holds(code, value)) {
         return code;
       }
     }
+  }
+
+  @Override
+  public long touch(String value, int step) {
+    int code = codeAt(Bits.home(value.hashCode(), capacity(size)));
+    return step == 0 || code < 0 ? code : step == 1 ? start(code) : file.getLong(start(code));
+  }
+
+  private int codeAt(int entry) {
+    long index = (offset + (size + 1L) * Integer.BYTES) * Byte.SIZE;
+    int width = Bits.needed(size);
+    return (int) file.getBits(index + (long) entry * width, width) - 1;
   }
 
   /** Compares ASCII in place, and decodes anything else. */

@@ -1,6 +1,7 @@
 package io.varve.query.exec.read;
 
 import io.varve.segment.Block;
+import io.varve.segment.Dictionary;
 import io.varve.segment.RowRange;
 import java.util.List;
 
@@ -22,6 +23,11 @@ final class Prefetcher {
   void touch(List<Block> blocks, ValueFilter key, int[] columns) {
     long[] values = new long[blocks.size()];
     long sum = 0;
+    for (int step = 0; key instanceof TextFilter text && step < Dictionary.TOUCH_STEPS; step++) {
+      for (int i = 0; i < values.length; i++) {
+        sum += text.touch(blocks.get(i), step);
+      }
+    }
     for (int i = 0; i < values.length; i++) {
       values[i] = key.soleValueIn(blocks.get(i));
     }

@@ -117,6 +117,11 @@ final class TextFilter extends ValueFilter {
     return texts != null && texts.length == 1;
   }
 
+  /** See {@link Dictionary#touch}, for the one value of an equality. */
+  long touch(Block block, int step) {
+    return texts == null ? 0 : block.dictionary(column).touch(texts[0], step);
+  }
+
   @Override
   long soleValueIn(Block block) {
     return texts == null ? 0 : block.dictionary(column).codeOf(texts[0]);
