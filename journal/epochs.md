@@ -44,12 +44,18 @@ Four scripted races had required whole answers with both copies dead. They now r
 The change also showed two races in planned moves, which ad hoc polls had hidden: a store that gave a slot up between a query's cut and
 its scan was sent the table's view, and a store listed old commits whose images lacked its new slots.
 
+With 8 stores, four tables and 30,000 events a second, on a busy shared machine, we paused all stores for 10 s. Queries that were sent 3 s after
+they resumed had a p99 of 52 ms, and none was marked. No answer was wrong. The busiest store took in 1.10 times the mean of fresh bytes.
+
 ## When object storage is down
 
 Publishing a commit without its files made up to 78% of queries fail. Waiting without limit would let one lost object, or a 20 GB download,
 stop every table. A time limit cannot tell these apart, but reading one byte can. So an epoch waits, and after a second or a failure the
 store probes. If storage answers, the files are left to scans. If not, the store says that it is stalled, and routers stay on the last
 common commit and mark it stale without waiting. Stores keep that commit, and its files, for as long as a router names it.
+
+A store that has moved on adds no live rows to the image that routers stay on. It still vouches for that image while no chunk has come since,
+so slow storage alone marks an answer only stale. With rows arriving, those are really missing, and the answer is marked partial too.
 
 `--variant s3` at 30,000 events and 300 queries a second, with two writers, on a busy shared machine, in one run: p99 was 7.8 ms at
 Amazon's latency, 6.3 ms at 500 ms and 9.3 ms with storage down for 20 s. No query failed. No answer was stale either, so that outage

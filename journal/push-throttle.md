@@ -27,16 +27,30 @@ Then we multiplied the cost of bytes, for 20 s. We estimate that a core is full 
 | 300 times | The same | 9.9 s |
 | 300 times | Also a window from 0.5 s of lag | 7.0 s |
 | 200 times | The same | 3.1 s |
+| 300 times | Also streams that wait for publishing, as below | 4.8 s |
 
 A limit on lag alone lets a flood in for the two seconds that it takes to notice, each time the gate opens. So from half a second of lag a
 writer lets no more be unshown than stores have lately shown in two seconds, or 16 MiB. A window that always applied would refuse the second
 of two large batches on an idle cluster.
 
-**Not met:** at 300 times, the model still breaks the promise of 5 s. Nine pushes in ten are refused by then. We think that the rest is
-the stream, which never waits more than 3 s, and merged files, which stores load however late they are, but did not show it. The test runs at 200 times.
+The test runs at 200 times.
 
 **A wrong guess.** We expected the model to collapse without the skipping of epochs. At 100 times it made no difference (1.5 s either way). On one core the
 feed's replies queue like everything else, so few epochs ever wait in the store, and batches share more as acknowledgements slow down.
+
+## On running clusters
+
+**Streams never slowed.** On 32 machines at 2,000,000 events a second, rows were 6 s late, tails held up to 880 MB, and Kafka was read at full
+speed. Reading the code gave three reasons. A wait ended after 3 s, and a chunk of 16,000 records every 3 s was about a task's whole rate. A store
+with a full tail stopped polling, and was then not waited for. And a store whose feed was late did not know it. Now each poll carries the store's
+latest epoch, which the task compares with its own commits. A full store goes on saying so, a wait may last 15 s, and 3 million unmerged rows count as no room.
+Queries used to wait for a fresh snapshot until their deadline, and now get 429. These rules have not been run on those machines.
+
+**Pushes piled up in writers.** `bin/varve bench --variant overload --overload events`, on 8 reserved cores with four writers, offered 1 and 5 million
+rows a second. About 700,000 were taken and no query failed, but acknowledgements took 1.7 and 5.4 s at the median, and 2,261 pushes timed out. A writer refused
+only while its oldest batch had waited 200 ms, and let in seconds of work each time that it had caught up. Some of those batches
+committed after the run's last count, as far as we can tell, so it ended with 300,000 rows more than that count. After a refusal, writers and routers
+now admit only what the table lately had acknowledged in 0.4 s, and double that each second.
 
 ## No priority
 

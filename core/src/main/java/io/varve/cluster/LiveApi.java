@@ -48,26 +48,41 @@ public final class LiveApi {
     /** Its next chunk, but no backlog at full speed, since queries are waiting. */
     NO_RUSH,
     /** Its next chunk, and a pause in its reading, since the store can hardly take more. */
-    RESPITE
+    RESPITE,
+    /** A pause, and no chunk, since the store has no room. */
+    ROOM
   }
 
   /**
    * Asks for the chunks after {@code afterSeq}, with only the rows in {@code slots}.
    *
    * @param keyColumn gives each row its slot. With -1, a row has the slot of its origin.
+   * @param published the store's latest epoch
    */
-  public record LivePoll(long task, long afterSeq, int keyColumn, long slots, Need need) {
+  public record LivePoll(
+      long task, long afterSeq, int keyColumn, long slots, Need need, long published) {
+    /** From a reader that publishes nothing, and so is never behind. */
+    public LivePoll(long task, long afterSeq, int keyColumn, long slots, Need need) {
+      this(task, afterSeq, keyColumn, slots, need, Long.MAX_VALUE);
+    }
+
     void write(ByteBuf out) {
       out.writeLong(task)
           .writeLong(afterSeq)
           .writeInt(keyColumn)
           .writeLong(slots)
-          .writeByte(need.ordinal());
+          .writeByte(need.ordinal())
+          .writeLong(published);
     }
 
     static LivePoll read(ByteBuf in) {
       return new LivePoll(
-          in.readLong(), in.readLong(), in.readInt(), in.readLong(), Need.values()[in.readByte()]);
+          in.readLong(),
+          in.readLong(),
+          in.readInt(),
+          in.readLong(),
+          Need.values()[in.readByte()],
+          in.readLong());
     }
   }
 

@@ -1,6 +1,7 @@
 package io.varve.writer;
 
 import io.varve.base.Loop;
+import io.varve.cluster.LiveApi;
 import io.varve.cluster.LiveApi.LivePoll;
 import io.varve.cluster.LiveApi.LiveReply;
 import io.varve.cluster.WriterApi.TaskProgress;
@@ -136,6 +137,10 @@ public final class StreamTask {
 
   public CompletableFuture<LiveReply> poll(LivePoll poll) {
     followers.hear(poll);
+    if (poll.need() == LiveApi.Need.ROOM) {
+      return CompletableFuture.completedFuture(
+          new LiveReply(poll.afterSeq(), false, 0, LiveReply.BEHIND, List.of()));
+    }
     return live.poll(poll);
   }
 
@@ -307,6 +312,9 @@ public final class StreamTask {
           retentionClock.hear(done.retentionMillis());
           origins.add(plan.origins().successors(), done, loop.nanos());
           live.markCommitted(lastChunk, done.commit(), generation.heapBytes());
+          if (generation.rows() > 0) {
+            followers.committed(done.commit());
+          }
           meters.committed(generation, Duration.ofNanos(loop.nanos() - cutAt));
           commitIfDue();
           account();

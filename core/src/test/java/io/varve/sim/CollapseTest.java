@@ -90,6 +90,23 @@ final class CollapseTest {
     assertThat(worstLagMillis(2_000)).isLessThan(1_000);
   }
 
+  @Test
+  void queriesDoNotQueueUpForStoresThatAreFarBehind() {
+    stores.forEach(store -> store.host.core.weight = 400);
+    List<String> refusals = new ArrayList<>();
+
+    for (int round = 0; round < 40; round++) {
+      Question narrow = Question.committedIn(Table.hours(3, 4));
+      cluster.client.await(
+          cluster.any(RouterMember.class).ask(narrow),
+          _ -> {},
+          failure -> refusals.add(failure.getMessage()));
+      run(260);
+    }
+
+    assertThat(refusals).anyMatch(message -> message.contains("behind with new rows"));
+  }
+
   /** The time that the busiest store's core works. */
   private long spentDuring(Runnable work) {
     long[] before = stores.stream().mapToLong(store -> store.host.core.spentNanos()).toArray();

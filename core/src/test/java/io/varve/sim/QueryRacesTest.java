@@ -93,9 +93,10 @@ final class QueryRacesTest {
     Set<Long> revisedRows = new TreeSet<>();
     for (int round = 0; round < 50; round++) {
       Answer answer = script.ask(1 + round % 2, Question.EVERYTHING);
-      // Object storage takes seconds, so the answer may be of an older commit, and marked so.
+      // Object storage takes seconds, so the answer may be of an older commit, and marked stale.
       assertThat(answer.rows().rows())
           .isEqualTo(answer.commit() < cluster.ledger.rows().getLast().committedAt ? 110 : 111);
+      assertThat(answer.partial()).isFalse();
       revisedRows.add(Script.revised(answer));
       world.run(60);
     }

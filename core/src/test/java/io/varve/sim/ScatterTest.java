@@ -159,6 +159,8 @@ final class ScatterTest {
     List.of("store-1", "store-2", "store-3").forEach(store -> script.host(store).kill());
 
     burst(100).forEach(answer -> Script.assertWholeOrMarked(script.await(answer), 100, 110));
+    world.run(7_000);
+    script.watch(100, 110);
   }
 
   @Test
@@ -173,6 +175,9 @@ final class ScatterTest {
         .hasSizeBetween(1, 500)
         .allMatch(answer -> script.failureOf(answer).code().httpStatus() == 429);
     Script.assertWholeOrMarked(script.ask(1, Question.EVERYTHING), 100, 110);
+    script.host("store-1").slownessMillis = 0;
+    world.run(7_000);
+    script.watch(100, 110);
   }
 
   @Test

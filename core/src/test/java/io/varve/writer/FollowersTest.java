@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.cluster.LiveApi.LivePoll;
 import io.varve.cluster.LiveApi.Need;
 import io.varve.schema.Slots;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 
 /** A task leaves rows in its source while no store of some slot can take them. */
@@ -58,8 +59,25 @@ class FollowersTest {
 
   @Test
   void aStoreThatStaysStrainedCannotStopATask() {
-    feed(70, () -> poll(Slots.ALL, Need.RESPITE));
+    feed(320, () -> poll(Slots.ALL, Need.RESPITE));
     assertThat(chunks()).isEqualTo(5);
+  }
+
+  @Test
+  void aTaskWaitsForStoresThatTakeItsChunksButDoNotPublishItsCommits() {
+    LongConsumer publishedThrough =
+        commit -> {
+          var _ =
+              rig.task()
+                  .poll(new LivePoll(0, chunks(), WriterRig.ID, Slots.ALL, Need.MORE, commit));
+        };
+    feed(30, () -> publishedThrough.accept(0));
+    long chunks = chunks();
+    feed(50, () -> publishedThrough.accept(0));
+    assertThat(chunks()).isEqualTo(chunks);
+
+    feed(5, () -> publishedThrough.accept(rig.meta.timeline().commit()));
+    assertThat(rig.visible()).isEqualTo(rig.produced());
   }
 
   @Test

@@ -31,6 +31,10 @@ final class Snapshots {
   private static final Duration WAIT_FOR_SLOW = Duration.ofSeconds(6);
 
   private static final Duration STALE_AFTER = Duration.ofSeconds(2);
+
+  /** Once stores that keep publishing have been too far behind for this long, queries get 429. */
+  private static final Duration WAIT_FOR_OVERLOADED = Duration.ofSeconds(1);
+
   private static final Duration TICK = Duration.ofMillis(50);
 
   /** A gap this long between ticks means that the process was paused. */
@@ -60,6 +64,8 @@ final class Snapshots {
   private volatile long tickedAt;
   private volatile long awakeSince;
   private volatile boolean wasFresh;
+  private long notOverloadedAt;
+  private volatile boolean overloaded;
 
   Snapshots(Loop loop, Rpc rpc, TimelineFeed feed) {
     this.loop = loop;
@@ -67,6 +73,7 @@ final class Snapshots {
     stores = new Stores(loop, rpc, this::advance);
     awakeSince = loop.nanos();
     tickedAt = awakeSince;
+    notOverloadedAt = awakeSince;
     servingConfirmedAt = awakeSince - 2 * STALE_AFTER.toNanos();
     feed.subscribe(timeline -> loop.execute(() -> accept(timeline)));
     loop.schedule(TICK, this::tick);
@@ -99,6 +106,9 @@ final class Snapshots {
     Snapshot usable = usable(minCommit, now);
     if (usable != null) {
       return CompletableFuture.completedFuture(usable);
+    }
+    if (overloaded && minCommit == 0) {
+      return CompletableFuture.failedFuture(storesAreBehind());
     }
     Waiter waiter = new Waiter(minCommit, now, now + timeout.toNanos(), new CompletableFuture<>());
     loop.execute(() -> offer(waiter));
@@ -159,9 +169,28 @@ final class Snapshots {
     if (!staleFor(loop.nanos())) {
       wasFresh = true;
     }
+    noteOverload();
     List<Waiter> waiting = waiters;
     waiters = new ArrayList<>();
     waiting.forEach(this::offer);
+  }
+
+  /** Stores that are paused or lost are waited for, since that is likely to end at once. */
+  private void noteOverload() {
+    long now = loop.nanos();
+    if (!wasFresh
+        || !staleFor(now)
+        || now - feed.confirmedAtNanos() > STALE_AFTER.toNanos()
+        || now - awakeSince < STALE_AFTER.toNanos()
+        || !stores.allMoving()) {
+      notOverloadedAt = now;
+    }
+    overloaded = now - notOverloadedAt > WAIT_FOR_OVERLOADED.toNanos();
+  }
+
+  private static VarveException storesAreBehind() {
+    return new VarveException(
+        ErrorCode.OVERLOADED, "The stores are over 2 s behind with new rows. Try again shortly.");
   }
 
   private void noteConfirmation() {
@@ -205,6 +234,8 @@ final class Snapshots {
     Snapshot usable = usable(waiter.minCommit, waiter.askedAtNanos);
     if (usable != null) {
       waiter.snapshot.complete(usable);
+    } else if (overloaded && waiter.minCommit == 0) {
+      waiter.snapshot.completeExceptionally(storesAreBehind());
     } else if (loop.nanos() < waiter.deadlineNanos) {
       waiters.add(waiter);
     } else {

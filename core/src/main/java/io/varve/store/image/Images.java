@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -26,8 +27,11 @@ public final class Images {
   /** A store has one image of a table for each run of stripes that it holds. */
   public record Key(long table, int stripes) {}
 
+  /** A younger image is whole by its own word. */
+  private static final Duration VOUCH_FROM = Duration.ofMillis(300);
+
   private static final class Epoch {
-    final Map<Key, TableImage> tables;
+    volatile Map<Key, TableImage> tables;
     final long publishedAtNanos;
     volatile boolean asked;
     boolean inUse;
@@ -36,6 +40,12 @@ public final class Images {
     Epoch(Map<Key, TableImage> tables, long publishedAtNanos) {
       this.tables = tables;
       this.publishedAtNanos = publishedAtNanos;
+    }
+
+    void vouchFor(Map<Key, TableImage> latest) {
+      Map<Key, TableImage> vouched = new HashMap<>(tables);
+      vouched.replaceAll((key, image) -> image.vouchedForBy(latest.getOrDefault(key, image)));
+      tables = vouched;
     }
 
     void noteAsked() {
@@ -130,13 +140,13 @@ public final class Images {
       epoch.inUse = true;
       epoch.askedAtNanos = earlier.askedAtNanos;
     }
-    status = describe.apply(dropUnused(now));
+    status = describe.apply(dropUnused(now, tables));
     List<Waiter> waiting = waiters;
     waiters = new ArrayList<>();
     waiting.forEach(this::offer);
   }
 
-  private long[] dropUnused(long now) {
+  private long[] dropUnused(long now, Map<Key, TableImage> latest) {
     LongList kept = new LongArrayList();
     Duration keep = KEEP;
     for (var all = byCommit.entrySet().iterator(); all.hasNext(); ) {
@@ -146,6 +156,11 @@ public final class Images {
       keep = inUse ? KEEP_AHEAD_OF_ROUTER : keep;
       if (inUse || now - epoch.publishedAtNanos <= keep.toNanos()) {
         kept.add(each.getKey().longValue());
+        // Routers may be on it, or come to it, while other stores are slow.
+        if (keep.equals(KEEP_AHEAD_OF_ROUTER)
+            && now - epoch.publishedAtNanos > VOUCH_FROM.toNanos()) {
+          epoch.vouchFor(latest);
+        }
       } else {
         all.remove();
       }

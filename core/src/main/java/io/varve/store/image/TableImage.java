@@ -4,6 +4,7 @@ import io.varve.cluster.BucketArray;
 import io.varve.cluster.LiveCut;
 import io.varve.schema.TableSchema;
 import io.varve.store.tail.TailSlice;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -21,6 +22,16 @@ public record TableImage(
     long tailCoverage,
     LiveCut cut,
     long wholeUntilNanos) {
+
+  /** This image, known to be whole for as long as a later one that has no other live rows. */
+  TableImage vouchedForBy(TableImage later) {
+    boolean same =
+        Arrays.equals(cut.tasks(), later.cut.tasks())
+            && Arrays.equals(cut.seqs(), later.cut.seqs());
+    return same && wholeUntilNanos != Long.MIN_VALUE && wholeUntilNanos < later.wholeUntilNanos
+        ? new TableImage(schema, slots, shelves, tail, tailCoverage, cut, later.wholeUntilNanos)
+        : this;
+  }
 
   public boolean partialAt(long nanos) {
     return nanos > wholeUntilNanos;

@@ -100,7 +100,8 @@ public final class Publisher {
             tailMemory,
             storage,
             scansQueue,
-            this::late,
+            () -> images.status().commit(),
+            () -> !loading.isEmpty(),
             intake,
             this::republishSoon);
     standby = new Standby(loop, share -> new TableReplica(context, share));

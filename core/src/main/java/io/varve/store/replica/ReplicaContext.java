@@ -4,11 +4,13 @@ import io.varve.store.cache.SegmentCache;
 import io.varve.store.env.Surroundings;
 import io.varve.store.tail.TailMemory;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * What the replicas of all a store's tables share.
  *
- * @param late whether epochs are queueing up
+ * @param published the latest epoch's commit
+ * @param loading whether a later one is on its way
  * @param onNews is told when publishing the same epoch again would show more
  */
 record ReplicaContext(
@@ -17,6 +19,7 @@ record ReplicaContext(
     TailMemory tailMemory,
     StorageReads storage,
     BooleanSupplier scansQueue,
-    BooleanSupplier late,
+    LongSupplier published,
+    BooleanSupplier loading,
     Intake intake,
     Runnable onNews) {}

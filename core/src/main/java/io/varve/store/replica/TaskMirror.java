@@ -70,6 +70,10 @@ final class TaskMirror {
   private boolean hadOriginsSinceAsked;
   private boolean resting;
   private boolean heldBack;
+
+  /** Whether the writer may wait because of the last poll, which must then not stay the last. */
+  private boolean mayHoldWriter;
+
   private final List<Wait> waits = new ArrayList<>();
   private final Deque<Opening> openings = new ArrayDeque<>();
   private long polls;
@@ -208,6 +212,11 @@ final class TaskMirror {
     boolean resumes = heldBack;
     heldBack = target.tail.full() || (resumes && !target.resumptions.tryAcquire());
     if (heldBack) {
+      if (loop.nanos() - askedAtNanos >= target.pace().overdue().toNanos()) {
+        // A writer does not wait for a store that it has stopped hearing from.
+        askedAtNanos = loop.nanos();
+        var _ = send(address, LiveApi.Need.ROOM);
+      }
       loop.schedule(RETRY, this::poll);
       return;
     }
@@ -215,17 +224,14 @@ final class TaskMirror {
     asking = true;
     askedAtNanos = loop.nanos();
     hadOriginsSinceAsked = pendingOrigins > 0;
-    LivePoll poll = new LivePoll(task, seq, target.share.keyColumn(), target.share.slots(), need());
+    LiveApi.Need need = need();
+    mayHoldWriter = need == LiveApi.Need.RESPITE || target.context.loading().getAsBoolean();
     if (!waits.isEmpty()) {
       watchPoll();
     }
     int permits = resumes ? 1 : 0;
     loop.await(
-        target
-            .context
-            .around()
-            .rpc()
-            .call(address, LiveApi.POLL, poll, target.pace().pollTimeout()),
+        send(address, need),
         reply -> {
           target.resumptions.release(permits);
           receive(reply);
@@ -239,12 +245,23 @@ final class TaskMirror {
         });
   }
 
+  private CompletableFuture<LiveReply> send(String writer, LiveApi.Need need) {
+    Share share = target.share;
+    long published = target.context.published().getAsLong();
+    var poll = new LivePoll(task, seq, share.keyColumn(), share.slots(), need, published);
+    return target
+        .context
+        .around()
+        .rpc()
+        .call(writer, LiveApi.POLL, poll, target.pace().pollTimeout());
+  }
+
   private LiveApi.Need need() {
     // A snapshot waits for the answer that ends a rest, and the writer may have no row for a while.
     if (wokenBy != NOT_WOKEN) {
       return LiveApi.Need.ANSWER;
     }
-    if (target.tail.strained() || target.context.late().getAsBoolean()) {
+    if (target.tail.strained()) {
       return LiveApi.Need.RESPITE;
     }
     return target.context.scansQueue().getAsBoolean() ? LiveApi.Need.NO_RUSH : LiveApi.Need.MORE;
@@ -275,7 +292,11 @@ final class TaskMirror {
     long now = target.loop().nanos();
     heardAtNanos = now - askedAtNanos < target.pace().silence().toNanos() ? now : askedAtNanos;
     wokenBy = NOT_WOKEN;
-    resting = !hadOriginsSinceAsked && reply.chunks().isEmpty() && caughtUpAt != LiveReply.BEHIND;
+    resting =
+        !hadOriginsSinceAsked
+            && !mayHoldWriter
+            && reply.chunks().isEmpty()
+            && caughtUpAt != LiveReply.BEHIND;
     long answered = polls;
     target.onHeard.run();
     if (!resting) {

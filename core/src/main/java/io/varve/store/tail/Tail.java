@@ -29,6 +29,9 @@ public final class Tail {
   /** Queries read this many rows unsorted or without rollups before writers are slowed. */
   private static final int MAX_ROWS_MERGING = 500_000;
 
+  /** With more committed rows than this, merges are behind, and every query pays for it. */
+  private static final int MAX_UNMERGED_ROWS = 3_000_000;
+
   private final TailMemory memory;
   private final TailBlocks blocks;
   private final Long2ObjectMap<FreshOrigin> mirrored = new Long2ObjectOpenHashMap<>();
@@ -38,6 +41,7 @@ public final class Tail {
   /** The copies that count as committed, oldest first. */
   private final Long2ObjectMap<FreshOrigin> committed = new Long2ObjectLinkedOpenHashMap<>();
 
+  private long unmergedRows;
   private long coverage;
   private long charged;
 
@@ -52,7 +56,7 @@ public final class Tail {
   }
 
   public boolean shortOfRoom() {
-    return memory.isShortFor(charged);
+    return memory.isShortFor(charged) || unmergedRows > MAX_UNMERGED_ROWS;
   }
 
   /** Whether writers should slow down for it. */
@@ -149,6 +153,7 @@ public final class Tail {
     if (!pending) {
       copy.committed = entry;
       committed.put(copy.origin, copy);
+      unmergedRows += copy.heldRows;
       coverage += TailSlice.coverageOf(copy.origin, copy.heldRows);
     }
     return true;
@@ -164,6 +169,7 @@ public final class Tail {
     hidden.add(copy);
     copy.setVisibility(Visibility.HIDDEN);
     if (!pending) {
+      unmergedRows -= copy.heldRows;
       coverage -= TailSlice.coverageOf(copy.origin, copy.heldRows);
     }
     return true;

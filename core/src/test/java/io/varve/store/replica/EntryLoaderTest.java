@@ -229,6 +229,7 @@ class EntryLoaderTest implements Rpc {
             new TailMemory(ROOMY),
             storage,
             () -> false,
+            () -> 0,
             () -> false,
             new Intake(new SlotMeter()),
             () -> {});
