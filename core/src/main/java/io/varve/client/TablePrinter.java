@@ -6,6 +6,7 @@ import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import org.jline.utils.WCWidth;
 import tools.jackson.core.JsonParser;
@@ -92,7 +93,7 @@ final class TablePrinter {
     for (int column = 0; column < widths.length; column++) {
       String cell = index == 1 ? "-".repeat(widths[column]) : cells.get(column);
       int gap = Math.max(0, widths[column] - width(cell));
-      boolean number = types.get(column).equals("BIGINT") || types.get(column).equals("DOUBLE");
+      boolean number = Set.of("BIGINT", "DOUBLE", "DECIMAL").contains(types.get(column));
       line.append(column == 0 ? "" : "  ").repeat(' ', number ? gap : 0).append(cell);
       line.repeat(' ', number || column == widths.length - 1 ? 0 : gap);
     }

@@ -188,15 +188,33 @@ record RandomExprs(Dice dice, RandomTimes times) {
 
   /** What dashboards ask, and what pruning and projections therefore serve. */
   Twin simpleCondition() {
-    return switch (dice.shape().nextInt(10)) {
+    return switch (dice.shape().nextInt(12)) {
       case 0, 1 -> both("k = %s", wholeLiteral());
       case 2 -> both("k = '%s'", text(dice.values().nextInt(8)));
       case 3 -> both("k IN (%s)", join(", ", dice.some(1, 3, this::wholeLiteral)));
       case 4 -> both("%s %s %s", text(dice.form("s", "u")), comparison(), stringLiteral());
       case 5 -> both("%s %s %s", wholeLiteral(), comparison(), text(dice.form("k", "n", "x")));
       case 6 -> text(dice.form("b", "NOT b", "b = FALSE", "k IS NULL", "u IS NOT NULL"));
+      case 7 ->
+          each(
+              dice.form("%s %s %s", "%s %s '%s'"),
+              "%s %s %s",
+              text(dice.form("k", "n", "x")),
+              comparison(),
+              half());
+      case 8 ->
+          both(
+              dice.form("%s", "NOT (%s)"),
+              each(
+                  "k IN (%s, %s, '%s', 'All')",
+                  "k IN (%s, %s, %s)", half(), wholeLiteral(), half()));
       default -> times.condition();
     };
+  }
+
+  /** A number with a point, which may be whole. */
+  private Twin half() {
+    return text(dice.values().nextInt(-2, 16) / 2.0);
   }
 
   Twin comparison() {

@@ -17,7 +17,10 @@ import io.varve.query.function.Functions;
 import io.varve.query.plan.Select;
 import io.varve.query.sql.Lexed;
 import io.varve.query.sql.LocalStages;
+import io.varve.query.sql.PlanRunner;
 import io.varve.query.sql.PlannedQuery;
+import io.varve.query.sql.Schemas;
+import io.varve.query.sql.Source;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.SqlQuery;
 import io.varve.schema.Column;
@@ -35,6 +38,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -47,6 +51,30 @@ import org.junit.jupiter.api.Test;
 class RandomSqlTest {
   private static final List<List<Object>> ROWS = Events.rows(1, 6000);
   private static final int STORES = 2;
+
+  /** The table's own rows, made anew through each way in which a union, a join or a window runs. */
+  private static final List<String> DISGUISES =
+      List.of(
+          "SELECT * FROM events WHERE b UNION ALL SELECT * FROM events WHERE b IS NOT TRUE",
+          "SELECT e.__time, id, e.k, o.n, o.x, o.s, e.u, o.b FROM events e JOIN events o USING (id)",
+          "SELECT __time, id, j AS k, n, x, s, v AS u, b FROM events LEFT JOIN (SELECT DISTINCT k AS j FROM events) d ON k = j LEFT JOIN (SELECT DISTINCT u AS v FROM events) f ON u = v",
+          "SELECT __time, id, k, n * unit AS n, x, s, u, b FROM events JOIN (SELECT DISTINCT id AS i, 1 AS unit FROM events) d ON id = i",
+          "SELECT __time, id, k, n, x, s, v AS u, b FROM events FULL JOIN (SELECT id AS i, MAX(u) AS v FROM events GROUP BY 1) d ON id = i",
+          "SELECT __time, id, k, n, x, s, u, b FROM events CROSS JOIN (SELECT 1 AS c UNION ALL SELECT 2) d WHERE c = 1",
+          "SELECT __time, id, k, n, MAX(x) OVER (PARTITION BY id) AS x, s, u, b FROM events");
+
+  private static final Schemas SCHEMAS =
+      new Schemas() {
+        @Override
+        public List<Column> columns(Source table) {
+          return Events.COLUMNS;
+        }
+
+        @Override
+        public boolean isDimension(Source table, int column) {
+          return true;
+        }
+      };
 
   private final SqlPlanner planner = new SqlPlanner();
   private final Vocabulary vocabulary =
@@ -88,6 +116,24 @@ class RandomSqlTest {
   }
 
   @Test
+  void agreesWithDuckDbThroughUnionsJoinsAndWindows() throws SQLException {
+    Layout layout =
+        segments(
+            "in hours by k", Events.schema(Granularity.HOUR, List.of("k"), Events.PROJECTIONS));
+    try (DuckDb duck = new DuckDb(ROWS)) {
+      for (RandomQuery query :
+          RandomQuery.ofShapes(
+              Integer.getInteger("sql.first", 0), Integer.getInteger("sql.shapes", 400) / 8)) {
+        DuckDb.Expected expected = duck.answer(query);
+        for (String disguise : DISGUISES) {
+          String sql = query.sql().varve().replace("FROM events", "FROM (" + disguise + ") events");
+          expected.check(disguise, run(sql, query.zone(), layout));
+        }
+      }
+    }
+  }
+
+  @Test
   void approximationsAreNearDuckDbsExactAnswers() throws SQLException {
     Layout layout = segments("in hours", Events.schema(Granularity.HOUR, List.of("k"), List.of()));
     List<List<Object>> actual =
@@ -111,9 +157,17 @@ class RandomSqlTest {
 
   private List<List<Object>> run(String sql, String zone, Layout layout) {
     try {
-      PlannedQuery plan =
-          planner.plan(Lexed.of(new SqlQuery(sql, List.of(), zone, 0)), _ -> Events.COLUMNS);
-      RowBatch rows = LocalStages.run(plan, 1, scatter(plan, layout), Limits.NONE);
+      Lexed query = Lexed.of(new SqlQuery(sql, List.of(), zone, 0));
+      PlanRunner runner = runnerOn(layout);
+      PlannedQuery plan = planner.plan(query, SCHEMAS);
+      RowBatch rows =
+          runner
+              .run(
+                  plan.source() instanceof Source.Compound
+                      ? planner.resolve(query, SCHEMAS, runner)
+                      : plan,
+                  false)
+              .join();
       return IntStream.range(0, rows.rows())
           .mapToObj(row ->
               IntStream.range(0, rows.width()).mapToObj(column -> rows.value(column, row)).toList())
@@ -122,6 +176,23 @@ class RandomSqlTest {
       throw new AssertionError(
           "Failed with rows " + layout.name() + " and zone " + zone + ": " + sql, e);
     }
+  }
+
+  private PlanRunner runnerOn(Layout layout) {
+    return new PlanRunner() {
+      @Override
+      public CompletableFuture<RowBatch> run(PlannedQuery plan, boolean lookup) {
+        return CompletableFuture.completedFuture(
+            plan.source() instanceof Source.Table
+                ? LocalStages.run(plan, 1, scatter(plan, layout), Limits.NONE)
+                : LocalStages.runAll(plan, Limits.NONE));
+      }
+
+      @Override
+      public Limits limits() {
+        return Limits.NONE;
+      }
+    };
   }
 
   /** As in a cluster, the plan and the partial results travel as bytes. */

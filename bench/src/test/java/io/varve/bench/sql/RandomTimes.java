@@ -123,7 +123,7 @@ record RandomTimes(Dice dice, String zone) {
     String other = dice.value(ZONES);
     return dice.oneIn(2)
         ? each(
-            "CAST(%s AS VARCHAR)",
+            "CAST(CAST(%s AS TIMESTAMP) AS VARCHAR)",
             "strftime(" + local("%s", zone) + ", '%%Y-%%m-%%d %%H:%%M:%%S')", time())
         : each(
             "TIME_FORMAT(%s, 'EEE dd MMM YYYY HH:mm', '" + other + "')",

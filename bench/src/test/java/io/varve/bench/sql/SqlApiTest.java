@@ -56,6 +56,7 @@ class SqlApiTest extends OnEventsCluster {
         .isEqualTo("Unsupported operation");
     Reply own = client.send("POST", "/v1/sql", "{\"query\": \"SELECT NOPE(1)\"}");
     assertThat(own.status()).isEqualTo(400);
+    assertThat(own.headers().firstValue("X-Druid-SQL-Query-Id")).isPresent();
     assertThat(own.json().path("error").asString()).isEqualTo("SQL_UNSUPPORTED");
     assertThat(own.json().path("errorMessage").asString()).contains("NOPE");
   }

@@ -10,6 +10,7 @@ import io.varve.query.sql.SqlQuery;
 import io.varve.router.scatter.QueryOptions;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -38,13 +39,22 @@ final class QueryEndpoint {
 
   CompletableFuture<HttpResponse> query(HttpRequest http, ErrorStyle errors) {
     long start = System.nanoTime();
-    return CompletableFuture.completedFuture(http)
-        .thenCompose(request -> answer(request, start))
-        .exceptionally(thrown -> {
-          VarveException failure = VarveException.of(thrown);
-          metrics.failed(failure, start);
-          return errors.respond(failure);
-        });
+    try {
+      SqlRequest request = SqlRequest.ofQuery(http);
+      String id =
+          Objects.requireNonNullElseGet(
+              request.queryContext().queryId(), QueryEndpoint::newQueryId);
+      return answer(http, request, id, start)
+          .exceptionally(thrown -> failed(thrown, errors, start).withHeader(QUERY_ID_HEADER, id));
+    } catch (RuntimeException unreadable) {
+      return CompletableFuture.completedFuture(failed(unreadable, errors, start));
+    }
+  }
+
+  private HttpResponse failed(Throwable thrown, ErrorStyle errors, long start) {
+    VarveException failure = VarveException.of(thrown);
+    metrics.failed(failure, start);
+    return errors.respond(failure);
   }
 
   CompletableFuture<HttpResponse> cancel(HttpRequest http) {
@@ -56,19 +66,19 @@ final class QueryEndpoint {
     return CompletableFuture.completedFuture(HttpResponse.text(202, ""));
   }
 
-  private CompletableFuture<HttpResponse> answer(HttpRequest http, long start) {
-    SqlRequest request = SqlRequest.ofQuery(http);
+  private CompletableFuture<HttpResponse> answer(
+      HttpRequest http, SqlRequest request, String id, long start) {
     QueryContext context = request.queryContext();
-    String givenId = context.queryId();
+
     Call call =
         new Call(
             request.toQuery(System.currentTimeMillis()),
             request.layout(),
-            new QueryLog.Caller(givenId == null ? newQueryId() : givenId, http.askedBy()),
+            new QueryLog.Caller(id, http.askedBy()),
             start);
-    return givenId == null
+    return context.queryId() == null
         ? execute(call, context.options(http.abandoned()))
-        : executeNamed(call, context, givenId, http.abandoned());
+        : executeNamed(call, context, id, http.abandoned());
   }
 
   /** Nobody can cancel by this id, so it need not be secret, and a secure one would take a lock. */
