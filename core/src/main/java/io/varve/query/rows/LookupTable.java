@@ -72,6 +72,10 @@ public final class LookupTable {
     return index;
   }
 
+  public RowBatch rows() {
+    return rows;
+  }
+
   public int size() {
     return rows.rows();
   }

@@ -1,20 +1,36 @@
 package io.varve.query.sql;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import io.varve.query.function.Lookups;
 import io.varve.query.plan.Expr;
-import io.varve.query.plan.Select;
+import io.varve.query.plan.Value;
+import io.varve.query.rows.LookupTable;
 import io.varve.segment.RowBatch;
-import io.varve.segment.RowBatchBuilder;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Turns a filter on looked-up values into one on their key: {@code a.name = 'Acme'} becomes {@code
  * advertiser_id IN (42)}. Stores can then skip rows by it, and need no lookup table.
  */
-record LookupFilters(Evaluation evaluation) {
+record LookupFilters(Binding binding) {
   Expr reversed(Expr filter) {
-    return Exprs.and(Exprs.map(Exprs.conjuncts(filter), this::reversedTerm));
+    return Exprs.and(Exprs.map(Exprs.conjuncts(filter), this::reversedIfPossible));
+  }
+
+  /**
+   * The term is tried on every row of the table, so it may fail on one that the query never meets.
+   */
+  private Expr reversedIfPossible(Expr term) {
+    try {
+      return reversedTerm(term);
+    } catch (VarveException failure) {
+      if (failure.code() != ErrorCode.ARITHMETIC) {
+        throw failure;
+      }
+      return term;
+    }
   }
 
   private Expr reversedTerm(Expr term) {
@@ -29,20 +45,43 @@ record LookupFilters(Evaluation evaluation) {
     if (calls.contains(term) || !Exprs.isConstant(withKey(term, Exprs.NULL))) {
       return term;
     }
-    List<RowBatch> candidates = new ArrayList<>();
-    calls.forEach(call -> candidates.add(Lookup.tableOf(call).keys()));
     // Null stands for every key that has no row.
-    RowBatchBuilder absent = new RowBatchBuilder(candidates.getFirst().types());
-    absent.endRow();
-    candidates.add(absent.build());
-    Select passing = Stages.group(withKey(term, column), List.of(column), List.of());
-    RowBatch found = evaluation.rows(Step.over(RowBatch.concat(candidates), passing).query());
-    return found.hasNulls(0) ? term : new Lookup(found, keys).matches();
+    Value forAbsent =
+        binding.literals().pin(withKey(term, new Expr.Literal(Value.nullOf(column.type()))));
+    if (forAbsent.bits() != 0) {
+      return term;
+    }
+    RowBatch found = binding.evaluation().rows(passing(term, calls, column).query());
+    return new Lookup(found, keys).matches();
+  }
+
+  /**
+   * A term on one table's values is a filter on its rows, which is far cheaper than looking up
+   * each.
+   */
+  private static Step passing(Expr term, List<Expr> calls, Expr key) {
+    Expr call = calls.getFirst();
+    LookupTable table = Lookup.tableOf(call);
+    if (calls.size() == 1 && table.values() != null) {
+      Expr filter = replaced(term, _ -> new Expr.ColumnRef(1, call.type()));
+      return Step.over(
+          table.rows(),
+          Stages.project(
+              Exprs.and(List.of(filter, new Expr.Not(new Expr.IsNull(key)))), List.of(key)));
+    }
+    RowBatch candidates =
+        RowBatch.concat(calls.stream().map(each -> Lookup.tableOf(each).keys()).toList());
+    return Step.over(candidates, Stages.group(withKey(term, key), List.of(key), List.of()));
   }
 
   private static Expr withKey(Expr expr, Expr key) {
+    return replaced(
+        expr, call -> Exprs.call(Lookups.NAME, call.type(), call.children().getFirst(), key));
+  }
+
+  private static Expr replaced(Expr expr, UnaryOperator<Expr> ofCall) {
     return Lookup.isCall(expr)
-        ? Exprs.call(Lookups.NAME, expr.type(), expr.children().getFirst(), key)
-        : Exprs.mapChildren(expr, child -> withKey(child, key));
+        ? ofCall.apply(expr)
+        : Exprs.mapChildren(expr, child -> replaced(child, ofCall));
   }
 }

@@ -130,10 +130,7 @@ final class SelectBinder {
     }
     Expr given =
         TimePredicates.simplify(ExprBinder.ofRows(queries, "WHERE", input).condition(where));
-    Expr own =
-        binding.evaluation().used()
-            ? new LookupFilters(binding.evaluation()).reversed(given)
-            : given;
+    Expr own = binding.evaluation().used() ? new LookupFilters(binding).reversed(given) : given;
     return inherited == null ? own : binding.size().checked(Exprs.and(List.of(inherited, own)));
   }
 

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Calls a function for each row. If the only argument that varies is a string, it calls it once for
- * each distinct string instead.
+ * each distinct string instead. If that argument is of another type, it calls it once for each run
+ * of equal values.
  */
 final class CallKernel implements Kernel, ScalarFunction.Arguments, ScalarFunction.Result {
   /** One call may take milliseconds, so a batch of them is too long to go unchecked. */
@@ -27,6 +28,7 @@ final class CallKernel implements Kernel, ScalarFunction.Arguments, ScalarFuncti
   private final Runnable checkIn;
   private final Cells[] inputs;
   private final int memoArgument;
+  private final int runArgument;
 
   private byte[] memoStates = {};
   private long[] memoValues = {};
@@ -51,14 +53,17 @@ final class CallKernel implements Kernel, ScalarFunction.Arguments, ScalarFuncti
     this.strings = strings;
     this.out = out;
     this.inputs = new Cells[arguments.size()];
-    this.memoArgument = soleVaryingString(arguments, types);
+    int varying = soleVarying(arguments);
+    boolean text = varying != NO_ARGUMENT && types.get(varying) == ColumnType.STRING;
+    this.memoArgument = text ? varying : NO_ARGUMENT;
+    this.runArgument = text ? NO_ARGUMENT : varying;
   }
 
-  private static int soleVaryingString(List<Kernel> arguments, List<ColumnType> types) {
+  private static int soleVarying(List<Kernel> arguments) {
     int found = NO_ARGUMENT;
     for (int i = 0; i < arguments.size(); i++) {
       if (!(arguments.get(i) instanceof Constant)) {
-        if (found != NO_ARGUMENT || types.get(i) != ColumnType.STRING) {
+        if (found != NO_ARGUMENT) {
           return NO_ARGUMENT;
         }
         found = i;
@@ -77,9 +82,17 @@ final class CallKernel implements Kernel, ScalarFunction.Arguments, ScalarFuncti
     }
     boolean[] nulls = out.writableNulls(0);
     boolean anyNull = false;
+    Cells runs = runArgument == NO_ARGUMENT ? null : inputs[runArgument];
+    int computed = -1;
     for (int row = 0; row < rows; row++) {
       if (skip == null || !skip[row]) {
-        computeOrRecall(row);
+        if (runs == null
+            || computed < 0
+            || runs.values[row] != runs.values[computed]
+            || runs.isNull(row) != runs.isNull(computed)) {
+          computeOrRecall(row);
+          computed = row;
+        }
         out.values[row] = result;
         nulls[row] = resultMissing;
         anyNull |= resultMissing;
