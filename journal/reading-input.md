@@ -32,3 +32,9 @@ CPU a second. `PlainJsonReader` now scans a record's bytes in place, and expects
 the one that it followed last time. It takes 14% of 36 ms. It gives no reasons: whatever it does not
 accept goes to a Jackson parser of its own. 900,000 records, three quarters of them damaged, got the
 same verdict and cells as from Jackson alone (`DecoderFuzzTest`, with `-Dfuzz.cases=300000`).
+
+**Parquet's types.** Doubles reached string columns through Java's own spelling, so pandas' ids with gaps became `42.0` and `1.2345678E7`. Putting 36 kinds of value into five
+column types (`ParquetTest`) showed more of the kind: a float that had lost digits passed as a long, 1.0 was refused as a boolean, and a timestamp with no zone gained a `Z`.
+Afterwards 77 and 55 variants of a CSV and an NDJSON file were appended, and loaded, on a running cluster. None was misread.
+
+**Seconds in a table of milliseconds** are still accepted by appends and streams. They are valid times of January 1970, and the protocol's tests hold that no valid row is skipped.

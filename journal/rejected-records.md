@@ -36,3 +36,8 @@ be partial for as long as the stall lasts.
 The catalog keeps two counts for a stream, halved every five seconds, but only when records come. Counts that fade with time
 alone would clear the warning once a wholly rejected topic had been read to its end, which is the very case that it is for. Counts in
 each task would flap when one partition in 48 is bad, and be lost when a task moves.
+
+## Measured
+
+3,000,000 clicks in 48 partitions were all rejected for a renamed required field, by two writers with 700 MiB heaps on a busy machine. They took 881 MB. Listing the oldest
+took 0.2 s. After the table was corrected, one replay made them all rows in 21 s, with the right sum. That was one run. The simulation rejects records, but does not merge or replay them.

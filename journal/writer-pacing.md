@@ -116,3 +116,35 @@ lagging copy a column added through another node would be dropped silently as an
 A 64 MiB CSV batch of 1,089,000 rows was first refused by a 640 MiB writer, because its columns had
 just doubled to two million slots. Rows are now set aside in pieces, and it takes 1.3 to 2.3 s
 (up to 5.2 s in the overloaded run).
+
+## Toward 500,000 events a second a core
+
+That is 12.5 ms of CPU a second for each of the 48 writers. **It is missed.** Nine writers with a crowd's flags and 6,250 events a second each took 30 and 31 ms on
+busy cores, as at the release. Their profile, and that of one writer with 200,000 events a second, in percent:
+
+| | Parsing JSON | Fetching and inflating | Serving stores | Encoding a commit | Storing it | Compiler | Collector | Network threads, timers, the rest |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| One of a crowd | 18 | 20 | 9 | 13 | 5 | 6 | 2 | 27 |
+| One busy writer | 28 | 12 | 3 | 15 | 2 | 11 | 15 | 14 |
+
+So a crowd would miss the goal even if parsing and encoding were free. What it pays for is 48 processes that each wake about a hundred times a second with cold caches.
+
+**A faster parser lost.** Commit 56f45d0 reads digits and finds quotes eight bytes at a time, and remembers short strings by their bytes across chunks. The variants took turns on one thread,
+1,000 records at a time. Median ns a record, in two runs on a busy machine:
+
+| | Optimizing compiler | Simple compiler |
+| --- | --- | --- |
+| A byte at a time | 290, 289 | 688, 676 |
+| A word at a time, with the cache of strings | 342, 342 | 826, 792 |
+| The cache alone | 313, 297 | 713, 698 |
+
+We had guessed that mispredicted lengths were the cost. Most numbers have a few digits, where a word's masks and multiplications cost more than the loop. And about half of a chunk's publishers are
+new to it, so they must be entered in its dictionary whatever a cache knows.
+
+**The collector's flags won,** for writers that are not in a crowd. One run each on 8 reserved cores, 10 s after the warm-up, in ms a second for 200,000 events:
+
+| | All | Collector's threads | Compiler |
+| --- | --- | --- | --- |
+| G1 from 64 MiB | 595 | 89 | 94 |
+| G1 from 512 MiB, with regions of 8 MiB | 482 | about 42 | 103 |
+| Parallel, with 256 MiB young | 537 | 95 | 94 |

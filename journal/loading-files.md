@@ -1,0 +1,58 @@
+# Loading files fast
+
+The goal is 5,000,000 rows a second through one router on 32 cores, which leaves 6.4 microseconds of CPU for a row, everything included.
+
+## Problem
+
+The release used 6 to 10 microseconds a row, and could not use more than a few cores. One thread read a file, spelled its rows as CSV
+and hashed them. A writer then parsed that CSV again. Batches held 24,000 rows, so each was a small append that stores took into their
+tails and workers merged.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Send slices of the file as they are, and parse only on writers | Reasoned only. The least work for CSV, but no help for Parquet. A bad row would be found after later slices had been sent, so fixing it and running again would be refused. |
+| Build segments in the command, and upload those | Reasoned only. The cluster would have to trust, or check, every byte of a segment, and old commands would tie down its format. |
+| Parse slices side by side in the command, and send columns | Built. A writer checks ranges and dictionaries, then sorts and encodes. 23 bytes a row travel, against 85 of CSV. |
+
+The body is the layout that writers already send to stores, behind a list of names. A test fixes its bytes, since a command and its
+cluster may now be of different releases.
+
+Text is cut by a scan that follows CSV's quotes. If it ever disagreed with the parser, a slice would end inside a quoted cell, which the parser
+refuses. Parquet is cut by rows and not by row groups, since a file may have only one.
+
+Slices differ from the release's batches, and go to 32 producers where those went to 8. So the first batch is now sent alone: if the cluster
+has these bytes cut in the old way, it is refused before any other could be counted twice.
+
+## Measured
+
+20,000,000 skewed clicks over two hours, with three projections, on 8 reserved cores of a 32-core virtual machine whose other cores were busy.
+The cluster had one metadata replica, two writers, two stores, a router and a worker, and no warm-up. Every load's counts and sums equalled
+DuckDB's. Each line is one new cluster, with its loads in order, in seconds.
+
+| Order | Code | Loads |
+| --- | --- | --- |
+| 1 | ce3d4bf | Parquet 39.0, CSV 29.4 |
+| 2 | 9f0ede0 | Parquet 13.7, CSV 10.3, Parquet 9.9, CSV 8.8 |
+| 3 | With larger writer heaps, and one piece a slice | Parquet 14.3, CSV 11.3, Parquet 10.4, CSV 9.4 |
+| 4 | ce3d4bf | CSV 33.1, Parquet 39.8 |
+| 5 | As 3 | CSV 14.4, Parquet 10.7 |
+
+That is 1.4 to 2.3 million rows a second, or 175,000 to 280,000 a core, against the goal's 156,000. Part of the gain is that appends of over
+32,768 rows no longer pass through stores' tails. It was not measured apart. The changes in line 3 did not show end to end, though by itself one piece a
+slice took the command's CPU from 1,922 to 1,673 ns a row for Parquet, and from 1,415 to 1,266 for CSV.
+
+| CPU, microseconds a row of CSV | Command | Writers | Stores | Worker | Metadata | Router |
+| --- | --- | --- | --- | --- | --- | --- |
+| ce3d4bf, second load | 1.70 | 1.54 | 1.50 | 0.65 | 0.54 | 0.40 |
+| Line 3, second load | 1.52 | 0.65 | 0.38 | 0.31 | 0.23 | 0.13 |
+
+## What limits it on more cores
+
+It was not run on 32. Three steps use one thread: the scan that cuts text, at 92 ns a row; the hash that names a file, before anything is sent, which we
+estimate at 60; and gzip. The first two add up to a ceiling of about 6.5 million rows a second for one CSV file. Hashing in parallel would rename files' producers,
+and a file that 0.1.0 had loaded from another machine would then be added twice.
+
+We expected Parquet to be much cheaper than CSV. It is dearer: its profile is flat, with 19% in looking strings up, 14% in the collector and the rest
+in inflating, copying and cache misses on arrays that other cores filled. A larger young generation and huge pages changed nothing.
