@@ -1,9 +1,9 @@
 package io.varve.store.layout;
 
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.SequencedMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -12,18 +12,24 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs background jobs, a few at once. Each is about some subject, and a subject has at most one
- * job waiting and one running. A job that fails is logged: the next review asks for it again.
+ * Runs background jobs, a few at once. Each is about some subject, and a subject has one job
+ * running at most. A job that fails is logged: the next review asks for it again.
  */
 final class JobQueue {
   private static final Logger LOG = LoggerFactory.getLogger(JobQueue.class);
+
+  /** In order of priority. */
+  enum Rank {
+    SLIDING,
+    SOON,
+    LATER
+  }
 
   private record Job(Object subject, Runnable work, CompletableFuture<Void> done) {}
 
   private final Executor threads;
   private final int maxRunning;
-  private final SequencedMap<Object, Job> urgent = new LinkedHashMap<>();
-  private final SequencedMap<Object, Job> others = new LinkedHashMap<>();
+  private final Map<Rank, Map<Object, Job>> waiting = new EnumMap<>(Rank.class);
   private final Set<Object> running = new HashSet<>();
 
   JobQueue(Executor threads, int maxRunning) {
@@ -31,24 +37,17 @@ final class JobQueue {
     this.maxRunning = maxRunning;
   }
 
-  /** Queues a job ahead of those that were given to {@link #last}. The future never fails. */
-  CompletableFuture<Void> first(Object subject, Runnable work) {
+  /** Queues a job, unless its subject has one waiting in that rank. The future never fails. */
+  CompletableFuture<Void> add(Rank rank, Object subject, Runnable work) {
     Job job;
     synchronized (this) {
-      others.remove(subject);
-      job = urgent.computeIfAbsent(subject, _ -> new Job(subject, work, new CompletableFuture<>()));
+      job =
+          waiting
+              .computeIfAbsent(rank, _ -> new LinkedHashMap<>())
+              .computeIfAbsent(subject, _ -> new Job(subject, work, new CompletableFuture<>()));
     }
     startNext();
     return job.done;
-  }
-
-  void last(Object subject, Runnable work) {
-    synchronized (this) {
-      if (!urgent.containsKey(subject)) {
-        others.putIfAbsent(subject, new Job(subject, work, new CompletableFuture<>()));
-      }
-    }
-    startNext();
   }
 
   /** Runs short work beside the jobs, and then {@code after}, however the work ended. */
@@ -65,7 +64,7 @@ final class JobQueue {
   }
 
   synchronized int waiting() {
-    return urgent.size() + others.size();
+    return waiting.values().stream().mapToInt(Map::size).sum();
   }
 
   private void startNext() {
@@ -79,7 +78,7 @@ final class JobQueue {
     if (running.size() >= maxRunning) {
       return null;
     }
-    for (SequencedMap<Object, Job> queue : List.of(urgent, others)) {
+    for (Map<Object, Job> queue : waiting.values()) {
       for (Job job : queue.values()) {
         if (running.add(job.subject)) {
           return queue.remove(job.subject);

@@ -19,6 +19,7 @@ import io.varve.segment.RowSet;
 import io.varve.segment.Segment;
 import io.varve.segment.TimeIndex;
 import io.varve.store.cache.CachedSegment;
+import io.varve.store.layout.JobQueue.Rank;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -101,7 +102,8 @@ public final class Layouts {
   public CompletableFuture<Void> prepare(long table, CachedSegment copy) {
     List<Keeper> ofTable =
         inOrder().stream().filter(keeper -> keeper.layout.key().table() == table).toList();
-    return jobs.first(
+    return jobs.add(
+        Rank.SOON,
         copy,
         () -> {
           derive(ofTable, copy);
@@ -157,14 +159,11 @@ public final class Layouts {
     Keeper.Goal goal = Objects.requireNonNull(keeper.goal());
     List<CachedSegment> lacking = keeper.lacking(goal);
     for (CachedSegment copy : lacking) {
-      jobs.last(List.of(keeper, copy), () -> derive(List.of(keeper), copy));
+      var _ = jobs.add(Rank.LATER, List.of(keeper, copy), () -> derive(List.of(keeper), copy));
     }
-    if (lacking.isEmpty()) {
-      // Sliding windows cannot wait for the files of other layouts.
-      var _ = jobs.first(keeper, () -> summarize(keeper));
-    } else {
-      jobs.last(keeper, () -> summarize(keeper));
-    }
+    // Sliding windows on all keys cannot wait for a rewrite's hundreds of files.
+    Rank rank = !keeper.layout.seeks() ? Rank.SLIDING : lacking.isEmpty() ? Rank.SOON : Rank.LATER;
+    var _ = jobs.add(rank, keeper, () -> summarize(keeper));
   }
 
   private void summarize(Keeper keeper) {
