@@ -17,7 +17,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The clients that send rows, and record how far each lane has got. */
 final class Appends {
-  static final String STREAM = Session.TABLE + "/streams/live";
+  static final String STREAM = "/streams/live";
   private static final int PARTITIONS_A_SENDER = 12;
 
   private final Session session;
@@ -62,7 +62,7 @@ final class Appends {
           history.mark(Progress.SENT, lane, Tasks.now(), due);
           for (int n = sent.getAndSet(lane, due); n < due; n++) {
             var record =
-                new ProducerRecord<String, String>(Broker.TOPIC, lane, null, events.json(lane, n));
+                new ProducerRecord<String, String>(session.table, lane, null, events.json(lane, n));
             var _ =
                 producer.send(
                     record,
@@ -84,7 +84,7 @@ final class Appends {
   /** Records the stream's offsets. True if it runs and has read all but the given seconds. */
   boolean poll(String offset, int secondsBehind) {
     int[] due = IntStream.range(0, events.partitions()).map(sent::get).toArray();
-    JsonNode status = session.cluster.router().get(STREAM).json();
+    JsonNode status = session.cluster.router().get(session.path + STREAM).json();
     boolean level = status.path("state").asString("").equals("running");
     for (JsonNode partition : status.path("partitions")) {
       int lane = partition.path("partition").asInt();
@@ -149,8 +149,8 @@ final class Appends {
     return direct.status() == 200 ? commit : 0;
   }
 
-  private static String path(int lane, int seq) {
-    return Session.TABLE + "/append?producer=" + lane + "&seq=" + seq;
+  private String path(int lane, int seq) {
+    return session.path + "/append?producer=" + lane + "&seq=" + seq;
   }
 
   private String batch(int lane, int seq) {

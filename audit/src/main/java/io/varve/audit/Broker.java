@@ -12,12 +12,10 @@ import org.apache.kafka.common.Uuid;
 
 /** A Kafka broker in its own process, which ends with the audit. */
 final class Broker {
-  static final String TOPIC = "clicks";
-
   private Broker() {}
 
-  /** Returns the address of a new broker that has the topic. It also takes the next port. */
-  static String start(Path dir, int port, int partitions)
+  /** Returns the address of a new broker that has the topics. It also takes the next port. */
+  static String start(Path dir, int port, List<String> topics, int partitions)
       throws IOException, InterruptedException, ExecutionException {
     String address = "127.0.0.1:" + port;
     String config = dir.resolve("kafka.properties").toString();
@@ -51,7 +49,11 @@ final class Broker {
             .start();
     Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
     try (Admin admin = Admin.create(Map.<String, Object>of("bootstrap.servers", address))) {
-      admin.createTopics(List.of(new NewTopic(TOPIC, partitions, (short) 1))).all().get();
+      admin
+          .createTopics(
+              topics.stream().map(topic -> new NewTopic(topic, partitions, (short) 1)).toList())
+          .all()
+          .get();
     }
     return address;
   }

@@ -6,19 +6,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** A local cluster, driven through bin/varve, cluster.json and signals. */
 final class Cluster {
-  final List<Node> nodes = new ArrayList<>();
+  final List<Node> nodes = new CopyOnWriteArrayList<>();
+  final @Nullable Storage storage;
   private final Path dir;
 
   /** Handles know their process's start time, so a signal can't reach a reused pid. */
   private final Map<String, ProcessHandle> processes = new ConcurrentHashMap<>();
 
-  Cluster(Path dir) {
+  /** Without a storage server, objects are kept in a directory. */
+  Cluster(Path dir, @Nullable Storage storage) {
+    this.storage = storage;
     this.dir = dir;
   }
 
@@ -27,12 +32,18 @@ final class Cluster {
         new ArrayList<>(List.of(System.getProperty("varve.home") + "/bin/varve"));
     command.addAll(List.of(arguments.split(" ", -1)));
     command.addAll(List.of("--dir", dir.toString()));
-    return Tasks.attempt(command);
+    ProcessBuilder process = new ProcessBuilder(command);
+    if (storage != null) {
+      Storage.admit(process.environment());
+    }
+    return Tasks.attempt(process);
   }
 
+  /** Starts the cluster, or adds nodes to it. */
   void up(String options) {
-    launch("up --detach " + options, _ -> true);
-    listed().forEach(node -> nodes.add(new Node(node)));
+    Predicate<String> isNew = name -> nodes.stream().noneMatch(node -> node.name.equals(name));
+    launch("up --detach " + options, isNew);
+    listed().valueStream().map(Node::new).filter(node -> isNew.test(node.name)).forEach(nodes::add);
   }
 
   void start(Node node) {

@@ -5,8 +5,11 @@ import java.time.Instant;
 /**
  * Every row of a run, as a function of the seed, its lane and its number in that lane. A lane is a
  * Kafka partition, then a pushing producer, and last the producer of history.
+ *
+ * @param hot the share of the rows that go to advertiser 1, beside its usual share of the rest
  */
-record Events(long seed, int partitions, int producers, int partitionRate, int historyBatch) {
+record Events(
+    long seed, int partitions, int producers, int partitionRate, int historyBatch, double hot) {
   static final long MINUTE = 60_000;
   static final long HOUR = 60 * MINUTE;
   static final int ADVERTISERS = 10_000;
@@ -63,7 +66,7 @@ record Events(long seed, int partitions, int producers, int partitionRate, int h
   }
 
   int advertiser(int lane, int n) {
-    return skewed(fraction(lane, n, 2), ADVERTISERS);
+    return hot > 0 && fraction(lane, n, 7) < hot ? 1 : skewed(fraction(lane, n, 2), ADVERTISERS);
   }
 
   int campaign(int lane, int n) {

@@ -82,15 +82,37 @@ final class Faults {
     return deck;
   }
 
+  /** The episodes that need a storage server, or stores to spare. */
+  List<Episode> wideDeck(Storage storage, Runnable flood) {
+    return List.of(
+        new Episode("flood", "all", Trouble.OVERLOAD, _ -> flood.run()),
+        new Episode("join", "store", Trouble.ONE_NODE, _ -> join()),
+        new Episode("storage-slow", "all", Trouble.STORAGE, _ -> storage.slow(OUTAGE_MILLIS)),
+        new Episode(
+            "storage-cut",
+            "all",
+            Trouble.STORAGE,
+            _ -> storage.cut(_ -> true, () -> Tasks.sleep(OUTAGE_MILLIS))),
+        new Episode(
+            "storage-cut", "leader", Trouble.STORAGE, node -> cutFromStorage(storage, node, 5000)),
+        new Episode(
+            "storage-cut", "store", Trouble.ONE_NODE, node -> cutFromStorage(storage, node, 5000)),
+        new Episode(
+            "storage-cut",
+            "writer",
+            Trouble.ONE_WRITER,
+            node -> cutFromStorage(storage, node, 10_000)));
+  }
+
   void play(Episode episode) {
     List<Node> candidates =
         switch (episode.target) {
-          case "leader" -> List.of(leader());
+          case "leader", "all" -> List.of(leader());
           case "follower" -> without(cluster.withRole("meta"), leader());
           default -> cluster.withRole(episode.target);
         };
     Node victim = candidates.get(random.nextInt(candidates.size()));
-    String name = episode.name() + " " + victim;
+    String name = episode.name() + (episode.target.equals("all") ? "" : " " + victim);
     Tasks.say(name);
     span(
         episode.trouble,
@@ -145,6 +167,43 @@ final class Faults {
           cluster.signal(node, "CONT");
           Tasks.sleep(1000);
         });
+  }
+
+  private void join() {
+    cluster.up("--stores " + (cluster.withRole("store").size() + 1));
+    Disk.keepCopy(cluster.withRole("store").getLast());
+  }
+
+  /** Once the node has had its time to give way, every router must take a push within 2 s. */
+  private void cutFromStorage(Storage storage, Node node, long allowedMillis) {
+    node.out = true;
+    storage.cut(
+        node.name::equals,
+        () -> {
+          Tasks.sleep(allowedMillis);
+          Tasks.together(
+              cluster.withRole("router"),
+              router -> {
+                long sent = Tasks.now();
+                Node.Reply reply = router.send("POST", "/v1/tables/probes/append", "ts,n\n1,1\n");
+                long took = Tasks.now() - sent;
+                session.history.observe(
+                    Promise.COMMITS_RESUME,
+                    reply.status() == 200 && took <= 2000,
+                    "without storage for "
+                        + node
+                        + ", "
+                        + router
+                        + " took "
+                        + took
+                        + " ms for "
+                        + reply.status()
+                        + " "
+                        + reply.body());
+              });
+          Tasks.sleep(2000);
+        });
+    node.out = false;
   }
 
   private void drain(Node node) {

@@ -13,8 +13,14 @@ final class History {
   final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
   final Queue<Write> writes = new ConcurrentLinkedQueue<>();
   final Queue<Replace> replaces = new ConcurrentLinkedQueue<>();
-  final Queue<Span> spans = new ConcurrentLinkedQueue<>();
   final Queue<Observation> observations = new ConcurrentLinkedQueue<>();
+
+  /** The faults, which the records of all of a run's tables share. */
+  final Queue<Span> spans;
+
+  History(Queue<Span> spans) {
+    this.spans = spans;
+  }
 
   /** How far a lane had got by a time, or for the last two, by a commit. */
   enum Progress {
@@ -34,8 +40,14 @@ final class History {
     COMMITTED,
     /** What a running replace will hide, or a named snapshot. Its commit is theirs. */
     LOCKED,
+    /** One of many heavy queries, which may be refused. Otherwise as {@link #LIVE}. */
+    FLOOD,
     /** After the load has stopped and everything has been acknowledged. */
-    FINAL
+    FINAL;
+
+    boolean isLive() {
+      return this == LIVE || this == FLOOD;
+    }
   }
 
   /**
@@ -48,6 +60,7 @@ final class History {
 
   /** A query and its result. The status is 0 if there was no response. */
   record Answer(
+      String table,
       Question question,
       Mode mode,
       Call call,
@@ -59,7 +72,7 @@ final class History {
       List<Row> rows) {
     @Override
     public String toString() {
-      return "%s status=%d commit=%d%s%s %s %s %s"
+      return "%s status=%d commit=%d%s%s %s %s %s %s"
           .formatted(
               call,
               status,
@@ -67,6 +80,7 @@ final class History {
               stale ? " stale" : "",
               partial ? " partial" : "",
               mode,
+              table,
               question,
               error);
     }
@@ -122,7 +136,11 @@ final class History {
     NO_QUORUM,
     /** While the router of that name is dead, paused or not yet ready. */
     ROUTER_OUT,
-    STORE_PAUSED
+    STORE_PAUSED,
+    /** From slow or unreachable object storage until the cluster has recovered. */
+    STORAGE,
+    /** The same, for a flood of queries. */
+    OVERLOAD
   }
 
   record Span(Trouble trouble, String name, long from, long to) {
@@ -155,6 +173,14 @@ final class History {
   }
 
   Optional<Span> episode(long from, long to) {
-    return during(from, to, Trouble.ONE_NODE, Trouble.ONE_WRITER, Trouble.CUT, Trouble.MAJORITY);
+    return during(
+        from,
+        to,
+        Trouble.ONE_NODE,
+        Trouble.ONE_WRITER,
+        Trouble.CUT,
+        Trouble.MAJORITY,
+        Trouble.STORAGE,
+        Trouble.OVERLOAD);
   }
 }

@@ -34,6 +34,16 @@ final class Index {
       return Stairs.firstAtLeast(keys, from, to, (keys[from] >>> 32 << 32) + rows) - from;
     }
 
+    /** The shortest prefix of the lane that has {@code count} of them. */
+    long shortestWith(int count) {
+      return count == 0 ? 0 : (int) keys[from + count - 1] + 1;
+    }
+
+    /** The longest prefix of the lane that has only {@code count} of them. */
+    long longestWith(int count) {
+      return from + count == to ? Long.MAX_VALUE : (int) keys[from + count];
+    }
+
     long spendOfFirst(int count) {
       return sums[from + count] - sums[from];
     }

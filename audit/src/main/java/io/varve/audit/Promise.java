@@ -26,6 +26,14 @@ enum Promise {
   STALE_ONLY_WHEN_CUT_OFF,
   RECOVERS,
   FILES_INTACT,
+  ONE_PREFIX_FOR_ALL_HOURS,
+  EDITS_ARE_EXACT,
+  JOBS_TELL_THE_TRUTH,
+  SNAPSHOTS_STAND_STILL,
+  REFUSED_NOT_TIMED_OUT,
+  FLOODS_GO_FIRST,
+  SERVED_WITHOUT_STORAGE,
+  COMMITS_RESUME,
   /** Not the product's promise: the run had its full load, and met the paths that it is for. */
   COVERAGE
 }

@@ -15,6 +15,8 @@ import java.util.concurrent.Executors;
 
 /** The clients that ask, and record every answer. */
 final class Queries {
+  private static final long FLOOD_GAP_MILLIS = 2;
+
   private final Session session;
 
   /** When a query last failed, took a second, or was marked. */
@@ -40,6 +42,18 @@ final class Queries {
     }
   }
 
+  /** Far more scans of every row than any store can do, in an open loop. */
+  void flood(long millis) {
+    long end = Tasks.now() + millis;
+    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (; Tasks.now() < end; Tasks.sleep(FLOOD_GAP_MILLIS)) {
+        Map<String, Object> slowly = Map.of("fastPaths", false);
+        clients.execute(
+            () -> ask(session.cluster.router(), Question.CENSUS, Mode.FLOOD, slowly, 0));
+      }
+    }
+  }
+
   /** Counts all committed rows, which tells the checker what each of those commits held. */
   void censuses() {
     for (; session.loading; Tasks.sleep(100)) {
@@ -59,14 +73,15 @@ final class Queries {
   Answer ask(Node router, Question question, Mode mode, Map<String, Object> settings, long commit) {
     Map<String, Object> context = new HashMap<>(settings);
     context.putIfAbsent("timeout", 10_000);
-    context.put("live", mode == Mode.LIVE || mode == Mode.FINAL);
+    context.put("live", mode.isLive() || mode == Mode.FINAL);
     int process = router.deaths.get();
     long sent = Tasks.now();
     Reply reply =
         router.send(
             "POST",
             "/v1/sql",
-            Map.of("query", question.sql(), "resultFormat", "csv", "context", context));
+            Map.of(
+                "query", question.sql(session.table), "resultFormat", "csv", "context", context));
     boolean answered = reply.status() == 200;
     boolean locked = mode == Mode.LOCKED;
     Call call =
@@ -78,6 +93,7 @@ final class Queries {
             locked ? 0 : commit);
     Answer answer =
         new Answer(
+            session.table,
             question,
             mode,
             call,

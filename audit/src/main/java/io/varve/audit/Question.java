@@ -104,7 +104,7 @@ record Question(int advertiser, long from, long to, Grain grain, By by, int only
   }
 
   /** Its rows are: the time unless the grain is whole, the column if any, and the aggregates. */
-  String sql() {
+  String sql(String table) {
     String column = by.name().toLowerCase(Locale.ROOT);
     String bucket =
         "TIMESTAMP_TO_MILLIS(TIME_FLOOR(__time, '%s', NULL, '%s'))"
@@ -115,7 +115,9 @@ record Question(int advertiser, long from, long to, Grain grain, By by, int only
         + keys
         + ", COUNT(*), SUM(spend), SUM(gen)"
         + (countsRepeats() ? ", COUNT(*) - COUNT(DISTINCT n)" : "")
-        + " FROM clicks WHERE "
+        + " FROM "
+        + table
+        + " WHERE "
         + window(from, to)
         + (advertiser == ANY ? "" : " AND advertiser = " + advertiser)
         + (only == ANY ? "" : " AND " + column + " = " + only)

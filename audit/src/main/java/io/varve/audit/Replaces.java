@@ -25,10 +25,13 @@ final class Replaces {
   final LongAdder retried = new LongAdder();
   private final Session session;
   private final Queries queries;
+  private final boolean updates;
   private final AtomicInteger numbers = new AtomicInteger();
   private volatile long currentHourDue;
 
-  Replaces(Session session, Queries queries) {
+  /** With {@code updates}, jobs backfill by UPDATE, and otherwise by REPLACE. */
+  Replaces(Session session, Queries queries, boolean updates) {
+    this.updates = updates;
     this.session = session;
     this.queries = queries;
   }
@@ -79,18 +82,20 @@ final class Replaces {
   private void job(long from, long to, boolean backfill) {
     int number = numbers.incrementAndGet();
     String sql =
-        """
-        REPLACE INTO clicks OVERWRITE WHERE %1$s
-        SELECT __time, lane, n, advertiser, campaign, country, spend, %2$d AS gen FROM clicks WHERE %1$s
-        """
-            .formatted(Question.window(from, to), number);
-    String path = backfill ? "/v1/sql/task" : Session.TABLE + "/compact";
+        (updates
+                ? "UPDATE %3$s SET gen = %2$d WHERE %1$s"
+                : """
+                REPLACE INTO %3$s OVERWRITE WHERE %1$s
+                SELECT __time, lane, n, advertiser, campaign, country, spend, %2$d AS gen FROM %3$s WHERE %1$s
+                """)
+            .formatted(Question.window(from, to), number, session.table);
+    String path = backfill ? "/v1/sql/task" : session.path + "/compact";
     var request =
         Map.of(
             backfill ? "query" : "interval",
             backfill ? sql : interval(from, to),
             "requestId",
-            "r" + number);
+            session.table + number);
     long asked = Tasks.now();
     long id = session.write(path, request, "200").json().path("job").asLong();
     long again = session.write(path, request, "200").json().path("job").asLong();
@@ -98,7 +103,7 @@ final class Replaces {
         Promise.RETRIES_AND_CONFLICTS,
         id == again,
         "jobs " + id + " and " + again + " share a requestId");
-    JsonNode job = await(id, asked);
+    JsonNode job = session.job(id, asked);
     boolean succeeded = job.path("state").asString("").equals("succeeded");
     session.history.observe(Promise.REPLACES_SUCCEED, succeeded, "job " + id + " " + job);
     if (succeeded) {
@@ -118,25 +123,15 @@ final class Replaces {
     }
   }
 
-  private JsonNode await(long id, long asked) {
-    JsonNode job;
-    do {
-      Tasks.sleep(200);
-      job = session.cluster.router().get("/v1/jobs/" + id).json();
-    } while (!job.path("state").asString("").matches("succeeded|failed")
-        && Tasks.now() < asked + 120_000);
-    return job;
-  }
-
   /** Gives merges time to run, and then the undo's commit, unless another replace came between. */
   private long undo(long commit) {
     Tasks.sleep(2000);
-    Reply reply = session.write(Session.TABLE + "/undo", Map.of("commit", commit), "200", "409");
+    Reply reply = session.write(session.path + "/undo", Map.of("commit", commit), "200", "409");
     if (reply.status() != 200) {
       return Long.MAX_VALUE;
     }
     undone.increment();
-    return await(reply.json().path("job").asLong(), Tasks.now()).path("commit").asLong();
+    return session.job(reply.json().path("job").asLong(), Tasks.now()).path("commit").asLong();
   }
 
   /** Names a snapshot, and reads it while the hours that it holds are replaced and merged. */
@@ -144,13 +139,13 @@ final class Replaces {
     Reply named = null;
     while (rest(2000)) {
       if (named == null || named.status() != 200) {
-        named = session.cluster.router().send("PUT", "/v1/snapshots/audit", Map.of());
+        named = session.cluster.router().send("PUT", "/v1/snapshots/" + session.table, Map.of());
       } else {
         queries.ask(
             session.cluster.router(),
             Question.CENSUS,
             Mode.LOCKED,
-            Map.of("snapshot", "audit"),
+            Map.of("snapshot", session.table),
             named.json().path("commit").asLong());
       }
     }
@@ -161,7 +156,7 @@ final class Replaces {
     long asked = Tasks.now();
     // A lock whose answer was lost holds up others until its lease ends.
     var request = Map.of("interval", interval(from, to), "leaseSeconds", 25);
-    JsonNode lock = session.write(Session.TABLE + "/replaces", request, "200", "409").json();
+    JsonNode lock = session.write(session.path + "/replaces", request, "200", "409").json();
     if (lock.isMissingNode()) {
       return;
     }

@@ -16,18 +16,23 @@ import java.util.stream.Stream;
 final class Report {
   private Report() {}
 
-  static void write(Path dir, History history, Verdict verdict) throws IOException {
+  static void write(Path dir, List<History> tables, Verdict verdict) throws IOException {
+    Collection<Span> spans = tables.getFirst().spans;
+    List<Answer> answers = tables.stream().flatMap(table -> table.answers.stream()).toList();
     System.out.printf(
         "%n%-42s %7s %8s %7s %7s %7s %8s %8s%n",
         "", "seconds", "queries", "failed", "stale", "partial", "p99 ms", "max ms");
-    history.spans.stream()
+    spans.stream()
         .filter(span -> !List.of(Trouble.ROUTER_OUT, Trouble.STORE_PAUSED).contains(span.trouble()))
         .sorted(Comparator.comparingLong(Span::from))
-        .forEach(span -> print(span, history.answers));
+        .forEach(span -> print(span, answers));
     System.out.println("\n" + verdict.summary());
     Stream<?> record =
-        Stream.of(history.spans, history.replaces, history.writes, history.answers)
-            .flatMap(Collection::stream);
+        Stream.concat(
+            spans.stream(),
+            tables.stream()
+                .flatMap(table -> Stream.of(table.replaces, table.writes, table.answers))
+                .flatMap(Collection::stream));
     Files.write(dir.resolve("record.log"), record.map(Object::toString).toList());
     Files.write(
         dir.resolve("breaches.log"),

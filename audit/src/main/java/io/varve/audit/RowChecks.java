@@ -141,7 +141,7 @@ final class RowChecks {
     // A stale answer may stand still, but only from the moment at which its router lost touch.
     long known =
         history
-            .during(call, Trouble.CUT, Trouble.MAJORITY, Trouble.ROUTER_OUT)
+            .during(call, Trouble.CUT, Trouble.MAJORITY, Trouble.ROUTER_OUT, Trouble.STORAGE)
             .filter(_ -> answer.stale())
             .map(span -> span.from() - 1000)
             .orElse(call.sent());
@@ -149,7 +149,7 @@ final class RowChecks {
         new Bound(
             Promise.VISIBLE_IN_5_S,
             floor(Progress.ACKNOWLEDGED, Math.min(known, call.sent() - 5000))));
-    if (answer.mode() != Mode.LIVE) {
+    if (!answer.mode().isLive()) {
       return bounds;
     }
     if (!answer.partial()) {
@@ -174,7 +174,7 @@ final class RowChecks {
     // Pushed rows are never live, so the commit bounds them in every answer.
     long[] committed =
         eachLane(lane ->
-            answer.mode() == Mode.LIVE && lane < events.partitions()
+            answer.mode().isLive() && lane < events.partitions()
                 ? Integer.MAX_VALUE
                 : track(Progress.AT_MOST, lane).ceiling(answer.commit()));
     return List.of(
@@ -212,10 +212,35 @@ final class RowChecks {
         found.put(Promise.OLD_OR_NEW, row + " should have gen " + gen);
       }
     });
+    if (!answer.partial() && answer.question().by() == Question.By.LANE) {
+      checkAcrossHours(answer, groups, rows);
+    }
     List<Promise> tested = new ArrayList<>(List.of(Promise.EXACT_PREFIX, Promise.OLD_OR_NEW));
     lower.forEach(bound -> tested.add(bound.promise));
     upper.forEach(bound -> tested.add(bound.promise));
     tested.forEach(p -> verdict.check(p, !found.containsKey(p), () -> answer + found.get(p)));
+  }
+
+  /** Each group allows a range of its lane's prefixes, and one prefix must be in all of them. */
+  private void checkAcrossHours(Answer answer, Map<Group, List<Run>> groups, Map<Group, Row> rows) {
+    long[] shortest = new long[events.lanes()];
+    long[] longest = eachLane(_ -> Long.MAX_VALUE);
+    groups.forEach((group, runs) -> {
+      Run run = runs.getFirst();
+      Row row = rows.get(group);
+      int count = row == null ? 0 : (int) row.count();
+      if (runs.size() == 1 && count <= run.to() - run.from()) {
+        shortest[run.lane()] = Math.max(shortest[run.lane()], run.shortestWith(count));
+        longest[run.lane()] = Math.min(longest[run.lane()], run.longestWith(count));
+      }
+    });
+    List<String> torn =
+        IntStream.range(0, shortest.length)
+            .filter(lane -> shortest[lane] > longest[lane])
+            .mapToObj(lane ->
+                "lane %d has row %d but not %d".formatted(lane, shortest[lane] - 1, longest[lane]))
+            .toList();
+    verdict.check(Promise.ONE_PREFIX_FOR_ALL_HOURS, torn.isEmpty(), () -> answer + torn.toString());
   }
 
   /** The bounds that a bad row misses, and the first that it can't meet along with earlier ones. */

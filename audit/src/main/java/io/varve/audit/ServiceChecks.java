@@ -12,6 +12,7 @@ import io.varve.audit.Stairs.Step;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Checks everything but the rows: statuses, marks, commits and delays, against the faults. */
 record ServiceChecks(History history, Verdict verdict) {
@@ -35,6 +36,31 @@ record ServiceChecks(History history, Verdict verdict) {
     history.spans.stream()
         .filter(span -> span.trouble() == Trouble.NO_QUORUM)
         .forEach(span -> checkStandstill(span, planned));
+  }
+
+  /** Of the queries on one key during a flood, at most a tenth of the flood's share is refused. */
+  static void checkNeighbours(List<History> tables, Verdict verdict) {
+    List<Answer> all = tables.stream().flatMap(table -> table.answers.stream()).toList();
+    double flood = refused(all.stream().filter(a -> a.mode() == Mode.FLOOD));
+    for (Span span : tables.getFirst().spans) {
+      if (span.trouble() == Trouble.OVERLOAD) {
+        double neighbours =
+            refused(
+                all.stream()
+                    .filter(a -> a.question().advertiser() != Question.ANY)
+                    .filter(a -> span.overlaps(a.call().sent(), a.call().sent())));
+        verdict.check(
+            Promise.FLOODS_GO_FIRST,
+            neighbours <= flood / 10,
+            () ->
+                "refused: %.3f of the flood, and %.3f of its neighbours"
+                    .formatted(flood, neighbours));
+      }
+    }
+  }
+
+  private static double refused(Stream<Answer> answers) {
+    return answers.mapToInt(answer -> answer.status() == 429 ? 1 : 0).average().orElse(0);
   }
 
   private void checkWrite(Write write) {
@@ -83,8 +109,19 @@ record ServiceChecks(History history, Verdict verdict) {
       if (call.ownWrite() == 0 && answer.mode() != Mode.LOCKED) {
         verdict.check(Promise.SERVED_WITHOUT_QUORUM, answered, evidence);
       }
+    } else if (in(call, Trouble.STORAGE)) {
+      if (call.ownWrite() == 0 && answer.mode() != Mode.LOCKED) {
+        verdict.check(Promise.SERVED_WITHOUT_STORAGE, answered, evidence);
+      }
+      if (!in(call, Trouble.ONE_WRITER)) {
+        verdict.check(Promise.PARTIAL_ONLY_FOR_WRITERS, !answer.partial(), evidence);
+      }
     } else {
-      verdict.check(Promise.NO_FAILED_QUERY, answered, evidence);
+      if (in(call, Trouble.OVERLOAD)) {
+        verdict.check(Promise.REFUSED_NOT_TIMED_OUT, answered || answer.status() == 429, evidence);
+      } else {
+        verdict.check(Promise.NO_FAILED_QUERY, answered, evidence);
+      }
       verdict.check(Promise.STALE_ONLY_WHEN_CUT_OFF, !answer.stale(), evidence);
       if (!in(call, Trouble.ONE_WRITER)) {
         verdict.check(Promise.PARTIAL_ONLY_FOR_WRITERS, !answer.partial(), evidence);
@@ -102,7 +139,12 @@ record ServiceChecks(History history, Verdict verdict) {
         && write.allowed().contains("200")
         && history
             .during(
-                write.sent(), write.received(), Trouble.ONE_WRITER, Trouble.CUT, Trouble.MAJORITY)
+                write.sent(),
+                write.received(),
+                Trouble.ONE_WRITER,
+                Trouble.CUT,
+                Trouble.MAJORITY,
+                Trouble.STORAGE)
             .isPresent();
   }
 

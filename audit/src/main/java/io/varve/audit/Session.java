@@ -5,24 +5,33 @@ import io.varve.audit.Node.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import tools.jackson.databind.JsonNode;
 
-/** What the clients of a run share. */
+/** What the clients of one table share. */
 final class Session {
-  static final String TABLE = "/v1/tables/clicks";
-
+  final String table;
+  final String path;
   final Events events;
   final Cluster cluster;
-  final History history = new History();
+  final History history;
   volatile long began;
   volatile boolean loading = true;
 
-  Session(Events events, Cluster cluster) {
+  Session(String table, Events events, Cluster cluster, History history) {
+    this.table = table;
+    path = "/v1/tables/" + table;
+    this.history = history;
     this.events = events;
     this.cluster = cluster;
   }
 
   long eventTime() {
     return Events.START + Tasks.now() - began;
+  }
+
+  void create(String what, Object definition) {
+    Reply reply = cluster.router().send("PUT", what, definition);
+    history.observe(Promise.COVERAGE, reply.status() == 200, "setting up: " + reply);
   }
 
   /** Makes one attempt at a write, and records it with the outcomes that the API allows. */
@@ -46,6 +55,17 @@ final class Session {
         allowed.add("200 duplicate");
       }
     }
+  }
+
+  /** A job's record once it has ended, or two minutes after it was asked for. */
+  JsonNode job(long id, long asked) {
+    JsonNode job;
+    do {
+      Tasks.sleep(200);
+      job = cluster.router().get("/v1/jobs/" + id).json();
+    } while (!job.path("state").asString("").matches("succeeded|failed")
+        && Tasks.now() < asked + 120_000);
+    return job;
   }
 
   Reply write(String path, Object body, String... outcomes) {

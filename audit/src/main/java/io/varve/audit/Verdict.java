@@ -15,18 +15,27 @@ final class Verdict {
   private final Map<Promise, LongAdder> checked = new EnumMap<>(Promise.class);
   private final Map<Promise, Queue<String>> breaches = new EnumMap<>(Promise.class);
 
-  private Verdict() {
+  Verdict() {
     for (Promise promise : Promise.values()) {
       checked.put(promise, new LongAdder());
       breaches.put(promise, new ConcurrentLinkedQueue<>());
     }
   }
 
-  static Verdict of(Events events, History history) {
-    Verdict verdict = new Verdict();
-    new ServiceChecks(history, verdict).run();
-    new RowChecks(events, history, verdict).run();
-    return verdict;
+  /** Judges the record of a table whose rows are these events. */
+  Verdict judge(Events events, History history) {
+    new ServiceChecks(history, this).run();
+    new RowChecks(events, history, this).run();
+    return this;
+  }
+
+  /**
+   * Judges the record of a reader of the ledger, who may see one account or {@link Question#ANY}.
+   */
+  Verdict judge(Ledger ledger, History history, int account) {
+    new ServiceChecks(history, this).run();
+    new LedgerChecks(ledger, this).run(history, account);
+    return this;
   }
 
   void check(Promise promise, boolean held, Supplier<String> evidence) {

@@ -12,6 +12,7 @@ import io.varve.audit.History.Span;
 import io.varve.audit.History.Trouble;
 import io.varve.audit.History.Write;
 import io.varve.audit.Index.Group;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** An honest record passes, and for each promise there is a doctored one that breaks it. */
 class VerdictTest {
-  private static final Events EVENTS = new Events(7, 1, 1, 100, 1000);
+  private static final Events EVENTS = new Events(7, 1, 1, 100, 1000, 0);
   private static final long[] LOCKED = {500, 250, 1000};
 
   /**
@@ -33,7 +34,7 @@ class VerdictTest {
    * were sent. A backfill of every hour locked at commit 10, and committed at 20.
    */
   private static final class Draft {
-    final History history = new History();
+    final History history = new History(new ArrayDeque<>());
     Question question = Question.CENSUS;
     Mode mode = Mode.LIVE;
     Call call = new Call("r", 0, 10_000, 10_010, 0);
@@ -121,6 +122,7 @@ class VerdictTest {
       }
       history.answers.add(
           new Answer(
+              "t",
               question,
               mode,
               call,
@@ -137,7 +139,9 @@ class VerdictTest {
     Draft draft = new Draft();
     doctor.accept(draft);
     draft.answer();
-    return Verdict.of(EVENTS, draft.history).broken();
+    Verdict verdict = new Verdict().judge(EVENTS, draft.history);
+    ServiceChecks.checkNeighbours(List.of(draft.history), verdict);
+    return verdict.broken();
   }
 
   @Test
@@ -154,7 +158,9 @@ class VerdictTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"EDITS_ARE_EXACT", "JOBS_TELL_THE_TRUTH", "SNAPSHOTS_STAND_STILL"})
   void noticesADoctoredRecord(Promise promise) {
     assertThat(broken(draft -> doctor(promise, draft))).contains(promise);
   }
@@ -214,9 +220,71 @@ class VerdictTest {
         draft.partial = true;
       }
       case STALE_ONLY_WHEN_CUT_OFF -> draft.stale = true;
-      case REPLACES_SUCCEED, RECOVERS, FILES_INTACT, COVERAGE ->
+      case ONE_PREFIX_FOR_ALL_HOURS -> oneHourLags(draft);
+      case REFUSED_NOT_TIMED_OUT -> {
+        draft.during(Trouble.OVERLOAD);
+        draft.status = 504;
+      }
+      case FLOODS_GO_FIRST -> flood(draft, 429);
+      case SERVED_WITHOUT_STORAGE -> {
+        draft.during(Trouble.STORAGE);
+        draft.status = 503;
+      }
+      case EDITS_ARE_EXACT, JOBS_TELL_THE_TRUTH, SNAPSHOTS_STAND_STILL ->
+          throw new AssertionError("LedgerChecksTest has these");
+      case COMMITS_RESUME, REPLACES_SUCCEED, RECOVERS, FILES_INTACT, COVERAGE ->
           draft.history.observe(promise, false, "");
     }
+  }
+
+  /** The current hour lacks its newest rows, while earlier hours have late rows sent after them. */
+  private static void oneHourLags(Draft draft) {
+    long hour = Events.floor(Events.START, Events.HOUR);
+    draft.copies = n -> n > 5100 && EVENTS.time(0, n) >= hour ? 0 : 1;
+  }
+
+  private static void flood(Draft draft, int neighboursStatus) {
+    draft.during(Trouble.OVERLOAD);
+    draft.mode = Mode.FLOOD;
+    draft.status = 429;
+    draft.answer();
+    draft.mode = Mode.LIVE;
+    draft.question =
+        new Question(
+            1,
+            Question.CENSUS.from(),
+            Question.CENSUS.to(),
+            Question.Grain.HOURS,
+            Question.By.LANE,
+            Question.ANY);
+    draft.status = neighboursStatus;
+  }
+
+  @Test
+  void aPrefixInEachHourIsNotEnough() {
+    assertThat(broken(VerdictTest::oneHourLags)).containsExactly(Promise.ONE_PREFIX_FOR_ALL_HOURS);
+  }
+
+  @Test
+  void aFloodMayBeRefusedButExcusesNoMark() {
+    assertThat(broken(draft -> flood(draft, 200))).isEmpty();
+    assertThat(
+            broken(draft -> {
+              flood(draft, 200);
+              draft.stale = true;
+            }))
+        .containsExactly(Promise.STALE_ONLY_WHEN_CUT_OFF);
+  }
+
+  @Test
+  void troubleWithStorageMakesAnswersStaleButNotPartial() {
+    assertThat(
+            broken(draft -> {
+              draft.during(Trouble.STORAGE);
+              draft.stale = true;
+              draft.partial = true;
+            }))
+        .containsExactly(Promise.PARTIAL_ONLY_FOR_WRITERS);
   }
 
   @Test
