@@ -117,7 +117,7 @@ final class Appends {
       long commit = append(lane, seq, node);
       switch (random.nextInt(20)) {
         case 0 -> session.write(path(lane, seq), batch(lane, seq), "200 duplicate");
-        case 1 -> session.write(path(lane, seq / 2), batch(lane, seq / 2), "200 duplicate");
+        case 1 -> resendOld(lane, seq);
         case 2 -> session.write(path(lane, seq), batch(lane, seq + 1), "409");
         case 3 -> session.write(path(lane, seq + 1_000_000), batch(lane, seq + 1), "409");
         case 4 ->
@@ -127,6 +127,16 @@ final class Appends {
         default -> {}
       }
     }
+  }
+
+  /** Batch 0 and the latest 100 must be known again. An older one may be refused, but not stored. */
+  private void resendOld(int lane, int latest) {
+    int oldestKnown = Math.max(0, latest - 99);
+    for (int seq : new int[] {0, oldestKnown, latest / 2}) {
+      String refused = seq == 0 || seq >= oldestKnown ? "200 duplicate" : "409";
+      session.write(path(lane, seq), batch(lane, seq), "200 duplicate", refused);
+    }
+    session.write(path(lane, latest / 2), batch(lane, latest + 1), "409");
   }
 
   /** Sends a batch until it is acknowledged. Returns its commit if the first node took it, or 0. */

@@ -87,7 +87,13 @@ final class Faults {
     return List.of(
         new Episode("flood", "all", Trouble.OVERLOAD, _ -> flood.run()),
         new Episode("join", "store", Trouble.ONE_NODE, _ -> join()),
-        new Episode("storage-slow", "all", Trouble.STORAGE, _ -> storage.slow(OUTAGE_MILLIS)),
+        new Episode(
+            "storage-slow",
+            "all",
+            Trouble.STORAGE,
+            _ -> storage.slow(500, () -> Tasks.sleep(OUTAGE_MILLIS))),
+        new Episode(
+            "storage-slow-pause", "leader", Trouble.STORAGE, node -> electSlowly(storage, node)),
         new Episode(
             "storage-cut",
             "all",
@@ -174,36 +180,41 @@ final class Faults {
     Disk.keepCopy(cluster.withRole("store").getLast());
   }
 
-  /** Once the node has had its time to give way, every router must take a push within 2 s. */
   private void cutFromStorage(Storage storage, Node node, long allowedMillis) {
-    node.out = true;
-    storage.cut(
-        node.name::equals,
+    takeOut(
+        node,
+        () ->
+            storage.cut(
+                node.name::equals, () -> expectCommits(node + " has no storage", allowedMillis)));
+  }
+
+  private void electSlowly(Storage storage, Node leader) {
+    storage.slow(
+        200,
         () -> {
-          Tasks.sleep(allowedMillis);
-          Tasks.together(
-              cluster.withRole("router"),
-              router -> {
-                long sent = Tasks.now();
-                Node.Reply reply = router.send("POST", "/v1/tables/probes/append", "ts,n\n1,1\n");
-                long took = Tasks.now() - sent;
-                session.history.observe(
-                    Promise.COMMITS_RESUME,
-                    reply.status() == 200 && took <= 2000,
-                    "without storage for "
-                        + node
-                        + ", "
-                        + router
-                        + " took "
-                        + took
-                        + " ms for "
-                        + reply.status()
-                        + " "
-                        + reply.body());
-              });
-          Tasks.sleep(2000);
+          Tasks.sleep(1000);
+          cluster.signal(leader, "STOP");
+          expectCommits(leader + " is paused", 3000);
+          cluster.signal(leader, "CONT");
         });
-    node.out = false;
+  }
+
+  /** Once a node has had its time to give way, every router must take a push within 2 s. */
+  private void expectCommits(String trouble, long allowedMillis) {
+    Tasks.sleep(allowedMillis);
+    Tasks.together(
+        cluster.withRole("router"),
+        router -> {
+          long sent = Tasks.now();
+          Node.Reply reply = router.send("POST", "/v1/tables/probes/append", "ts,n\n1,1\n");
+          long took = Tasks.now() - sent;
+          session.history.observe(
+              Promise.COMMITS_RESUME,
+              reply.status() == 200 && took <= 2000,
+              "while %s, %s took %d ms for %d %s"
+                  .formatted(trouble, router, took, reply.status(), reply.body()));
+        });
+    Tasks.sleep(2000);
   }
 
   private void drain(Node node) {

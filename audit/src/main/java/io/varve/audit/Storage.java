@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -32,12 +33,11 @@ final class Storage {
   /** Of the latency's logarithm. It puts p99 at 200 ms. */
   private static final double DEVIATION = 0.894;
 
-  private static final long SLOW_MILLIS = 500;
   private static final Pattern CALLER = Pattern.compile("\\bapp/(\\S+)");
   private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
 
   private final int port;
-  private volatile boolean slow;
+  private volatile long fixedMillis;
   private volatile Predicate<String> cutOff = _ -> false;
 
   /** Starts {@code weed} from the PATH. It ends with the audit. */
@@ -84,10 +84,11 @@ final class Storage {
     return "s3://varve/audit?endpoint=http://127.0.0.1:" + port;
   }
 
-  void slow(long millis) {
-    slow = true;
-    Tasks.sleep(millis);
-    slow = false;
+  /** Gives every request this latency meanwhile. */
+  void slow(long millis, Runnable meanwhile) {
+    fixedMillis = millis;
+    meanwhile.run();
+    fixedMillis = 0;
   }
 
   /** Holds these nodes' traffic meanwhile, and then delivers it, so old requests arrive late. */
@@ -112,7 +113,7 @@ final class Storage {
   }
 
   private void relay(Socket caller) {
-    StringBuffer node = new StringBuffer();
+    CompletableFuture<String> node = new CompletableFuture<>();
     AtomicBoolean awaited = new AtomicBoolean();
     try (caller;
         Socket server = new Socket(LOOPBACK, port + 1)) {
@@ -121,14 +122,16 @@ final class Storage {
               caller,
               server,
               (bytes, length) -> {
-                if (node.isEmpty()) {
+                if (!node.isDone()) {
                   Matcher name = CALLER.matcher(new String(bytes, 0, length, ISO_8859_1));
-                  node.append(name.find() ? name.group(1) : "");
+                  if (name.find()) {
+                    node.complete(name.group(1));
+                  }
                 }
                 if (!awaited.getAndSet(true)) {
                   Tasks.sleep(latency());
                 }
-                hold(node.toString());
+                hold(node.getNow(""));
               }));
       copy(
           server,
@@ -136,7 +139,7 @@ final class Storage {
           (bytes, length) -> {
             // A "100 Continue" is in the middle of a request, which is delayed only once.
             awaited.set(new String(bytes, 0, Math.min(length, 12), ISO_8859_1).endsWith(" 100"));
-            hold(node.toString());
+            hold(node.getNow(""));
           });
     } catch (IOException _) {
       // The caller sees its connection close, and tries again.
@@ -163,7 +166,7 @@ final class Storage {
 
   private long latency() {
     double draw = ThreadLocalRandom.current().nextGaussian();
-    return slow ? SLOW_MILLIS : Math.round(MEDIAN_MILLIS * Math.exp(DEVIATION * draw));
+    return fixedMillis > 0 ? fixedMillis : Math.round(MEDIAN_MILLIS * Math.exp(DEVIATION * draw));
   }
 
   private void hold(String node) {
