@@ -129,7 +129,9 @@ final class Appends {
     }
   }
 
-  /** Batch 0 and the latest 100 must be known again. An older one may be refused, but not stored. */
+  /**
+   * Batch 0 and the latest 100 must be known again. An older one may be refused, but not stored.
+   */
   private void resendOld(int lane, int latest) {
     int oldestKnown = Math.max(0, latest - 99);
     for (int seq : new int[] {0, oldestKnown, latest / 2}) {

@@ -170,11 +170,16 @@ public final class Audit implements Callable<Integer> {
     tables.forEach(table -> clients.addAll(table.clients(broker)));
     books.forEach(keepers -> clients.addAll(keepers.clients()));
     CompletableFuture<Void> load = Tasks.spawn(() -> Tasks.together(clients, Runnable::run));
-    Tasks.sleep(CALM_MILLIS);
-    cluster.nodes.forEach(Disk::keepCopy);
+    // Shards move for balance only while no replace runs.
     while (wide && !paths.hotKeyIsSplit() && Tasks.now() < began + SPLIT_MILLIS) {
       Tasks.sleep(1000);
     }
+    List<Runnable> correctors = new ArrayList<>();
+    tables.forEach(table -> correctors.addAll(table.correctors()));
+    books.forEach(keepers -> correctors.add(keepers::edit));
+    var corrections = Tasks.spawn(() -> Tasks.together(correctors, Runnable::run));
+    Tasks.sleepUntil(began + CALM_MILLIS);
+    cluster.nodes.forEach(Disk::keepCopy);
     for (Faults.Episode episode : deck(cluster, faults)) {
       boolean inTime = Tasks.now() < began + limit * 1000L;
       first.history.observe(Promise.COVERAGE, inTime, "no time for " + episode.name());
@@ -191,6 +196,7 @@ public final class Audit implements Callable<Integer> {
     sessions.forEach(session -> session.loading = false);
     double seconds = (Tasks.now() - began) / 1000.0;
     load.join();
+    corrections.join();
 
     paths.note();
     paths.report(first.history);

@@ -29,7 +29,7 @@ final class Bookkeepers {
   }
 
   List<Runnable> clients() {
-    return List.of(this::append, this::edit, this::read, this::readSnapshots);
+    return List.of(this::append, this::read, this::readSnapshots);
   }
 
   /** Reads the ledger and every snapshot once the load has stopped. */
@@ -66,7 +66,7 @@ final class Bookkeepers {
   }
 
   /** One job at a time. A quarter are dry runs, and a third of the others are undone. */
-  private void edit() {
+  void edit() {
     Random random = new Random(session.events.seed() + 3000);
     for (int number = 1; session.loading; number++) {
       Tasks.sleep(1000);

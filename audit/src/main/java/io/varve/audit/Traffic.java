@@ -75,13 +75,14 @@ final class Traffic {
                 appends::watch,
                 () -> queries.dashboards(1500 * scale),
                 queries::censuses,
-                replaces::currentHour,
-                replaces::earlierHours,
-                replaces::snapshot,
-                replaces::fromOutside));
+                replaces::snapshot));
     IntStream.range(session.events.partitions(), session.events.historyLane())
         .forEach(lane -> clients.add(() -> appends.push(lane)));
     return clients;
+  }
+
+  List<Runnable> correctors() {
+    return List.of(replaces::currentHour, replaces::earlierHours, replaces::fromOutside);
   }
 
   /** Whether its clients are being served without a blemish. */
