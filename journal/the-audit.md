@@ -36,3 +36,35 @@ connections work until they are seen.
 - Deleting a routing rule by its ports can delete a narrower rule. They are now deleted by rank.
 - A late lane moved the expected sum of a wider group, and was reported as a wrong sum. Bounds are now tried in order.
 - Two cores carry about 4% of the load. Even there, cold starts and elections break the checks on marks and delays.
+
+## Widening it
+
+The second release added split keys, admission, layouts, edits, undo and snapshots, and had to bear slow storage.
+
+| Choice | Why |
+| --- | --- |
+| A second run, `--wide`, and the first left as it was | Its results stay comparable with the release's, and no fault test's workload changes. SeaweedFS also frees deleted objects late, so one long run on it would need too much disk (reasoned, not tried). |
+| SeaweedFS behind a TCP relay, not the bench's S3 stand-in | A stand-in written beside the client may share its reading of the protocol. The relay knows a node by the name in its `User-Agent`. |
+| A small third table for `DELETE` | The checker of the large tables rests on prefixes, in which no row ever goes. The ledger is modelled row by row. Its `UPDATE` adds to a column, so running one twice would show. |
+| One prefix for all hours | A group's count allows a range of its lane's prefixes. The ranges must meet. The old check passed a record in which one hour lagged. |
+
+- The audit resent a batch of any age and expected a duplicate. The API now promises that only for batch 0 and the latest 100, so
+  139 right answers were reported. It now tries both ends of that window, and an old number with other rows.
+- A key with 46% of all rows stayed on two of eight stores for 85 s, until a ninth joined. The leader does not move shards for balance while a replace
+  runs, and the audit's hardly pause. A wide run now starts them after the split.
+- The first wide run shared 24 cores with a load average of 180. Writers lost their leases, and answers were partial for 45 s with no fault made. No row was wrong.
+
+## The fault tests that changed with the product
+
+Each change since ce3d4bf was read against the API and the design, by a tester who made none of them.
+
+| Test | Verdict |
+| --- | --- |
+| `QueryRacesTest.r19` | Weakened. It had dropped both marks, though slow storage excuses only `stale`. With `partial` forbidden again, 4 of 20 seeds failed. The store was fixed and the assertion restored. |
+| `ScatterTest`, past a store's bounds | Weakened. It no longer showed that answers become whole again. Restored, and added to the test that loses both copies. |
+| `r24`, `r25`, and losing both copies | Sound. No query polls a writer now, so a slot that no store follows has only committed rows, and says so. |
+| `Floors` (chaos seed 203) | Sound. The cause was reproduced on the release. The new floor is tighter, except where the old one asked for rows of later commits. |
+| The mutant of rule 8 | Sound. Another promise catches it, and four mutants still show that a double count is noticed. |
+| `StorageFaultsTest`, `SlotMovesTest`, `r23` | Sound. The same assertions, on a longer file and a new accessor. |
+
+The simulation draws more random numbers than it did, so a seed no longer replays the release's schedule.
