@@ -40,7 +40,6 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -81,7 +80,7 @@ class RandomSqlTest {
       new Vocabulary(1, new Vocabulary.Translations(1 << 20), () -> true);
   private long projectionRows;
 
-  private record Layout(String name, List<Consumer<Scan>> parts) {}
+  private record Layout(String name, List<BiConsumer<Scan, CompiledSelect>> parts) {}
 
   @Test
   void agreesWithDuckDb() throws SQLException {
@@ -90,10 +89,12 @@ class RandomSqlTest {
     RowBatch unsorted = batch(ROWS);
     List<Layout> layouts =
         List.of(
-            new Layout("in a batch", List.of(scan -> scan.add(unsorted))),
-            new Layout("in a sorted batch", List.of(scan -> scan.add(sorted))),
+            new Layout("in a batch", List.of((scan, _) -> scan.add(unsorted))),
+            new Layout("in a sorted batch", List.of((scan, _) -> scan.add(sorted))),
             segments("in plain segments", Events.schema(Granularity.DAY, List.of(), List.of())),
             segments("in hours by k with projections", byKey),
+            new Layout(
+                "in a summary of hours by k", List.of(new Summarized(byKey, write(byKey))::addTo)),
             segments("through time indexes of hours by k", byKey, RandomSqlTest::addThroughIndex),
             segments(
                 "in days by u with projections",
@@ -210,7 +211,7 @@ class RandomSqlTest {
               ? select.open(plan.params(), Limits.NONE, vocabulary)
               : select.open(plan.params(), Limits.NONE);
       for (int part = store; part < layout.parts().size(); part += STORES) {
-        layout.parts().get(part).accept(scan);
+        layout.parts().get(part).accept(scan, select);
       }
       projectionRows += scan.stats().projectionRows();
       ByteBuf partial = Unpooled.buffer();
@@ -234,7 +235,13 @@ class RandomSqlTest {
   }
 
   private static Layout segments(String name, TableSchema schema, BiConsumer<Scan, Segment> add) {
-    List<Consumer<Scan>> parts = new ArrayList<>();
+    List<BiConsumer<Scan, CompiledSelect>> parts = new ArrayList<>();
+    write(schema).forEach(segment -> parts.add((scan, _) -> add.accept(scan, segment)));
+    return new Layout(name, parts);
+  }
+
+  private static List<Segment> write(TableSchema schema) {
+    List<Segment> segments = new ArrayList<>();
     ROWS.stream()
         .collect(
             groupingBy(
@@ -244,9 +251,9 @@ class RandomSqlTest {
         .forEach((_, rows) -> {
           Segment segment =
               Segment.open(MemorySegment.ofArray(SegmentWriter.write(schema, batch(rows)).bytes()));
-          parts.add(scan -> add.accept(scan, segment));
+          segments.add(segment);
         });
-    return new Layout(name, parts);
+    return segments;
   }
 
   private static RowBatch batch(List<List<Object>> rows) {
