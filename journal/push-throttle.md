@@ -46,6 +46,9 @@ with a full tail stopped polling, and was then not waited for. And a store whose
 latest epoch, which the task compares with its own commits. A full store goes on saying so, a wait may last 15 s, and 3 million unmerged rows count as no room.
 Queries used to wait for a fresh snapshot until their deadline, and now get 429. These rules have not been run on those machines.
 
+On one busy machine, at 100,000 events and 100 queries a second, we stopped both stores for 580 ms of every 600, for 25 s. The stream waited, 1,484 queries got 429,
+and 227 had no answer in 10 s. From 2 s after the end none failed, and p99 was 105 ms and then 25 ms. No answer was wrong.
+
 **Pushes piled up in writers.** `bin/varve bench --variant overload --overload events`, on 8 reserved cores with four writers, offered 1 and 5 million
 rows a second. About 700,000 were taken and no query failed, but acknowledgements took 1.7 and 5.4 s at the median, and 2,261 pushes timed out. A writer refused
 only while its oldest batch had waited 200 ms, and let in seconds of work each time that it had caught up. Some of those batches
