@@ -127,7 +127,7 @@ busy cores, as at the release. Their profile, and that of one writer with 200,00
 | One of a crowd | 18 | 20 | 9 | 13 | 5 | 6 | 2 | 27 |
 | One busy writer | 28 | 12 | 3 | 15 | 2 | 11 | 15 | 14 |
 
-So a crowd would miss the goal even if parsing and encoding were free. What it pays for is 48 processes that each wake about a hundred times a second with cold caches.
+So a crowd would miss the goal even if parsing and encoding were free. What it pays for is 48 tasks that each wake about a hundred times a second with cold caches.
 
 **A faster parser lost.** Commit 56f45d0 reads digits and finds quotes eight bytes at a time, and remembers short strings by their bytes across chunks. The variants took turns on one thread,
 1,000 records at a time. Median ns a record, in two runs on a busy machine:
@@ -148,3 +148,9 @@ new to it, so they must be entered in its dictionary whatever a cache knows.
 | G1 from 64 MiB | 595 | 89 | 94 |
 | G1 from 512 MiB, with regions of 8 MiB | 482 | about 42 | 103 |
 | Parallel, with 256 MiB young | 537 | 95 | 94 |
+
+Over a whole timed run of 57 s, one such writer then took 27 s of CPU against ce3d4bf's 31, which is 422,000 events a core against 368,000. That was one run each, with the
+compiler still at 16% of a core. In the new run events were visible after 1,400 ms at the 99th percentile, against 220. The collector took only 17 ms a second, and the cause was not found.
+
+**Fewer processes did not help either.** One writer with nine tasks and the optimizing compiler took 18 s for 56,250 events a second, or 178,000 a core, a quarter of it compiling.
+Most of the cost follows tasks' fetches and commits, wherever they run. What is left to try is one fetch and one commit for all of a writer's tasks.
