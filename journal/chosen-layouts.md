@@ -33,7 +33,7 @@ A layout is named by what a query needs (sought columns, other dimensions, measu
 | Rollups of single files, a time index, summaries | The mix costs 4,350 µs in its first second, with cold code and pages and no layout, and 259 µs once they exist. |
 | Details just ahead of a sliding window | Top 20 of all keys: 3,343 to 988 µs, and its p99 11.1 to 2.1 ms |
 | The result cache, on top of layouts (two processes at once) | The mix 280 to 228 µs; publishers 2,835 to 1,518. So its tier for single files stays. |
-| Summaries merged in order, and raw rows rolled up as segments are | All deriving for the mix: 83 to 65 s. Less than hoped: see below. |
+| Summaries merged in order, and raw rows rolled up as segments are | All deriving for the mix: 83 to 61 s, in runs half an hour apart. Less than hoped: see below. |
 
 Rollups by the second were not enough for the ragged top 20. The last fraction of a second still lies in 8,500 places, and each costs six
 misses (a page entry and the data, for three columns), about 700 ns. Overlapping those misses helped little. Only putting the rows together did, and doing
@@ -41,6 +41,35 @@ that *ahead* of the window is what slivers lacked.
 
 A rollup of (key, country, device, publisher) shrinks only for large keys, and only they are slow to read raw. So a rollup may hold just the keys with some
 number of rows in that file. The number is learned: it rises fourfold whenever a rollup fails to shrink to a third.
+
+## How far from the roofline
+
+[The manual](../docs/engine.md#speed) has each query's time. The mix costs 221 µs at a third of the real density, where the roofline at the full density is about 100.
+
+| Query | Rows read | With the best layout | What the rest is |
+| --- | --- | --- | --- |
+| By minute; by hour; by day | 1,137; 749; 1,394 | 60; 25; 31 | Raw fresh rows. Days are added up from hours or half hours, since no grain follows a zone. About 30 µs is fixed cost, with no line above 11%. |
+| Campaigns; places | 1,144; 10,777 | 250; 15,000 | For places, 31 look-ups, as the dense buckets are too large for a summary |
+| Top 20 of all keys | 202,000 | 80,000 | Fresh rows, and a second summary for late files |
+| Publishers | 286,000, from 7.4 million | 1.4 million by a second sort order | Small keys' raw rows. A fifth of the time is bringing in their pages. |
+
+A dense bucket's late files are summarized apart from its bulk. That costs the top 20 about 40,000 more rows. Without it, each merge of late
+rows, about once a minute, would cost the whole bucket's summary for a second or two (reasoned).
+
+`SegmentBytes.enter` and the memory session's check, which an earlier profile blamed, are about 2% of the samples with a profiler that does not wait for safepoints.
+The time is in the load beside them. So they were left alone, and the number of loads was cut instead.
+
+## On running clusters
+
+One store, four writers, 1,500 queries a second unless stated, and one run each. No answer was wrong in any.
+
+| Run | Cores | p50 and p99, ms | Remarks |
+| --- | --- | --- | --- |
+| `full` at 30,000 events a second, the release | 16 reserved | 1.69, 7.5 | Under a profiler |
+| The same, first version of layouts | 8 reserved | 0.49, 6.3 | Before details. The top 20 had a p99 of 14.2. |
+| `deep` at 2,500 events and 600 queries a second | 24 shared | 1.64, 5.4 | Publishers 7.8. Five replaces. |
+| `payments`, 40,000 rows an hour | 8 reserved | 3.6, 27.3 | Summaries were still hashed, and still being made when it ended. |
+| `plays`, likewise | 8 reserved | 1.7, 11.7 | 6 to 17 in single 5 s. The store used 1.6 cores, deriving included. |
 
 ## When to summarize
 
@@ -61,9 +90,9 @@ and it is made when that waste reaches its own cost.
 
 ## What is left
 
-- Deriving still costs about 170 ns for each row of the table, for six layouts. Most of that is the publishers rollup, whose groups for one large key outgrow the cache.
+- Deriving still costs about 140 ns for each row of the table, for six layouts. Most of that is the publishers rollup, whose groups for one large key outgrow the cache.
 - A store starts with no layout. On 8 cores, mixes of string keys over weeks (`payments`, `plays`) were refused for their first 20 s at 1,500 queries a second.
   Keeping layouts on disk, or handing a peer's list of them to a new store, would help a restart.
 - After a dense bucket is replaced, its files have their rollups at once, but its summary follows a second or two later. Meanwhile the top 20 costs about 9 ms.
-- The top 20 reads 160,000 rows where the roofline is 80,000, at 6 ns a row where a plain group-by takes 0.44. A third of them are fresh rows.
+- The top 20 reads 200,000 rows where the roofline is 80,000, at 8 ns a row where a plain group-by takes 0.44.
 - Fresh rows have only the table's own projections.
