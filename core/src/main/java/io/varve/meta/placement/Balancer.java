@@ -45,6 +45,9 @@ public final class Balancer {
   /** And for so many reports in a row. A change of load first shows as noise in the weights. */
   private static final int CONVINCING_REPORTS = 15;
 
+  /** A move costs more while a replace runs, but one may follow another for ever. */
+  private static final int CONVINCING_DURING_A_REPLACE = 45;
+
   private final Loop loop;
   private final Rpc rpc;
   private final Supplier<@Nullable Timeline> leading;
@@ -188,7 +191,8 @@ public final class Balancer {
     DoubleSummaryStatistics before = planner.loads();
     planner.balance();
     unevenReports = before.getMax() - planner.loads().getMax() < WORTHWHILE ? 0 : unevenReports + 1;
-    if (!someoneIdle && unevenReports < CONVINCING_REPORTS) {
+    int convincing = timeline.locks().isEmpty() ? CONVINCING_REPORTS : CONVINCING_DURING_A_REPLACE;
+    if (!someoneIdle && unevenReports < convincing) {
       return least;
     }
     unevenReports = 0;
@@ -200,11 +204,10 @@ public final class Balancer {
     return planner.placement();
   }
 
-  /** Moves that can wait do, until every store is present and no other move or replace runs. */
+  /** Moves that can wait do, until every store is present and no other move runs. */
   private boolean mayEvenOut(Timeline timeline, Set<String> holders) {
     return weights.significant()
         && loaded.keySet().containsAll(holders)
-        && timeline.locks().isEmpty()
         && timeline.placement().stream().allMatch(Assignment::settled);
   }
 }
