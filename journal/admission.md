@@ -19,7 +19,7 @@ refused, although the queue is seconds long. The rules below were reasoned again
 
 What tells the two cases apart is how *many* answers are late, not how late they are. A cold store at 100 queries a second cannot make 200 late replies a second,
 so it keeps all its credits. An overloaded one makes thousands, and loses credits until only 200 a second are late: 2% at 10,000 a second.
-A store that answers under 200 a second therefore keeps a long queue. Its queries are heavy, and their senders would rather wait.
+We thought that a store which answers under 200 a second could keep its long queue. [That was wrong](#what-the-first-version-got-wrong).
 
 A cold store does not start with few credits, as we first meant it to. That would turn a cold cluster's slow answers into refusals. Routers already prefer the copy
 with fewer calls waiting, so a cold store beside a warm one gets only what it answers.
@@ -45,13 +45,50 @@ That replaced the table of shapes' habits.
 ## A router that is itself the bottleneck
 
 Its backlog is the connections that are ready in one round of an I/O thread, so each thread has the same kind of credits for requests in a round. The excess gets a ready-made 429 before its
-body is parsed. Nothing is known of an unread query's key, so this cannot be fair, except that connections which were just refused pay double.
+body is parsed. Nothing is known of an unread query's key, so connections that no handler has refused in the last 5 s get a reserve of 256 a round.
 
 An I/O thread accepted only 16 connections a round. Clients open most when rounds are longest, so the listen backlog overflowed, and they waited out TCP's retries. Accepting now has its own thread.
 
 ## Measured
 
-MEASURED
+All are single runs on 8 reserved cores of a 32-core virtual machine whose other cores were full, with two stores, 30,000 events a second, thin history and every answer checked. None was wrong.
+The load generator shared those cores.
+
+| Run | Result |
+| --- | --- |
+| 12,000 queries a second, when capacity was about 11,200 | 11,212 served at a median of 13 ms, the rest refused, none timed out. |
+| 20,000 a second, on a later build with faster scans | 17,087 served, p99 55 ms. Refusals had a p99 of 48 ms. None timed out, and p99 was back to 4 ms within a second. This is not twice that build's capacity. |
+| 100,000 a second, same build | **Missed.** The generator ran 4.5 s late and sent 56,000. 4,854 were served and 3,055 timed out, which led to the accepting thread. It was not run again. |
+| The same two, with scan threads at `nice 5` so that I/O threads would go first | Worse: 8,927 served of 20,000, and a cold start that lasted 20 s instead of 10. Dropped. Its run was also the noisier. |
+| A router cut off from metadata, twice for 20 s, at 800 queries a second (`chaos --episodes ROUTER_CUT`, on shared cores) | No query failed during the cuts. 478 answers were partial, and 14,837 stale. |
+| Twelve heavy clients, with the cluster on 6 cores and the generator on 2 | No light query was refused. **Their p99 went from 5.5 to 38 ms, which misses the goal of three times.** Scan threads fill the cores that the router shares, so every hop waits. |
+| One key at 16,000 a second, the same way, with the reserve and 32 credits a round at the least | **Missed:** 20% of other keys' queries were refused, and their p99 was 164 ms. |
+
+The last run's ordinary clients also ask for the flooded key, so their connections lost the reserve too. And the router was not out of CPU, but only waiting for a core. By the profile below, a refusal before parsing costs about two thirds of one
+after it, which is fair by key. So the least credits for a round went from 32 to 256, and a round is late at 10 ms, not 2.
+
+## What the first version got wrong
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| One key at 20,000 a second on 6 cores: 24% of other keys' queries were refused, and their p99 went from 9 to 119 ms | Most refusals came from the router, whose two I/O threads competed with twelve scan threads, and which refuses blindly. | The reserve above, and twice the I/O threads. |
+| On 32 machines, all-keys queries timed out, while one-key queries took 10 ms | They made under 200 late replies a second for each router, so credits stayed whole. | `FlowPace` refuses a flow whose own backlog would take 2 s. It counts only time in which others are answered promptly, so a pause blames nobody. A call that fails late takes 128 credits. |
+| Chaos seed 102 on 3 cores: about 1,250 hedges a router in 20 s, beside a budget of about 250, and over 1,000 ad hoc scans on two of the stores | One status that took 1.5 s made a starved store "unreachable". That repeats all its calls, free of the budget, on stores that lack the slots. | A store is gone only when its connection fails, or after 4 s without a word. |
+| Wide queries were slower than at the release on 12 stores | *Read, not measured.* We had deleted the memory of false alarms, thinking that the budget replaced it. But a store that is called silent also loses its slots to others, whose caches are cold for them. | `Silences` is back, and a missing credit does not divide a wide query anew. |
+
+## A cold start on two or three cores
+
+Still missed. Before the changes in the last table, `RollingRestartTest` on 2 cores had about 1,000 timeouts, half of them in its first 10 s, and seed 102 on 3 cores about 1,600. The host was overloaded, so a core was
+slower than in [the earlier runs](cold-starts.md). Each thread's CPU time shows why no rule of admission cures it: in about the first 24 s, scan threads got 4 of 72 CPU seconds, and waited 78 s for a core.
+Compilers, Raft, merges, loading and the generator took the rest.
+
+| Seed 102 with one pause, side by side on 3 cores each | Queries that failed |
+| --- | --- |
+| Eight scan threads in place of two | 3,146 of 7,810 |
+| That, and the warm-up, which `up` skips on so few cores | 1 of 4,205, and 4 while all stores were wiped |
+
+The 5 s promise broke in both. So the warm-up stays, and its stand-in broker with it. It would help small machines most, although three of its four runs there reached under 40 queries: loading classes is what counts. It was not turned on for them,
+since each store and router would be ready 11 to 15 s later. Loading only the query path's classes is the next thing to try.
 
 ## Where a query's CPU goes
 

@@ -11,11 +11,13 @@ import java.time.Duration;
  * connections that are ready in one round, so it has credits for so many requests a round.
  */
 final class LoadShedder {
-  private static final int LEAST_CREDITS = 32;
+  /** Refusing unread saves only a third of the cost, and is unfair, so it is a last resort. */
+  private static final int LEAST_CREDITS = 256;
+
   private static final int MOST_CREDITS = 768;
 
   /** A query waits for two rounds, one to be read and one to be answered. */
-  private static final Duration LATE = Duration.ofMillis(2);
+  private static final Duration LATE = Duration.ofMillis(10);
 
   /**
    * Nothing is known of an unread request but its connection. Those that no handler has refused
