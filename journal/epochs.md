@@ -80,6 +80,13 @@ through the sets that a scan lists, fresh rows through the masks that it reads, 
 Three mutants show that each is noticed. Our first version failed every `LIMIT` without an order, which rightly stops early. The simulation
 asks no such query, and an export test found it.
 
+## Size
+
+We expected to delete more than we added, and did not. The classes that follow commits and hold the tail went from 1,956 lines to 2,625, with
+11 time constants before and after. `TaskMirror` and the spilling of old origins stayed nearly as they were.
+
+A pushed segment of over 32,768 rows, and any small merged file, is still fetched whole by each store that has a slot in it.
+
 ## Memory
 
 Each table's tail had its own quarter of the heap. They now share it, by the rule that switches use for ports: a tail is full at four

@@ -55,6 +55,16 @@ only while its oldest batch had waited 200 ms, and let in seconds of work each t
 committed after the run's last count, as far as we can tell, so it ended with 300,000 rows more than that count. After a refusal, writers and routers
 now admit only what the table lately had acknowledged in 0.4 s, and double that each second.
 
+We could repeat that run only on shared cores, with two writers that each saw two, so the two do not compare closely. No push timed out, the totals were
+exact, and rows were visible within a second.
+
+| Offered | Taken | Acknowledged, p50 | 429, p50 and p99 | Queries, p99 |
+| --- | --- | --- | --- | --- |
+| 1 million rows a second, cold | 435,000 | 544 ms | 89 ms, 1.5 s | 55 ms |
+| 5 million | 1,485,000 | 367 ms | 25 ms, 318 ms | 116 ms |
+
+**Not met:** a refusal within 50 ms. We suspect the body, which is read first, by a writer at `nice 5`.
+
 ## No priority
 
 The store's loop and sorters ran at `nice -10`, to keep scans from starving them. Scans now run on at most one thread a core, so the

@@ -15,6 +15,15 @@ On 8 reserved cores of a 32-core virtual machine, at 68,000 events and 1,500 que
 | Stores that follow [differences](epochs.md) | 7.1 s, 1,284 of 9,533 | The same | 606,256 |
 | Epochs, shared segments and paced merges | 46 ms, 3,012 of 22,544 | p50 1.9 ms, p99 72 ms, none lost. Rows visible in 230 ms at p99. | 66,996 |
 
+Against `push` with the same events and producers, at 300 queries a second with one replica, one run each of 40 s on an overloaded machine:
+
+| | Metadata, CPU s | Stores | Worker | Writers | p99 | Visible, p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `spread` | 25 | 79 | 24 | 34 | 61 ms | 730 ms |
+| `push` | 26 | 77 | 14 | 53 | 60 ms | 440 ms |
+
+The latencies there are mostly the machine's. Whether p99 is within twice the standard run's on idle cores was not measured.
+
 **A wrong guess.** The first profile had blamed the store's loop, so we hoped that cheap entries would be enough. They were not. The worker
 fell behind as well, and nothing bounded the entries.
 
