@@ -25,7 +25,7 @@ SELECT SUM(n * rate), COUNT(*) FROM events e JOIN names a ON e.k = a.k WHERE id 
 SELECT e.k, name, 'x' AS c, SUM(n) FROM events e LEFT JOIN names a ON e.k = a.k WHERE e.k IN (1, 5, 3, 3) GROUP BY 1, 2, 3 HAVING SUM(n) > 0 ORDER BY 4 DESC LIMIT 2
 SELECT id, name FROM events e JOIN names a ON e.k = a.k WHERE e.k = '2' AND id < 99
 SELECT o.s, COUNT(*) FROM events e JOIN events o ON e.k = o.id GROUP BY 1
-SELECT COUNT(*) FROM events e JOIN names a ON e.k = a.k WHERE 40 % (a.k - 20) = 2
+SELECT COUNT(*) FROM events e JOIN names a ON e.k = a.k WHERE 40 % (a.k - 20) = 2 -- SELECT COUNT(*) FROM events WHERE k = 1
 -- Joins that repeat rows, or keep the smaller side
 SELECT tag, COUNT(*), SUM(n), AVG(x), MIN(s) FROM events e JOIN tags t ON e.k = t.k WHERE b GROUP BY 1
 SELECT tag, UPPER(s), COUNT(*), SUM(n + 1) FROM events e LEFT JOIN tags t ON e.k = t.k WHERE tag IS NULL OR n > 9 GROUP BY 1, 2
