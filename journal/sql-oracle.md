@@ -24,4 +24,4 @@ gave `POSITION` a compound first argument, which Calcite's grammar refuses.
 
 The generator avoids what the dialects define differently: `CAST` of a double to an integer, `CONCAT` with null,
 division, and the order of nulls are spelled out for DuckDB. `DialectTest` covers what is Druid's own, with expected
-values written from knowledge of that dialect and not taken from a running Druid.
+values written from knowledge of that dialect and not taken from a running Druid. Functions have since been compared with one: see [exact-comparisons.md](exact-comparisons.md).
