@@ -6,6 +6,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
 import io.varve.cluster.Secrets;
+import io.varve.cluster.TokenFile;
 import io.varve.transport.ClusterKey;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,13 +41,13 @@ public final class SecretsCommand implements Callable<Integer> {
   }
 
   /** Writes a new folder that only its owner can read, and returns the tokens in it. */
-  public static Secrets.TokenFile create(Path folder) throws IOException, InterruptedException {
+  public static TokenFile create(Path folder) throws IOException, InterruptedException {
     if (Files.exists(folder, LinkOption.NOFOLLOW_LINKS)) {
       throw VarveException.badInput(folder + " exists already; name a new folder");
     }
     Files.createDirectories(
         folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    var tokens = new Secrets.TokenFile(newToken(), newToken(), newToken());
+    var tokens = new TokenFile(newToken(), newToken(), newToken(), List.of());
     Mappers.JSON
         .writerWithDefaultPrettyPrinter()
         .writeValue(folder.resolve(Secrets.TOKENS), tokens);

@@ -131,6 +131,9 @@ public final class NodeServer implements AutoCloseable {
             secrets.https(),
             HttpServer.Options.defaultBodyBudget());
     var http = own(new HttpServer(transport, routes, options, metrics));
+    if (secrets.folder() != null) {
+      own(new TokenReloader(secrets.folder(), secrets.tokens()));
+    }
     createDataDir();
     new JvmMemoryMetrics().bindTo(metrics);
     new ProcessorMetrics().bindTo(metrics);

@@ -4,59 +4,32 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.http.Access;
 import io.varve.http.JsonBody;
 import io.varve.http.Tokens;
 import io.varve.transport.ClusterKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's credentials, read from the folder that {@code varve secrets} writes. */
-public record Secrets(Tokens tokens, @Nullable ClusterKey clusterKey, @Nullable SslContext https) {
-  public static final Secrets NONE = new Secrets(Tokens.NONE, null, null);
+public record Secrets(
+    Tokens tokens,
+    @Nullable ClusterKey clusterKey,
+    @Nullable SslContext https,
+    @Nullable Path folder) {
+  public static final Secrets NONE = new Secrets(Tokens.NONE, null, null, null);
 
   public static final String TOKENS = "tokens.json";
   public static final String CLUSTER_KEY = "cluster.p12";
   public static final String HTTPS_CERTIFICATE = "https.crt";
   public static final String HTTPS_KEY = "https.key";
 
-  /** The contents of {@link #TOKENS}, in which a level may be left out. */
-  public record TokenFile(List<String> read, List<String> write, List<String> admin) {
-    public TokenFile {
-      read = Objects.requireNonNullElse(read, List.of());
-      write = Objects.requireNonNullElse(write, List.of());
-      admin = Objects.requireNonNullElse(admin, List.of());
-    }
-
-    /** A token that grants as little as any does. */
-    public @Nullable String weakest() {
-      return Stream.of(read, write, admin)
-          .flatMap(List::stream)
-          .filter(Objects::nonNull)
-          .findFirst()
-          .orElse(null);
-    }
-  }
-
   public static Secrets load(Path folder) {
     TokenFile file = readTokens(folder);
     try {
-      Tokens tokens =
-          Tokens.of(
-              Map.of(
-                  Access.READ,
-                  file.read(),
-                  Access.WRITE,
-                  file.write(),
-                  Access.ADMIN,
-                  file.admin()));
-      return new Secrets(tokens, ClusterKey.load(folder.resolve(CLUSTER_KEY)), https(folder));
+      return new Secrets(
+          file.toTokens(), ClusterKey.load(folder.resolve(CLUSTER_KEY)), https(folder), folder);
     } catch (IOException | IllegalArgumentException | VarveException e) {
       throw unusable(folder, e);
     }

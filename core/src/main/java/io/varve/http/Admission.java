@@ -41,7 +41,7 @@ record Admission(HttpRoutes routes, Tokens tokens, Semaphore bodyBudget) {
     Map<String, String> headers = new HashMap<>();
     head.headers().forEach(h -> headers.put(h.getKey().toLowerCase(Locale.ROOT), h.getValue()));
     refuseOtherSites(verb, headers);
-    Access access =
+    Grant grant =
         tokens.authorize(head.headers().get(HttpHeaderNames.AUTHORIZATION), route.access());
     HttpRequest request;
     try {
@@ -51,7 +51,7 @@ record Admission(HttpRoutes routes, Tokens tokens, Semaphore bodyBudget) {
               singleValues(uri.parameters()),
               headers,
               new byte[0],
-              access,
+              grant,
               new CompletableFuture<>());
     } catch (IllegalArgumentException e) {
       throw VarveException.badInput("Malformed URL: " + e.getMessage());

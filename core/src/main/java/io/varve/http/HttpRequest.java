@@ -1,5 +1,6 @@
 package io.varve.http;
 
+import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import java.util.Locale;
 import java.util.Map;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param pathParameters the decoded values of the route's {@code {names}}
  * @param headers by lower-case name
  * @param body exactly as sent: a gzipped body is still gzipped
- * @param access what the caller's token grants
+ * @param grant what the caller's token stands for
  * @param abandoned completes if the client hangs up before it has the response, or its body is
  *     refused
  */
@@ -22,7 +23,7 @@ public record HttpRequest(
     Map<String, String> queryParameters,
     Map<String, String> headers,
     byte[] body,
-    Access access,
+    Grant grant,
     CompletableFuture<Void> abandoned) {
 
   public String path(String name) {
@@ -49,11 +50,20 @@ public record HttpRequest(
 
   /** Names the caller in records. */
   public String askedBy() {
-    return Tokens.describe(header("authorization"), access);
+    return grant.name();
+  }
+
+  public Access access() {
+    return grant.access();
+  }
+
+  /** Null unless the token is limited, which only a route of {@link Access#TENANT} can meet. */
+  public @Nullable Tenant tenant() {
+    return grant.tenant();
   }
 
   HttpRequest withBody(byte[] whole) {
-    return new HttpRequest(pathParameters, queryParameters, headers, whole, access, abandoned);
+    return new HttpRequest(pathParameters, queryParameters, headers, whole, grant, abandoned);
   }
 
   /** The JSON body as a record, or a 400 that names the field at fault. */

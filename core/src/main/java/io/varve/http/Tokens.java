@@ -5,9 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import java.security.MessageDigest;
-import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -17,41 +16,82 @@ import org.jspecify.annotations.Nullable;
 /** Decides what a request's {@code Authorization} header grants. */
 public final class Tokens {
   /** No tokens are set, so everyone is an administrator. Only for loopback. */
-  public static final Tokens NONE = new Tokens(List.of());
+  public static final Tokens NONE = new Tokens(Map.of());
 
   private static final int MIN_LENGTH = 16;
+  private static final int FINGERPRINT_DIGITS = 8;
+  private static final Grant NOBODY = new Grant("anonymous", Access.OPEN, null);
+  private static final Grant ANYBODY = new Grant("anonymous", Access.ADMIN, null);
 
-  private record Grant(byte[] token, Access access) {}
+  /** By each token's SHA-256, so that the time of a look-up reveals no token. */
+  private volatile Map<String, Grant> grants;
 
-  private final List<Grant> grants;
-
-  private Tokens(List<Grant> grants) {
+  private Tokens(Map<String, Grant> grants) {
     this.grants = grants;
   }
 
-  public static Tokens of(Map<Access, List<String>> tokens) {
-    List<Grant> grants = new ArrayList<>();
-    tokens.forEach((access, texts) -> {
-      for (String text : texts) {
-        if (text == null || text.length() < MIN_LENGTH) {
-          throw VarveException.badInput("A token needs at least " + MIN_LENGTH + " characters");
-        }
-        grants.add(new Grant(text.getBytes(UTF_8), access));
+  /** Collects tokens, and refuses a set that is unsafe. */
+  public static final class Builder {
+    private final Map<String, Grant> grants = new HashMap<>();
+
+    /** Tokens without a name, which records tell apart by the start of their SHA-256. */
+    public Builder add(Access access, List<String> tokens) {
+      String level = access.name().toLowerCase(Locale.ROOT);
+      for (String token : tokens) {
+        String digest = checkedDigest(token);
+        String name = level + " token " + digest.substring(0, FINGERPRINT_DIGITS);
+        grants.merge(digest, new Grant(name, access, null), Builder::stronger);
       }
-    });
-    if (grants.isEmpty()) {
-      throw VarveException.badInput("At least one token is needed");
+      return this;
     }
-    return new Tokens(List.copyOf(grants));
+
+    public Builder add(Grant grant, List<String> tokens) {
+      tokens.forEach(token -> grants.merge(checkedDigest(token), grant, Builder::stronger));
+      return this;
+    }
+
+    public Tokens build() {
+      if (grants.isEmpty()) {
+        throw VarveException.badInput("At least one token is needed");
+      }
+      return new Tokens(Map.copyOf(grants));
+    }
+
+    private static Grant stronger(Grant first, Grant second) {
+      if (first.tenant() != null || second.tenant() != null) {
+        throw VarveException.badInput(
+            "A tenant's token is given twice: as " + first.name() + " and as " + second.name());
+      }
+      return second.access().includes(first.access()) ? second : first;
+    }
+
+    private static String checkedDigest(@Nullable String token) {
+      if (token == null || token.length() < MIN_LENGTH) {
+        throw VarveException.badInput("A token needs at least " + MIN_LENGTH + " characters");
+      }
+      return digest(token.getBytes(UTF_8));
+    }
   }
 
-  /** The caller's access, or a 401 or 403 if it falls short of {@code needed}. */
-  Access authorize(@Nullable String header, Access needed) {
-    Access granted = grants.isEmpty() ? Access.ADMIN : grantedTo(presented(header));
-    if (granted.includes(needed)) {
-      return granted;
+  public static Tokens of(Map<Access, List<String>> tokens) {
+    Builder builder = new Builder();
+    tokens.forEach(builder::add);
+    return builder.build();
+  }
+
+  /** Takes effect with the next request, on open connections too. */
+  public void replaceWith(Tokens others) {
+    grants = others.grants;
+  }
+
+  /** What the caller is granted, or a 401 or 403 if it falls short of {@code needed}. */
+  Grant authorize(@Nullable String header, Access needed) {
+    Map<String, Grant> known = grants;
+    Grant grant = known.isEmpty() ? ANYBODY : known.getOrDefault(digest(presented(header)), NOBODY);
+    if (grant.access().includes(needed)) {
+      return grant;
     }
-    if (granted == Access.OPEN) {
+    if (grant.access() == Access.OPEN) {
       throw new VarveException(
           ErrorCode.UNAUTHENTICATED,
           header == null
@@ -59,28 +99,14 @@ public final class Tokens {
               : "The token is not valid");
     }
     throw new VarveException(
-        ErrorCode.FORBIDDEN, "This needs " + needed + " access, and the token grants " + granted);
+        ErrorCode.FORBIDDEN,
+        grant.tenant() != null
+            ? "A tenant's token can only run and cancel SQL queries"
+            : "This needs " + needed + " access, and the token grants " + grant.access());
   }
 
-  /** Compares with every token in constant time, so that timing reveals none of them. */
-  private Access grantedTo(byte[] token) {
-    Access best = Access.OPEN;
-    for (Grant grant : grants) {
-      if (MessageDigest.isEqual(token, grant.token()) && grant.access().includes(best)) {
-        best = grant.access();
-      }
-    }
-    return best;
-  }
-
-  /** Tells tokens apart by the start of their SHA-256, and reveals none. */
-  static String describe(@Nullable String header, Access access) {
-    byte[] token = presented(header);
-    return token.length == 0
-        ? "anonymous"
-        : access.name().toLowerCase(Locale.ROOT)
-            + " token "
-            + HexFormat.of().formatHex(Digests.sha256().digest(token), 0, 4);
+  private static String digest(byte[] token) {
+    return HexFormat.of().formatHex(Digests.sha256().digest(token));
   }
 
   private static byte[] presented(@Nullable String header) {

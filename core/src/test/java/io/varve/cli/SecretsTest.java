@@ -8,6 +8,7 @@ import io.varve.cluster.NodeServer;
 import io.varve.cluster.Role;
 import io.varve.cluster.RoleNode;
 import io.varve.cluster.Secrets;
+import io.varve.cluster.TokenFile;
 import io.varve.http.RawClient;
 import io.varve.transport.ClusterKey;
 import java.nio.file.Files;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class SecretsTest {
   @TempDir Path dir;
   private Path folder;
-  private Secrets.TokenFile tokens;
+  private TokenFile tokens;
 
   private record Idle() implements RoleNode {
     @Override

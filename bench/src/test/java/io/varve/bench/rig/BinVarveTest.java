@@ -3,6 +3,7 @@ package io.varve.bench.rig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.cluster.Secrets;
+import io.varve.cluster.TokenFile;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -100,7 +101,7 @@ final class BinVarveTest {
         """
             .formatted(port + 4, port + 8, port + 12));
     Process store = varve("node --config=node.json --role=store --port=" + (port + 28));
-    Secrets.TokenFile tokens = Secrets.readTokens(dir.resolve("keys"));
+    TokenFile tokens = Secrets.readTokens(dir.resolve("keys"));
     String table = "{'time': {'field': 'ts', 'format': 'millis'}, 'columns': []}";
     String query = "{'query': 'SELECT COUNT(*) AS n FROM t'}";
 

@@ -60,7 +60,7 @@ final class Cast implements AutoCloseable {
   Cast(Path folder, @Nullable ClusterKey key, Function<NodeContext, RoleNode> startRole)
       throws IOException {
     this.folder = folder;
-    this.secrets = new Secrets(Tokens.of(Map.of(Access.ADMIN, List.of(token))), key, null);
+    this.secrets = new Secrets(Tokens.of(Map.of(Access.ADMIN, List.of(token))), key, null, null);
     this.startRole = startRole;
   }
 

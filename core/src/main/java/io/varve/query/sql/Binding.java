@@ -3,7 +3,12 @@ package io.varve.query.sql;
 import org.jspecify.annotations.Nullable;
 
 /** What all the binders of one statement share. */
-record Binding(Literals literals, Coercion coercion, ExprSize size, Evaluation evaluation) {
+record Binding(
+    Literals literals,
+    Coercion coercion,
+    ExprSize size,
+    Evaluation evaluation,
+    RowFilters rowFilters) {
   /** For checking a statement, and planning it if it has no parts. */
   static Binding of(Lexed lexed) {
     return of(lexed, null);
@@ -15,6 +20,7 @@ record Binding(Literals literals, Coercion coercion, ExprSize size, Evaluation e
         literals,
         new Coercion(lexed.query.zone(), literals),
         new ExprSize(),
-        new Evaluation(lexed, literals, runner));
+        new Evaluation(lexed, literals, runner),
+        new RowFilters(lexed));
   }
 }

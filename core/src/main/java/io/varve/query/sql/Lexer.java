@@ -6,6 +6,7 @@ import io.varve.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Takes the values out of a statement in one pass, and drops its comments and spare white space.
@@ -33,6 +34,7 @@ final class Lexer {
   private static final String SMALLEST_LONG_DIGITS = "9223372036854775808";
 
   private final SqlQuery query;
+  private final int slotsBefore;
   private final String sql;
   private final StringBuilder text;
   private final StringBuilder kinds = new StringBuilder();
@@ -43,6 +45,12 @@ final class Lexer {
   private int parameters;
 
   Lexer(SqlQuery query) {
+    this(query, 0);
+  }
+
+  /** For text whose slots will follow so many others. */
+  Lexer(SqlQuery query, int slotsBefore) {
+    this.slotsBefore = slotsBefore;
     this.query = query;
     this.sql = query.sql();
     this.text = new StringBuilder(sql.length() + 32);
@@ -61,7 +69,8 @@ final class Lexer {
       text.setLength(text.length() - 1);
     }
     slots.add(Value.ofTimestamp(query.now()));
-    return new Lexed(query, new Lexed.Shape(text.toString(), kinds.toString()), slots);
+    return new Lexed(
+        query, new Lexed.Shape(text.toString(), kinds.toString(), null), slots, null, Map.of());
   }
 
   static void requireShort(String sql) {
@@ -274,7 +283,7 @@ final class Lexer {
 
   private void addSlot(Value value, char kind, String quote) {
     space();
-    text.append(quote).append(FIRST_SLOT + slots.size()).append(quote).append(' ');
+    text.append(quote).append(FIRST_SLOT + slotsBefore + slots.size()).append(quote).append(' ');
     kinds.append(kind);
     slots.add(value);
   }

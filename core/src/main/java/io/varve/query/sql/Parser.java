@@ -51,6 +51,10 @@ final class Parser {
     return new Parser(lexed).statement();
   }
 
+  static SqlNode condition(Lexed lexed) {
+    return new Parser(lexed).part(0, lexed.shape.text().length(), SqlParser::parseExpression);
+  }
+
   private Statement statement() {
     Matcher other = OTHER_STATEMENT.matcher(text);
     if (other.lookingAt()) {

@@ -143,7 +143,7 @@ record QueryBinder(Binding binding, Schemas schemas, Map<String, Supplier<BoundQ
     Aggregate latest =
         Aggregate.of(Aggregate.Kind.LATEST, value)
             .orderedBy(SortKey.of(columns.exprs().getFirst(), false));
-    Select stage = Stages.group(null, List.of(key), List.of(latest));
+    Select stage = Stages.group(table.filter(), List.of(key), List.of(latest));
     List<Expr> outputs =
         List.of(stage.outputs().getFirst(), Labels.like(value, stage.outputs().getLast()));
     return table
@@ -186,11 +186,12 @@ record QueryBinder(Binding binding, Schemas schemas, Map<String, Supplier<BoundQ
 
   /** Every table that a statement reads is named here first. */
   private Relation relation(Source source, List<String> qualifier) {
-    List<Column> columns = schemas.columns(source);
+    List<Column> columns = binding.rowFilters().hides(source) ? null : schemas.columns(source);
     if (columns == null) {
       throw SqlErrors.invalid("Table " + source + " not found");
     }
-    return new Relation(source, columns, List.of(), null, Scope.of(qualifier, columns));
+    Expr filter = binding.rowFilters().of(source, Scope.of(List.of(), columns), binding);
+    return new Relation(source, columns, List.of(), filter, Scope.of(qualifier, columns));
   }
 
   /** JDBC tools may put the catalog, which is also called druid, before the schema. */

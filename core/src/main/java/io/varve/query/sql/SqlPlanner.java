@@ -112,7 +112,7 @@ public final class SqlPlanner {
 
   private static Parsed parse(Lexed query) {
     if (Parser.parse(query) instanceof Statement.Query statement) {
-      return new Parsed(statement, query.shape.text().length() + ENTRY_OVERHEAD);
+      return new Parsed(statement, query.shape.length() + ENTRY_OVERHEAD);
     }
     throw SqlErrors.invalid(
         "REPLACE, DELETE and UPDATE run as jobs: send this to POST /v1/sql/task");

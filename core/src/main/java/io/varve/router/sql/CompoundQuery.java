@@ -42,7 +42,8 @@ final class CompoundQuery implements PlanRunner {
   }
 
   SqlResult answer(SqlPlanner planner, Lexed query, long startNanos) {
-    PlannedQuery last = planner.resolve(query, SqlService.schemasOf(snapshot.timeline()), this);
+    PlannedQuery last =
+        planner.resolve(query, SqlService.schemasOf(snapshot.timeline(), query.tenant()), this);
     RowBatch rows = run(last, false).join();
     boolean partial = parts.stream().anyMatch(part -> part.answer().partial());
     SqlResult result =
@@ -53,7 +54,7 @@ final class CompoundQuery implements PlanRunner {
             snapshot.stale(),
             partial,
             parts.stream().map(Explanation.Part::answer).mapToLong(SqlResult::rowsRead).sum());
-    return last.explain() ? Explanation.of(last, result, parts, startNanos) : result;
+    return last.explain() ? Explanation.of(last, result, parts, query, startNanos) : result;
   }
 
   /** A table that no stream feeds is looked up by its committed rows alone. */

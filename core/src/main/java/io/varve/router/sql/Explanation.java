@@ -6,6 +6,7 @@ import io.varve.query.exec.ScanStats;
 import io.varve.query.exec.read.ProjectionVerdict;
 import io.varve.query.function.Functions;
 import io.varve.query.plan.Select;
+import io.varve.query.sql.Lexed;
 import io.varve.query.sql.PlannedQuery;
 import io.varve.query.sql.Source;
 import io.varve.router.scatter.Answer;
@@ -50,18 +51,26 @@ final class Explanation {
   /** The last three add up to the total. Scans that ran side by side count once. */
   private record Millis(double total, double planning, double stores, double router) {}
 
-  /** {@code parts} may include the scan of the {@code last} plan itself. */
-  static SqlResult of(PlannedQuery last, SqlResult result, List<Part> parts, long startNanos) {
+  /**
+   * {@code parts} may include the scan of the {@code last} plan itself. A tenant is not told what
+   * stores read, as that depends on other tenants' rows.
+   */
+  static SqlResult of(
+      PlannedQuery last, SqlResult result, List<Part> parts, Lexed query, long startNanos) {
+    boolean withReads = query.tenant() == null;
     Millis millis = millis(parts, startNanos, System.nanoTime());
     Map<String, Object> facts =
-        facts(last, parts.stream().filter(part -> part.plan.equals(last)).findAny().orElse(null));
+        facts(
+            last,
+            parts.stream().filter(part -> part.plan.equals(last)).findAny().orElse(null),
+            withReads);
     facts.put("commit", result.commit());
     facts.put("resultRows", result.rows().rows());
     facts.put("millis", millis);
     List<Map<String, Object>> others = new ArrayList<>();
     for (Part part : parts) {
       if (!part.plan.equals(last)) {
-        others.add(facts(part.plan, part));
+        others.add(facts(part.plan, part, withReads));
         others.getLast().put("millis", millis(part.answeredNanos - part.sentNanos));
       }
     }
@@ -80,12 +89,16 @@ final class Explanation {
         result.rowsRead());
   }
 
-  private static Map<String, Object> facts(PlannedQuery plan, @Nullable Part scan) {
+  private static Map<String, Object> facts(
+      PlannedQuery plan, @Nullable Part scan, boolean withReads) {
     Map<String, Object> facts = new LinkedHashMap<>();
     if (plan.source() instanceof Source.Table || plan.source() instanceof Source.SystemTable) {
       facts.put("table", plan.source().toString());
     }
     facts.put("stages", PlanText.stagesOf(plan));
+    if (!withReads) {
+      return facts;
+    }
     facts.put("nodes", scan == null ? List.of() : scan.answer.nodes());
     if (scan != null) {
       ScanStats stats = scan.answer.stats();

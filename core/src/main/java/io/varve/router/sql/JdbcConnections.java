@@ -3,6 +3,7 @@ package io.varve.router.sql;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.base.ErrorCode;
+import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -20,17 +21,42 @@ final class JdbcConnections {
   private static final Duration MAX_IDLE = Duration.ofMinutes(30);
   private static final long MAX_HELD_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
-  private final AtomicInteger lastStatement = new AtomicInteger();
-  private final Cache<String, Connection> connections =
-      Caffeine.newBuilder().expireAfterAccess(MAX_IDLE).build();
+  /** So that one tenant cannot take them all. */
+  private static final int MAX_CONNECTIONS_OF_TENANT = MAX_CONNECTIONS / 8;
+
+  private final AtomicInteger lastStatement;
+  private final Cache<Key, Connection> connections;
 
   /** Prepared SQL and results that are being fetched, by statement. */
-  private final Cache<Integer, Held> held =
-      Caffeine.newBuilder()
-          .expireAfterAccess(MAX_IDLE)
-          .maximumWeight(MAX_HELD_BYTES)
-          .<Integer, Held>weigher((_, it) -> Math.clamp(it.bytes(), 0, Integer.MAX_VALUE))
-          .build();
+  private final Cache<Integer, Held> held;
+
+  private final @Nullable String tenant;
+
+  JdbcConnections() {
+    lastStatement = new AtomicInteger();
+    connections = Caffeine.newBuilder().expireAfterAccess(MAX_IDLE).build();
+    held =
+        Caffeine.newBuilder()
+            .expireAfterAccess(MAX_IDLE)
+            .maximumWeight(MAX_HELD_BYTES)
+            .<Integer, Held>weigher((_, it) -> Math.clamp(it.bytes(), 0, Integer.MAX_VALUE))
+            .build();
+    tenant = null;
+  }
+
+  private JdbcConnections(JdbcConnections all, String tenant) {
+    lastStatement = all.lastStatement;
+    connections = all.connections;
+    held = all.held;
+    this.tenant = tenant;
+  }
+
+  /** The connections that a caller can reach. Clients choose ids, so each tenant has its own. */
+  JdbcConnections of(@Nullable Tenant caller) {
+    return caller == null ? this : new JdbcConnections(this, caller.name());
+  }
+
+  private record Key(@Nullable String tenant, String id) {}
 
   private record Connection(QueryContext context, Set<Integer> statements) {}
 
@@ -47,14 +73,21 @@ final class JdbcConnections {
     if (connections.estimatedSize() >= MAX_CONNECTIONS) {
       throw tooMany(MAX_CONNECTIONS + " JDBC connections are open on this router");
     }
+    if (tenant != null
+        && connections.asMap().keySet().stream().filter(key -> tenant.equals(key.tenant)).count()
+            >= MAX_CONNECTIONS_OF_TENANT) {
+      throw tooMany(MAX_CONNECTIONS_OF_TENANT + " JDBC connections of this tenant are open");
+    }
     ContextKeys.checkQuery(properties.keySet());
     Map<String, String> settings = new HashMap<>(properties);
     settings.keySet().retainAll(ContextKeys.OF_QUERY);
-    connections.put(id, new Connection(new QueryContext(settings), ConcurrentHashMap.newKeySet()));
+    connections.put(
+        new Key(tenant, id),
+        new Connection(new QueryContext(settings), ConcurrentHashMap.newKeySet()));
   }
 
   void close(String id) {
-    Connection closed = connections.asMap().remove(id);
+    Connection closed = connections.asMap().remove(new Key(tenant, id));
     if (closed != null) {
       held.invalidateAll(closed.statements());
     }
@@ -83,7 +116,7 @@ final class JdbcConnections {
   }
 
   void closeStatement(String id, int statement) {
-    Connection connection = connections.getIfPresent(id);
+    Connection connection = connections.getIfPresent(new Key(tenant, id));
     if (connection != null && connection.statements().remove(statement)) {
       held.invalidate(statement);
     }
@@ -98,7 +131,7 @@ final class JdbcConnections {
   }
 
   private Connection connection(String id) {
-    Connection connection = connections.getIfPresent(id);
+    Connection connection = connections.getIfPresent(new Key(tenant, id));
     if (connection == null) {
       throw new NoSuchConnectionException(id);
     }

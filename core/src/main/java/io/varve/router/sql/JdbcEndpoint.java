@@ -37,7 +37,9 @@ final class JdbcEndpoint {
   }
 
   private HttpResponse respond(HttpRequest http) {
-    JdbcMeta meta = new JdbcMeta(connections, service, metrics, http.abandoned(), http.askedBy());
+    JdbcMeta meta =
+        new JdbcMeta(
+            connections.of(http.tenant()), service, metrics, http.abandoned(), http.grant());
     Handler.HandlerResponse<String> response =
         new Protocol(meta).apply(new String(http.body(), UTF_8));
     return HttpResponse.of(

@@ -2,6 +2,7 @@ package io.varve.router.sql;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.http.Grant;
 import io.varve.query.function.Times;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.Lexed;
@@ -30,16 +31,16 @@ final class JdbcMeta extends MetaImpl {
   private final SqlService service;
   private final QueryMetrics metrics;
   private final CompletableFuture<Void> abandoned;
-  private final String askedBy;
+  private final Grant grant;
 
   JdbcMeta(
       JdbcConnections connections,
       SqlService service,
       QueryMetrics metrics,
       CompletableFuture<Void> abandoned,
-      String askedBy) {
-    this.askedBy = askedBy;
+      Grant grant) {
     super(null);
+    this.grant = grant;
     this.connections = connections;
     this.service = service;
     this.metrics = metrics;
@@ -82,7 +83,9 @@ final class JdbcMeta extends MetaImpl {
     List<Value> nulls = Collections.nCopies(parameters, Value.nullOf(ColumnType.STRING));
     try {
       PlannedQuery plan =
-          service.plan(query(sql, nulls, context), context.options(abandoned)).join();
+          service
+              .plan(query(sql, nulls, context), grant.tenant(), context.options(abandoned))
+              .join();
       return plan.explain() ? Explanation.COLUMNS : plan.columns();
     } catch (CompletionException e) {
       if (parameters > 0 && VarveException.of(e).code() == ErrorCode.SQL_INVALID) {
@@ -142,8 +145,9 @@ final class JdbcMeta extends MetaImpl {
           service
               .execute(
                   query(sql, parameters, context),
+                  grant.tenant(),
                   context.options(abandoned),
-                  new QueryLog.Caller(QueryEndpoint.newQueryId(), askedBy),
+                  new QueryLog.Caller(QueryEndpoint.newQueryId(), grant.name()),
                   (whole, _) -> CompletableFuture.completedFuture(whole))
               .join();
       metrics.answered(result, start);

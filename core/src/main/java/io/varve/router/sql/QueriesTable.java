@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class QueriesTable {
   private static final double NANOS_IN_MILLI = 1e6;
 
-  /** An entry as it was at one moment. */
-  record Row(QueryLog.Entry query, @Nullable Outcome outcome, long nanos) {
+  /** An entry as it was at one moment. The rows that stores read may include other tenants'. */
+  record Row(QueryLog.Entry query, @Nullable Outcome outcome, long nanos, boolean showsRowsRead) {
     @Nullable Object answer(Function<Outcome, Object> figure) {
       return outcome == null || outcome.failure() != null ? null : figure.apply(outcome);
     }
@@ -22,6 +22,7 @@ final class QueriesTable {
 
   static final SystemTable<Row> TABLE =
       new SystemTable<Row>("sys", "queries", _ -> Stream.empty())
+          .showingTenants((row, tenant) -> row.query.tenant.equals(tenant.name()))
           .text("query_id", row -> row.query.caller.queryId())
           .with("started", ColumnType.TIMESTAMP, row -> row.query.startMillis)
           .with("duration_ms", ColumnType.DOUBLE, row -> (double) row.nanos / NANOS_IN_MILLI)
@@ -36,7 +37,7 @@ final class QueriesTable {
           .text("tenant", row -> row.query.tenant.isEmpty() ? null : row.query.tenant)
           .number("commit", row -> row.answer(Outcome::commit))
           .number("result_rows", row -> row.answer(Outcome::rows))
-          .number("rows_read", row -> row.answer(Outcome::rowsRead))
+          .number("rows_read", row -> row.showsRowsRead ? row.answer(Outcome::rowsRead) : null)
           .number("is_stale", row -> row.answer(Outcome::stale))
           .number("is_partial", row -> row.answer(Outcome::partial))
           .text("error", row -> row.outcome == null ? null : row.outcome.failure())
@@ -46,6 +47,7 @@ final class QueriesTable {
 
   static RowBatch rows(QueryLog log, String tenant) {
     return TABLE.rowsOf(
-        log.visibleTo(tenant).map(query -> new Row(query, query.outcome, log.nanosOf(query))));
+        log.visibleTo(tenant)
+            .map(query -> new Row(query, query.outcome, log.nanosOf(query), tenant.isEmpty())));
   }
 }

@@ -1,6 +1,7 @@
 package io.varve.router.sql;
 
 import io.varve.base.ErrorCode;
+import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
@@ -15,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Runs and cancels queries over HTTP. */
 final class QueryEndpoint {
@@ -35,7 +37,11 @@ final class QueryEndpoint {
   }
 
   private record Call(
-      SqlQuery query, ResultWriter.Layout layout, QueryLog.Caller caller, long startNanos) {}
+      SqlQuery query,
+      @Nullable Tenant tenant,
+      ResultWriter.Layout layout,
+      QueryLog.Caller caller,
+      long startNanos) {}
 
   CompletableFuture<HttpResponse> query(HttpRequest http, ErrorStyle errors) {
     long start = System.nanoTime();
@@ -59,7 +65,7 @@ final class QueryEndpoint {
 
   CompletableFuture<HttpResponse> cancel(HttpRequest http) {
     String id = http.path("id");
-    if (!running.cancel(id)) {
+    if (!running.cancel(id, http.tenant())) {
       throw new VarveException(
           ErrorCode.NOT_FOUND, "No query " + id + " is running on this router");
     }
@@ -73,6 +79,7 @@ final class QueryEndpoint {
     Call call =
         new Call(
             request.toQuery(System.currentTimeMillis()),
+            http.tenant(),
             request.layout(),
             new QueryLog.Caller(id, http.askedBy()),
             start);
@@ -90,6 +97,7 @@ final class QueryEndpoint {
   private CompletableFuture<HttpResponse> execute(Call call, QueryOptions options) {
     return service.execute(
         call.query(),
+        call.tenant(),
         options,
         call.caller(),
         (result, memory) ->
@@ -102,7 +110,8 @@ final class QueryEndpoint {
       Call call, QueryContext context, String id, CompletableFuture<Void> abandoned) {
 
     CompletableFuture<Void> cancellation = abandoned.copy();
-    return running.track(id, cancellation, execute(call, context.options(cancellation)));
+    return running.track(
+        id, call.tenant(), cancellation, execute(call, context.options(cancellation)));
   }
 
   private HttpResponse respond(Call call, SqlResult result, QueryMemory memory) {

@@ -48,16 +48,17 @@ public final class SqlRoutes {
     QueryEndpoint queries = new QueryEndpoint(service, metrics, pool);
     TaskEndpoint tasks = new TaskEndpoint(metadata, feed, session, node.objects(), pool);
     HttpRoutes routes = node.routes();
-    routes.add("POST", "/v1/sql", Access.READ, http -> queries.query(http, ErrorStyle.VARVE));
-    routes.add("POST", "/druid/v2/sql", Access.READ, http -> queries.query(http, ErrorStyle.DRUID));
+    routes.add("POST", "/v1/sql", Access.TENANT, http -> queries.query(http, ErrorStyle.VARVE));
+    routes.add(
+        "POST", "/druid/v2/sql", Access.TENANT, http -> queries.query(http, ErrorStyle.DRUID));
     routes.shedWith("/v1/sql", refusal(ErrorStyle.VARVE));
     routes.shedWith("/druid/v2/sql", refusal(ErrorStyle.DRUID));
-    routes.add("DELETE", "/v1/sql/{id}", Access.READ, queries::cancel);
-    routes.add("DELETE", "/druid/v2/sql/{id}", Access.READ, queries::cancel);
+    routes.add("DELETE", "/v1/sql/{id}", Access.TENANT, queries::cancel);
+    routes.add("DELETE", "/druid/v2/sql/{id}", Access.TENANT, queries::cancel);
     routes.add("POST", "/v1/sql/task", Access.WRITE, tasks::submit);
     routes.add("POST", "/druid/v2/sql/task", Access.WRITE, tasks::submit);
     routes.add(
-        "POST", "/druid/v2/sql/avatica", Access.READ, new JdbcEndpoint(service, metrics)::handle);
+        "POST", "/druid/v2/sql/avatica", Access.TENANT, new JdbcEndpoint(service, metrics)::handle);
   }
 
   private static byte[] refusal(ErrorStyle style) {

@@ -2,6 +2,7 @@ package io.varve.router.sql;
 
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
+import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.cluster.QueryLimits;
 import io.varve.cluster.TimelineFeed;
@@ -66,13 +67,15 @@ final class SqlService {
   /** Runs a query and then {@code use}, until the end of which the query is charged for memory. */
   <T> CompletableFuture<T> execute(
       SqlQuery query,
-      QueryOptions options,
+      @Nullable Tenant tenant,
+      QueryOptions given,
       QueryLog.Caller caller,
       BiFunction<SqlResult, QueryMemory, CompletableFuture<T>> use) {
+    QueryOptions options = tenant == null ? given : given.withTenant(tenant.name());
     QueryLog.Entry entry = log.start(caller, options.tenant(), query);
     QueryMemory account = memory.open();
     return CompletableFuture.completedFuture(options.chargedTo(account))
-        .thenCompose(charged -> execute(query, charged))
+        .thenCompose(charged -> execute(Lexed.of(query, tenant), charged))
         .thenCompose(result -> {
           log.answered(entry, query, result);
           return use.apply(result, account);
@@ -85,11 +88,13 @@ final class SqlService {
         });
   }
 
-  private CompletableFuture<SqlResult> execute(SqlQuery query, QueryOptions options) {
-    Execution execution = Execution.of(Lexed.of(query), options);
+  private CompletableFuture<SqlResult> execute(Lexed query, QueryOptions options) {
+    Execution execution = Execution.of(query, options);
     Timeline serving = runner.serving();
     PlannedQuery known =
-        serving == null ? null : planner.cached(execution.query, schemasOf(serving));
+        serving == null
+            ? null
+            : planner.cached(execution.query, schemasOf(serving, query.tenant()));
     (known == null ? planMisses : planHits).increment();
     if (known != null && known.source() instanceof Source.Table && suffices(serving, options)) {
       return new TableQuery(execution, known).run();
@@ -115,9 +120,11 @@ final class SqlService {
   }
 
   /** Plans without running. */
-  CompletableFuture<PlannedQuery> plan(SqlQuery query, QueryOptions options) {
+  CompletableFuture<PlannedQuery> plan(
+      SqlQuery query, @Nullable Tenant tenant, QueryOptions options) {
     return snapshot(options)
-        .thenApplyAsync(timeline -> planner.plan(Lexed.of(query), schemasOf(timeline)), pool);
+        .thenApplyAsync(
+            timeline -> planner.plan(Lexed.of(query, tenant), schemasOf(timeline, tenant)), pool);
   }
 
   private CompletableFuture<Timeline> snapshot(QueryOptions options) {
@@ -148,7 +155,8 @@ final class SqlService {
   }
 
   private CompletableFuture<SqlResult> planAndRun(Execution execution, Timeline timeline) {
-    PlannedQuery plan = planner.plan(execution.query, schemasOf(timeline));
+    PlannedQuery plan =
+        planner.plan(execution.query, schemasOf(timeline, execution.query.tenant()));
     if (plan.source() instanceof Source.Table) {
       return new TableQuery(execution.afterWaiting(), plan).run();
     }
@@ -161,7 +169,9 @@ final class SqlService {
     SqlResult result =
         new SqlResult(plan.columns(), rows, timeline.commit(), runner.stale(), false, 0);
     return CompletableFuture.completedFuture(
-        plan.explain() ? Explanation.of(plan, result, List.of(), execution.startNanos) : result);
+        plan.explain()
+            ? Explanation.of(plan, result, List.of(), execution.query, execution.startNanos)
+            : result);
   }
 
   private CompletableFuture<SqlResult> runCompound(Execution execution) {
@@ -186,11 +196,11 @@ final class SqlService {
   private RowBatch systemRows(Source table, Timeline timeline, Execution execution) {
     return table.equals(QueriesTable.TABLE.name())
         ? QueriesTable.rows(log, execution.options.tenant())
-        : SystemTables.rows(table, timeline);
+        : SystemTables.rows(table, timeline, execution.query.tenant());
   }
 
-  static Schemas schemasOf(Timeline timeline) {
-    return new TimelineTables(timeline, SystemTables::columns);
+  static Schemas schemasOf(Timeline timeline, @Nullable Tenant tenant) {
+    return new TimelineTables(timeline, table -> SystemTables.columns(table, tenant));
   }
 
   /** Every scan of a table that a query makes is made here. */
@@ -248,7 +258,7 @@ final class SqlService {
 
     private TableScan scanAt(Timeline timeline) {
       read = timeline;
-      Schemas schemas = schemasOf(timeline);
+      Schemas schemas = schemasOf(timeline, execution.query.tenant());
       if (!plan.input().equals(schemas.columns(plan.source()))) {
         plan = planner.plan(execution.query, schemas);
       }
@@ -274,6 +284,7 @@ final class SqlService {
           plan,
           result,
           List.of(new Explanation.Part(plan, table, answer, sentNanos, answeredNanos)),
+          execution.query,
           execution.startNanos);
     }
   }

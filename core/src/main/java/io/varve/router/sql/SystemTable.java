@@ -1,5 +1,6 @@
 package io.varve.router.sql;
 
+import io.varve.base.Tenant;
 import io.varve.query.sql.Source;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
@@ -8,6 +9,7 @@ import io.varve.segment.RowBatchBuilder;
 import io.varve.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +24,21 @@ final class SystemTable<T> {
   private final Function<Timeline, Stream<T>> items;
   private final List<Column> columns = new ArrayList<>();
   private final List<Cell<T>> cells = new ArrayList<>();
+  private @Nullable BiPredicate<T, Tenant> shownToTenant;
 
   SystemTable(String schema, String name, Function<Timeline, Stream<T>> items) {
     this.name = new Source.SystemTable(schema, name);
     this.items = items;
+  }
+
+  /** Without this, a tenant finds no such table. */
+  SystemTable<T> showingTenants(BiPredicate<T, Tenant> rows) {
+    shownToTenant = rows;
+    return this;
+  }
+
+  boolean isShownTo(@Nullable Tenant tenant) {
+    return tenant == null || shownToTenant != null;
   }
 
   SystemTable<T> text(String column, Cell<T> cell) {
@@ -51,8 +64,12 @@ final class SystemTable<T> {
     return columns;
   }
 
-  RowBatch rows(Timeline timeline) {
-    return rowsOf(items.apply(timeline));
+  RowBatch rows(Timeline timeline, @Nullable Tenant tenant) {
+    return rowsOf(
+        items
+            .apply(timeline)
+            .filter(item ->
+                tenant == null || (shownToTenant != null && shownToTenant.test(item, tenant))));
   }
 
   RowBatch rowsOf(Stream<T> given) {

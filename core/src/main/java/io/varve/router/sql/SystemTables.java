@@ -2,6 +2,7 @@ package io.varve.router.sql;
 
 import static java.util.stream.Collectors.toMap;
 
+import io.varve.base.Tenant;
 import io.varve.query.sql.Source;
 import io.varve.query.sql.SqlTypes;
 import io.varve.schema.Column;
@@ -39,18 +40,24 @@ final class SystemTables {
 
   private SystemTables() {}
 
-  static @Nullable List<Column> columns(Source source) {
+  static @Nullable List<Column> columns(Source source, @Nullable Tenant tenant) {
     SystemTable<?> table = TABLES.get(source);
-    return table == null ? null : table.columns();
+    return table == null || !table.isShownTo(tenant) ? null : table.columns();
   }
 
   /** A system table's rows, or the one row of a SELECT without FROM. */
-  static RowBatch rows(Source source, Timeline timeline) {
+  static RowBatch rows(Source source, Timeline timeline, @Nullable Tenant tenant) {
     SystemTable<?> table = TABLES.get(source);
-    return table == null ? RowBatch.of(1, List.of()) : table.rows(timeline);
+    return table == null ? RowBatch.of(1, List.of()) : table.rows(timeline, tenant);
   }
 
   private record Listed(String schema, String name, List<Column> columns) {
+    boolean isShownTo(Tenant tenant) {
+      return stored()
+          ? tenant.tables().containsKey(name)
+          : SystemTables.columns(new Source.SystemTable(schema, name), tenant) != null;
+    }
+
     boolean stored() {
       return schema.equals(Source.Table.SCHEMA);
     }
@@ -73,12 +80,14 @@ final class SystemTables {
   private static SystemTable<String> schemata() {
     return new SystemTable<>(
             INFORMATION, "SCHEMATA", _ -> Stream.of(Source.Table.SCHEMA, INFORMATION, SYS))
+        .showingTenants((_, _) -> true)
         .text("CATALOG_NAME", _ -> CATALOG)
         .text("SCHEMA_NAME", schema -> schema);
   }
 
   private static SystemTable<Listed> tables() {
     return new SystemTable<>(INFORMATION, "TABLES", SystemTables::listed)
+        .showingTenants(Listed::isShownTo)
         .text("TABLE_CATALOG", _ -> CATALOG)
         .text("TABLE_SCHEMA", Listed::schema)
         .text("TABLE_NAME", Listed::name)
@@ -93,6 +102,7 @@ final class SystemTables {
 
   private static SystemTable<ListedColumn> columns() {
     return new SystemTable<>(INFORMATION, "COLUMNS", SystemTables::listedColumns)
+        .showingTenants((it, tenant) -> it.table().isShownTo(tenant))
         .text("TABLE_CATALOG", _ -> CATALOG)
         .text("TABLE_SCHEMA", it -> it.table().schema())
         .text("TABLE_NAME", it -> it.table().name())

@@ -21,7 +21,7 @@ public final class Batch {
       columns.add(byIndex[index]);
     }
     kernels = new Kernels(workspace, byIndex);
-    this.filter = filter == null ? null : kernels.build(filter);
+    this.filter = filter == null ? null : kernels.buildFilter(filter);
     selected = workspace.scratch().ints();
   }
 

@@ -36,6 +36,14 @@ public final class Kernels {
     };
   }
 
+  /** Builds a kernel that is true where a condition is, and otherwise false or null. */
+  Kernel buildFilter(Expr condition) {
+    return condition instanceof Expr.And(List<Expr> terms)
+        ? new FilterKernel(
+            terms.stream().map(this::buildFilter).toList(), scratch.cells(), scratch.mask())
+        : build(condition);
+  }
+
   public List<Kernel> buildAll(List<Expr> exprs) {
     List<Kernel> kernels = new ArrayList<>(exprs.size());
     for (Expr expr : exprs) {

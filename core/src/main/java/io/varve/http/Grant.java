@@ -1,0 +1,18 @@
+package io.varve.http;
+
+import io.varve.base.Tenant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a token stands for.
+ *
+ * @param name names the caller in records
+ * @param tenant is there exactly if the access is {@link Access#TENANT}
+ */
+public record Grant(String name, Access access, @Nullable Tenant tenant) {
+  public Grant {
+    if ((access == Access.TENANT) != (tenant != null)) {
+      throw new IllegalArgumentException("A tenant and its access go together");
+    }
+  }
+}
