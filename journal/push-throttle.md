@@ -44,7 +44,9 @@ feed's replies queue like everything else, so few epochs ever wait in the store,
 speed. Reading the code gave three reasons. A wait ended after 3 s, and a chunk of 16,000 records every 3 s was about a task's whole rate. A store
 with a full tail stopped polling, and was then not waited for. And a store whose feed was late did not know it. Now each poll carries the store's
 latest epoch, which the task compares with its own commits. A full store goes on saying so, a wait may last 15 s, and 3 million unmerged rows count as no room.
-Queries used to wait for a fresh snapshot until their deadline, and now get 429. These rules have not been run on those machines.
+Queries used to wait for a fresh snapshot until their deadline, and now get 429. At eec7416 the same load, which is beyond those stores, no longer
+failed nearly every query: 16% were refused, 2% timed out and none was wrong. Intake fell only to 1,860,000, and an event took 7 s to be visible at the median.
+That figure includes the wait in Kafka, so it does not tell how late acknowledged rows were.
 
 On one busy machine, at 100,000 events and 100 queries a second, we stopped both stores for 580 ms of every 600, for 25 s. The stream waited, 1,484 queries got 429,
 and 227 had no answer in 10 s. From 2 s after the end none failed, and p99 was 105 ms and then 25 ms. No answer was wrong.
