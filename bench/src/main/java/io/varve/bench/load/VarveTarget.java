@@ -45,6 +45,7 @@ public final class VarveTarget implements Target {
   private final Endpoints watcher;
   private final String tablePath;
   private boolean withoutUndo;
+private Runnable pace = () -> {};
 
   public VarveTarget(Events events, List<URI> routers, List<URI> appenders) {
     this.events = events;
@@ -63,8 +64,14 @@ public final class VarveTarget implements Target {
     return this;
   }
 
-  @Override
-  public List<URI> routers() {
+  /** Has each batch of history wait for {@code wait} to return. */
+public VarveTarget pacedBy(Runnable wait) {
+ pace = wait;
+ return this;
+}
+
+@Override
+public List<URI> routers() {
     return routers;
   }
 
@@ -201,6 +208,7 @@ public final class VarveTarget implements Target {
                 byte[] rows =
                     csv.batch((int) first, (int) Math.min(first + step, layout.historyRows()));
                 String target = path + seq;
+pace.run();
                 Reply reply =
                     node.call(client -> client.send("POST", target, VarveClient.CSV, rows));
                 lastCommit.accumulateAndGet(reply.json().path("commit").asLong(), Math::max);

@@ -29,7 +29,8 @@ public final class Rig implements AutoCloseable {
   private @Nullable KafkaBroker kafka;
   private @Nullable S3Server s3;
   private @Nullable LocalCluster cluster;
-  private boolean keepLogs;
+  private @Nullable Path storeDir;
+private boolean keepLogs;
   private boolean stopped;
 
   /**
@@ -60,7 +61,20 @@ public final class Rig implements AutoCloseable {
     return dir;
   }
 
-  /** Starts a broker, and returns its address. */
+  /** Has the stores of the cluster that is started next keep their files under another folder. */
+public synchronized void placeStores(Path parent, int count) {
+ try {
+   storeDir = Files.createTempDirectory(Files.createDirectories(parent), "varve-stores-").toAbsolutePath();
+   Path home = Files.createDirectories(dir.resolve("cluster"));
+   for (int i = 1; i <= count; i++) {
+     Files.createSymbolicLink(home.resolve("store-" + i), Files.createDirectory(storeDir.resolve("store-" + i)));
+   }
+ } catch (IOException e) {
+   throw new IllegalArgumentException("cannot make a folder for the stores: " + e, e);
+ }
+}
+
+/** Starts a broker, and returns its address. */
   public synchronized String startKafka() {
     Path home = dir.resolve("kafka");
     kafka = port == null ? KafkaBroker.start(home) : KafkaBroker.start(home, port);
@@ -125,7 +139,7 @@ public final class Rig implements AutoCloseable {
   public long storeBytes() {
     return cluster().stream()
         .flatMap(own -> own.nodes("store").stream())
-        .mapToLong(store -> bytesUnder(store.dataDir()))
+        .mapToLong(store -> bytesUnder(store.dataDir().resolve(".")))
         .sum();
   }
 
@@ -161,8 +175,10 @@ public final class Rig implements AutoCloseable {
       kafka().ifPresent(KafkaBroker::close);
       s3().ifPresent(S3Server::close);
     }
-    if (keep) {
-      out.println("data and logs are kept in " + dir);
+    if (storeDir != null && !keep) {
+ Processes.deleteTree(storeDir);
+}
+if (keep) { out.println("data and logs are kept in " + dir);
     } else if (keepLogs) {
       walk(dir, (file, _) -> deleteUnlessLog(file));
       out.println("logs are kept in " + dir);
