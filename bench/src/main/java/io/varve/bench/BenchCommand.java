@@ -129,10 +129,12 @@ final class BenchCommand implements Callable<Integer> {
       description = "Store processes. Default: 2; full, deep and bare 1; sharded 16.")
   @Nullable Integer stores;
 
-  @Option(names = "--store-dir", description = "Where stores keep their files, if --dir lacks the room.")
-@Nullable Path storeDir;
+  @Option(
+      names = "--store-dir",
+      description = "Where stores keep their files, if --dir lacks the room.")
+  @Nullable Path storeDir;
 
-@Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")
   Map<String, String> nodeSettings = new LinkedHashMap<>();
 
   @Option(names = "--routers", description = "Router processes. Default: 1; faults 2.")
@@ -212,10 +214,10 @@ final class BenchCommand implements Callable<Integer> {
       rig.startS3(StorageLatency.AMAZON);
     }
     if (startsCluster()) {
- if (storeDir != null) {
- rig.placeStores(storeDir, shape().stores());
-}
- rig.startCluster(shape());
+      if (storeDir != null) {
+        rig.placeStores(storeDir, shape().stores());
+      }
+      rig.startCluster(shape());
     }
     Benchmark benchmark = new Benchmark(rig, tables, schedule, out);
     ReplaceSchedule replaces = variant.replaces(replaceEvery(), warmup());
@@ -243,7 +245,9 @@ final class BenchCommand implements Callable<Integer> {
     } else if (!urls.isEmpty()) {
       return new VarveTarget(events, urls, urls).withoutUndo();
     }
-    return new VarveTarget(events, rig.addresses("router"), rig.addresses("writer")).withoutUndo().pacedBy(new DiskRoom(rig.dir(), spec.commandLine().getOut())::await);
+    return new VarveTarget(events, rig.addresses("router"), rig.addresses("writer"))
+        .withoutUndo()
+        .pacedBy(new DiskRoom(rig.dir(), spec.commandLine().getOut())::await);
   }
 
   private boolean startsCluster() {

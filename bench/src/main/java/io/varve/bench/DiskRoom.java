@@ -1,10 +1,10 @@
 package io.varve.bench;
 
-import java.time.Duration;
-import java.nio.file.Path;
-import java.io.PrintWriter;
 import io.varve.bench.rig.Processes;
 import java.io.File;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
 
 /**
  * Holds the load of history back while the disk is nearly full. The inputs of a merge stay for
@@ -28,7 +28,8 @@ final class DiskRoom {
     if (dir.getUsableSpace() < reserve) {
       long start = System.nanoTime();
       Processes.await("room in " + dir, PATIENCE, () -> dir.getUsableSpace() >= reserve);
-      out.printf("the load waited %.1f s for room on the disk%n", (System.nanoTime() - start) / 1e9);
+      out.printf(
+          "the load waited %.1f s for room on the disk%n", (System.nanoTime() - start) / 1e9);
     }
   }
 }

@@ -45,7 +45,7 @@ public final class VarveTarget implements Target {
   private final Endpoints watcher;
   private final String tablePath;
   private boolean withoutUndo;
-private Runnable pace = () -> {};
+  private Runnable pace = () -> {};
 
   public VarveTarget(Events events, List<URI> routers, List<URI> appenders) {
     this.events = events;
@@ -65,13 +65,13 @@ private Runnable pace = () -> {};
   }
 
   /** Has each batch of history wait for {@code wait} to return. */
-public VarveTarget pacedBy(Runnable wait) {
- pace = wait;
- return this;
-}
+  public VarveTarget pacedBy(Runnable wait) {
+    pace = wait;
+    return this;
+  }
 
-@Override
-public List<URI> routers() {
+  @Override
+  public List<URI> routers() {
     return routers;
   }
 
@@ -208,7 +208,7 @@ public List<URI> routers() {
                 byte[] rows =
                     csv.batch((int) first, (int) Math.min(first + step, layout.historyRows()));
                 String target = path + seq;
-pace.run();
+                pace.run();
                 Reply reply =
                     node.call(client -> client.send("POST", target, VarveClient.CSV, rows));
                 lastCommit.accumulateAndGet(reply.json().path("commit").asLong(), Math::max);

@@ -30,7 +30,7 @@ public final class Rig implements AutoCloseable {
   private @Nullable S3Server s3;
   private @Nullable LocalCluster cluster;
   private @Nullable Path storeDir;
-private boolean keepLogs;
+  private boolean keepLogs;
   private boolean stopped;
 
   /**
@@ -62,19 +62,22 @@ private boolean keepLogs;
   }
 
   /** Has the stores of the cluster that is started next keep their files under another folder. */
-public synchronized void placeStores(Path parent, int count) {
- try {
-   storeDir = Files.createTempDirectory(Files.createDirectories(parent), "varve-stores-").toAbsolutePath();
-   Path home = Files.createDirectories(dir.resolve("cluster"));
-   for (int i = 1; i <= count; i++) {
-     Files.createSymbolicLink(home.resolve("store-" + i), Files.createDirectory(storeDir.resolve("store-" + i)));
-   }
- } catch (IOException e) {
-   throw new IllegalArgumentException("cannot make a folder for the stores: " + e, e);
- }
-}
+  public synchronized void placeStores(Path parent, int count) {
+    try {
+      storeDir =
+          Files.createTempDirectory(Files.createDirectories(parent), "varve-stores-")
+              .toAbsolutePath();
+      Path home = Files.createDirectories(dir.resolve("cluster"));
+      for (int i = 1; i <= count; i++) {
+        Files.createSymbolicLink(
+            home.resolve("store-" + i), Files.createDirectory(storeDir.resolve("store-" + i)));
+      }
+    } catch (IOException e) {
+      throw new IllegalArgumentException("cannot make a folder for the stores: " + e, e);
+    }
+  }
 
-/** Starts a broker, and returns its address. */
+  /** Starts a broker, and returns its address. */
   public synchronized String startKafka() {
     Path home = dir.resolve("kafka");
     kafka = port == null ? KafkaBroker.start(home) : KafkaBroker.start(home, port);
@@ -176,9 +179,10 @@ public synchronized void placeStores(Path parent, int count) {
       s3().ifPresent(S3Server::close);
     }
     if (storeDir != null && !keep) {
- Processes.deleteTree(storeDir);
-}
-if (keep) { out.println("data and logs are kept in " + dir);
+      Processes.deleteTree(storeDir);
+    }
+    if (keep) {
+      out.println("data and logs are kept in " + dir);
     } else if (keepLogs) {
       walk(dir, (file, _) -> deleteUnlessLog(file));
       out.println("logs are kept in " + dir);
