@@ -34,8 +34,13 @@ final class FileDeriver {
   /** A smaller file is soon read or soon merged. */
   private static final int MIN_ROWS = 400_000;
 
-  /** The same where windows on all keys end, for there a file costs a search for each key. */
-  private static final int MIN_ROWS_AT_ENDS = 16_384;
+  /**
+   * The same where windows on all keys end, for there a file costs a search for each key, and for a
+   * file of few and large keys, as one slot of a dense bucket is.
+   */
+  private static final int MIN_ROWS_IF_COSTLY = 16_384;
+
+  private static final int LARGE_KEY_ROWS = 128;
 
   private static final int MIN_SHRINK = 3;
 
@@ -70,12 +75,18 @@ final class FileDeriver {
     this.maxBytes = maxBytes;
   }
 
-  static FileExtras.Plan plan(Layout layout, Demand.@Nullable Want want, long bucket, long rows) {
+  static FileExtras.Plan plan(
+      Layout layout, Demand.@Nullable Want want, long bucket, Segment file) {
     if (want == null) {
       return FileExtras.Plan.NOTHING;
     }
     boolean indexed = !layout.keyed() && want.ends() < Grains.MINUTE;
-    if (rows < (indexed ? MIN_ROWS_AT_ENDS : MIN_ROWS)) {
+    List<Rollup> stored = file.projections();
+    boolean largeKeys =
+        !stored.isEmpty()
+            && stored.getFirst().rows() <= file.rows() / LARGE_KEY_ROWS
+            && stored.getFirst().sortColumn(0) == layout.key().keyColumn();
+    if (file.rows() < (indexed || largeKeys ? MIN_ROWS_IF_COSTLY : MIN_ROWS)) {
       return FileExtras.Plan.NOTHING;
     }
     Set<Long> grains = new TreeSet<>(Comparator.reverseOrder());

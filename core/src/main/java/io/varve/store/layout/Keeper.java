@@ -103,7 +103,7 @@ final class Keeper {
     }
     Granularity bucket = current.table.schema().segmentGranularity();
     Demand.Want want = current.wants.get(bucket.floor(segment.minTime()));
-    return FileDeriver.plan(layout, want, bucket.millis(), segment.rows());
+    return FileDeriver.plan(layout, want, bucket.millis(), segment);
   }
 
   /** Whether a loaded file's extras differ from what it should have, and can be afforded. */
