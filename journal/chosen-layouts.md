@@ -46,18 +46,24 @@ number of rows in that file. The number is learned: it rises fourfold whenever a
 
 [The manual](../docs/engine.md#speed) has each query's time. The mix costs 221 µs at a third of the real density, where the roofline at the full density is about 100.
 
-| Query | Rows read | With the best layout | What the rest is |
+| Query | Rows read | With the best layout, and every hour full | What the rest is |
 | --- | --- | --- | --- |
 | By minute; by hour; by day | 1,137; 749; 1,394 | 60; 25; 31 | Raw fresh rows. Days are added up from hours or half hours, since no grain follows a zone. About 30 µs is fixed cost, with no line above 11%. |
 | Campaigns; places | 1,144; 10,777 | 250; 15,000 | For places, 31 look-ups, as the dense buckets are too large for a summary |
 | Top 20 of all keys | 202,000 | 80,000 | Fresh rows, and a second summary for late files |
-| Publishers | 286,000, from 7.4 million | 1.4 million by a second sort order | Small keys' raw rows. A fifth of the time is bringing in their pages. |
+| Publishers | 286,000, from 7.4 million | 4.2 million by a second sort order | Small keys' raw rows. A fifth of the time is bringing in their pages. |
 
 A dense bucket's late files are summarized apart from its bulk. That costs the top 20 about 40,000 more rows. Without it, each merge of late
 rows, about once a minute, would cost the whole bucket's summary for a second or two (reasoned).
 
 `SegmentBytes.enter` and the memory session's check, which an earlier profile blamed, are about 2% of the samples with a profiler that does not wait for safepoints.
 The time is in the load beside them. So they were left alone, and the number of loads was cut instead.
+
+## With nothing declared
+
+At 40,000 rows a second, the mix cost 190 µs with the three projections and 281 with none (`-Dbare=true`, side by side). Campaigns read 88,000 raw rows:
+a dense bucket's smaller runs are a file for each slot, too small for rollups by the first rule, which looked at rows alone. With files of few, large
+keys rolled up as well, the mix cost 168 in a later run, in which the other queries were about 14% quicker too. So the two are now about equal.
 
 ## On running clusters
 
@@ -68,6 +74,8 @@ One store, four writers, 1,500 queries a second unless stated, and one run each.
 | `full` at 30,000 events a second, the release | 16 reserved | 1.69, 7.5 | Under a profiler |
 | The same, first version of layouts | 8 reserved | 0.49, 6.3 | Before details. The top 20 had a p99 of 14.2. |
 | `deep` at 2,500 events and 600 queries a second | 24 shared | 1.64, 5.4 | Publishers 7.8. Five replaces. |
+| `bare` at 15,000 events and 800 queries a second | 24 shared, at a load of 140 | 2.5, 43.5 | The second mix had 7.9 and 54. Half of the warm-up was refused. It shows only that answers are right. |
+| Six stores, 100,000 events and 600 queries a second | 24 shared, at a load of 200 | 71, 1,455 | Likewise. A quarter of the answers were marked partial. |
 | `payments`, 40,000 rows an hour | 8 reserved | 3.6, 27.3 | Summaries were still hashed, and still being made when it ended. |
 | `plays`, likewise | 8 reserved | 1.7, 11.7 | 6 to 17 in single 5 s. The store used 1.6 cores, deriving included. |
 
@@ -95,4 +103,7 @@ and it is made when that waste reaches its own cost.
   Keeping layouts on disk, or handing a peer's list of them to a new store, would help a restart.
 - After a dense bucket is replaced, its files have their rollups at once, but its summary follows a second or two later. Meanwhile the top 20 costs about 9 ms.
 - The top 20 reads 200,000 rows where the roofline is 80,000, at 8 ns a row where a plain group-by takes 0.44.
+- Nothing here was measured at the full density. Deriving for a backfill of 750 million rows should take about 18 s on six threads, so the commit, which waits
+  10 s after the last file, may come first.
+- A full hour takes 18.5 bytes a row in segments and about 3 more in layouts, where the goal was 20 in all. The format was not changed.
 - Fresh rows have only the table's own projections.
