@@ -89,3 +89,27 @@ a snapshot that no router ever served unmarked. The audit's `WHOLE_SNAPSHOT` hol
 fault. Three stores and two routers had just warmed up at once on 8 cores, and those warm-ups overran their time, since each closed its made-up
 broker too early (fixed in fe118e7). Queries had queued all the while. That fix was not enough. With it 209 passed, but 207 had 13 such refusals, again
 in the last second of a blackout's recovery. Nodes report ready while the queue that built up meanwhile is still there.
+
+## Totals for the first release
+
+Ten runs with different seeds, on several commits of one day, with 2,000 or 5,000 events a second for
+each table and decks that favour storms and quorum loss. Seven shared a busy 32-core machine, and three
+each had a 4-core virtual machine. One had five replicas.
+
+| | in all |
+| --- | --- |
+| Faults | 1,185 in 387 episodes: 387 kills, 222 pauses, 208 wipes, 160 rollbacks, 96 partitions, 105 one-way partitions and 7 Kafka restarts |
+| Replaces | 2,995, which upgraded 16,660 pending segments and carried 19,641 appends |
+| Handoffs | At least 24,560 commits of live rows, beside 75,477 pushed batches |
+| Answers | 717,081 queries, none answered wrongly. 10,535 failed, all during episodes that allow it. |
+
+At cc0f173, seeds 201 to 210 ran with `--faults 110`, each on a virtual machine of 8 cores. Seed 204 was stopped before its end. The other nine
+had 1,021 faults, 4,674 replaces, 36,844 upgrades, 38,787 handoffs and 1,900,864 queries, and lost or doubled no row. **Three of the nine failed a check.** [The section above](#three-runs-that-failed) has the causes.
+
+| Seeds | What broke |
+| --- | --- |
+| 203 | The check of stale answers was wrong for a snapshot that a router took late from a peer, and has been replaced. |
+| 207, 209 | A few queries got 429 just as the cluster was called healthy after a blackout. At 46f6d8f, after a fix to the warm-up, 209 passed and 207 failed in the same way. |
+
+On three replicas with a virtual machine each, power was cut under each in turn, and three times under all, dropping unsynced writes.
+All 27,452 acknowledged batches were there exactly once. [Power loss](#power-loss) has the method.

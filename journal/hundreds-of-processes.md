@@ -62,7 +62,7 @@ and adds to the row above. Cores are from a sample about 30 s in.
 | 45 | Writers warm up. Commits of 3.9 s, and fewer images a second. Fewer ad hoc images. | Collapsed after about 20 s | Loaders 6.2, collectors 2.9, writers' compilers 2.4, loops 2.2 |
 | 45 | Less inlining, chunks of 1.4 s, 2 s of patience with a mirror, stores at `nice 5` | Collapsed, and stores lost 55 sessions | Loaders 6.1, collectors 2.4, writers' polls 2.1 |
 | 12 | The same, but these stores keep their priority | 3,215 queries failed in the first 35 s. After 55 s, p99 was 12 to 21 ms. | Scans 4.5, stores' optimizing compilers 3.2 |
-| 8 | Neither stores nor writers at `nice 5`, a slower pace, a warm-up of 25 s | [Held](../docs/metadata.md#hundreds-of-processes-on-one-machine) from the start | None over 1.3 |
+| 8 | Neither stores nor writers at `nice 5`, a slower pace, a warm-up of 25 s | [Held](metadata-figures.md#hundreds-of-processes-on-one-machine) from the start | None over 1.3 |
 | 45 | The same, with a warm-up of 10 s | Collapsed | Writers' polls 4.7, collectors 2.6, loaders, loops and ad hoc images 1.6 each |
 
 The last two ran on another machine of the same kind.

@@ -81,7 +81,7 @@ Two JVMs gave the same fingerprint for 300 seeds. Larger runs, on many machines,
 | 07f334a | 1,000,000, from 10,000,000 | 10586417, 10602532 | `LogChecks` reported a file deleted under a lock that had already expired. It does not look at locks after an entry of ticks alone. Both seeds pass when it asks the latest timeline, as it does since 1a6a381. |
 | | | 10580503, 10906243 | [See below](#two-seeds-in-a-million). |
 | 941a8a2 with three later changes | 1,000,000, from 10,000,000 | None | |
-| cc0f173 | 1,000,000, from 20,000,000 | None | |
+| cc0f173 | 1,000,000, from 20,000,000 | None | They held 85 days of virtual time, 11.8 million faults and 61.0 million checked answers, and took about 15 core-hours on 30 virtual machines. |
 
 ## Two seeds in a million
 

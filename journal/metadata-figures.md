@@ -1,42 +1,14 @@
-# The metadata service
+# The metadata service, measured
 
-The replicas run the catalog of [the protocol](protocol.md) on Apache Ratis. [Failures](failures.md)
-covers recovery, backups and settings.
-
-## A commit's path
-
-1. A node sends a command to the leader, over the same RPC as everything else. If the call fails, or
-   is 250 ms overdue, it asks every replica who leads, and sends it again to a new leader.
-2. The leader packs waiting commands into one log entry, by default at most every 5 ms.
-3. A majority syncs the entry, and the leader applies it.
-4. The leader records the entry and its position under `meta/witness/` in object storage.
-5. The entry's delta goes to the feed, and its outcomes to the senders.
-
-Snapshots are written in the background from an immutable image. The log is kept back to the
-snapshot before the latest. Every 5 s the leader gathers the witness's entries into `meta/log/`, for a restore.
-
-A candidate claims its term from the witness during Raft's pre-votes, so slow storage delays an election but times no vote out.
-
-## The feed
-
-Nodes long-poll the leader. Each entry yields one delta, which is encoded once for all of them.
-Writers follow only tables, tasks and nodes. Every replica holds the last 8,192 deltas, so an
-election costs no reload. A node that is new or further behind fetches the timeline in 1 MiB pieces.
-
-Each reply says when a majority last confirmed the leader, counted from the poll's arrival. The node
-adds that to the moment at which it asked, so a reply that sat through a pause is not taken as fresh.
-
-Segments' column totals stay out of the feed. At 5,000 commits a second of 15 segments each, a
-follower receives 7.3 MB a second.
-
-## Measured
+These runs were made on several commits, most of them before the first release. At 5,000 commits a second of 15 segments each, a follower
+of the feed received 7.3 MB a second.
 
 Unless stated, each figure is from one run on an otherwise idle virtual AMD EPYC with 32 cores and 128 GiB.
 Object storage was a directory on its one disk.
 
-### On slow storage
+## On slow storage
 
-`CutOffTest` prints these times, from each fault to the end of the work, on the rig's [S3 server](chaos.md#object-storage). They are
+`CutOffTest` prints these times, from each fault to the end of the work, on the rig's [S3 server](../docs/chaos.md#episodes). They are
 from three runs on a busy 32-core machine, or one where a single figure stands. A push takes 0.9 s at 200 ms a request, and 0.2 s at Amazon's latency.
 
 | fault | storage | until | seconds |
@@ -46,7 +18,7 @@ from three runs on a busy 32-core machine, or one where a single figure stands. 
 | a witness put is lost | Amazon's | the same | 2.3 to 2.4 |
 | a writer is cut off from storage, or from Kafka | Amazon's | its partitions commit again | 5.8 to 6.1, and 4.8 to 5.1 |
 
-### Commits
+## Commits
 
 `bin/varve bench metadata --seconds 10` runs 3 replicas with syncing on, and 480 stream tasks. Each
 commit seals one segment and allocates the next. Segments have summaries of 11 columns, but no files.
@@ -74,7 +46,7 @@ second was 44 and 130 ms.
 A snapshot or backup of this timeline takes about 240 MB. A follower of the feed needs about 180 B of heap
 for each segment, by `CatalogMeasurement 1500000 50000` in the test sources.
 
-### Abandoned allocations
+## Abandoned allocations
 
 The goal is that 50,000 of them slow allocations and replaces by less than 10%, while present and while they are cleaned up.
 **Medians and means meet it:** no interval reaches past +3.5%. For an allocation's p99, the run cannot exclude +13%.
@@ -107,7 +79,7 @@ These are medians of 101 alternating rounds, in microseconds.
 | replace 720 hours | 1,504 | 1,672 | 1,512 | 1,502 |
 | end their writer, which is the whole clean-up | 311 | 2,682 | 221 | 1,556 |
 
-### Planning
+## Planning
 
 A router reads one number for each bucket of a query, and no segment. A store then picks the files.
 `PlanningMeasurement` in the test sources times that for one key over 720 hours, with 720 files
@@ -119,17 +91,17 @@ picked each time.
 
 The first query for a slot after a group of 64 buckets has changed passes over that group's files.
 
-### Hundreds of processes on one machine
+## Hundreds of processes on one machine
 
 300 processes with 8 stores hold the standard load on 32 cores, and pass `bin/varve chaos`. **With 45 stores they start,
-but collapse under that load.** [The journal](../journal/hundreds-of-processes.md) says why.
+but collapse under that load.** [The journal](hundreds-of-processes.md) says why.
 
-`bin/varve up` adapts a cluster that crowds its machine. `--set` and [JVM options](deployment.md#memory-and-jvm-options)
+`bin/varve up` adapts a cluster that crowds its machine. `--set` and [JVM options](../docs/deployment.md#memory-and-jvm-options)
 override it.
 
 | when | what changes | for 280 writers and 8 stores on 32 cores |
 | --- | --- | --- |
-| over 6 nodes a core, with 3 cores or more | Leases last 10 s, and `meta.electionMillis` is 500. With at least 6 cores and at most a store for every two, the [warm-up](deployment.md#warm-up) may take 25 s. | A dead writer's partitions wait 10 s. |
+| over 6 nodes a core, with 3 cores or more | Leases last 10 s, and `meta.electionMillis` is 500. With at least 6 cores and at most a store for every two, the [warm-up](../docs/deployment.md#warm-up) may take 25 s. | A dead writer's partitions wait 10 s. |
 | live polls would pass 240 a second for each core, counting each chunk as 8 more | `writer.chunkMillis` grows, up to 1500. `writer.commitMillis` is four times that, from 1000 to 4000, and `meta.entryMillis` an eighth. | 583, 2332 and 72 ms |
 | over 3 writers a core | Their compiler inlines less, and they keep the usual priority. | applies |
 | over 8 stores, and more than cores | Stores use the Serial collector and no optimizing compiler. | does not apply |
@@ -166,7 +138,7 @@ majority episodes.
 The writers' heap limits add up to 123 GiB, so they fit a 128 GiB machine only while few of them take large
 pushed batches at once.
 
-### 1,000 nodes
+## 1,000 nodes
 
 `ThousandNodesTest` runs real sessions, feed followers, leases and the catalog in virtual time, without
 Raft. Four nodes in five are writers. It counts all traffic with the leader for 12 s around each event,
