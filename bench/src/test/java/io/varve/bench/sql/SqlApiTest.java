@@ -2,6 +2,7 @@ package io.varve.bench.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Interval;
 import io.varve.base.Mappers;
@@ -284,6 +285,10 @@ class SqlApiTest extends OnEventsCluster {
     assertThat(client.rows("SELECT * FROM small").get(0).propertyNames())
         .containsExactly("__time", "a");
     client.putTable("small", table.formatted(", {\"name\": \"b\", \"type\": \"string\"}"));
+
+    assertThatThrownBy(() ->
+            client.replace("REPLACE INTO small OVERWRITE ALL SELECT __time, a FROM small", "old"))
+        .hasMessageContaining("leaves out the columns [b]");
 
     String sql =
         "REPLACE INTO small OVERWRITE ALL SELECT __time, a * 2 AS a, 'new' AS b FROM small";

@@ -95,7 +95,8 @@ final class EditBinder {
             schema),
         plan(rows.then(List.of(rewrite), scope.names())),
         new ReplacePlan.Edit(update == null, counting),
-        binding.evaluation().used());
+        binding.evaluation().used(),
+        List.of());
   }
 
   private static List<SqlNode> termsOf(@Nullable SqlNode where) {

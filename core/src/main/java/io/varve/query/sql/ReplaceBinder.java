@@ -49,8 +49,13 @@ final class ReplaceBinder {
       throw SqlErrors.unsupported("A REPLACE that reads no table");
     }
     Template template = Template.of(shapedAs(schema.columns(), query), binding, false);
+    List<String> leftOut =
+        schema.columns().stream()
+            .map(Column::name)
+            .filter(column -> !query.names().contains(column))
+            .toList();
     return new ReplacePlan(
-        target.name(), interval, template.fill(lexed), null, binding.evaluation().used());
+        target.name(), interval, template.fill(lexed), null, binding.evaluation().used(), leftOut);
   }
 
   private BoundQuery shapedAs(List<Column> columns, BoundQuery query) {
@@ -59,16 +64,20 @@ final class ReplaceBinder {
     Relation rows = query.asRelation(List.of());
     List<Expr> outputs =
         columns.stream()
-            .map(column ->
-                Assignment.of(
-                    Objects.requireNonNullElse(rows.scope().find(column.name()), Exprs.NULL),
-                    column,
-                    binding.coercion()))
+            .map(column -> Assignment.of(valueOf(column, query, rows), column, binding.coercion()))
             .toList();
     Select last =
         new Select(
             rows.filter(), List.of(), List.of(), null, outputs, List.of(), 0, Select.NO_LIMIT);
     return rows.then(List.of(last), names);
+  }
+
+  /** A bare NULL is taken as it is written, since a grouping would give it a type. */
+  private static Expr valueOf(Column column, BoundQuery query, Relation rows) {
+    int output = query.names().indexOf(column.name());
+    return output < 0 || Exprs.isNull(query.stages().getLast().outputs().get(output))
+        ? Exprs.NULL
+        : Objects.requireNonNull(rows.scope().find(column.name()));
   }
 
   private static void checkNames(List<String> given, List<String> known) {

@@ -1,6 +1,7 @@
 package io.varve.query.sql;
 
 import io.varve.base.Interval;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param edit null for a REPLACE
  * @param compound whether it has subqueries or joins, so that its query is right only if they were
  *     run
+ * @param leftOut the columns that a REPLACE does not give, and makes null
  */
 public record ReplacePlan(
-    String target, Interval interval, PlannedQuery query, @Nullable Edit edit, boolean compound) {
+    String target,
+    Interval interval,
+    PlannedQuery query,
+    @Nullable Edit edit,
+    boolean compound,
+    List<String> leftOut) {
   /**
    * Which rows a DELETE or an UPDATE changes.
    *

@@ -117,7 +117,14 @@ record TaskEndpoint(
     return new FileRef(key, 0, json.length);
   }
 
+  /** Only the request is held to every column. One that is added later must not fail its job. */
   private static ReplacePlan plan(SqlQuery query, Timeline timeline) {
-    return SqlPlanner.planReplace(query, timeline, null);
+    ReplacePlan plan = SqlPlanner.planReplace(query, timeline, null);
+    if (!plan.leftOut().isEmpty()) {
+      throw VarveException.badInput(
+          "The query leaves out the columns %s, whose values would be lost. To empty one, write NULL AS %s"
+              .formatted(plan.leftOut(), plan.leftOut().getFirst()));
+    }
+    return plan;
   }
 }

@@ -43,8 +43,9 @@ class ReplacePlanTest {
   void overwritesAllWithAnAggregate() {
     ReplacePlan plan =
         plan(
-            "REPLACE INTO t OVERWRITE ALL (WITH w AS (SELECT * FROM t) SELECT FLOOR(__time TO DAY) AS __time, COUNT(*) AS k FROM w GROUP BY 1) PARTITIONED BY ALL TIME");
+            "REPLACE INTO t OVERWRITE ALL (WITH w AS (SELECT * FROM t) SELECT FLOOR(__time TO DAY) AS __time, COUNT(*) AS k, NULL AS x FROM w GROUP BY 1) PARTITIONED BY ALL TIME");
     assertThat(plan.interval()).isEqualTo(Interval.ALL);
+    assertThat(plan.leftOut()).containsExactly("s");
     assertThat(SampleSql.run(plan.query()))
         .containsExactly(Arrays.asList(START - 36_000_000, 12L, null, null));
   }
