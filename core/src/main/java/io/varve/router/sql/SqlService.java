@@ -28,7 +28,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +40,9 @@ import org.jspecify.annotations.Nullable;
 final class SqlService {
   private static final long MAX_STAGE_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
-  private static final int MAX_COMPOUND_QUERIES = 1024;
-
   private final SqlPlanner planner = new SqlPlanner();
   private final LookupCache lookups = new LookupCache();
-  private final Semaphore compounds = new Semaphore(MAX_COMPOUND_QUERIES);
+  private final CompoundPermits compounds = new CompoundPermits();
   private final QueryRunner runner;
   private final TimelineFeed feed;
   private final Executor pool;
@@ -175,10 +172,7 @@ final class SqlService {
   }
 
   private CompletableFuture<SqlResult> runCompound(Execution execution) {
-    if (!compounds.tryAcquire()) {
-      throw new VarveException(
-          ErrorCode.OVERLOADED, "Too many queries with joins, subqueries or windows are running");
-    }
+    compounds.acquire(execution.query.tenant());
     return CompletableFuture.completedFuture(execution.options)
         .thenCompose(runner::pin)
         .thenApplyAsync(
@@ -190,7 +184,7 @@ final class SqlService {
                         table -> systemRows(table, snapshot.timeline(), execution))
                     .answer(planner, execution.query, execution.startNanos),
             Thread::startVirtualThread)
-        .whenComplete((_, _) -> compounds.release());
+        .whenComplete((_, _) -> compounds.release(execution.query.tenant()));
   }
 
   private RowBatch systemRows(Source table, Timeline timeline, Execution execution) {
