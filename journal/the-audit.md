@@ -51,7 +51,8 @@ The second release added split keys, admission, layouts, edits, undo and snapsho
 - The audit resent a batch of any age and expected a duplicate. The API now promises that only for batch 0 and the latest 100, so
   139 right answers were reported. It now tries both ends of that window, and an old number with other rows.
 - A key with 46% of all rows stayed on two of eight stores for 85 s, until a ninth joined. The leader does not move shards for balance while a replace
-  runs, and the audit's hardly pause. A wide run now starts them after the split.
+  runs, and the audit's hardly pause. A wide run now starts them after the split. Even then moving whole slots was enough, since
+  a slot also weighs by its bytes and scans. So the key now has two thirds of all rows.
 - The first wide run shared 24 cores with a load average of 180. Writers lost their leases, and answers were partial for 45 s with no fault made. No row was wrong.
 
 ## The fault tests that changed with the product

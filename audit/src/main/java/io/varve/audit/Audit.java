@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -59,7 +60,7 @@ public final class Audit implements Callable<Integer> {
   @Option(
       names = "--wide",
       description =
-          "Eight stores, three tables, a hot key and an S3 server. Needs weed on the PATH.")
+          "Eight stores, three tables, a hot key, a tenant and an S3 server. Needs weed on the PATH.")
   private boolean wide;
 
   @Option(names = "--own-network", hidden = true)
@@ -69,6 +70,7 @@ public final class Audit implements Callable<Integer> {
   private final List<Session> sessions = new ArrayList<>();
   private final List<Traffic> tables = new ArrayList<>();
   private final List<Bookkeepers> books = new ArrayList<>();
+  private final List<Tenant> tenants = new ArrayList<>();
 
   public static void main(String[] args) {
     System.exit(new CommandLine(new Audit()).execute(args));
@@ -81,9 +83,14 @@ public final class Audit implements Callable<Integer> {
     Tasks.say("seed " + seed + ", scale " + scale + ", in " + dir);
     int writers = Math.clamp(Math.round(48 * scale), 2, 200);
     Storage storage = wide ? new Storage(dir, port - Storage.PORTS) : null;
-    Cluster cluster = new Cluster(dir.resolve("cluster"), storage);
+    Cluster cluster =
+        new Cluster(dir.resolve("cluster"), storage, wide ? UUID.randomUUID().toString() : "");
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::killAll));
-    String shape = storage == null ? "--stores 3" : "--stores 8 --objects " + storage.location();
+    String shape =
+        storage == null
+            ? "--stores 3"
+            : "--stores 8 --objects %s --secrets %s"
+                .formatted(storage.location(), Tenant.writeSecrets(dir, cluster.token));
     var up =
         Tasks.spawn(() ->
             cluster.up(
@@ -91,11 +98,13 @@ public final class Audit implements Callable<Integer> {
                     .formatted(writers, port + 4, shape)));
     int partitions = wide ? writers / 2 : writers;
     double share = wide ? scale / 2 : scale;
-    tables.add(new Traffic(open("clicks", events(partitions, share, 0), cluster), share, false));
+    Events clicks = events(partitions, share, wide ? HOT_SHARE / 2 : 0);
+    tables.add(new Traffic(open("clicks", clicks, cluster), share, false));
     if (wide) {
       Events skewed = events(partitions, share, HOT_SHARE);
       tables.add(new Traffic(open("views", skewed, cluster), share, true));
       books.add(new Bookkeepers(open(Ledger.TABLE, skewed, cluster)));
+      tenants.add(new Tenant(open(Ledger.TABLE, skewed, cluster), tables.getLast()));
     }
     try {
       List<String> topics = tables.stream().map(table -> table.session.table).toList();
@@ -169,6 +178,7 @@ public final class Audit implements Callable<Integer> {
     List<Runnable> clients = new ArrayList<>();
     tables.forEach(table -> clients.addAll(table.clients(broker)));
     books.forEach(keepers -> clients.addAll(keepers.clients()));
+    tenants.forEach(tenant -> clients.add(tenant::read));
     CompletableFuture<Void> load = Tasks.spawn(() -> Tasks.together(clients, Runnable::run));
     // Shards move for balance only while no replace runs.
     while (wide && !paths.hotKeyIsSplit() && Tasks.now() < began + SPLIT_MILLIS) {
@@ -230,6 +240,8 @@ public final class Audit implements Callable<Integer> {
     Verdict verdict = new Verdict();
     tables.forEach(table -> verdict.judge(table.session.events, table.session.history));
     books.forEach(keepers -> verdict.judge(keepers.ledger, keepers.session.history, Question.ANY));
+    tenants.forEach(
+        tenant -> verdict.judge(books.getFirst().ledger, tenant.session.history, Tenant.ACCOUNT));
     ServiceChecks.checkNeighbours(records, verdict);
     return verdict;
   }

@@ -16,13 +16,15 @@ import tools.jackson.databind.JsonNode;
 final class Cluster {
   final List<Node> nodes = new CopyOnWriteArrayList<>();
   final @Nullable Storage storage;
+  final String token;
   private final Path dir;
 
   /** Handles know their process's start time, so a signal can't reach a reused pid. */
   private final Map<String, ProcessHandle> processes = new ConcurrentHashMap<>();
 
-  /** Without a storage server, objects are kept in a directory. */
-  Cluster(Path dir, @Nullable Storage storage) {
+  /** Without a storage server, objects are kept in a directory. The token may be empty. */
+  Cluster(Path dir, @Nullable Storage storage, String token) {
+    this.token = token;
     this.storage = storage;
     this.dir = dir;
   }
@@ -43,7 +45,11 @@ final class Cluster {
   void up(String options) {
     Predicate<String> isNew = name -> nodes.stream().noneMatch(node -> node.name.equals(name));
     launch("up --detach " + options, isNew);
-    listed().valueStream().map(Node::new).filter(node -> isNew.test(node.name)).forEach(nodes::add);
+    listed()
+        .valueStream()
+        .map(node -> new Node(node, token))
+        .filter(node -> isNew.test(node.name))
+        .forEach(nodes::add);
   }
 
   void start(Node node) {

@@ -36,7 +36,11 @@ record LedgerChecks(Ledger ledger, Verdict verdict) {
     long least = batches(receipt -> receipt.latest() <= commit);
     long most = batches(receipt -> receipt.earliest() <= commit);
     verdict.check(
-        answer.mode() == Mode.LOCKED ? Promise.SNAPSHOTS_STAND_STILL : Promise.EDITS_ARE_EXACT,
+        account != Question.ANY
+            ? Promise.TENANTS_SEE_THEIR_OWN
+            : answer.mode() == Mode.LOCKED
+                ? Promise.SNAPSHOTS_STAND_STILL
+                : Promise.EDITS_ARE_EXACT,
         wrong.isEmpty() && least <= rows.size() && rows.size() <= most,
         () -> answer + "%d batches of %d to %d, %s".formatted(rows.size(), least, most, wrong));
     boolean cutOff =
@@ -61,7 +65,8 @@ record LedgerChecks(Ledger ledger, Verdict verdict) {
   private Row expected(int batch, long commit, int account) {
     List<Entry> rows =
         ledger.rowsAt(batch, commit).stream()
-            .filter(row -> account == Question.ANY || row.account() == account)
+            .filter(
+                row -> account == Question.ANY || row.account() == 0 || row.account() == account)
             .toList();
     return new Row(0, batch, rows.size(), Ledger.spend(rows), 0, 0);
   }

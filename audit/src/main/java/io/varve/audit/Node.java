@@ -49,7 +49,11 @@ final class Node {
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  Node(JsonNode listed) {
+  private final String ownToken;
+
+  /** The token is empty on a cluster without credentials. */
+  Node(JsonNode listed, String token) {
+    ownToken = token;
     name = listed.path("name").asString();
     role = listed.path("role").asString();
     url = URI.create(listed.path("http").asString());
@@ -61,11 +65,15 @@ final class Node {
   }
 
   Reply get(String path) {
-    return send(HttpRequest.newBuilder(url.resolve(path)).timeout(Duration.ofSeconds(2)));
+    return send(HttpRequest.newBuilder(url.resolve(path)).timeout(Duration.ofSeconds(2)), ownToken);
   }
 
   /** Sends a string as CSV, and anything else as JSON. */
   Reply send(String method, String path, Object body) {
+    return send(method, path, body, ownToken);
+  }
+
+  Reply send(String method, String path, Object body, String token) {
     return send(
         HttpRequest.newBuilder(url.resolve(path))
             .timeout(Duration.ofSeconds(30))
@@ -73,10 +81,14 @@ final class Node {
             .method(
                 method,
                 BodyPublishers.ofString(
-                    body instanceof String csv ? csv : JSON.writeValueAsString(body))));
+                    body instanceof String csv ? csv : JSON.writeValueAsString(body))),
+        token);
   }
 
-  private Reply send(HttpRequest.Builder request) {
+  private Reply send(HttpRequest.Builder request, String token) {
+    if (!token.isEmpty()) {
+      request.header("Authorization", "Bearer " + token);
+    }
     try {
       var response = client.send(request.build(), BodyHandlers.ofString());
       return new Reply(response.statusCode(), response.body(), response.headers().map());

@@ -71,6 +71,25 @@ final class Queries {
 
   /** For {@link Mode#LOCKED}, {@code commit} is the lock's. Otherwise the answer must show it. */
   Answer ask(Node router, Question question, Mode mode, Map<String, Object> settings, long commit) {
+    return ask(
+        router,
+        question,
+        question.sql(session.table),
+        session.cluster.token,
+        mode,
+        settings,
+        commit);
+  }
+
+  /** Sends the statement with the token, and records the result as an answer to the question. */
+  Answer ask(
+      Node router,
+      Question question,
+      String sql,
+      String token,
+      Mode mode,
+      Map<String, Object> settings,
+      long commit) {
     Map<String, Object> context = new HashMap<>(settings);
     context.putIfAbsent("timeout", 10_000);
     context.put("live", mode.isLive() || mode == Mode.FINAL);
@@ -80,8 +99,8 @@ final class Queries {
         router.send(
             "POST",
             "/v1/sql",
-            Map.of(
-                "query", question.sql(session.table), "resultFormat", "csv", "context", context));
+            Map.of("query", sql, "resultFormat", "csv", "context", context),
+            token);
     boolean answered = reply.status() == 200;
     boolean locked = mode == Mode.LOCKED;
     Call call =

@@ -30,7 +30,8 @@ final class Verdict {
   }
 
   /**
-   * Judges the record of a reader of the ledger, who may see one account or {@link Question#ANY}.
+   * Judges the record of a reader of the ledger, who may see account 0 and one more, or {@link
+   * Question#ANY}.
    */
   Verdict judge(Ledger ledger, History history, int account) {
     new ServiceChecks(history, this).run();

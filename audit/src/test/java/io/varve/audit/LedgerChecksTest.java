@@ -70,6 +70,15 @@ class LedgerChecksTest {
     assertThat(broken(Mode.LIVE, 50, DELETED, CARRIED)).contains(Promise.EDITS_ARE_EXACT);
   }
 
+  @Test
+  void aTenantSeesOnlyItsAccounts() {
+    long spend =
+        Ledger.spend(Ledger.appended(0).stream().filter(row -> row.account() <= 1).toList());
+
+    assertThat(broken(1, Mode.LIVE, 10, new Row(0, 0, 18, spend, 0, 0))).isEmpty();
+    assertThat(broken(1, Mode.LIVE, 10, APPENDED)).containsExactly(Promise.TENANTS_SEE_THEIR_OWN);
+  }
+
   private List<Promise> broken(Mode mode, long commit, Row... rows) {
     return broken(Question.ANY, mode, commit, rows);
   }

@@ -160,7 +160,12 @@ class VerdictTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"EDITS_ARE_EXACT", "JOBS_TELL_THE_TRUTH", "SNAPSHOTS_STAND_STILL"})
+      names = {
+        "EDITS_ARE_EXACT",
+        "JOBS_TELL_THE_TRUTH",
+        "SNAPSHOTS_STAND_STILL",
+        "TENANTS_SEE_THEIR_OWN"
+      })
   void noticesADoctoredRecord(Promise promise) {
     assertThat(broken(draft -> doctor(promise, draft))).contains(promise);
   }
@@ -230,7 +235,7 @@ class VerdictTest {
         draft.during(Trouble.STORAGE);
         draft.status = 503;
       }
-      case EDITS_ARE_EXACT, JOBS_TELL_THE_TRUTH, SNAPSHOTS_STAND_STILL ->
+      case EDITS_ARE_EXACT, JOBS_TELL_THE_TRUTH, SNAPSHOTS_STAND_STILL, TENANTS_SEE_THEIR_OWN ->
           throw new AssertionError("LedgerChecksTest has these");
       case COMMITS_RESUME, REPLACES_SUCCEED, RECOVERS, FILES_INTACT, COVERAGE ->
           draft.history.observe(promise, false, "");
