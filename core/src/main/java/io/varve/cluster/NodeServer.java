@@ -169,7 +169,7 @@ public final class NodeServer implements AutoCloseable {
     return switch (config.role()) {
       // They are all that a router has, and in a flood they compete with stores that share its
       // cores.
-      case ROUTER -> Math.min(cores, Math.clamp(cores / 2, 4, 16));
+      case ROUTER -> Math.min(cores, Math.clamp(cores / 4, 4, 16));
       case STORE -> Math.min(cores, Math.clamp(cores / 4, 2, 16));
       case META -> Math.clamp(cores / 4, 1, 2);
       case WRITER, WORKER -> 1;

@@ -41,8 +41,8 @@ final class LoadShedder {
   static boolean admits(EventLoop loop, long refusedAtNanos) {
     Credits credits = CREDITS.get();
     long now = System.nanoTime();
-    if (IoTurn.requests()
-        >= credits.at(now) + (now - refusedAtNanos < REFUSAL_REMEMBERED.toNanos() ? 0 : RESERVE)) {
+    int reserve = now - refusedAtNanos < REFUSAL_REMEMBERED.toNanos() ? 0 : RESERVE;
+    if (!credits.cover(IoTurn.requests() - reserve, now)) {
       return false;
     }
     credits.noteDelay(IoTurn.nanos(), now);

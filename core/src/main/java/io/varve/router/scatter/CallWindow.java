@@ -14,14 +14,14 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
  */
 final class CallWindow {
   private static final int LEAST_CREDITS = 128;
-  private static final int MOST_CREDITS = 2_048;
+  private static final int MOST_CREDITS = 4_096;
   private static final Duration LATE = Duration.ofMillis(25);
   private static final int BUCKETS = 1 << 14;
 
   /** A call that failed after this long shows a queue that is useless, at however low a rate. */
   private static final long WASTED_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private static final int CREDITS_FOR_WASTE = 128;
+  private static final int CREDITS_FOR_WASTE = 256;
 
   /** A query is refused if its own flow's backlog would take this long, or half its time. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
@@ -43,7 +43,7 @@ final class CallWindow {
 
   boolean admits(Flow flow, long deadlineNanos, long nowNanos) {
     int halves = surcharge(flow.table()) + surcharge(flow.shape()) + surcharge(flow.key());
-    return waiting.get() + halves / 2 < credits.at(nowNanos)
+    return credits.cover(waiting.get() + halves / 2, nowNanos)
         && pace.expectedWaitNanos(flow)
             <= Math.clamp((deadlineNanos - nowNanos) / 2, 0, PATIENCE_NANOS);
   }
@@ -61,6 +61,7 @@ final class CallWindow {
     if (!credits.noteDelay(delayNanos, nowNanos)) {
       pace.notePromptReply(nowNanos);
     } else if (!answered && delayNanos > WASTED_NANOS) {
+      credits.noteRefusal(nowNanos);
       credits.take(CREDITS_FOR_WASTE, nowNanos);
     }
     if (scans) {

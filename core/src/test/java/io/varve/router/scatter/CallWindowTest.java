@@ -88,6 +88,16 @@ class CallWindowTest {
     assertThat(refused).isEqualTo(100);
   }
 
+  @Test
+  void repeatedStallsAtThreeQuartersOfCapacityRefuseNothing() {
+    for (int i = 0; i < 10; i++) {
+      run(0.1, 15_000, 0, this::anyKey);
+      run(0.5, 15_000, 20_000, this::anyKey);
+    }
+
+    assertThat(refused).isZero();
+  }
+
   private Flow anyKey() {
     return new Flow(1, 10 + random.nextInt(8), 100 + random.nextInt(10_000));
   }
