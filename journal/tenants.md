@@ -44,3 +44,23 @@ filter has no meaning for them.
 `TenantsTest` runs 16 kinds of query as 5 tenants on a cluster, during appends and a `REPLACE`, and then on a named snapshot,
 on a replace's input and without fast paths. Each answer must equal an administrator's with the filter written out, after
 the unfiltered query has filled the caches.
+
+Not run: one tenant flooding a cluster while another is timed. The tenant's name reaches the stores' queue, which has its
+own tests.
+
+## Speed
+
+One router and two stores on 8 reserved cores of a busy 32-core virtual machine, with 2.4 million rows over 24 hours and
+2,000 skewed advertisers, each a tenant. One client on one connection asked for hourly sums, from a random minute, for a
+random advertiser. The three ways took turns, 3,000 queries each in a round. Figures are p50 / p99 in ms.
+
+| Round | No tenant, key in `WHERE` | Key only in the tenant's filter | Key in both |
+| --- | --- | --- | --- |
+| 1, cold | 2.43 / 8.63 | 2.52 / 9.18 | 2.49 / 8.52 |
+| 2 | 0.733 / 2.79 | 0.745 / 2.92 | 0.735 / 2.72 |
+| 3 | 0.558 / 1.98 | 0.566 / 2.04 | 0.570 / 2.06 |
+| 4 | 0.500 / 1.93 | 0.501 / 1.96 | 0.515 / 1.94 |
+| 5 | 0.541 / 1.70 | 0.547 / 1.76 | 0.557 / 1.76 |
+
+Once warm, a tenant adds at most 16 µs at the median. The 45,000 queries missed the plan cache 3 times, once for each way.
+For all 2,000 advertisers the three ways gave the same answer.
