@@ -4,7 +4,7 @@
 the writer's whole object, to keep a sixth of it among 12 stores, or 2 rows in 45. Every store did that for every writer. Nothing told
 writers to slow down. We saw it on [32 machines](scaling-out.md) and with [300 processes](hundreds-of-processes.md), and neither recovered.
 
-It also happens with no fault at all. A writer reads a backlog about fifty times as fast as Harrowgate's clicks reach it, so any
+It also happens with no fault at all. A writer reads a backlog about fifty times as fast as the standard workload's clicks reach it, so any
 outage, or a new stream on an old topic, floods the stores.
 
 All figures are single runs on six cores of a shared machine, with Kafka and the load generator on the same cores.

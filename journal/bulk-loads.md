@@ -11,7 +11,7 @@ the load did. So we infer that merges had fallen behind in the large run, whose 
 | Cause | How we knew |
 | --- | --- |
 | An unmerged append holds every slot. Pieces were cut by slot alone, and grew until the input was read at most three times, so each could be most of the hour. | Both workers' scratch held all 3.0 GB of the input. |
-| A helper takes two pieces at once, and the lock's holder one. | By reading. It fits that the helpers ran out and the holder did not. |
+| Another worker takes two pieces at once, and the lock's holder one. | By reading. It fits that the others ran out and the holder did not. |
 | Each output takes rows from every page of such an input. Once those outgrow the checked pages, each output reads them all again. | A worker's only thread wrote 14 to 30 MB a second, against about 85 with less input at a time. |
 | Appends were dealt to workers as if each writer sent one a second. So with two writers, one worker merged a whole load. | By reading, and `BulkLoadTest`. |
 

@@ -28,7 +28,7 @@ first row is no clean comparison.
 | For each shape, no more waiting than were answered in the last second, once one has waited that long | Built (`Backlog`). It needs no setting, and follows a store as it warms. |
 
 A second is long beside a p99 of 5 ms. A shorter limit would turn a collector's pause or a starved test machine
-into failed queries, and Harrowgate would rather wait.
+into failed queries, and a dashboard would rather wait.
 
 **It cannot help a client that limits its own connections.** The bench has 512 for each of its threads. At 18,000
 queries a second on 14 cores the cluster served 11,900, and 13,500 when offered 14,000. The router's queue stayed

@@ -29,7 +29,7 @@ to end joins them. Scanning each entry in one go would hold a thread for ten mil
 `bin/varve bench --seed 7 --meta 1 --writers 1 --partitions 4 --stores 1 --history-rows 40000
 --events 100000 --queries 400 --warmup 20 --duration 10 --ladder 1500,1500,4000 --step 20`, with a
 1.5 GB heap. One run each, at a load of 60 to 260 on 32 cores, so latencies said nothing. Other
-changes to the engine landed between the columns. No answer was wrong.
+changes to the engine came between the columns. No answer was wrong.
 
 | | Off | First version | Packed columns | Shared scratch arrays |
 | --- | --- | --- | --- | --- |
