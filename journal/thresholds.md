@@ -1,0 +1,130 @@
+# The thresholds, in one place
+
+The manual once listed these beside the design, and its reasons were lost among them. They are named constants in the code, which is
+what counts. This is how they stood at 71a2a29.
+
+## Metadata
+
+1. A node sends a command to the leader, over the same RPC as everything else. If the call fails, or
+   is 250 ms overdue, it asks every replica who leads, and sends it again to a new leader.
+2. The leader packs waiting commands into one log entry, by default at most every 5 ms.
+3. A majority syncs the entry, and the leader applies it.
+4. The leader records the entry and its position under `meta/witness/` in object storage.
+5. The entry's delta goes to the feed, and its outcomes to the senders.
+
+Snapshots are written in the background from an immutable image. The log is kept back to the
+snapshot before the latest. Every 5 s the leader gathers the witness's entries into `meta/log/`, for a restore.
+
+A candidate claims its term from the witness during Raft's pre-votes, so slow storage delays an election but times no vote out.
+
+Nodes long-poll the leader. Each entry yields one delta, which is encoded once for all of them.
+Writers follow only tables, tasks and nodes. Every replica holds the last 8,192 deltas, so an
+election costs no reload. A node that is new or further behind fetches the timeline in 1 MiB pieces.
+
+## Fresh rows
+
+| When | What happens |
+| --- | --- |
+| within 150 ms | The writer fetches it, and publishes it in a *chunk* under a pending origin. |
+| up to 45 ms later | Stores, which long-poll each writer task, add the chunks that have gathered to their tails. Queries count it. |
+| within about 1 s | The writer uploads one object with a segment for each hour, and commits it with its offsets. |
+| within about 2 s | A worker merges that second's segments. Stores load the result, and drop the row from their tails. |
+| later | Merges in size tiers, and replaces, rewrite it. |
+
+The feed groups commits into *epochs* of at least 50 ms. A store loads what an epoch adds and then publishes it, in time proportional to
+the change. One that is a second late skips epochs, and writers slow down. It reads an append's object only
+if the writer fails, is silent for 0.7 s or no longer has the rows, or if the segment has over 32,768 of them.
+
+All tails share a quarter of the heap less 256 MiB, and at least an eighth. One is full at four times what is free. An origin that no
+merge takes within a minute moves to its file, or within 10 s if the tail is short of room, and 2 s if it is full. One with fewer than
+1,024 rows stays while there is room.
+
+## Back-pressure
+
+| When both stores of some key | A task | A push |
+| --- | --- | --- |
+| Have more scans than cores | Reads 1.5 records for each that arrives, or one chunk every 2 s if that is more. So live traffic keeps its pace, and dashboards come before the backlog. | Goes on |
+| Are short of memory or CPU for the table's fresh rows, or hold 3 million that merges have not taken | Waits, for at most 15 s before each chunk | Gets 429 |
+| Are behind | Waits likewise, from three chunks or 1.2 s | Gets 429 from 2 s, or from 0.5 s if more waits than they have lately shown in 2 s |
+
+A chunk holds up to 16,000 records or 2 MiB. One slow or lost store holds up nothing.
+
+Batches with rows in 16 or more hours, and under 32 rows an hour, share segments with others of their table. While many come, each
+waits up to 0.25 ms for every hour that they touch together.
+
+## Routing
+
+| Event | What the router does |
+| --- | --- |
+| A store has work and says nothing for 15 ms, or up to 120 ms if it has lately been quiet often, or twice its usual reply time up to 1 s | Runs the whole query on other stores as well, and takes the first whole answer. At most one query in ten is repeated so. |
+| One store has over twice as many calls waiting as the others | Gives its share of wide queries to the other copies, so a cold or slow store gets as much as it can answer. |
+| A store fails | Plans again on the latest snapshot, without it. Replies of different attempts are never mixed. |
+| Stores load slowly | Stays on their snapshot. A query waits if that is over 2 s older than it, and after another second of that gets 429. |
+| Stores wait for object storage | Stays on their snapshot, and after 2 s marks its answers stale. |
+| Stores hear nothing from metadata for 1 s | Moves on, and sends the table's view to those that lack the commit. |
+| No word from the metadata leader for 2 s | Takes newer snapshots from other nodes if they have any, and marks its answers stale. |
+
+## Admission
+
+A store has one queue for its cores, in slices of 1 ms. Tenants get equal time, then each tenant's tables, and then each
+table's keys. Queries that name no key share by shape. A scan that cannot end its slice gives its core away and goes on later.
+
+A router holds 4,096 *credits* for each store. Once they run out, and until nothing has been refused for 250 ms,
+each reply that took over 25 ms removes two, down to 128, and 200 come back each second. A query needs one credit for each call
+that is waiting there, and more for those of its own table (½), shape (1) and key (2). A flood therefore runs out before its neighbours do.
+
+Heavy queries can queue for long with few replies, so three more rules bound the wait. A key or shape with 16 calls waiting is refused if they
+would take over 2 s at its own pace, while others are answered promptly. A call that fails after 2 s removes 256 credits. And a store refuses a scan that has waited for half its time.
+
+Each I/O thread of a router has credits too, for 256 to 768 queries in one round of its connections, and 256 more for connections that have not been refused lately.
+
+## Sharing a machine
+
+Under `bin/varve up`, writers run at `nice 5` unless there are over three a core, as a worker's job threads always do. Threads that a query waits for ask Linux 6.12 or
+later for short time slices, so that on a busy core they run first. Writers commit at different moments in the
+first eighth of each second.
+
+## Merges
+
+| Trigger | What is merged |
+| --- | --- |
+| Appends of up to 32,768 rows | All of a bucket's, starting 250 to 700 ms after they appear, on threads that nothing else uses. Small buckets share one object and one commit. A bucket with under 2,048 new rows waits 20 ms for each such bucket. |
+| Size tiers | The smallest runs, once together they hold 2.75 times the rows of the largest of them. The factor is 1.5 for runs of up to 100,000 rows, and in a bucket with more than 10 runs. A larger append is a run as it stands, and while such appends come the factor is 8. A tier ends at 256 million rows. |
+| 30 s without an append | The smallest runs, if that grows the largest by a tenth, or if the bucket has been quiet for one second for every 2,000 rows of it. |
+| Changed `clusterBy` or `projections` | Each run written under the old ones. |
+| A fragmented replace | Its output, if its segments overlap in keys or are far too many. |
+
+| Segments of a shared bucket | Merged by |
+| --- | --- |
+| Appends | As many workers as each get an eighth of an output a second (270,000 rows of 11 columns), by hash. Batches of half that size or more go to all workers. |
+| One that holds a single slot | That slot's worker |
+| The rest, which includes the outputs of merges under a sixteenth of an output | The bucket's worker |
+
+## Jobs
+
+A piece is a few small buckets, or some slots of a large one, and reads at most 64 million rows. Segments that hold every slot,
+as unmerged appends do, are dealt out whole once they would fill a quarter of each piece. So are those of one huge slot, and of a table
+without `clusterBy`. A key's rows then end in one segment for each such piece, and if that is far too many, a merge follows the job.
+
+The worker that holds the lock hands pieces to the others, and stages what they upload. It takes a piece
+back from one that fails, or that keeps it waiting for twice as long as its own share took.
+
+## Sharing a disk
+
+A commit syncs three or more times in a row, and each sync waits behind all that the disk has been given. So large writes
+reach it a little at a time.
+
+| Writer | What it does |
+| --- | --- |
+| A node that uploads to a directory | Syncs each 4 MiB, two such steps at a time. |
+| A store | Syncs each copy of 1 MiB or more that is still there after 4 s, one at a time. |
+| A worker | Reads a directory's objects in place. Its copies from S3 are never synced. |
+
+## A worker's heap
+
+| Share of the heap | For | At the bound |
+| --- | --- | --- |
+| 55% | Threads that write segments, in equal parts | An output is split in two. A projection that was not shrinking the rows is left out instead. |
+| 10% | Running tasks' inputs and plans | Inputs are read from disk, and outputs search for their rows. |
+| 12% | One `REPLACE` that groups, sorts or limits | Groups go to disk. Otherwise the job fails. |
+| 12% | Parts that wait for a thread | 429 |
