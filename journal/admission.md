@@ -15,7 +15,7 @@ refused, although the queue is seconds long. The rules below were reasoned again
 | Credits = answers a second × 40 ms (Little's law), with a floor | A floor that carries a cold store, about 500, is 170 ms of a warm one that answers 3,000 a second. |
 | CoDel: refuse once the delay has stood for an interval | A cold start stands for 10 s. |
 | One credit more for each prompt reply, one less for each late one | It steers the median. In a fair queue the busy keys wait far longer than the median, and light replies hide a flood of heavy ones. |
-| **Each reply over 25 ms takes a credit, and 200 come back each second** | Built (`Credits`, between 128 and 2,048). |
+| **Each reply over 25 ms takes a credit, and 200 come back each second** | Built (`Credits`), and [then amended](#stalls-at-high-rates). |
 
 What tells the two cases apart is how *many* answers are late, not how late they are. A cold store at 100 queries a second cannot make 200 late replies a second,
 so it keeps all its credits. An overloaded one makes thousands, and loses credits until only 200 a second are late: 2% at 10,000 a second.
@@ -65,16 +65,31 @@ The load generator shared those cores.
 | One key at 16,000 a second, the same way, with the reserve and 32 credits a round at the least | **Missed:** 20% of other keys' queries were refused, and their p99 was 164 ms. |
 
 The last run's ordinary clients also ask for the flooded key, so their connections lost the reserve too. And the router was not out of CPU, but only waiting for a core. By the profile below, a refusal before parsing costs about two thirds of one
-after it, which is fair by key. So the least credits for a round went from 32 to 256, and a round is late at 10 ms, not 2.
+after it, which is fair by key. So the least credits for a round went from 32 to 256, and a round is late at 10 ms, not 2. Run again, **none of the other keys' queries was refused**, and their p99 was 126 ms against 7, which still misses.
+The generator, on two cores, ran 0.7 s late in that run.
 
 ## What the first version got wrong
 
 | Seen | Cause | Change |
 | --- | --- | --- |
-| One key at 20,000 a second on 6 cores: 24% of other keys' queries were refused, and their p99 went from 9 to 119 ms | Most refusals came from the router, whose two I/O threads competed with twelve scan threads, and which refuses blindly. | The reserve above, and twice the I/O threads. |
-| On 32 machines, all-keys queries timed out, while one-key queries took 10 ms | They made under 200 late replies a second for each router, so credits stayed whole. | `FlowPace` refuses a flow whose own backlog would take 2 s. It counts only time in which others are answered promptly, so a pause blames nobody. A call that fails late takes 128 credits. |
+| One key at 20,000 a second on 6 cores: 24% of other keys' queries were refused, and their p99 went from 9 to 119 ms | Most refusals came from the router, whose two I/O threads competed with twelve scan threads, and which refuses blindly. | The reserve above, and at least four I/O threads. |
+| On 32 machines, all-keys queries timed out, while one-key queries took 10 ms | They made under 200 late replies a second for each router, so credits stayed whole. | `FlowPace` refuses a flow whose own backlog would take 2 s. It counts only time in which others are answered promptly, so a pause blames nobody. A call that fails late takes 256 credits. |
 | Chaos seed 102 on 3 cores: about 1,250 hedges a router in 20 s, beside a budget of about 250, and over 1,000 ad hoc scans on two of the stores | One status that took 1.5 s made a starved store "unreachable". That repeats all its calls, free of the budget, on stores that lack the slots. | A store is gone only when its connection fails, or after 4 s without a word. |
 | Wide queries were slower than at the release on 12 stores | *Read, not measured.* We had deleted the memory of false alarms, thinking that the budget replaced it. But a store that is called silent also loses its slots to others, whose caches are cold for them. | `Silences` is back, and a missing credit does not divide a wide query anew. |
+
+## Stalls at high rates
+
+On 32 cores the release held 30,000 queries a second in three runs of three, and this design refused 3% to 16% at a median of 2 ms. A store had 2,048 credits, which is 78 ms at 15,000 a second. Worse, the replies
+after one stall were all late, so they took credits that needed 10 s to return, and the next, shorter stall was refused.
+
+A store now has 4,096 credits, and late replies take them, two each, only while queries are being refused. After 250 ms without a refusal, each prompt reply gives one back. In a model of the queue, ten stalls of 100 ms at three quarters
+of capacity refuse nothing, and ten times capacity still has a p99 under 100 ms. On 8 cores, 12,000 a second ran at a p99 of 68 ms with none refused. It was not run again on 32.
+
+That opened a hole. A client with a thousand connections never uses up 4,096 credits, and a cold cluster at 8,000 a second then had 43,642 timeouts in the client's own queue, against 464 with the first rule.
+So a reply that takes 250 ms also counts as a refusal.
+
+The router had also cost 190 µs a query in those runs, against the release's 110 at a higher rate. Two profiles at 8,000 a second, before and after the day's other changes to it, gave 123 and 122 µs with the same shares, so its code is not the cause.
+We suspect its I/O threads, which we had doubled to 16, since each then sends fewer requests in a system call. They are 8 again. That was not confirmed.
 
 ## A cold start on two or three cores
 

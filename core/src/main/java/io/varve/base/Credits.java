@@ -15,6 +15,9 @@ public final class Credits {
 
   private static final int CREDITS_FOR_A_LATE_ITEM = 2;
 
+  /** An item that is so many times late counts as a refusal. */
+  private static final int VERY_LATE_FACTOR = 10;
+
   /** An overload is over when nothing has been refused for this long. */
   private static final long CALM_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -51,6 +54,10 @@ public final class Credits {
 
   /** Tells whether the item was late. */
   public boolean noteDelay(long delayNanos, long nowNanos) {
+    // Clients that limit their own connections never fill the queue, and wait where it cannot see.
+    if (delayNanos > VERY_LATE_FACTOR * lateNanos) {
+      noteRefusal(nowNanos);
+    }
     boolean late = delayNanos > lateNanos;
     boolean calm = nowNanos - calmAtNanos >= 0;
     if (late && !calm) {

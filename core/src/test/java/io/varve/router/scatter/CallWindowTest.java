@@ -98,6 +98,20 @@ class CallWindowTest {
     assertThat(refused).isZero();
   }
 
+  @Test
+  void aClientWithFewConnectionsIsRefusedOnceAnswersStayVeryLate() {
+    eachStep =
+        () -> {
+          if (waiting.size() < 500) {
+            offer(anyKey());
+          }
+        };
+    run(5, 0, 1_000, this::anyKey);
+
+    assertThat(refused).isPositive();
+    assertThat(waiting).hasSizeLessThan(250);
+  }
+
   private Flow anyKey() {
     return new Flow(1, 10 + random.nextInt(8), 100 + random.nextInt(10_000));
   }
