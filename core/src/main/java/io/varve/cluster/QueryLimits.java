@@ -24,7 +24,7 @@ public final class QueryLimits {
     return new Limits(
         deadline,
         maxBytes,
-        Limits.DEFAULT_MAX_GROUPS,
+        Integer.MAX_VALUE,
         Limits.DEFAULT_MAX_ROWS,
         cancelled,
         fastPaths,

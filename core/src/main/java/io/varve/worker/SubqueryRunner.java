@@ -25,7 +25,7 @@ record SubqueryRunner(WorkerContext context, Timeline tables, BooleanSupplier ca
     return new Limits(
         Limits.NO_DEADLINE,
         context.capacity().queryBytes(),
-        Limits.DEFAULT_MAX_GROUPS,
+        Integer.MAX_VALUE,
         Limits.DEFAULT_MAX_ROWS,
         cancelled,
         true);

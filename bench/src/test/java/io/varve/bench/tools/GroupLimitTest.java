@@ -7,18 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.VarveClient;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** On the small heaps of {@link LimitsTest}, the limit on memory comes before that on groups. */
+/** Only memory bounds groups. {@link LimitsTest} has heaps small enough to reach that bound. */
 final class GroupLimitTest {
   private static final int BATCHES = 7;
   private static final int BATCH_ROWS = 300_000;
 
   @Test
-  void tooManyGroupsAreRefusedByName(@TempDir Path dir) {
+  void millionsOfGroupsAreAnsweredIfTheyFit(@TempDir Path dir) {
     try (var cluster = LocalCluster.up(dir.resolve("c"), new LocalCluster.Shape(1, 1, 2, 1, 1))) {
       VarveClient client = cluster.client();
       client.putTable(
@@ -35,12 +34,9 @@ final class GroupLimitTest {
         client.append("t", "p", batch, VarveClient.CSV, csv.getBytes(UTF_8)).orThrow();
       }
 
-      var reply = client.sql("SELECT COUNT(*) FROM t GROUP BY __time ORDER BY 1 LIMIT 1", Map.of());
+      String sql = "SELECT SUM(id) AS n FROM t GROUP BY __time ORDER BY 1 DESC LIMIT 1";
 
-      assertThat(reply.status()).as(reply.body()).isEqualTo(413);
-      assertThat(reply.body()).contains("2000000 groups");
-      assertThat(client.rows("SELECT COUNT(*) AS n FROM t").at("/0/n").asInt())
-          .isEqualTo(BATCHES * BATCH_ROWS);
+      assertThat(client.rows(sql).at("/0/n").asInt()).isEqualTo(BATCHES * BATCH_ROWS - 1);
     }
   }
 }

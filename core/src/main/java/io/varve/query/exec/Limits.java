@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
  *
  * @param deadlineNanos a reading of {@code clock}, or {@link #NO_DEADLINE}
  * @param maxBytes the memory for groups, distinct values, sketches and collected rows
+ * @param maxGroups for work that is useless beyond some size. A query is bounded by memory alone
  * @param maxRows the most rows in a result that is not streamed
  * @param fastPaths false turns off projections and all pruning, to check that they change no answer
  * @param memory where those bytes are charged, together with those of the query's other scans
@@ -26,7 +27,6 @@ public record Limits(
     QueryMemory memory) {
   public static final long NO_DEADLINE = Long.MAX_VALUE;
   public static final long DEFAULT_MAX_BYTES = 256L << 20;
-  public static final int DEFAULT_MAX_GROUPS = 2_000_000;
   public static final int DEFAULT_MAX_ROWS = 1_000_000;
 
   public static final Limits NONE =
@@ -57,7 +57,7 @@ public record Limits(
     return new Limits(
         System.nanoTime() + timeout.toNanos(),
         DEFAULT_MAX_BYTES,
-        DEFAULT_MAX_GROUPS,
+        Integer.MAX_VALUE,
         DEFAULT_MAX_ROWS,
         () -> false,
         true);
