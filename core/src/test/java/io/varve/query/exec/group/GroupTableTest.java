@@ -1,0 +1,40 @@
+package io.varve.query.exec.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.query.exec.kernel.Cells;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GroupTableTest {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 5})
+  void tuplesAreNumberedInOrderOfFirstSightAtEverySize(int width) {
+    SplittableRandom random = new SplittableRandom(width);
+    GroupTable table = new GroupTable(width);
+    Map<List<Long>, Integer> numbers = new HashMap<>();
+    long[][] words = new long[width][Cells.CAPACITY];
+    for (int batch = 0; batch < 400; batch++) {
+      int[] expected = new int[random.nextInt(Cells.CAPACITY + 1)];
+      for (int i = 0; i < expected.length; i++) {
+        int row = i;
+        long key = random.nextInt(150_000);
+        for (int position = 0; position < width; position++) {
+          words[position][row] = position == 0 ? key % 3 : (key / 3) << (8 * position);
+        }
+        List<Long> tuple = Arrays.stream(words).map(column -> column[row]).toList();
+        expected[row] = numbers.computeIfAbsent(tuple, _ -> numbers.size());
+      }
+
+      int[] found = new int[expected.length];
+      table.number(words, Assignment.EVERY_ROW, found.length, found);
+
+      assertThat(found).isEqualTo(expected);
+    }
+  }
+}
