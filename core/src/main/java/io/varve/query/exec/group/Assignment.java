@@ -145,11 +145,20 @@ final class Assignment {
     }
     long total = 0;
     long magnitudes = 0;
-    for (int row = 0; row < rows; row++) {
-      long value = values[row];
-      magnitudes |= value + SAFE_MAGNITUDE;
-      total += value;
-      work[row] = total;
+    if (runs == 1) {
+      // Without the running totals, this compiles to vector instructions.
+      for (int row = 0; row < rows; row++) {
+        magnitudes |= values[row] + SAFE_MAGNITUDE;
+        total += values[row];
+      }
+      work[rows - 1] = total;
+    } else {
+      for (int row = 0; row < rows; row++) {
+        long value = values[row];
+        magnitudes |= value + SAFE_MAGNITUDE;
+        total += value;
+        work[row] = total;
+      }
     }
     if (Long.compareUnsigned(magnitudes, 2 * SAFE_MAGNITUDE) >= 0) {
       return null;

@@ -18,9 +18,29 @@ record ArithmeticKernel(Op op, boolean doubles, Kernel left, Kernel right, Cells
       applyToDoubles(a.values, b.values, rows);
     } else {
       out.nullWhere(out.nulls, skip, rows);
-      applyToLongs(a.values, b.values, rows);
+      if (!addSafely(a.values, b.values, rows)) {
+        applyToLongs(a.values, b.values, rows);
+      }
     }
     return out;
+  }
+
+  /** Adds or subtracts with vector instructions. False if that is not the operator, or may wrap. */
+  private boolean addSafely(long[] a, long[] b, int rows) {
+    if (op != Op.ADD && op != Op.SUBTRACT) {
+      return false;
+    }
+    long[] result = out.values;
+    long negate = op == Op.SUBTRACT ? -1 : 0;
+    long wrapped = 0;
+    for (int row = 0; row < rows; row++) {
+      long x = a[row];
+      long y = b[row] ^ negate;
+      long sum = x + y - negate;
+      result[row] = sum;
+      wrapped |= (x ^ sum) & (y ^ sum);
+    }
+    return wrapped >= 0;
   }
 
   private void applyToLongs(long[] a, long[] b, int rows) {

@@ -11,8 +11,8 @@ import java.util.Arrays;
  */
 public final class CodeMemo {
   public static final int ABSENT = -1;
+  public static final int SIZE = 1 << 15;
 
-  private static final int SIZE = 1 << 15;
   private static final int COLUMN_SPACING = 5_003;
 
   private long[] tags = {};

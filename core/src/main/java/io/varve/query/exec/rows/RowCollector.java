@@ -41,6 +41,9 @@ public final class RowCollector {
   private int comparisons;
   private boolean sorted = true;
 
+  /** If the rows up to this one are sorted and fill the limit, it is the one to beat. Else -1. */
+  private int lastWinner = -1;
+
   /** A long sort runs {@code checkpoint} now and then, which may stop it by throwing. */
   public RowCollector(Select select, Workspace workspace, boolean cutEarly, Runnable checkpoint) {
     this.checkpoint = checkpoint;
@@ -155,14 +158,28 @@ public final class RowCollector {
     int[] order = new int[size];
     Arrays.setAll(order, row -> row);
     if (!sorted) {
-      IntArrays.mergeSort(order, comparator());
+      IntComparator comparator = comparator();
+      size = lastWinner < 0 ? size : contenders(order, comparator);
+      IntArrays.mergeSort(order, 0, size, comparator);
     }
     size = (int) Math.min(size, wanted);
+    lastWinner = size == wanted ? size - 1 : -1;
     int[] kept = Arrays.copyOf(order, size);
     for (RowColumn column : columns) {
       column.retain(kept);
     }
     sorted = true;
+  }
+
+  /** Lists the winners so far and the rows that beat the last of them, and returns their count. */
+  private int contenders(int[] order, IntComparator comparator) {
+    int count = lastWinner + 1;
+    for (int row = count; row < size; row++) {
+      if (comparator.compare(row, lastWinner) < 0) {
+        order[count++] = row;
+      }
+    }
+    return count;
   }
 
   private IntComparator comparator() {
@@ -210,6 +227,7 @@ public final class RowCollector {
     toSkip -= skipped;
     wanted -= size;
     size = 0;
+    lastWinner = -1;
     columns.forEach(RowColumn::clear);
     return rows;
   }
