@@ -8,6 +8,7 @@ import java.util.Arrays;
 /** Strings end to end in one array, so that they can be hashed and compared without any object. */
 public final class Utf8List {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+  private static final long EACH_BYTE = 0x0101010101010101L;
 
   /** How much of a string a {@link #sortWord} covers. */
   static final int SORT_WORD_BYTES = Long.BYTES - 1;
@@ -161,6 +162,32 @@ public final class Utf8List {
       difference |= word(at, end) ^ other.word(otherEnd - (end - at), otherEnd);
     }
     return difference == 0;
+  }
+
+  /**
+   * Whether a string holds some bytes. It looks for their first and last at eight places at once.
+   */
+  public boolean contains(int index, byte[] needle) {
+    if (needle.length == 0) {
+      return true;
+    }
+    int span = needle.length - 1;
+    long firsts = EACH_BYTE * (needle[0] & 0xFF);
+    long lasts = EACH_BYTE * (needle[span] & 0xFF);
+    int end = starts[index + 1] - span;
+    for (int at = starts[index]; at < end; at += Long.BYTES) {
+      long differences =
+          ((long) Bits.LONGS.get(bytes, at) ^ firsts)
+              | ((long) Bits.LONGS.get(bytes, at + span) ^ lasts);
+      long zeros = (differences - EACH_BYTE) & ~differences & (EACH_BYTE << 7);
+      for (; zeros != 0; zeros &= zeros - 1) {
+        int from = at + Long.numberOfTrailingZeros(zeros) / Byte.SIZE;
+        if (from < end && Arrays.equals(bytes, from, from + span + 1, needle, 0, span + 1)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** The next eight bytes, with zeros from {@code end} on. */

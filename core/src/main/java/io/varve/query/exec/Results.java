@@ -62,6 +62,16 @@ final class Results implements RowSink {
   }
 
   @Override
+  public long lowestUseful() {
+    return rows.lowestUseful();
+  }
+
+  @Override
+  public long highestUseful() {
+    return rows.highestUseful();
+  }
+
+  @Override
   public void checkLimits() {
     if (sink != null
         && !rows.ordered()

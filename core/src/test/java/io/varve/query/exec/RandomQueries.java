@@ -130,10 +130,28 @@ record RandomQueries(Random random, long start, long end) {
       case 7 -> compare(TEXT, any(Op.values()), text());
       case 8 -> in(TEXT, text(), text(), text());
       case 9 -> any(FLAG, new Expr.Not(FLAG), new Expr.IsNull(KEY), new Expr.IsNull(FLAG));
-      case 10 -> new Expr.Like(TEXT, literal(any("a%", "_", "%b")), null);
+      case 10 ->
+          any(
+              like("a%"),
+              like("_"),
+              like("%b"),
+              like("%a%"),
+              like("%ab%"),
+              like("%本%"),
+              like("%"),
+              like(""),
+              like("%!%%"),
+              like(ColumnType.STRING),
+              new Expr.Not(like("%a%")),
+              new Expr.Not(like("%😀%")),
+              new Expr.Not(like(ColumnType.STRING)));
       case 11 -> any(compare(REAL, any(Op.values()), 0.0), compare(AMOUNT, Op.LT, 300_000));
       default -> compare(WIDE, any(Op.values()), any(Long.MIN_VALUE, Long.MAX_VALUE, 0L));
     };
+  }
+
+  private static Expr like(Object pattern) {
+    return new Expr.Like(TEXT, literal(pattern), "!");
   }
 
   private Object keyValue() {

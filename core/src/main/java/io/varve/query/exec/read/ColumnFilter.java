@@ -11,12 +11,25 @@ abstract class ColumnFilter {
     ALL
   }
 
+  /** Ranges are tested on many packed values at once, so they go first. Text costs the most. */
+  enum Turn {
+    FIRST,
+    AFTER_RANGES,
+    LAST
+  }
+
   final int column;
+  private final int turn;
   private long tested = 1;
   private long passed;
 
   ColumnFilter(int column) {
+    this(column, Turn.FIRST);
+  }
+
+  ColumnFilter(int column, Turn turn) {
     this.column = column;
+    this.turn = turn.ordinal();
   }
 
   /** Prepares for a block's rows. */
@@ -34,13 +47,33 @@ abstract class ColumnFilter {
   /** Keeps the listed rows that pass, and returns how many do. */
   abstract int refine(Block block, int[] rows, int count, long[] work);
 
+  /** Keeps the listed rows that are not null, reads their values, and returns how many they are. */
+  final int readPresent(Block block, int[] rows, int count, long[] values) {
+    int present = block.hasNulls(column) ? dropNulls(block, rows, count) : count;
+    if (present > 0 && rows[present - 1] - rows[0] == present - 1) {
+      block.read(column, rows[0], present, values);
+    } else {
+      block.gather(column, rows, present, values);
+    }
+    return present;
+  }
+
+  final int dropNulls(Block block, int[] rows, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      rows[kept] = rows[i];
+      kept += block.isNull(column, rows[i]) ? 0 : 1;
+    }
+    return kept;
+  }
+
   void record(int before, int after) {
     tested += before;
     passed += after;
   }
 
-  /** The share of rows that it has let through. The lowest goes first. */
-  double passRate() {
-    return (double) passed / tested;
+  /** Its turn, plus the share of rows that it has let through. The lowest goes first. */
+  double rank() {
+    return turn + (double) passed / tested;
   }
 }

@@ -80,6 +80,10 @@ public final class InputReader {
     List<ColumnFilter> all = new ArrayList<>(List.of(timeFilter));
     valueFilters = pushdown.filters(workspace.bindings());
     all.addAll(valueFilters);
+    all.addAll(pushdown.otherFilters(workspace));
+    if (plan.cutoffColumn() >= 0) {
+      all.add(new CutoffFilter(plan.cutoffColumn(), sink));
+    }
     boolean restricted =
         slots != Slots.ALL && (pushdown.slots(workspace.bindings(), keyColumn) & ~slots) != 0;
     slotColumn = restricted ? keyColumn : -1;

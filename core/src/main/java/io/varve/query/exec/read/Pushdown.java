@@ -1,6 +1,8 @@
 package io.varve.query.exec.read;
 
 import io.varve.query.exec.kernel.Bindings;
+import io.varve.query.exec.kernel.LikePattern;
+import io.varve.query.exec.kernel.Workspace;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.TimeBuckets;
 import io.varve.query.plan.Value;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +20,13 @@ import org.jspecify.annotations.Nullable;
  * which a reader applies to stored values, and a residual for the kernels.
  */
 public final class Pushdown {
-  /** A reader tracks its filters in the bits of an int, along with the window and the slots. */
-  private static final int MAX_COLUMNS = 24;
+  /** A reader tracks its filters in the bits of an int, along with three of its own. */
+  private static final int MAX_FILTERS = 24;
 
+  /** A {@code <>}, LIKE or NOT LIKE between a column and a constant. It has a filter to itself. */
+  private record Test(int column, Expr condition, boolean wanted) {}
+
+  private final List<Test> tests = new ArrayList<>();
   private final List<Expr> timeTerms = new ArrayList<>();
   private final Map<Expr.ColumnRef, List<Expr>> termsByColumn =
       new TreeMap<>((a, b) -> Integer.compare(a.index(), b.index()));
@@ -59,6 +66,12 @@ public final class Pushdown {
   /** Uses a term as far as possible, and returns whether that settles it. */
   private boolean take(Expr conjunct) {
     Expr term = normalized(conjunct);
+    boolean room = termsByColumn.size() + tests.size() < MAX_FILTERS;
+    Test test = testOf(term);
+    if (test != null && room) {
+      tests.add(test);
+      return true;
+    }
     Expr.ColumnRef column = testedColumn(term);
     if (column == null || Exprs.isTime(column)) {
       if (boundsTime(term)) {
@@ -66,11 +79,25 @@ public final class Pushdown {
       }
       return isEndOfWindow(term);
     }
-    if (termsByColumn.size() == MAX_COLUMNS && !termsByColumn.containsKey(column)) {
+    if (!room && !termsByColumn.containsKey(column)) {
       return false;
     }
     termsByColumn.computeIfAbsent(column, _ -> new ArrayList<>()).add(term);
     return column.type() != ColumnType.STRING || TextFilter.settles(term);
+  }
+
+  private static @Nullable Test testOf(Expr term) {
+    Expr condition = term instanceof Expr.Not(Expr.Like like) ? like : term;
+    boolean suits =
+        condition instanceof Expr.Like
+            || (condition instanceof Expr.Compare compare && compare.op() == Expr.Compare.Op.NE);
+    if (!suits || !Exprs.isConstant(condition.children().getLast())) {
+      return null;
+    }
+    Expr.ColumnRef column = Exprs.asColumn(condition.children().getFirst());
+    return column == null || column.type() == ColumnType.DOUBLE || Exprs.isTime(column)
+        ? null
+        : new Test(column.index(), condition, !(term instanceof Expr.Not));
   }
 
   /** Puts constants on the right, and spells out the comparison that a bare boolean stands for. */
@@ -120,9 +147,12 @@ public final class Pushdown {
     return residual;
   }
 
-  /** The columns that {@link #filters} test. */
+  /** The columns that {@link #filters} and {@link #otherFilters} test. */
   List<Integer> columns() {
-    return termsByColumn.keySet().stream().map(Expr.ColumnRef::index).toList();
+    return Stream.concat(
+            termsByColumn.keySet().stream().map(Expr.ColumnRef::index),
+            tests.stream().map(Test::column))
+        .toList();
   }
 
   /** Those of the {@link #columns} that must equal a constant, or one of a list. */
@@ -176,6 +206,22 @@ public final class Pushdown {
   List<ValueFilter> filters(Bindings bindings) {
     List<ValueFilter> filters = new ArrayList<>();
     termsByColumn.forEach((column, terms) -> filters.add(filter(column, terms, bindings)));
+    return filters;
+  }
+
+  /** The filters that are of no use for seeking. */
+  List<ColumnFilter> otherFilters(Workspace workspace) {
+    List<ColumnFilter> filters = new ArrayList<>();
+    for (Test test : tests) {
+      Value constant = workspace.bindings().valueOf(test.condition.children().getLast());
+      if (test.condition instanceof Expr.Like like) {
+        String source = constant.text();
+        LikePattern pattern = source == null ? null : new LikePattern(source, like.escape());
+        filters.add(new LikeFilter(test.column, pattern, test.wanted, workspace.checkIn()));
+      } else {
+        filters.add(new UnequalFilter(test.column, constant));
+      }
+    }
     return filters;
   }
 

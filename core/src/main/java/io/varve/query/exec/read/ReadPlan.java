@@ -6,6 +6,7 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.plan.SortKey;
 import io.varve.query.plan.TimeBuckets;
+import io.varve.schema.ColumnType;
 import io.varve.schema.Slots;
 import io.varve.segment.RollupShape;
 import java.util.ArrayList;
@@ -68,6 +69,22 @@ public final class ReadPlan {
   /** Whether some key's strings go straight from a dictionary to the groups. */
   public boolean keepsAnyKey() {
     return raw.keptKeys() != 0;
+  }
+
+  /** The column of longs, timestamps or booleans by which plain rows are first sorted, or -1. */
+  int cutoffColumn() {
+    if (!fast
+        || select.grouped()
+        || select.order().isEmpty()
+        || select.limit() >= Integer.MAX_VALUE) {
+      return -1;
+    }
+    Expr.ColumnRef column = Exprs.asColumn(select.order().getFirst().expr());
+    return column == null
+            || column.type() == ColumnType.STRING
+            || column.type() == ColumnType.DOUBLE
+        ? -1
+        : column.index();
   }
 
   boolean fast() {

@@ -227,7 +227,7 @@ final class RowFinder {
     int best = Integer.numberOfTrailingZeros(pending);
     for (int left = pending & (pending - 1); left != 0; left &= left - 1) {
       int index = Integer.numberOfTrailingZeros(left);
-      if (filters[index].passRate() < filters[best].passRate()) {
+      if (filters[index].rank() < filters[best].rank()) {
         best = index;
       }
     }

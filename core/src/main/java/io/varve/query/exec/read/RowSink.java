@@ -11,6 +11,11 @@ public interface RowSink {
   /** Whether more rows are of no use. */
   boolean full();
 
+  /** If the first sort key is a long: the least value that a further row could use. */
+  long lowestUseful();
+
+  long highestUseful();
+
   /** Called after every few thousand rows of work, so that a limit can end it by throwing. */
   void checkLimits();
 }

@@ -138,15 +138,7 @@ abstract class ValueFilter extends ColumnFilter {
 
   /** A null reads as 0, so it can have slipped through only if 0 is in the range. */
   private int withoutNulls(Block block, int[] rows, int count) {
-    if (low > 0 || high < 0 || !block.hasNulls(column)) {
-      return count;
-    }
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      rows[kept] = rows[i];
-      kept += block.isNull(column, rows[i]) ? 0 : 1;
-    }
-    return kept;
+    return low > 0 || high < 0 || !block.hasNulls(column) ? count : dropNulls(block, rows, count);
   }
 
   /** The non-null constants of an {@code =} or an IN. */

@@ -1,0 +1,94 @@
+package io.varve.query.exec.read;
+
+import io.varve.query.exec.kernel.LikePattern;
+import io.varve.segment.Block;
+import io.varve.segment.Dictionary;
+import io.varve.segment.Utf8List;
+import org.jspecify.annotations.Nullable;
+
+/** LIKE or NOT LIKE on a column, tested on the bytes of the dictionary entries that rows use. */
+final class LikeFilter extends ColumnFilter {
+  /** This many strings are fetched together, so that their cache misses overlap. */
+  private static final int AT_ONCE = 32;
+
+  /** Outcomes are worth their memory once a scan has tested a row for this many codes. */
+  private static final int CODES_PER_ROW = 256;
+
+  private static final byte UNKNOWN = 0;
+  private static final byte PASSES = 1;
+  private static final byte FAILS = 2;
+
+  private final @Nullable LikePattern pattern;
+  private final boolean wanted;
+  private final Runnable checkIn;
+  private final Utf8List fetched = new Utf8List();
+  private final int[] fetchedFor = new int[AT_ONCE];
+  private Dictionary dictionary = Dictionary.EMPTY;
+  private byte @Nullable [] outcomes;
+  private long rowsTested;
+
+  /** A null pattern passes nothing. {@code checkIn} may end a slow match by throwing. */
+  LikeFilter(int column, @Nullable LikePattern pattern, boolean wanted, Runnable checkIn) {
+    super(column, Turn.LAST);
+    this.pattern = pattern;
+    this.wanted = wanted;
+    this.checkIn = checkIn;
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // Codes mean the same only in the very same dictionary.
+  Verdict bind(Block block) {
+    if (block.dictionary(column) != dictionary) {
+      dictionary = block.dictionary(column);
+      outcomes = null;
+      rowsTested = 0;
+    }
+    return pattern == null ? Verdict.NONE : Verdict.SOME;
+  }
+
+  @Override
+  int refine(Block block, int[] rows, int count, long[] work) {
+    int present = readPresent(block, rows, count, work);
+    rowsTested += present;
+    if (outcomes == null && rowsTested * CODES_PER_ROW >= dictionary.size()) {
+      outcomes = new byte[dictionary.size()];
+    }
+    for (int done = 0; done < present; ) {
+      done = replaceCodes(work, done, present);
+    }
+    int kept = 0;
+    for (int i = 0; i < present; i++) {
+      rows[kept] = rows[i];
+      kept += (int) work[i] & PASSES;
+    }
+    return kept;
+  }
+
+  /** Replaces codes by their outcomes until it has tested some strings, and returns how far. */
+  private int replaceCodes(long[] codes, int from, int to) {
+    byte[] known = outcomes;
+    int unknown = 0;
+    int at = from;
+    for (; at < to && unknown < AT_ONCE; at++) {
+      byte outcome = known == null ? UNKNOWN : known[(int) codes[at]];
+      if (outcome == UNKNOWN) {
+        fetchedFor[unknown++] = at;
+      } else {
+        codes[at] = outcome;
+      }
+    }
+    fetched.clear();
+    for (int i = 0; i < unknown; i++) {
+      dictionary.copyTo((int) codes[fetchedFor[i]], fetched);
+    }
+    for (int i = 0; i < unknown; i++) {
+      byte outcome = pattern != null && pattern.matches(fetched, i) == wanted ? PASSES : FAILS;
+      if (known != null) {
+        known[(int) codes[fetchedFor[i]]] = outcome;
+      }
+      codes[fetchedFor[i]] = outcome;
+    }
+    checkIn.run();
+    return at;
+  }
+}
