@@ -100,26 +100,28 @@ public final class HitsBench {
     return best;
   }
 
-  /** Each thread scans every so-manieth segment, and one then merges what they found. */
+  /** The threads divide the segments, and merge in pairs as a store's lanes do. */
   private RowBatch run(String sql) {
     SqlQuery query = new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0);
     PlannedQuery planned = new SqlPlanner().plan(Lexed.of(query), _ -> data.schema.columns());
     CompiledSelect stage =
         CompiledSelect.compile(planned.stages().getFirst(), data.schema.types(), Functions.LIBRARY);
     List<Segment> segments = data.segments;
-    List<Scan> scans =
-        IntStream.range(0, threads)
-            .parallel()
-            .mapToObj(lane -> {
-              Scan scan = stage.open(planned.params(), Limits.NONE);
-              for (int i = lane; i < segments.size(); i += threads) {
-                scan.add(segments.get(i));
-              }
-              return scan;
-            })
-            .toList();
-    scans.subList(1, threads).forEach(scans.getFirst()::merge);
-    return scans.getFirst().finish();
+    return IntStream.range(0, threads)
+        .parallel()
+        .mapToObj(lane -> {
+          Scan scan = stage.open(planned.params(), Limits.NONE);
+          for (int i = lane; i < segments.size(); i += threads) {
+            scan.add(segments.get(i));
+          }
+          return scan;
+        })
+        .reduce((one, other) -> {
+          one.merge(other);
+          return one;
+        })
+        .orElseThrow()
+        .finish();
   }
 
   /** DuckDB is told to break ties as the engine does. Without an order, any of its rows will do. */

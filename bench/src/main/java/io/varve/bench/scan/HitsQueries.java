@@ -42,7 +42,7 @@ final class HitsQueries {
       WatchID, ClientIP, $TOTALS $SEARCHES GROUP BY 1, 2 $TOP3
       WatchID, ClientIP, $TOTALS FROM hits GROUP BY 1, 2 $TOP3
       URL, COUNT(*) FROM hits GROUP BY 1 $TOP2
-      1 AS one, URL, COUNT(*) FROM hits GROUP BY 1, 2 $TOP3
+      1 AS tag, URL, COUNT(*) FROM hits GROUP BY 1, 2 $TOP3
       ClientIP, ClientIP - 1, ClientIP - 2, ClientIP - 3, COUNT(*) FROM hits GROUP BY 1, 2, 3, 4 ORDER BY 5 DESC LIMIT 10
       URL, COUNT(*) $SITE AND DontCountHits = 0 AND URL <> '' GROUP BY 1 $TOP2
       Title, COUNT(*) $SITE AND DontCountHits = 0 AND Title <> '' GROUP BY 1 $TOP2

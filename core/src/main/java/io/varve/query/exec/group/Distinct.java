@@ -34,6 +34,19 @@ final class Distinct implements Accumulator {
 
   @Override
   public void add(Assignment groups, Operands operands) {
+    int count = listPairs(groups, operands);
+    if (strings != null) {
+      strings.keep(pairValues, null, count, pairValues, 0);
+    }
+    addPairs(count);
+  }
+
+  /** The same for strings that come as kept ids already. */
+  void addKept(Assignment groups, Operands operands) {
+    addPairs(listPairs(groups, operands));
+  }
+
+  private int listPairs(Assignment groups, Operands operands) {
     int[] groupOfRow = groups.groupOfRow();
     int count = 0;
     for (int row = 0; row < groups.rows(); row++) {
@@ -42,10 +55,7 @@ final class Distinct implements Accumulator {
         pairValues[count++] = operands.values()[row];
       }
     }
-    if (strings != null) {
-      strings.keep(pairValues, null, count, pairValues, 0);
-    }
-    addPairs(count);
+    return count;
   }
 
   private void addPairs(int count) {

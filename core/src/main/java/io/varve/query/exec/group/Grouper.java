@@ -93,7 +93,8 @@ public final class Grouper {
   /**
    * Returns what adds a batch of so many rows, from the inputs that {@code kernels} read.
    *
-   * @param keptKeys a bit for each key whose strings come as ids of the {@link KeyStrings} already
+   * @param keptKeys a bit for each key, and then each aggregate, whose strings come as ids of the
+   *     {@link KeyStrings} already
    */
   public IntConsumer feed(Kernels kernels, List<AggregateInput> inputs, long keptKeys) {
     List<Kernel> keyKernels = new ArrayList<>();
@@ -110,7 +111,13 @@ public final class Grouper {
       keys.assign(keyKernels, keptKeys, rows, assignment);
       makeRoom();
       for (int i = 0; i < operands.size(); i++) {
-        accumulators.get(i).add(assignment, operands.get(i).evaluate(rows));
+        int bit = keyKernels.size() + i;
+        Operands batch = operands.get(i).evaluate(rows);
+        if (bit < Long.SIZE && (keptKeys >>> bit & 1) != 0) {
+          ((Distinct) accumulators.get(i)).addKept(assignment, batch);
+        } else {
+          accumulators.get(i).add(assignment, batch);
+        }
       }
     };
   }

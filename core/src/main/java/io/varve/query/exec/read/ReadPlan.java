@@ -6,6 +6,7 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.plan.SortKey;
 import io.varve.query.plan.TimeBuckets;
+import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Slots;
 import io.varve.segment.RollupShape;
@@ -56,10 +57,25 @@ public final class ReadPlan {
   private Reading reading(List<AggregateInput> aggregates, IntUnaryOperator sourceOf) {
     return Reading.of(
         exprs(aggregates),
-        fast ? select.groupBy() : List.of(),
+        fast ? keys(aggregates) : List.of(),
         sourceOf,
         pushdown.residual(),
         aggregates);
+  }
+
+  /** See {@link Reading#keys}. A constant stands in for each aggregate but COUNT(DISTINCT). */
+  private List<Expr> keys(List<AggregateInput> inputs) {
+    List<Expr> keys = new ArrayList<>(select.groupBy());
+    for (int i = 0; i < inputs.size(); i++) {
+      Aggregate aggregate = select.aggregates().get(i);
+      Expr value = inputs.get(i).value();
+      boolean counted =
+          aggregate.distinct()
+              && aggregate.kind() == Aggregate.Kind.COUNT
+              && inputs.get(i).filter() == null;
+      keys.add(counted && value != null ? value : new Expr.Literal(Value.ofLong(0)));
+    }
+    return keys;
   }
 
   public Pushdown pushdown() {

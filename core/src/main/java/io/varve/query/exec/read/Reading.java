@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param indexes the columns that the kernels read, ascending
  * @param sources the block's column behind each of them
  * @param strings whether each holds strings
- * @param keys the group keys that may be kept
+ * @param keys the group keys, and then for each aggregate the values that it tells apart
  * @param keptKeys a bit for each key that is a column of strings which nothing else reads. They go
  *     straight from a dictionary to the groups
  */
@@ -49,7 +49,7 @@ public record Reading(
 
   private static long soleReaders(List<Expr> keys, List<Expr> exprs) {
     long sole = 0;
-    for (int key = 0; key < keys.size(); key++) {
+    for (int key = 0; key < Math.min(keys.size(), Long.SIZE); key++) {
       if (keys.get(key) instanceof Expr.ColumnRef column && column.type() == ColumnType.STRING) {
         List<Expr> others = new ArrayList<>(exprs);
         others.remove(column);
