@@ -18,6 +18,9 @@ public interface Dictionary {
   /** Adds a string to a list, with no object for it. */
   void copyTo(int code, Utf8List out);
 
+  /** A hint that the strings of these codes, a few dozen, are about to be read. */
+  void prefetch(int[] codes, int from, int to);
+
   /** The string's code, or -1. */
   int codeOf(String value);
 

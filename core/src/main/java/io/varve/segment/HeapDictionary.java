@@ -42,6 +42,9 @@ final class HeapDictionary implements Dictionary {
   }
 
   @Override
+  public void prefetch(int[] codes, int from, int to) {}
+
+  @Override
   public int codeOf(String value) {
     DictionaryBuilder built = index;
     if (built == null) {

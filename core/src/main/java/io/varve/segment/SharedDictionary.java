@@ -44,6 +44,9 @@ final class SharedDictionary implements Dictionary {
   }
 
   @Override
+  public void prefetch(int[] codes, int from, int to) {}
+
+  @Override
   public int codeOf(String value) {
     return lookup.codeOf(value);
   }

@@ -35,6 +35,8 @@ final class StoredDictionary implements Dictionary {
   /** Interned, so that all segments share one copy of a string. Races only repeat work. */
   private @Nullable SoftReference<@Nullable String[]> cache;
 
+  long unused;
+
   StoredDictionary(SegmentBytes file, int offset, int size) {
     this.file = file;
     this.offset = offset;
@@ -109,6 +111,27 @@ final class StoredDictionary implements Dictionary {
   @Override
   public void copyTo(int code, Utf8List out) {
     out.add(file, start(code), start(code + 1) - start(code));
+  }
+
+  @Override
+  public void prefetch(int[] codes, int from, int to) {
+    if (size <= MAX_CACHED) {
+      return;
+    }
+    long sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += file.peek(offset + (long) codes[i] * Integer.BYTES);
+    }
+    for (int i = from; i < to; i++) {
+      long startAndEnd = file.peek(offset + (long) codes[i] * Integer.BYTES);
+      sum +=
+          file.peek(startAndEnd & Bits.mask(Integer.SIZE))
+              + file.peek(startAndEnd >>> Integer.SIZE);
+    }
+    // Hardly ever true, so threads share no writes, but the compiler must keep the reads.
+    if (sum == Long.MIN_VALUE) {
+      unused = sum;
+    }
   }
 
   @Override

@@ -69,6 +69,14 @@ public final class Utf8List {
     }
   }
 
+  /** Adds the strings of a few dozen codes, so that their cache misses overlap. */
+  public void addAll(Dictionary dictionary, int[] codes, int from, int to) {
+    dictionary.prefetch(codes, from, to);
+    for (int i = from; i < to; i++) {
+      dictionary.copyTo(codes[i], this);
+    }
+  }
+
   public void add(ByteBuf in, int length) {
     int at = reserve(length);
     in.readBytes(bytes, at, length);
@@ -137,9 +145,9 @@ public final class Utf8List {
     return word;
   }
 
-  /** Reads a string's first byte, only so that it is in the processor's cache later. */
+  /** Reads a string's two ends, only so that they are in the processor's cache later. */
   public int touch(int index) {
-    return bytes[starts[index]];
+    return bytes[starts[index]] + bytes[starts[index + 1]];
   }
 
   /** A hash whose high bits are the best mixed. */

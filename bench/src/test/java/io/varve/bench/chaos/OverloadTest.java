@@ -87,7 +87,7 @@ class OverloadTest {
   }
 
   @Test
-  void aRunawayQueryIsStoppedAtTheLimitOnGroups() {
+  void aQueryWithTooManyGroupsToReturnIsStopped() {
     Reply reply = besideLightQueries("SELECT id, text, COUNT(*) FROM big GROUP BY 1, 2", Map.of());
 
     assertThat(reply.status()).as(reply.body()).isEqualTo(413);

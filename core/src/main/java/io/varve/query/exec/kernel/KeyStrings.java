@@ -53,9 +53,7 @@ public final class KeyStrings implements KeyIds {
   @Override
   public void replaceCodes(Dictionary dictionary, int[] codes, int count) {
     for (int from = 0; from < count; from += AT_ONCE) {
-      for (int i = from; i < Math.min(count, from + AT_ONCE); i++) {
-        dictionary.copyTo(codes[i], sought);
-      }
+      sought.addAll(dictionary, codes, from, Math.min(count, from + AT_ONCE));
       number(sought, codes, from);
     }
   }

@@ -53,6 +53,7 @@ public final class StringPool implements StringIds {
     String[] fetched = new String[Math.min(count, FETCH_AT_ONCE)];
     for (int from = 0; from < count; from += FETCH_AT_ONCE) {
       int length = Math.min(count - from, FETCH_AT_ONCE);
+      dictionary.prefetch(codes, from, from + length);
       for (int i = 0; i < length; i++) {
         fetched[i] = dictionary.get(codes[from + i]);
       }

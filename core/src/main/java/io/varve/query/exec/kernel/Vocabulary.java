@@ -96,9 +96,7 @@ public final class Vocabulary implements KeyIds {
     Utf8List sought = new Utf8List();
     for (int from = 0; from < count; from += KeyStrings.AT_ONCE) {
       // Reading a dictionary may wait for the disk, so it holds no lock.
-      for (int i = from; i < Math.min(count, from + KeyStrings.AT_ONCE); i++) {
-        dictionary.copyTo(codes[i], sought);
-      }
+      sought.addAll(dictionary, codes, from, Math.min(count, from + KeyStrings.AT_ONCE));
       number(sought, codes, from);
     }
   }

@@ -14,6 +14,9 @@ final class LikeFilter extends ColumnFilter {
   /** Outcomes are worth their memory once a scan has tested a row for this many codes. */
   private static final int CODES_PER_ROW = 256;
 
+  /** Strings are read faster in order, so with a row tested for this many codes, it tests all. */
+  private static final int SWEPT_PER_ROW = 4;
+
   private static final byte UNKNOWN = 0;
   private static final byte PASSES = 1;
   private static final byte FAILS = 2;
@@ -23,6 +26,9 @@ final class LikeFilter extends ColumnFilter {
   private final Runnable checkIn;
   private final Utf8List fetched = new Utf8List();
   private final int[] fetchedFor = new int[AT_ONCE];
+  private final int[] fetchedCodes = new int[AT_ONCE];
+  private final byte[] fetchedOutcomes = new byte[AT_ONCE];
+  private boolean swept;
   private Dictionary dictionary = Dictionary.EMPTY;
   private byte @Nullable [] outcomes;
   private long rowsTested;
@@ -42,6 +48,7 @@ final class LikeFilter extends ColumnFilter {
       dictionary = block.dictionary(column);
       outcomes = null;
       rowsTested = 0;
+      swept = false;
     }
     return pattern == null ? Verdict.NONE : Verdict.SOME;
   }
@@ -52,6 +59,10 @@ final class LikeFilter extends ColumnFilter {
     rowsTested += present;
     if (outcomes == null && rowsTested * CODES_PER_ROW >= dictionary.size()) {
       outcomes = new byte[dictionary.size()];
+    }
+    if (outcomes != null && !swept && rowsTested * SWEPT_PER_ROW >= dictionary.size()) {
+      sweep(outcomes);
+      swept = true;
     }
     for (int done = 0; done < present; ) {
       done = replaceCodes(work, done, present);
@@ -72,23 +83,40 @@ final class LikeFilter extends ColumnFilter {
     for (; at < to && unknown < AT_ONCE; at++) {
       byte outcome = known == null ? UNKNOWN : known[(int) codes[at]];
       if (outcome == UNKNOWN) {
-        fetchedFor[unknown++] = at;
+        fetchedFor[unknown] = at;
+        fetchedCodes[unknown++] = (int) codes[at];
       } else {
         codes[at] = outcome;
       }
     }
-    fetched.clear();
+    test(unknown);
     for (int i = 0; i < unknown; i++) {
-      dictionary.copyTo((int) codes[fetchedFor[i]], fetched);
-    }
-    for (int i = 0; i < unknown; i++) {
-      byte outcome = pattern != null && pattern.matches(fetched, i) == wanted ? PASSES : FAILS;
+      codes[fetchedFor[i]] = fetchedOutcomes[i];
       if (known != null) {
-        known[(int) codes[fetchedFor[i]]] = outcome;
+        known[fetchedCodes[i]] = fetchedOutcomes[i];
       }
-      codes[fetchedFor[i]] = outcome;
+    }
+    return at;
+  }
+
+  private void sweep(byte[] known) {
+    for (int from = 0; from < known.length; from += AT_ONCE) {
+      int count = Math.min(AT_ONCE, known.length - from);
+      for (int i = 0; i < count; i++) {
+        fetchedCodes[i] = from + i;
+      }
+      test(count);
+      System.arraycopy(fetchedOutcomes, 0, known, from, count);
+    }
+  }
+
+  private void test(int count) {
+    fetched.clear();
+    fetched.addAll(dictionary, fetchedCodes, 0, count);
+    for (int i = 0; i < count; i++) {
+      fetchedOutcomes[i] =
+          pattern != null && pattern.matches(fetched, i) == wanted ? PASSES : FAILS;
     }
     checkIn.run();
-    return at;
   }
 }
