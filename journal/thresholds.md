@@ -1,7 +1,7 @@
 # The thresholds, in one place
 
 The manual once listed these beside the design, and its reasons were lost among them. They are named constants in the code, which is
-what counts. This is how they stood at 71a2a29.
+what counts. This is how they stood at 60def9f.
 
 ## Metadata
 
@@ -69,7 +69,7 @@ waits up to 0.25 ms for every hour that they touch together.
 A store has one queue for its cores, in slices of 1 ms. Tenants get equal time, then each tenant's tables, and then each
 table's keys. Queries that name no key share by shape. A scan that cannot end its slice gives its core away and goes on later.
 
-A router holds 4,096 *credits* for each store. Once they run out, and until nothing has been refused for 250 ms,
+A router holds 4,096 *credits* for each store. Once they run out or a reply takes 250 ms, and until neither has happened for 250 ms,
 each reply that took over 25 ms removes two, down to 128, and 200 come back each second. A query needs one credit for each call
 that is waiting there, and more for those of its own table (½), shape (1) and key (2). A flood therefore runs out before its neighbours do.
 
