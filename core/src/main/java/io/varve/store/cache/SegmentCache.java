@@ -36,6 +36,10 @@ public final class SegmentCache {
   /** Leaves loader threads free for what a query or a commit is waiting for. */
   private static final int MAX_PRELOADS = 4;
 
+  /** Likewise for commits: a query on old files may want thousands at once. */
+  static final int MAX_QUERY_LOADS = 32;
+
+  private final Turnstile queryLoads;
   private final LocalCopies copies;
   private final Executor loaders;
   private final Clock clock;
@@ -53,6 +57,7 @@ public final class SegmentCache {
   public SegmentCache(LocalCopies copies, Executor loaders, Clock clock, long capacityBytes) {
     this.copies = copies;
     this.loaders = loaders;
+    queryLoads = new Turnstile(MAX_QUERY_LOADS, Integer.MAX_VALUE, loaders);
     this.clock = clock;
     this.capacityBytes = capacityBytes;
   }
@@ -91,6 +96,13 @@ public final class SegmentCache {
       entry.loading = loading;
     }
     return loading;
+  }
+
+  /** Loads a segment that a query lacks, in its turn unless it is on its way already. */
+  public synchronized CompletableFuture<Segment> loadForQuery(CachedSegment entry) {
+    return entry.loading != null && !entry.loading.isCompletedExceptionally()
+        ? load(entry)
+        : queryLoads.pass(() -> load(entry));
   }
 
   /** Loads held segments now, the small ones with one request for each object. */

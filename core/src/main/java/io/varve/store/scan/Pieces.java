@@ -174,7 +174,7 @@ final class Pieces {
 
   CompletableFuture<?> fetch(SegmentCache cache) {
     List<CompletableFuture<Segment>> loads =
-        missing.stream().map(file -> cache.load(file.copy)).toList();
+        missing.stream().map(file -> cache.loadForQuery(file.copy)).toList();
     return Futures.allOf(loads)
         .thenRun(() -> {
           for (int i = 0; i < loads.size(); i++) {

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +51,20 @@ final class SegmentCacheTest {
 
   SegmentCacheTest(@TempDir Path folder) {
     this.folder = folder;
+  }
+
+  @Test
+  void aCommitsFileDoesNotWaitForAllThatAQueryLacks() {
+    SegmentCache cache = start(ROOMY);
+    List<CompletableFuture<?>> lacking = new ArrayList<>();
+    for (int file = 0; file < 2 * SegmentCache.MAX_QUERY_LOADS; file++) {
+      lacking.add(cache.loadForQuery(cache.hold(upload("data/1-" + file))));
+    }
+
+    load(cache, cache.hold(upload("data/2-1")));
+
+    assertThat(downloads.indexOf("data/2-1")).isEqualTo(SegmentCache.MAX_QUERY_LOADS);
+    assertThat(lacking).allMatch(load -> load.state() == Future.State.SUCCESS);
   }
 
   @Test
