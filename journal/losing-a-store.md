@@ -57,7 +57,7 @@ saturated, and 1,176 queries were refused in 15 s. A takeover now waits up to a 
 
 ## What is left
 
-[On 32 machines](../docs/scale.md#faults), at the load that used to fail 120,669 queries when a store was destroyed, the same fault now had 1,533 refused and none timed out.
+[On 32 machines](release-on-machines.md#faults), at the load that used to fail 120,669 queries when a store was destroyed, the same fault now had 1,533 refused and none timed out.
 They were the largest key's, whose one remaining store cannot do the work of two. Only more room on those stores, or a third copy, would cure that.
 
 A backlog also holds memory: each waiting scan keeps the image that it arrived at. In overloads with a tail of 1 GB, a heap of 6 GiB was full and the

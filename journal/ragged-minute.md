@@ -47,7 +47,7 @@ bin/varve bench --filled 62 --events 20000 --queries 600 --stores 1 --writers 4 
 | All queries | 7.9, 12.5 | 2.8 | 16.5 | 7.0, 6.2 |
 | `by-minute`, as a gauge of the machine | 1.5, 2.1 | 1.2 | 4.0 | 4.6, 4.0 |
 
-No answer was wrong. The first ask of each minute still pays for the search, and for the copy. In [the second soak](../docs/scale.md#soak),
+No answer was wrong. The first ask of each minute still pays for the search, and for the copy. In [the second soak](release-on-machines.md#soak),
 the last quarter hour had a p99 of about 6 ms, where the first soak had 18 to 30.
 
 ## What it does not help

@@ -1,6 +1,6 @@
 # Bottlenecks on several machines
 
-The machines and the method are in [docs/scale.md](../docs/scale.md).
+The machines and the method are in [release-on-machines.md](release-on-machines.md).
 
 ## One worker merged the current hour, and every store fetched the result
 
@@ -91,7 +91,7 @@ asked for ad hoc images.
 **Fixes.** Routers refuse what a store cannot answer within a second, and long scans have more threads. With those two, and
 cheaper upkeep of the tail (61ec838), the cluster survived, with a p99 of 337 ms in the worst 5 s. Then jobs came to write one
 segment for each slot, stores to fetch large outputs in turn (`BulkLoads`), and routers to hedge less after each false
-alarm. They went in together, so we can't say what each gave. [The result](../docs/scale.md#faults) is in the manual.
+alarm. They went in together, so we can't say what each gave. [The result](release-on-machines.md#faults) is in the manual.
 
 ## A query on all keys read every fresh row on every store
 
