@@ -85,8 +85,11 @@ after one stall were all late, so they took credits that needed 10 s to return, 
 A store now has 4,096 credits, and late replies take them, two each, only while queries are being refused. After 250 ms without a refusal, each prompt reply gives one back. In a model of the queue, ten stalls of 100 ms at three quarters
 of capacity refuse nothing, and ten times capacity still has a p99 under 100 ms. On 8 cores, 12,000 a second ran at a p99 of 68 ms with none refused. It was not run again on 32.
 
-That opened a hole. A client with a thousand connections never uses up 4,096 credits, and a cold cluster at 8,000 a second then had 43,642 timeouts in the client's own queue, against 464 with the first rule.
-So a reply that takes 250 ms also counts as a refusal.
+A client with a thousand connections never uses up 4,096 credits, so a reply that takes 250 ms also counts as a refusal.
+
+**Open: a cold cluster far above its cold capacity.** Given 8,000 queries a second at once on 8 cores, by a client that limits its connections, the first version refused 70,547 in 25 s and 464 timed out. The last two builds refused
+about 130,000, and 43,642 and 70,375 timed out in 25 and 30 s. We blamed the larger credits, and the rule above was meant to cure it, but the second figure is with that rule. The likelier cause is the router: at first most refusals were made unread, and now
+almost none are, and parsing costs far more in a cold JVM than the profile of a warm one says. The host was also busier. The release was not run in this setting.
 
 The router had also cost 190 µs a query in those runs, against the release's 110 at a higher rate. Two profiles at 8,000 a second, before and after the day's other changes to it, gave 123 and 122 µs with the same shares, so its code is not the cause.
 We suspect its I/O threads, which we had doubled to 16, since each then sends fewer requests in a system call. They are 8 again. That was not confirmed.
