@@ -24,6 +24,13 @@ final class StoreLink {
   private static final int MAX_VIEWS = 256;
 
   private static final Duration STUCK = Duration.ofSeconds(1);
+
+  /** A starved store is heard from at least this often. One that is not seems to be paused. */
+  private static final Duration WORKING_WITHIN = Duration.ofSeconds(2);
+
+  /** A store with time to spare says within this that it has no news. */
+  private static final Duration PUNCTUAL = StoreApi.STATUS_WAIT.plusMillis(200);
+
   private static final int MAX_HANDICAP = 3;
   private static final Duration STATUS_TIMEOUT = StoreApi.STATUS_WAIT.multipliedBy(3);
 
@@ -74,6 +81,9 @@ final class StoreLink {
   private volatile long heardAtNanos;
   private long advancedAtNanos;
 
+  /** Whether its last status came on time and had no news, as when it hears none from metadata. */
+  private boolean idle;
+
   /** The latest commit at which a status request found it with no news. */
   private volatile long haltedAtCommit = -1;
 
@@ -121,11 +131,20 @@ final class StoreLink {
     return (int) HashCommon.murmurHash3(slot + name.hashCode()) & Integer.MAX_VALUE;
   }
 
-  /** Whether it has published a new commit lately, or is loading one. For the loop only. */
+  /**
+   * Whether it has published a new commit lately, is loading one, or may be too busy to have read
+   * its feed. For the loop only.
+   */
   boolean advancing() {
     return health != Health.UNREACHABLE
         && (loop.nanos() - advancedAtNanos < STUCK.toNanos()
-            || status.epochs().progress() != StoreApi.Progress.CURRENT);
+            || status.epochs().progress() != StoreApi.Progress.CURRENT
+            || (!idle && working()));
+  }
+
+  /** Whether it has answered anything lately, however slowly. */
+  boolean working() {
+    return loop.nanos() - heardAtNanos < WORKING_WITHIN.toNanos();
   }
 
   /**
@@ -139,10 +158,13 @@ final class StoreLink {
   /** Asks once for news, and tells the watcher on the loop. */
   void askStatus(long commitInUse, Watcher watcher) {
     long known = health == Health.UNREACHABLE ? Watch.NO_COMMIT : status.commit();
+    long askedAt = loop.nanos();
     loop.await(
         rpc.call(address, StoreApi.STATUS, new Watch(known, commitInUse), STATUS_TIMEOUT),
         latest -> {
-          if (latest.commit() != status.commit()) {
+          boolean news = latest.commit() != status.commit();
+          idle = !news && loop.nanos() - askedAt < PUNCTUAL.toNanos();
+          if (news) {
             advancedAtNanos = loop.nanos();
           } else {
             haltedAtCommit = latest.commit();
@@ -152,6 +174,7 @@ final class StoreLink {
           watcher.statusEnded(this, Duration.ZERO);
         },
         failure -> {
+          idle = false;
           long quiet = loop.nanos() - heardAtNanos;
           if (failure.code() != ErrorCode.TIMEOUT || quiet > GONE_AFTER.toNanos()) {
             health = Health.UNREACHABLE;

@@ -83,7 +83,8 @@ final class Stores {
 
   /** Whether every slot has a store that is moving on to newer commits, however slowly. */
   boolean allMoving() {
-    return slotsOf(Long.MAX_VALUE, StoreLink::advancing) == Slots.ALL && !stalled();
+    return slotsOf(Long.MAX_VALUE, link -> link.advancing() && link.working()) == Slots.ALL
+        && !stalled();
   }
 
   /** Whether object storage keeps some store from newer commits. */
