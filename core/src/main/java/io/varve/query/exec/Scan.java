@@ -210,7 +210,8 @@ public final class Scan {
    * scan.
    */
   public void merge(Scan other) {
-    ByteBuf partial = Unpooled.buffer();
+    // Past 4 MiB a buffer grows in steps of that size, and each step copies all of it.
+    ByteBuf partial = Unpooled.buffer((int) Math.min(other.heldBytes() / 2, 1 << 30));
     try {
       other.writeForPeers(partial);
       mergePartial(partial);

@@ -27,8 +27,16 @@ final class NumberExtreme implements Accumulator {
 
   @Override
   public void add(Assignment groups, Operands operands) {
-    int[] groupOfRow = groups.groupOfRow();
     long[] values = operands.values();
+    if (groups.runs() == 1 && operands.skip() == null && !doubles) {
+      long least = Long.MAX_VALUE;
+      for (int row = 0; row < groups.rows(); row++) {
+        least = Math.min(least, values[row] ^ invert);
+      }
+      offer(groups.groupOfRun()[0], least);
+      return;
+    }
+    int[] groupOfRow = groups.groupOfRow();
     for (int row = 0; row < groups.rows(); row++) {
       if (operands.takes(row)) {
         offer(groupOfRow[row], (doubles ? Doubles.toOrdered(values[row]) : values[row]) ^ invert);
