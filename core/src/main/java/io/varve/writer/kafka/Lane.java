@@ -90,6 +90,11 @@ final class Lane implements AutoCloseable {
     return end != UNKNOWN && endAskedAtNanos - nanos > 0;
   }
 
+  /** A follower hears of the log's end a moment after the leader has acknowledged it. */
+  boolean readsLeader() {
+    return replica == NO_REPLICA;
+  }
+
   boolean lacksBroker() {
     return unservedSinceNanos != null;
   }

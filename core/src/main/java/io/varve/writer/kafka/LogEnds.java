@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells where a task's partitions end, as of a moment after the question. A busy task's next fetch
- * brings that for nothing. Otherwise it is asked on a thread and connections of its own.
+ * from the leader brings that for nothing. Otherwise it is asked on a thread and connections of its
+ * own.
  */
 final class LogEnds implements AutoCloseable {
   /** A question may wait for two fetches, which is too long if each is held longer than this. */
@@ -61,7 +62,8 @@ final class LogEnds implements AutoCloseable {
    * @param busy whether more fetches will be answered soon
    */
   void hear(List<Lane> lanes, boolean busy) {
-    for (Question question : takeAnswerable(lanes, busy)) {
+    for (Question question :
+        takeAnswerable(lanes, busy && lanes.stream().allMatch(Lane::readsLeader))) {
       Map<Integer, Long> ends = new HashMap<>();
       lanes.forEach(lane -> ends.put(lane.partition(), lane.end()));
       question.answer().complete(ends);
@@ -75,7 +77,8 @@ final class LogEnds implements AutoCloseable {
     List<Question> answerable = new ArrayList<>();
     while (!waiting.isEmpty()) {
       Question first = waiting.getFirst();
-      if (lanes.stream().allMatch(lane -> lane.knowsEndSince(first.atNanos()))) {
+      if (lanes.stream()
+          .allMatch(lane -> lane.readsLeader() && lane.knowsEndSince(first.atNanos()))) {
         answerable.add(first);
       } else if (busy && now - first.atNanos() < MAX_WAIT.toNanos()) {
         break;
