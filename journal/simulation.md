@@ -123,3 +123,37 @@ An independent check saw partial answers from a second after a leader's death. T
 follower, so no seed could. A script that gives it to one store showed the same after 750 ms: only a store's latest image
 gets new live rows, and routers went on asking for the one before. They now prefer the other copy. If both copies are ahead,
 the mark stays, and is true. Having routers fetch a peer's whole timeline at once would end that, at a large cost in every election.
+
+## 204,000 seeds on the second design
+
+At 75a8d56, fresh seeds of all three kinds gave no wrong answer, and 21 violations of other promises. We replayed each on later builds.
+A seed that passes there proves little, since its schedule may have shifted, so the last column says what else we know.
+
+| Seeds | Seen | Cause | Now |
+| --- | --- | --- | --- |
+| 10602180, -16897494, -16896253, 1099522428862 | Partial answers without quorum | Quorum was lost during the cluster's very first placement. The balancer counted that as made, and planned again only at its next load report, up to a second after quorum returned. A second outage came first, so no store followed any slot. | **Fixed.** A failed placement, or a lost lead, is planned for again at once. `SlotMovesTest` has the script. |
+| 1099521628562 | 429 for "stores are behind", with one paused store | It was paused just after an election, and went on counting as a store that is moving. | **Fixed.** One that has said nothing for 2 s is waited for. |
+| 1099521631732 and five more | 429 for "too many queries waiting", at a trivial load | Not traced. In another seed, a wide query over split slots had 151 legs, and each is a call that takes credit. | All six pass on builds with 71a2a29, whose credits fall only while queries are refused. The legs are still as many. |
+| 1099522031778, 1099526028153, 1099526028879 | Answers both stale and partial, as quorum returns | Random placements, held up by the outage, changed a store's share twice within about 100 ms. A store lists only the commits of its last two shares, and the router had heard of none since the outage, so it scanned ad hoc. The marks were true. | **Open.** |
+| -18895120 and six more | Jobs still running a minute after the last fault, at Amazon's latency | In the seed that we read, users had submitted 31 jobs, which were ending one after another. Each staged about 27 parts of under 50 rows, and a job's thread waits for each upload. Nothing was stuck. | **Open.** Five still failed at 50a8a19. |
+
+For the stale and partial answers we tried a wait of 100 ms before the ad hoc scan, if the router has heard of a newer commit. It changed nothing, because it had not.
+Waiting regardless would slow the queries of a router that is cut off. The cure is for a store to list an image for as long as a router names it, whatever its share has become.
+
+For the jobs, the cure is to upload beside the next output's work. That holds one more output for each thread on the heap, so the workers' shares of memory must be worked out again first.
+
+## A starved store is not a deaf one
+
+`CollapseTest.queriesDoNotQueueUpForStoresThatAreFarBehind` failed, and we looked for the commit that had broken it. There was none: it also fails on 5f49040, which added it.
+The rule that it tests seldom applied. A store too busy to read its feed says that it has published all that it has heard of, and after a second of that routers took it for one
+that hears nothing from metadata. They went on to commits that no store had, which looked fresh, and sent ad hoc scans to the stores that were already behind.
+
+Now only a status that comes on time and has no news shows that a store is idle. We ran the test's script with 8 seeds at each of three loads:
+
+| Cost of bytes | Runs that refused nothing, before | After | Refusals of 40, after |
+| --- | --- | --- | --- |
+| 300 times | 3 of 8 | 0 | 9 to 29 |
+| 400 times, as in the test | 4 of 8 | 0 | 10 to 30 |
+| 800 times | 6 of 8 | 0 | 9 to 17 |
+
+A store whose backlog keeps it from answering at all for 2 s still looks paused, and its queries wait. None of this has been run on a real cluster.

@@ -93,6 +93,22 @@ final class SlotMovesTest {
     script.watch(100, 110);
   }
 
+  @Test
+  void aPlacementThatWasLostWithQuorumIsMadeAsSoonAsThatReturns() {
+    for (long seed = 0; seed < 10; seed++) {
+      World world = new World(seed);
+      MetadataService meta = new Cluster(world, Shape.withStores(3)).meta;
+      meta.loseQuorum();
+      world.run(2_000);
+      assertThat(meta.timeline().placement()).isEmpty();
+
+      meta.regainQuorum();
+      world.run(200);
+
+      assertThat(meta.timeline().placement()).as("seed %d", seed).hasSize(3);
+    }
+  }
+
   private void keepTheLockFor(int millis) {
     long lock = script.cluster.meta.timeline().locks().getFirst().id();
     for (int passed = 0; passed < millis; passed += 1_000) {

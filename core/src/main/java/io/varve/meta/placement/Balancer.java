@@ -59,7 +59,10 @@ public final class Balancer {
   private final Map<String, Shards> former = new HashMap<>();
 
   private Members members;
+
+  /** The holders that the catalog's placement is known to suit. Others are planned for at once. */
   private Set<String> planned = Set.of();
+
   private Map<String, ShardRanges> loaded = Map.of();
   private boolean reported;
   private int unevenReports;
@@ -120,6 +123,7 @@ public final class Balancer {
     if (timeline == null) {
       members = new Members(loop);
       loaded = Map.of();
+      planned = Set.of();
       again.run();
       return;
     }
@@ -135,7 +139,10 @@ public final class Balancer {
       loop.await(
           catalog.submit(new Command.Place(random.nextLong(), next)),
           _ -> again.run(),
-          _ -> again.run());
+          _ -> {
+            planned = Set.of();
+            again.run();
+          });
     }
   }
 
