@@ -137,6 +137,8 @@ A seed that passes there proves little, since its schedule may have shifted, so 
 | 1099522031778, 1099526028153, 1099526028879 | Answers both stale and partial, as quorum returns | Random placements, held up by the outage, changed a store's share twice within about 100 ms. A store lists only the commits of its last two shares, and the router had heard of none since the outage, so it scanned ad hoc. The marks were true. | **Open.** |
 | -18895120 and six more | Jobs still running a minute after the last fault, at Amazon's latency | In the seed that we read, users had submitted 31 jobs, which were ending one after another. Each staged about 27 parts of under 50 rows, and a job's thread waits for each upload. Nothing was stuck. | **Open.** Five still failed at 50a8a19. |
 
+At 9c34957, 7,000 more seeds (4,000 ordinary, 1,500 remote and 1,500 splitting) had one violation: -30000660, again with jobs that had not ended.
+
 For the stale and partial answers we tried a wait of 100 ms before the ad hoc scan, if the router has heard of a newer commit. It changed nothing, because it had not.
 Waiting regardless would slow the queries of a router that is cut off. The cure is for a store to list an image for as long as a router names it, whatever its share has become.
 
