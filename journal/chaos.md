@@ -113,3 +113,16 @@ had 1,021 faults, 4,674 replaces, 36,844 upgrades, 38,787 handoffs and 1,900,864
 
 On three replicas with a virtual machine each, power was cut under each in turn, and three times under all, dropping unsynced writes.
 All 27,452 acknowledged batches were there exactly once. [Power loss](#power-loss) has the method.
+
+## Runs on the new serving layer
+
+Eighteen runs at 75a8d56, each on a virtual machine of its own. Seventeen ended, with 1,191 faults. None lost, doubled or mixed a row.
+
+| Seeds | Cores and load | Faults | Result |
+| --- | --- | --- | --- |
+| 207, 301, 303 | 8, the default | 310 | Every promise held. 207 had failed in the release. |
+| 302, at Amazon's latency with cuts from storage and of a router | 8, the default | 33 | Every promise held. |
+| 422 to 424, 426 to 433 | 4, the light load | 701 | Every promise held. |
+| 203 | 8, the default | 104 | **Four queries got 429** in the half second in which the cluster was called healthy after all three stores had been wiped or killed. Not fixed. |
+| 102 | 3, the default | 43 | **Failed:** queries timed out before the first fault, and stale answers lacked rows 5 s old. The release fails it too. |
+| 425 | 4, the light load | | Stopped unfinished after 19 minutes, on a machine where a node took 25 s to start. Its answers were not checked. |

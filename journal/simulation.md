@@ -159,3 +159,12 @@ Now only a status that comes on time and has no news shows that a store is idle.
 | 800 times | 6 of 8 | 0 | 9 to 17 |
 
 A store whose backlog keeps it from answering at all for 2 s still looks paused, and its queries wait. None of this has been run on a real cluster.
+
+## 201,000 fresh seeds at cb3b306
+
+A quarter had remote storage, and a quarter split slots. No answer was wrong. Eight broke a promise, and none of them is fixed.
+
+| Promise | Seeds | What happens |
+| --- | --- | --- |
+| `EVERYTHING_RESUMES` | Four on remote storage | Not read. Earlier ones were a queue of jobs that was still moving after 60 s. |
+| `ONE_FAULT_FAILS_NO_QUERY` | -26895485, 24202255, 25105097, 25105639 | A query gets 429, "stores are over 2 s behind". In the three that we read, a store had been paused a moment before. In two of those it had only just come back from a crash, or quorum had. A router tells a paused store from a starved one by 2 s of silence, and its snapshot was older than the pause. |
