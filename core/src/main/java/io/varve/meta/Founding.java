@@ -98,12 +98,17 @@ final class Founding {
   /** A damaged copy is as good as none, since peers and storage have it too. */
   private @Nullable UUID readFile() throws IOException {
     try {
-      return Files.exists(file)
-          ? Identity.parse(new String(Files.readAllBytes(file), UTF_8), Identity.FILE)
-          : null;
+      String text = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
+      UUID id = Identity.parse(text.lines().findFirst().orElse(""), Identity.FILE);
+      return text.equals(copyOf(id)) ? id : null;
     } catch (VarveException damaged) {
       return null;
     }
+  }
+
+  /** The id stands twice, since with a bit flipped it may still be an id, of some other cluster. */
+  private static String copyOf(UUID id) {
+    return (id + "\n").repeat(2);
   }
 
   private @Nullable UUID askPeers() {
@@ -136,10 +141,10 @@ final class Founding {
   /** Not sooner, so that a first start on the wrong storage does not bind the folder to it. */
   private void recordOnceInQuorum() {
     UUID id = node.identity().cluster();
-    if (recorded == null && log.isInQuorum()) {
+    if (recorded == null && id != null && log.isInQuorum()) {
       try {
         Path draft = file.resolveSibling(Identity.FILE + ".draft");
-        Durable.sync(Files.writeString(draft, id + "\n"));
+        Durable.sync(Files.writeString(draft, copyOf(id)));
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         Durable.sync(file.resolveSibling(""));
         recorded = id;

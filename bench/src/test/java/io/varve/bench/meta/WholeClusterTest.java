@@ -126,6 +126,22 @@ class WholeClusterTest {
     assertThat(total()).isEqualTo(11);
   }
 
+  @Test
+  void aReplicaWhoseCopyOfTheIdLooksLikeAnothersCatchesUp() throws Exception {
+    push(0, 1);
+    Path file = cluster.node("meta-3").dataDir().resolve("cluster-id");
+    Processes.await("its copy", MetaCluster.PATIENCE, () -> Files.exists(file));
+    cluster.kill("meta-3");
+    String sound = Files.readString(file);
+    Files.writeString(file, (sound.startsWith("0") ? "1" : "0") + sound.substring(1));
+
+    cluster.start("meta-3");
+    cluster.kill("meta-2");
+
+    push(1, 10);
+    assertThat(total()).isEqualTo(11);
+  }
+
   /** Runs a node in the place of meta-3, and returns its output once it has exited with 1. */
   private String refusalOf(String role, Path dataDir, Path objects) throws Exception {
     String replicas =
