@@ -41,7 +41,7 @@ Measured on the layout of `full` with 200 s of events and 600,000 answers, in a 
 | Each shape makes the fields that it needs again | 1,184 | Over half in drawing values, with a branch that cannot be predicted |
 | Each block of 131,072 rows is made once for all shapes; drawing has no branch | 760 | A third in looking up each row's filter |
 
-That look-up's table was then made sparse, which has not been timed.
+That look-up's table was then made sparse. On 32 idle cores the whole check of `full`, with 750,000 real answers, takes 62 s.
 
 Keeping a loaded history for later runs was not built. It would pin about 25 GB for each version, beside a run whose objects and
 store cache each reach twice that during a rewrite, on a machine with 75 GB free.
@@ -50,7 +50,8 @@ store cache each reach twice that during a rewrite, on a machine with 75 GB free
 
 Against a stub that answers with 3.5 KB at once, a query costs the generator 30 µs of CPU at 90,000 a second and 50 µs at 45,000,
 where fewer share a wake-up. About four fifths of that is in the kernel, so a hand-written HTTP codec would gain little. Four threads
-would be two thirds busy, so there are now up to six.
+would be two thirds busy, so there are now up to six. On 8 reserved cores, shared with the stub, two steps of 3 s each sent 90,000 a
+second, with a p99 send lag of 0.4 ms in one and 21 ms in the other. On 32 cores beside a cluster the lag was 2 ms at 45,000.
 
 A thread that had fallen behind used to send everything that was due before it read any answer. Without a limit on connections that
 would open one for each query, so it now reads after every 32.
@@ -66,3 +67,30 @@ Single runs of ce3d4bf, scaled down: 4 writers and 20,000 rows in each hour of h
 On shared cores, where times mean little, `s3` ran at 8,000 events and 100 queries a second with 20 s of each trouble. No query failed.
 With storage down, rows that Kafka had acknowledged were missing from answers for up to 8.2 s.
 
+The release was not run with `full`, `deep`, `bare`, `burst`, `overload`, `neighbours` or `sharded` on cores of its own in this work.
+
+## Real density, before and after layouts
+
+`full` at 100,000 events a second, 408 million rows, on a 32-core virtual machine, alternately. No answer was wrong.
+
+| Figure, for each run | `535283e`, before | `3365054`, with layouts |
+| --- | --- | --- |
+| p99 ms at 1,500 queries a second | 8.2, 8.0, 7.2 | 6.3, 6.7, 6.7 |
+| `publishers`, p99 ms | 24, 19 | 8.9, 10.0, 13.0 |
+| At 20,000 | 6 to 7% refused | p99 of 7.0 and 7.1 ms; 9% refused in a run with a backfill of 16 s |
+| The store's CPU seconds in 30 s at 1,500 | 62, 46 | 74, 91, 101 |
+
+Layouts raised capacity and cost the store about two thirds more CPU at low load. The cause of that was not profiled. One run before
+layouts was cut off before its summary.
+
+## The disk
+
+Right after that load, object storage held 62 bytes a row and the store 26, against 19.4 settled, since the inputs of merges stay for
+a grace. I scaled that to 115 GB for a real hour, added `--store-dir`, and made the load wait for room. The guess was too high:
+a longer load outlasts the grace, so objects peaked at 40 to 45 bytes a row, and the load never waited. With the store's 26 to 28 it
+would still not fit in 80 GB. A whole run takes 8.5 to 9.6 minutes, half of it the load, against an aim of 7.
+
+## A lost figure
+
+ClickHouse ran once between the runs of `full`. The filter on its output kept the last lines, and so lost those for 1,500 queries a second.
+What is left: offered 6,000 it served 5,123, at 4.9 ms of CPU each, and its 96 sampled answers were right.
