@@ -123,3 +123,14 @@ Sampled at 8,000 queries a second on 8 reserved cores of a 32-core virtual machi
 
 The floor is those system calls, about 50 µs, and no other item is worth more than 3% of a whole query, so none was rewritten. In a store, handing scans to other threads took 7%, its sockets 8%, and
 the rest was the scan. At 0.45 ms a query, 60,000 a second take 27 cores before the clients' own work.
+
+## A stall looked like a flood
+
+The audit at full load had 163 refusals that the release would have waited out: 77 as the load began, and 86 just after quorum returned. All but four were for the largest key or for all keys.
+A flow's pace was forgotten whenever it had nothing waiting, so 16 calls and an eighth of a second without an answer predicted a wait of 2 s. In `CallWindowTest`, a key with 150 queries a second
+that stalls for one second had 133 refused.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse only after the backlog has lasted for seconds | Reasoned only. A flow that was never quick would queue half a minute's work meanwhile. |
+| Remember the pace of a flow's last 512 answers, across idle spells | Built. That key has none refused, and a flow that was never quick is judged as before. It cannot help a cold start, which has no history. |

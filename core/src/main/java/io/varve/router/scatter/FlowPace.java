@@ -18,12 +18,15 @@ final class FlowPace {
   /** A longer gap between prompt replies is not counted. */
   private static final long LONGEST_GAP_NANOS = Duration.ofMillis(100).toNanos();
 
-  private static final int ENDINGS_REMEMBERED = 32;
+  /** Enough that a flow which has been quick is not judged by one stall. */
+  private static final int ENDINGS_REMEMBERED = 512;
 
   // By hash. Flows that collide are judged together.
   private final int[] waiting = new int[BUCKETS];
   private final int[] ended = new int[BUCKETS];
   private final long[] sinceNanos = new long[BUCKETS];
+
+  private final long[] emptiedNanos = new long[BUCKETS];
 
   private long promptNanos;
   private long lastPromptAtNanos;
@@ -61,13 +64,14 @@ final class FlowPace {
 
   private void enter(int at) {
     if (waiting[at]++ == 0) {
-      sinceNanos[at] = promptNanos;
-      ended[at] = 0;
+      sinceNanos[at] += promptNanos - emptiedNanos[at];
     }
   }
 
   private void leave(int at, boolean answered) {
-    waiting[at]--;
+    if (--waiting[at] == 0) {
+      emptiedNanos[at] = promptNanos;
+    }
     if (answered && ++ended[at] == ENDINGS_REMEMBERED) {
       ended[at] /= 2;
       sinceNanos[at] += (promptNanos - sinceNanos[at]) / 2;

@@ -77,6 +77,20 @@ class CallWindowTest {
   }
 
   @Test
+  void aBusyKeyThatStallsForASecondBesideOthersIsNotRefused() {
+    eachStep =
+        () -> {
+          window.enter(NEIGHBOUR, true);
+          window.leave(NEIGHBOUR, true, true, 0, now);
+        };
+    run(10, 150, 1_000, () -> new Flow(1, 11, 100));
+    run(1, 150, 0, () -> new Flow(1, 11, 100));
+    run(2, 150, 1_000, () -> new Flow(1, 11, 100));
+
+    assertThat(refused).isZero();
+  }
+
+  @Test
   void callsThatTimeOutShortenTheQueueAtAnyRate() {
     run(10, 100, 0, this::anyKey);
     assertThat(refused).isZero();
