@@ -13,7 +13,7 @@ Placement by weight was meant to lift the limit that the largest key set. It did
 | fd92484: summaries merged in order | 4.2 s | 0 | 0, and 3,462 in all |
 | The same, and another store's slots in a leg of their own (not kept) | 3.5 s | 51 | 192 |
 | cd430b7: the four fixes below | 152 ms | 23 | 0 |
-| cb3b306: more credits, and faster groupings | 219 ms | 49 | 0 |
+| cb3b306, but 13 machines had a class cache of 75a8d56, which the JVM used with the new jars | 219 ms | 49 | 0 |
 
 Nothing on one machine had shown this, since with two stores a query on all keys has one leg.
 
