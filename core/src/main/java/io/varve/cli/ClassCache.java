@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -79,13 +80,25 @@ enum ClassCache {
     return !Files.exists(file) && Files.isWritable(file.getParent());
   }
 
-  /** Only {@code bin/varve} names a folder of jars, which never change. */
+  /** Only {@code bin/varve} names a folder of jars. */
   private Optional<Path> file() {
     return Optional.ofNullable(System.getProperty(NodeProcess.CLASS_PATH))
-        .map(jars ->
-            Path.of(jars)
-                .resolveSibling(
-                    name().toLowerCase(Locale.ROOT) + "-" + Runtime.version() + ".aot"));
+        .map(jars -> fileIn(Path.of(jars).resolveSibling("")));
+  }
+
+  /**
+   * Its name follows the jars. The JVM would run a cache's classes even after another build had
+   * been unpacked over the one that it was made from.
+   */
+  Path fileIn(Path folder) {
+    File[] jars = folder.toFile().listFiles((_, name) -> name.endsWith(".jar"));
+    int build =
+        Stream.ofNullable(jars)
+            .flatMap(Stream::of)
+            .mapToInt(jar -> Objects.hash(jar.getName(), jar.length(), jar.lastModified()))
+            .sum();
+    return folder.resolve(
+        "%s-%s-%08x.aot".formatted(name().toLowerCase(Locale.ROOT), Runtime.version(), build));
   }
 
   /**
