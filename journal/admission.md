@@ -134,3 +134,23 @@ that stalls for one second had 133 refused.
 | --- | --- |
 | Refuse only after the backlog has lasted for seconds | Reasoned only. A flow that was never quick would queue half a minute's work meanwhile. |
 | Remember the pace of a flow's last 512 answers, across idle spells | Built. That key has none refused, and a flow that was never quick is judged as before. It cannot help a cold start, which has no history. |
+
+## Capacity before credits rode out stalls
+
+The standard run with 60,000 rows in each hour of history. The first release, `ce3d4bf`, and `c487387` ran alternately under one generator.
+
+```bash
+bin/varve bench --history-rows 60000 --warmup 25 --duration 20 --ladder 15000,30000,45000,60000 --step 4
+```
+
+| Figure, for each run | First release | `c487387` | Goal |
+| --- | --- | --- | --- |
+| p99 ms at 1,500 queries a second | 6.2, 6.4, 5.6 | 5.3, 6.1, 5.5 | 4: **missed** |
+| p99 ms at 15,000 | 4.6, 5.0, 4.8 | 5.0, 16.0, 4.6 | |
+| At 30,000 | p99 of 9.0, 55 and 7.2 ms | 3%, 16% and 3% refused | 60,000: **missed**, and worse than the first release |
+| Event to visible, p99 ms | 220, 180 | 200, 200, 260 | |
+| The cluster's cores | 5.1, 4.7 | 5.1, 5.6, 5.1 | |
+
+One run of the first release was ended before its answers were checked.
+
+At f7ab70e, with thinner history, two runs of three held 30,000 a second, as did the release. [The manual](../docs/performance.md#thin-history) has them.
