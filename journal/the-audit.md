@@ -69,3 +69,39 @@ Each change since ce3d4bf was read against the API and the design, by a tester w
 | `StorageFaultsTest`, `SlotMovesTest`, `r23` | Sound. The same assertions, on a longer file and a new accessor. |
 
 The simulation draws more random numbers than it did, so a seed no longer replays the release's schedule.
+
+## Runs
+
+At full load, with seed 1, on a virtual machine with 32 cores:
+
+| Commit | Episodes | Answers | Result |
+| --- | --- | --- | --- |
+| `46f6d8f`, the first release | 31 | 560,845 | Every check held. 2,289 queries failed in the storm, and 8,146 when a router was cut off, which took 38 s to recover from. |
+| `9c34957` | 27 | 837,961 | Failed `RECOVERS`, `CLEAN_COLD_START`, `SERVED_WITHOUT_QUORUM` and `COVERAGE`. No row was wrong. |
+| `f7ab70e` | 31 | 613,426 | Failed `LIVE_IN_1_S` and `RETRIES_AND_CONFLICTS`. 2,644 queries failed in the storm, and 6,995 when a router was cut off for 6 s, an episode of 33 s. |
+
+At `9c34957`:
+
+- One flipped bit made a replica's copy of the cluster's id another valid id, and the replica never started again. Fixed in `24a2411`.
+- 86 queries got 429 in the 3 s after quorum returned, nearly all on the largest key or all keys. `f7ab70e` was made for that, and the check then held.
+- 77 queries got 429, and 30 were partial, 3 to 5 s into the cold start. That held in the next run with no fix meant for it, so expect it again.
+
+Still open at `f7ab70e`:
+
+- 47 answers of one router, at one commit and within 0.2 s, in the storm, lacked rows that the stream had called read over a second earlier. They were
+  neither partial nor stale. The cause is not known. Four such answers were also seen on starved machines.
+- Three parts were answered `"duplicate": true` on their first sending, just as the leader was cut off. The router probably tried again by itself. The manual
+  allows that for batches, and not for parts. The check was left as it is.
+
+`--wide` has not run at full load.
+
+| Where | Scale | Result |
+| --- | --- | --- |
+| Three runs on 24 cores shared with other work | 0.1 to 0.12 | About 140,000 answers, with no wrong row. Each failed `CLEAN_COLD_START`. Two had 79 and 317 stale answers during the first queries on a named snapshot, whose fetches may hold up new commits (not shown). One had three 504s in the flood, and a few partial answers there and after the storage outage. |
+| Three finished runs, each on 8 cores, at load averages of 40 to 90 | 0.1 to 0.2 | All failed many checks on marks, refusals and delays. One broke `RETRIES_AND_CONFLICTS` once, and one broke `OLD_OR_NEW` 4,820 times. The logs of those two were lost, by our mistake. |
+
+The run that broke `OLD_OR_NEW` also had a job that did not succeed in time. After 120 s the audit stops waiting and does not record the job, so
+its later commit would look like this. That is likely, and not shown. The audit should keep following such a job.
+
+The runs on 8 cores were also of mixed code. Their jars had been replaced beside class caches of an earlier build, and the JVM used the old classes
+without a word. We knew because replicas wrote the old form of a file that the new jar writes differently. A checkout has a folder for each build, and is safe.
