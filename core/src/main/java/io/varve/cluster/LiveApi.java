@@ -96,18 +96,29 @@ public final class LiveApi {
    *     or {@link #BEHIND} while the task reads that again
    */
   public record LiveReply(
-      long seq, boolean gap, long heldFromCommit, long caughtUpAt, List<LiveChunk> chunks) {
+      long seq,
+      boolean gap,
+      long heldFromCommit,
+      long caughtUpAt,
+      List<LiveChunk> chunks,
+      Timing timing) {
     public static final long BEHIND = Long.MAX_VALUE;
 
     void write(ByteBuf out) {
       out.writeLong(seq).writeBoolean(gap).writeLong(heldFromCommit).writeLong(caughtUpAt);
       Wire.writeVarInt(out, chunks.size());
       chunks.forEach(chunk -> chunk.write(out));
+      timing.write(out);
     }
 
     static LiveReply read(ByteBuf in) {
       return new LiveReply(
-          in.readLong(), in.readBoolean(), in.readLong(), in.readLong(), readChunks(in));
+          in.readLong(),
+          in.readBoolean(),
+          in.readLong(),
+          in.readLong(),
+          readChunks(in),
+          Timing.read(in));
     }
 
     private static List<LiveChunk> readChunks(ByteBuf in) {
@@ -116,6 +127,23 @@ public final class LiveApi {
         chunks.add(LiveChunk.read(in));
       }
       return chunks;
+    }
+  }
+
+  /**
+   * When a reply was made, and when each of its chunks was published, in nanoseconds after the poll
+   * reached the writer. Counted from when the poll was sent, they never make rows seem newer than
+   * they are, however long either message took.
+   */
+  public record Timing(long answered, long[] published) {
+    public static final Timing AT_ONCE = new Timing(0, new long[0]);
+
+    void write(ByteBuf out) {
+      Wire.writeLongs(out.writeLong(answered), published);
+    }
+
+    static Timing read(ByteBuf in) {
+      return new Timing(in.readLong(), Wire.readLongs(in));
     }
   }
 

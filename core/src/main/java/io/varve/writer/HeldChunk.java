@@ -24,20 +24,26 @@ final class HeldChunk {
   private record SlotIndex(int keyColumn, int[] rows, int[] starts) {}
 
   private final long seq;
+  private final long madeAtNanos;
   private @Nullable LiveChunk decoded;
   private byte @Nullable [] encoded;
   private @Nullable SlotIndex index;
 
   /** {@code names} has one for each run: its origin, or its offset in a pack. */
-  HeldChunk(long seq, long[] names, int[] ends, RowBatch rows) {
+  HeldChunk(long seq, long madeAtNanos, long[] names, int[] ends, RowBatch rows) {
     int[] totals = new int[names.length];
     Arrays.setAll(totals, run -> ends[run] - (run == 0 ? 0 : ends[run - 1]));
     this.seq = seq;
+    this.madeAtNanos = madeAtNanos;
     decoded = new LiveChunk(seq, names, ends, totals, rows);
   }
 
   long seq() {
     return seq;
+  }
+
+  long madeAtNanos() {
+    return madeAtNanos;
   }
 
   synchronized void shrink() {

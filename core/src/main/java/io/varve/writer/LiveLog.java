@@ -83,7 +83,7 @@ final class LiveLog {
 
   void publish(long[] origins, BucketedRows rows) {
     synchronized (this) {
-      chunks.add(new HeldChunk(++seq, origins, rows.ends(), rows.rows()));
+      chunks.add(new HeldChunk(++seq, loop.nanos(), origins, rows.ends(), rows.rows()));
     }
     wake(_ -> true);
   }
@@ -157,9 +157,12 @@ final class LiveLog {
     LiveReply header;
     synchronized (this) {
       boolean gap = Math.max(poll.afterSeq(), 0) < freedSeq;
-      header =
-          closed ? null : new LiveReply(seq, gap, heldFromCommit, caughtUpAt, new ArrayList<>());
       chunks.reversed().stream().takeWhile(each -> each.seq() > poll.afterSeq()).forEach(news::add);
+      var timing = timing(waiter, news.reversed());
+      header =
+          closed
+              ? null
+              : new LiveReply(seq, gap, heldFromCommit, caughtUpAt, new ArrayList<>(), timing);
     }
     if (header == null) {
       waiter.reply().completeExceptionally(notHere(poll.task()));
@@ -168,6 +171,13 @@ final class LiveLog {
     news.reversed()
         .forEach(each -> header.chunks().add(each.select(poll.keyColumn(), poll.slots())));
     waiter.reply().complete(header);
+  }
+
+  private LiveApi.Timing timing(Waiter waiter, List<HeldChunk> news) {
+    long arrived = waiter.deadline() - pollHold.toNanos();
+    return new LiveApi.Timing(
+        loop.nanos() - arrived,
+        news.stream().mapToLong(each -> each.madeAtNanos() - arrived).toArray());
   }
 
   static VarveException notHere(long task) {

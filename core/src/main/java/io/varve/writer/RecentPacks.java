@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * commit. A store that comes too late reads the whole object instead.
  */
 final class RecentPacks {
-  private record Held(HeldChunk rows, long bytes, long atNanos) {}
+  private record Held(HeldChunk rows, long bytes) {}
 
   private final Loop loop;
   private final long capacityBytes;
@@ -45,7 +45,7 @@ final class RecentPacks {
         IntStream.of(small).mapToLong(run -> segments.get(run).file().offset()).toArray();
     int[] ends = IntStream.of(small).map(run -> rows.get(run).rows()).toArray();
     Counts.accumulate(ends);
-    var held = new Held(new HeldChunk(0, offsets, ends, all), all.heapBytes(), loop.nanos());
+    var held = new Held(new HeldChunk(0, loop.nanos(), offsets, ends, all), all.heapBytes());
     synchronized (this) {
       packs.put(segments.getFirst().file().key(), held);
       bytes += held.bytes;
@@ -57,7 +57,8 @@ final class RecentPacks {
   private synchronized void trim() {
     long oldest = loop.nanos() - LiveLog.HOLD.toNanos();
     while (!packs.isEmpty()
-        && (bytes > capacityBytes || packs.firstEntry().getValue().atNanos - oldest <= 0)) {
+        && (bytes > capacityBytes
+            || packs.firstEntry().getValue().rows.madeAtNanos() - oldest <= 0)) {
       bytes -= packs.pollFirstEntry().getValue().bytes;
     }
   }

@@ -139,7 +139,8 @@ public final class StreamTask {
     followers.hear(poll);
     if (poll.need() == LiveApi.Need.ROOM) {
       return CompletableFuture.completedFuture(
-          new LiveReply(poll.afterSeq(), false, 0, LiveReply.BEHIND, List.of()));
+          new LiveReply(
+              poll.afterSeq(), false, 0, LiveReply.BEHIND, List.of(), LiveApi.Timing.AT_ONCE));
     }
     return live.poll(poll);
   }

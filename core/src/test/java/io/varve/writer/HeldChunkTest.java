@@ -19,7 +19,7 @@ class HeldChunkTest {
       rows.endRow();
     }
     BucketedRows runs = BucketedRows.of(rows.build(), Granularity.HOUR);
-    HeldChunk chunk = new HeldChunk(3, new long[] {8, 9}, runs.ends(), runs.rows());
+    HeldChunk chunk = new HeldChunk(3, 0, new long[] {8, 9}, runs.ends(), runs.rows());
     long half = 0xffff_ffffL;
     byte[] share = chunk.select(1, half).encode();
     byte[] whole = chunk.select(1, Slots.ALL).encode();

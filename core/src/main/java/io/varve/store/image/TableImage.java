@@ -23,12 +23,19 @@ public record TableImage(
     LiveCut cut,
     long wholeUntilNanos) {
 
-  /** This image, known to be whole for as long as a later one that has no other live rows. */
+  /**
+   * This image, known to be whole for as long as a later one that has no other live rows. If its
+   * tasks were idle and the later one has rows of theirs, it is whole no longer than that one.
+   */
   TableImage vouchedForBy(TableImage later) {
     boolean same =
         Arrays.equals(cut.tasks(), later.cut.tasks())
             && Arrays.equals(cut.seqs(), later.cut.seqs());
-    return same && wholeUntilNanos != Long.MIN_VALUE && wholeUntilNanos < later.wholeUntilNanos
+    boolean confirmed =
+        same && wholeUntilNanos != Long.MIN_VALUE && wholeUntilNanos < later.wholeUntilNanos;
+    boolean woken =
+        !same && wholeUntilNanos == Long.MAX_VALUE && later.wholeUntilNanos != Long.MIN_VALUE;
+    return confirmed || woken
         ? new TableImage(schema, slots, shelves, tail, tailCoverage, cut, later.wholeUntilNanos)
         : this;
   }

@@ -50,7 +50,7 @@ final class TaskMirror {
   }
 
   /** A chunk, and the latest of the origins that it fills. */
-  private record Opening(long seq, long origin) {}
+  private record Opening(long seq, long origin, long publishedAtNanos) {}
 
   /** {@code afterPolls} had been sent when it began. */
   private record Wait(BooleanSupplier over, long afterPolls, CompletableFuture<Void> ended) {}
@@ -180,13 +180,18 @@ final class TaskMirror {
    * ones in another.
    */
   long seqAt(long commit, long nextOrigin) {
-    while (!openings.isEmpty() && openings.getFirst().origin < nextOrigin) {
-      openings.removeFirst();
-    }
+    Opening withheld = firstWithheld(nextOrigin);
     if (!covers(commit)) {
       return 0;
     }
-    return openings.isEmpty() ? Math.max(0, seq) : openings.getFirst().seq - 1;
+    return withheld == null ? Math.max(0, seq) : withheld.seq - 1;
+  }
+
+  private @Nullable Opening firstWithheld(long nextOrigin) {
+    while (!openings.isEmpty() && openings.getFirst().origin < nextOrigin) {
+      openings.removeFirst();
+    }
+    return openings.peekFirst();
   }
 
   /** The time until which answers at a commit are known to hold this task's live rows. */
@@ -197,7 +202,12 @@ final class TaskMirror {
     if (commit < caughtUpAt || !covers(commit) || wokenBy < nextOrigin) {
       return Long.MIN_VALUE;
     }
-    return resting ? Long.MAX_VALUE : heardAtNanos + target.pace().silence().toNanos();
+    long silence = target.pace().silence().toNanos();
+    Opening withheld = firstWithheld(nextOrigin);
+    if (withheld != null) {
+      return withheld.publishedAtNanos + silence;
+    }
+    return resting ? Long.MAX_VALUE : heardAtNanos + silence;
   }
 
   private boolean heard() {
@@ -267,12 +277,12 @@ final class TaskMirror {
     return target.context.scansQueue().getAsBoolean() ? LiveApi.Need.NO_RUSH : LiveApi.Need.MORE;
   }
 
-  private void take(LiveChunk chunk) {
+  private void take(LiveChunk chunk, long publishedAtNanos) {
     target.tail.addChunk(task, chunk);
     target.context.intake().count(chunk, target.share.keyColumn());
     long latest = LongStream.of(chunk.origins()).max().orElse(0);
     if (openings.isEmpty() || latest > openings.getLast().origin) {
-      openings.add(new Opening(chunk.seq(), latest));
+      openings.add(new Opening(chunk.seq(), latest, publishedAtNanos));
     }
   }
 
@@ -285,12 +295,12 @@ final class TaskMirror {
     if (reply.gap()) {
       heldFromCommit = reply.heldFromCommit();
     }
-    reply.chunks().forEach(this::take);
+    for (int i = 0; i < reply.chunks().size(); i++) {
+      take(reply.chunks().get(i), askedAtNanos + reply.timing().published()[i]);
+    }
     seq = reply.seq();
     caughtUpAt = reply.caughtUpAt();
-    // A slow answer may have waited in a buffer while this process was paused.
-    long now = target.loop().nanos();
-    heardAtNanos = now - askedAtNanos < target.pace().silence().toNanos() ? now : askedAtNanos;
+    heardAtNanos = askedAtNanos + reply.timing().answered();
     wokenBy = NOT_WOKEN;
     resting =
         !hadOriginsSinceAsked

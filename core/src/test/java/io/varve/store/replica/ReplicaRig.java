@@ -1,0 +1,153 @@
+package io.varve.store.replica;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.base.VirtualLoop;
+import io.varve.cluster.LiveApi;
+import io.varve.cluster.LiveApi.LiveReply;
+import io.varve.cluster.LiveChunk;
+import io.varve.cluster.LivePace;
+import io.varve.objects.MemoryObjectStore;
+import io.varve.query.exec.MemoryPool;
+import io.varve.rpc.Method;
+import io.varve.rpc.Rpc;
+import io.varve.schema.ShardRange;
+import io.varve.schema.Slots;
+import io.varve.schema.TableSchema;
+import io.varve.segment.EncodedSegment;
+import io.varve.segment.RowBatch;
+import io.varve.segment.SampleRows;
+import io.varve.segment.SegmentWriter;
+import io.varve.store.HeapCopies;
+import io.varve.store.cache.SegmentCache;
+import io.varve.store.env.SlotMeter;
+import io.varve.store.env.Surroundings;
+import io.varve.store.scheduler.RunQueue;
+import io.varve.store.tail.TailBlock;
+import io.varve.store.tail.TailMemory;
+import io.varve.timeline.Bucket;
+import io.varve.timeline.Entry;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.Node;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Task;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+
+/** A replica of a table with one task, whose writer the test plays. */
+abstract class ReplicaRig implements Rpc {
+  private static final long ROOMY = 1 << 30;
+  static final long ORIGIN = 7;
+  private static final Task TASK = new Task(3, "log", 2, List.of(0), false, null);
+  private static final Node WRITER = new Node(2, "writer-1", Node.WRITER, "w:1", "w:2", false);
+
+  static final Timeline EPOCH =
+      new Timeline(5, ORIGIN + 1, List.of(), List.of(WRITER), List.of(), List.of(), List.of());
+
+  final VirtualLoop loop = new VirtualLoop();
+  final TableSchema schema = SampleRows.schema(List.of("key"));
+  final RowBatch rows = SampleRows.random(new Random(1), 10, 0);
+  final Deque<CompletableFuture<LiveReply>> polls = new ArrayDeque<>();
+  final MemoryObjectStore objects =
+      new MemoryObjectStore() {
+        @Override
+        public byte[] get(String key, long offset, int length) {
+          if (storageDown) {
+            throw new VarveException(ErrorCode.UNAVAILABLE, "down");
+          }
+          reads++;
+          return super.get(key, offset, length);
+        }
+      };
+  final TableReplica replica = replica();
+  final TableView committed = view(List.of(append(Entry.Source.STREAM)), List.of());
+  final TableView live =
+      view(List.of(), List.of(new Entry(ORIGIN, 1, Entry.Source.STREAM, TASK.id(), null, 0, 0)));
+  final CompletableFuture<LiveChunk> packRead = new CompletableFuture<>();
+  boolean storageDown;
+  int reads;
+  private long seq;
+
+  ReplicaRig() {
+    var _ = replica.prepare(live, EPOCH);
+    answer(0);
+  }
+
+  /** Answers the poll that is out, with a chunk of so many rows. */
+  void answer(int count) {
+    answer(ORIGIN, count, Duration.ZERO);
+  }
+
+  /** The same for a poll that the writer held for a while. */
+  void answer(long origin, int count, Duration heldFor) {
+    long held = heldFor.toNanos();
+    int[] size = {count};
+    var chunk = new LiveChunk(++seq, new long[] {origin}, size, size, rows.slice(0, count));
+    var timing = new LiveApi.Timing(held, new long[] {held});
+    polls.remove().complete(new LiveReply(seq, false, 0, 0, List.of(chunk), timing));
+    loop.run(1);
+  }
+
+  Entry append(Entry.Source source) {
+    EncodedSegment encoded = SegmentWriter.write(schema, rows);
+    FileRef file = new FileRef("data/2-1", 0, encoded.bytes().length);
+    objects.put(file.key(), encoded.bytes());
+    var stored = new StoredSegment(file, encoded.summary());
+    return new Entry(ORIGIN, 1, source, TASK.id(), stored, 5, 5);
+  }
+
+  TableView view(List<Entry> entries, List<Entry> pending) {
+    List<Bucket> buckets = List.of(new Bucket(0, 1, 0, entries, pending));
+    return new TableView(1, "t", schema, buckets, List.of(), List.of(TASK), List.of());
+  }
+
+  private TableReplica replica() {
+    HeapCopies copies = new HeapCopies(objects);
+    var bounds =
+        new Surroundings.Bounds(
+            ROOMY, ROOMY, TailBlock.FINAL_ROWS, ROOMY, new MemoryPool(ROOMY), 0);
+    var around =
+        new Surroundings(
+            loop,
+            this,
+            objects,
+            copies,
+            loop,
+            loop,
+            new RunQueue(loop, loop, 1, 0),
+            1,
+            LivePace.USUAL,
+            new SlotMeter(),
+            bounds);
+    var cache = new SegmentCache(copies, loop, loop, ROOMY);
+    var storage = new StorageReads(around, () -> true, () -> {});
+    var context =
+        new ReplicaContext(
+            around,
+            cache,
+            new TailMemory(ROOMY),
+            storage,
+            () -> false,
+            () -> 0,
+            () -> false,
+            new Intake(new SlotMeter()),
+            () -> {});
+    return new TableReplica(context, new Share(schema.keyColumn(), ShardRange.whole(Slots.ALL)));
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // A replica calls nothing else.
+  public <Q, R> CompletableFuture<R> call(String to, Method<Q, R> method, Q ask, Duration wait) {
+    if (method.equals(LiveApi.READ_PACK)) {
+      return (CompletableFuture<R>) packRead;
+    }
+    polls.add(new CompletableFuture<>());
+    return (CompletableFuture<R>) polls.getLast();
+  }
+}

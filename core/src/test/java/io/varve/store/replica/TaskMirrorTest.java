@@ -1,0 +1,48 @@
+package io.varve.store.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** An image that lacks rows which a writer published over a second ago says so. */
+class TaskMirrorTest extends ReplicaRig {
+  private static final long UNKNOWN_ORIGIN = ORIGIN + 1;
+
+  @Test
+  void aSteadyStreamIsWhole() {
+    stream(ORIGIN, 20);
+    assertThat(partialKnowing(ORIGIN)).isFalse();
+  }
+
+  @Test
+  void rowsThatWaitForALaterEpochCountAsMissing() {
+    stream(UNKNOWN_ORIGIN, 5);
+    assertThat(partialKnowing(ORIGIN)).isFalse();
+
+    stream(UNKNOWN_ORIGIN, 3);
+    assertThat(partialKnowing(ORIGIN)).isTrue();
+    assertThat(partialKnowing(UNKNOWN_ORIGIN)).isFalse();
+  }
+
+  @Test
+  void aReplyIsOnlyAsFreshAsWhenItWasMade() {
+    loop.run(900);
+    answer(ORIGIN, 1, Duration.ofMillis(100));
+    assertThat(partialKnowing(ORIGIN)).isFalse();
+
+    loop.run(300);
+    assertThat(partialKnowing(ORIGIN)).isTrue();
+  }
+
+  private void stream(long origin, int chunks) {
+    for (int i = 0; i < chunks; i++) {
+      loop.run(150);
+      answer(origin, 1, Duration.ofMillis(150));
+    }
+  }
+
+  private boolean partialKnowing(long lastOrigin) {
+    return replica.publish(live, 5, lastOrigin + 1).partialAt(loop.nanos());
+  }
+}
