@@ -1,7 +1,7 @@
 package io.varve.cluster;
 
-import io.varve.timeline.Command;
-import io.varve.timeline.Outcome;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
 import java.util.concurrent.CompletableFuture;
 
 /** The part of {@link Metadata} that changes it. */

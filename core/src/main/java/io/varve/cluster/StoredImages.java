@@ -4,7 +4,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStore.ObjectInfo;
-import io.varve.timeline.CatalogImage;
+import io.varve.timeline.catalog.CatalogImage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

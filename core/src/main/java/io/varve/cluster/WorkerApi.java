@@ -6,8 +6,8 @@ import io.varve.rpc.Codec;
 import io.varve.rpc.Method;
 import io.varve.rpc.Wire;
 import io.varve.timeline.JobSpec;
-import io.varve.timeline.Outcome;
 import io.varve.timeline.StoredSegment;
+import io.varve.timeline.command.Outcome;
 import java.util.List;
 
 /** What routers and other workers ask of workers. */

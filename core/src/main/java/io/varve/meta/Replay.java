@@ -1,8 +1,8 @@
 package io.varve.meta;
 
 import io.varve.meta.log.Witnessed;
-import io.varve.timeline.Catalog;
-import io.varve.timeline.CatalogImage;
+import io.varve.timeline.catalog.Catalog;
+import io.varve.timeline.catalog.CatalogImage;
 import java.util.Map;
 
 /** Applies log entries to a backup, as the replicas once did. */

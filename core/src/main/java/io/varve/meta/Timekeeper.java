@@ -2,10 +2,10 @@ package io.varve.meta;
 
 import io.varve.base.Loop;
 import io.varve.meta.log.Log;
-import io.varve.timeline.Command;
 import io.varve.timeline.Node;
-import io.varve.timeline.Outcome;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;

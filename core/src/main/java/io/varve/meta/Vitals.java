@@ -3,11 +3,11 @@ package io.varve.meta;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.meta.log.Log;
-import io.varve.timeline.CatalogImage;
 import io.varve.timeline.Job;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.catalog.CatalogImage;
 import java.util.Locale;
 import java.util.function.ToDoubleFunction;
 

@@ -2,6 +2,7 @@ package io.varve.timeline;
 
 import io.varve.schema.ShardRanges;
 import io.varve.schema.Shards;
+import io.varve.timeline.index.Order;
 
 /**
  * The shards that one store keeps loaded, of every table. It affects speed alone. It goes by the
@@ -14,7 +15,7 @@ public record Assignment(String store, Shards wanted, ShardRanges followed) {
   /** How many stores want each shard. */
   public static final int COPIES = 2;
 
-  static final Order<String, Assignment> ORDER = Order.by(Assignment::store);
+  public static final Order<String, Assignment> ORDER = Order.by(Assignment::store);
 
   public static Assignment of(String store, Shards wanted) {
     return new Assignment(store, wanted, ShardRanges.of(wanted));

@@ -1,5 +1,7 @@
 package io.varve.timeline;
 
+import io.varve.timeline.index.Index;
+import io.varve.timeline.index.Order;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -26,7 +28,7 @@ public record Bucket(
     List<Entry> committed,
     List<Entry> pending,
     long undoCut) {
-  static final Order<Long, Bucket> ORDER = Order.byLong(Bucket::start);
+  public static final Order<Long, Bucket> ORDER = Order.byLong(Bucket::start);
 
   public Bucket {
     committed = Index.of(Entry.ORDER, committed);
@@ -38,7 +40,7 @@ public record Bucket(
     this(start, version, parentVersion, committed, pending, 0);
   }
 
-  static Bucket empty(long start, long version) {
+  public static Bucket empty(long start, long version) {
     return new Bucket(start, version, 0, List.of(), List.of());
   }
 
@@ -81,7 +83,7 @@ public record Bucket(
         .toList();
   }
 
-  static List<Entry> committedOf(List<Bucket> buckets) {
+  public static List<Entry> committedOf(List<Bucket> buckets) {
     return buckets.stream().flatMap(bucket -> bucket.committed.stream()).toList();
   }
 
@@ -141,21 +143,21 @@ public record Bucket(
     return Index.of(Entry.ORDER, pending);
   }
 
-  Bucket withEntries(List<Entry> newCommitted, List<Entry> newPending) {
+  public Bucket withEntries(List<Entry> newCommitted, List<Entry> newPending) {
     return new Bucket(start, version, parentVersion, newCommitted, newPending, undoCut);
   }
 
-  Bucket withUndoCut(long cut) {
+  public Bucket withUndoCut(long cut) {
     return new Bucket(start, version, parentVersion, committed, pending, cut);
   }
 
   /** This bucket with only what a replace that cut it there reads. */
-  Bucket through(long cut) {
+  public Bucket through(long cut) {
     return withEntries(
         countThrough(cut) == committed.size() ? committed : committedThrough(cut), List.of());
   }
 
-  Bucket renamed(long newVersion) {
+  public Bucket renamed(long newVersion) {
     return new Bucket(start, newVersion, version, committed, pending, undoCut);
   }
 
@@ -163,19 +165,19 @@ public record Bucket(
    * The next version: the output, what was committed after the cut, and every pending entry. The
    * last two are upgraded simply by being in it.
    */
-  Bucket replaced(long newVersion, long cut, List<Entry> output) {
+  public Bucket replaced(long newVersion, long cut, List<Entry> output) {
     List<Entry> entries = Index.of(Entry.ORDER, output).followedBy(committedAfter(cut));
     return new Bucket(start, newVersion, version, entries, pending, undoCut);
   }
 
-  Bucket with(Entry entry) {
+  public Bucket with(Entry entry) {
     return entry.data() == null
         ? withEntries(committed, pendingIndex().with(entry))
         : withEntries(committedIndex().with(entry), pending);
   }
 
   /** This very bucket, if none of those tasks has an entry pending in it. */
-  Bucket withoutPendingOf(LongSet tasks) {
+  public Bucket withoutPendingOf(LongSet tasks) {
     List<Entry> kept = new ArrayList<>();
     for (Entry entry : pending) {
       if (!tasks.contains(entry.owner())) {
@@ -185,11 +187,11 @@ public record Bucket(
     return kept.size() == pending.size() ? this : withEntries(committed, kept);
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return committed.isEmpty() && pending.isEmpty();
   }
 
-  Bucket without(Entry.Key key) {
+  public Bucket without(Entry.Key key) {
     return key.lastCommit() == 0
         ? withEntries(committed, pendingIndex().without(key))
         : withEntries(committedIndex().without(key), pending);

@@ -1,6 +1,8 @@
 package io.varve.timeline;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import io.varve.timeline.index.Index;
+import io.varve.timeline.index.Patch;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,6 +2,7 @@ package io.varve.timeline;
 
 import io.varve.base.Mappers;
 import io.varve.schema.TableSchema;
+import io.varve.timeline.index.Patch;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

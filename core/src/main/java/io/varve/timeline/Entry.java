@@ -1,6 +1,7 @@
 package io.varve.timeline;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import io.varve.timeline.index.Order;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.annotation.JsonDeserialize;
@@ -74,7 +75,7 @@ public record Entry(
   }
 
   /** A new origin in this one's place among the commits, and in its run. No writer knows of it. */
-  Entry succeededBy(long newOrigin, long version, StoredSegment segment) {
+  public Entry succeededBy(long newOrigin, long version, StoredSegment segment) {
     Source kind = source == Source.REPLACE ? source : Source.MERGE;
     return new Entry(newOrigin, version, kind, 0, segment, firstCommit, lastCommit);
   }

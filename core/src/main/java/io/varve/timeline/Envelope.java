@@ -30,7 +30,7 @@ import tools.jackson.core.exc.JacksonIOException;
  * int   CRC-32C of everything before it, little-endian
  * </pre>
  */
-final class Envelope {
+public final class Envelope {
   private static final int VERSION = 2;
 
   /**
@@ -40,7 +40,8 @@ final class Envelope {
 
   private Envelope() {}
 
-  static void write(OutputStream out, int magic, Consumer<JsonGenerator> body) throws IOException {
+  public static void write(OutputStream out, int magic, Consumer<JsonGenerator> body)
+      throws IOException {
     CheckedOutputStream checked = new CheckedOutputStream(out, new CRC32C());
     checked.write(ByteBuffer.allocate(2 * Integer.BYTES).putInt(magic).putInt(VERSION).array());
     try (JsonGenerator generator =
@@ -60,7 +61,8 @@ final class Envelope {
     out.flush();
   }
 
-  static <T> T read(InputStream in, int magic, Function<JsonParser, T> body) throws IOException {
+  public static <T> T read(InputStream in, int magic, Function<JsonParser, T> body)
+      throws IOException {
     CheckedInputStream checked = new CheckedInputStream(in, new CRC32C());
     ByteBuffer header = ByteBuffer.wrap(checked.readNBytes(2 * Integer.BYTES));
     if (header.remaining() < 2 * Integer.BYTES || header.getInt() != magic) {

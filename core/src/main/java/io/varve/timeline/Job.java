@@ -1,6 +1,7 @@
 package io.varve.timeline;
 
 import io.varve.schema.Column;
+import io.varve.timeline.index.Order;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,7 @@ public record Job(
     long finishedMillis,
     @Nullable Figures figures,
     @Nullable Erasure erasure) {
-  static final Order<Long, Job> ORDER = Order.byLong(Job::id);
+  public static final Order<Long, Job> ORDER = Order.byLong(Job::id);
 
   /** Where a job is in its life. */
   public enum State {
@@ -61,7 +62,7 @@ public record Job(
    */
   public record Erasure(boolean complete, List<String> snapshots, long rejectedRecords) {}
 
-  static Job queued(long id, JobSpec spec, long millis) {
+  public static Job queued(long id, JobSpec spec, long millis) {
     return new Job(id, spec, State.QUEUED, 0, 0, 0, 0, 0, 0, 0, 0, null, millis, 0, null, null);
   }
 
@@ -79,15 +80,15 @@ public record Job(
     return purging() ? State.RUNNING : state;
   }
 
-  Job claimed(long bySession, long newLock) {
+  public Job claimed(long bySession, long newLock) {
     return unfinished(State.RUNNING, attempts + 1, bySession, newLock, 0, error);
   }
 
-  Job progressed(double fraction) {
+  public Job progressed(double fraction) {
     return unfinished(state, attempts, session, lock, fraction, error);
   }
 
-  Job stopped(State next, String why) {
+  public Job stopped(State next, String why) {
     return unfinished(next, attempts, session, lock, 0, why);
   }
 
@@ -112,7 +113,8 @@ public record Job(
         null);
   }
 
-  Job succeeded(long atCommit, long pending, long tasks, long appended, @Nullable Figures change) {
+  public Job succeeded(
+      long atCommit, long pending, long tasks, long appended, @Nullable Figures change) {
     return new Job(
         id,
         spec,
@@ -133,7 +135,7 @@ public record Job(
   }
 
   /** What is kept of a finished job. */
-  Job recorded(@Nullable String statement, @Nullable String why, long millis) {
+  public Job recorded(@Nullable String statement, @Nullable String why, long millis) {
     return new Job(
         id,
         spec.withoutRequest(statement),
@@ -153,7 +155,7 @@ public record Job(
         erasure);
   }
 
-  Job with(Erasure other) {
+  public Job with(Erasure other) {
     return new Job(
         id,
         spec,

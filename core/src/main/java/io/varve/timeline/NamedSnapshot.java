@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import io.varve.timeline.index.Order;
 import java.util.List;
 
 /**
@@ -8,7 +9,7 @@ import java.util.List;
  * @param millis the metadata leader's calendar time then
  */
 public record NamedSnapshot(String name, long commit, long millis) {
-  static final Order<String, NamedSnapshot> ORDER = Order.by(NamedSnapshot::name);
+  public static final Order<String, NamedSnapshot> ORDER = Order.by(NamedSnapshot::name);
 
   /** All that there are, sorted by name. */
   public record All(List<NamedSnapshot> snapshots) {}

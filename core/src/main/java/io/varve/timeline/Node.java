@@ -1,5 +1,7 @@
 package io.varve.timeline;
 
+import io.varve.timeline.index.Order;
+
 /**
  * A process with an open session.
  *
@@ -13,5 +15,5 @@ public record Node(
   public static final String ROUTER = "router";
   public static final String WORKER = "worker";
 
-  static final Order<Long, Node> ORDER = Order.byLong(Node::session);
+  public static final Order<Long, Node> ORDER = Order.byLong(Node::session);
 }

@@ -13,7 +13,7 @@ public final class ObjectKeys {
   private ObjectKeys() {}
 
   /** An upload's session, and its number within that session. */
-  record Upload(long session, long number) {}
+  public record Upload(long session, long number) {}
 
   /**
    * The name for an upload. A process draws the numbers for its session from one rising counter,
@@ -30,7 +30,7 @@ public final class ObjectKeys {
   }
 
   /** Null for a name that {@link #of} did not make. */
-  static @Nullable Upload parse(String key) {
+  public static @Nullable Upload parse(String key) {
     int dash = key.indexOf('-');
     if (!key.startsWith(PREFIX) || dash < 0) {
       return null;

@@ -19,7 +19,7 @@ import tools.jackson.databind.ValueSerializer;
  * Hand-written encodings of the records that a snapshot holds by the million. Jackson's reflective
  * record creators took most of a restart.
  */
-final class Packing {
+public final class Packing {
   private static final int TYPICAL_SEGMENT_BYTES = 192;
   private static final List<Entry.Source> SOURCES = List.of(Entry.Source.values());
 
@@ -91,22 +91,12 @@ final class Packing {
     }
   }
 
-  /** Reads the array that Jackson writes. */
-  static final class ReferencesReader extends ValueDeserializer<FileBook.References> {
-    @Override
-    public FileBook.References deserialize(JsonParser from, DeserializationContext context) {
-      var counted = new FileBook.References(nextLong(from), nextLong(from), (int) nextLong(from));
-      endArray(from, context);
-      return counted;
-    }
-  }
-
-  private static long nextLong(JsonParser from) {
+  public static long nextLong(JsonParser from) {
     from.nextToken();
     return from.getLongValue();
   }
 
-  private static void endArray(JsonParser from, DeserializationContext context) {
+  public static void endArray(JsonParser from, DeserializationContext context) {
     if (from.nextToken() != JsonToken.END_ARRAY) {
       context.reportWrongTokenException(Object.class, JsonToken.END_ARRAY, "too many components");
     }

@@ -2,6 +2,8 @@ package io.varve.timeline;
 
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
+import io.varve.timeline.index.Index;
+import io.varve.timeline.index.Order;
 import java.util.List;
 
 /**
@@ -21,7 +23,7 @@ public record ReplaceLock(
     long cut,
     long job,
     List<Bucket> staged) {
-  static final Order<Long, ReplaceLock> ORDER = Order.byLong(ReplaceLock::id);
+  public static final Order<Long, ReplaceLock> ORDER = Order.byLong(ReplaceLock::id);
 
   public ReplaceLock {
     staged = Index.of(Bucket.ORDER, staged);
@@ -38,11 +40,11 @@ public record ReplaceLock(
     return bucket == null ? List.of() : bucket.committed();
   }
 
-  Index<Long, Bucket> stagedIndex() {
+  public Index<Long, Bucket> stagedIndex() {
     return Index.of(Bucket.ORDER, staged);
   }
 
-  ReplaceLock withStaged(List<Bucket> others) {
+  public ReplaceLock withStaged(List<Bucket> others) {
     return new ReplaceLock(id, table, schema, interval, cut, job, others);
   }
 }

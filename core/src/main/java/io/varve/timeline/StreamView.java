@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import io.varve.timeline.index.Order;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ public record StreamView(
     @Nullable Rejecting rejecting) {
   static final Order<String, StreamView> ORDER = Order.by(StreamView::name);
 
-  StreamView(
+  public StreamView(
       String name,
       StreamSpec spec,
       State state,
@@ -29,7 +30,7 @@ public record StreamView(
     this(name, spec, state, topicId, partitions, error, null);
   }
 
-  StreamView with(@Nullable Rejecting now) {
+  public StreamView with(@Nullable Rejecting now) {
     return new StreamView(name, spec, state, topicId, partitions, error, now);
   }
 

@@ -2,6 +2,8 @@ package io.varve.timeline;
 
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
+import io.varve.timeline.index.Index;
+import io.varve.timeline.index.Order;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,7 @@ public record TableView(
     List<StreamView> streams,
     List<Task> tasks,
     List<Flush> flushes) {
-  static final Order<String, TableView> ORDER = Order.by(TableView::name);
+  public static final Order<String, TableView> ORDER = Order.by(TableView::name);
 
   public TableView {
     buckets = Index.of(Bucket.ORDER, buckets);
@@ -74,31 +76,31 @@ public record TableView(
     void visit(@Nullable Bucket before, @Nullable Bucket after);
   }
 
-  TableView withStreams(List<StreamView> others) {
+  public TableView withStreams(List<StreamView> others) {
     return new TableView(id, name, schema, buckets, others, tasks, flushes);
   }
 
-  TableView withTasks(List<Task> others) {
+  public TableView withTasks(List<Task> others) {
     return new TableView(id, name, schema, buckets, streams, others, flushes);
   }
 
-  TableView withFlushes(List<Flush> others) {
+  public TableView withFlushes(List<Flush> others) {
     return new TableView(id, name, schema, buckets, streams, tasks, others);
   }
 
-  Index<Long, Bucket> bucketIndex() {
+  public Index<Long, Bucket> bucketIndex() {
     return Index.of(Bucket.ORDER, buckets);
   }
 
-  Index<String, StreamView> streamIndex() {
+  public Index<String, StreamView> streamIndex() {
     return Index.of(StreamView.ORDER, streams);
   }
 
-  Index<Long, Task> taskIndex() {
+  public Index<Long, Task> taskIndex() {
     return Index.of(Task.ORDER, tasks);
   }
 
-  Index<Long, Flush> flushIndex() {
+  public Index<Long, Flush> flushIndex() {
     return Index.of(Flush.ORDER, flushes);
   }
 }

@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import io.varve.timeline.index.Order;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -3,6 +3,7 @@ package io.varve.timeline;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
+import io.varve.timeline.index.Index;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

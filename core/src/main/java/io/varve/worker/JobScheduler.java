@@ -2,12 +2,12 @@ package io.varve.worker;
 
 import io.varve.cluster.WorkerApi;
 import io.varve.rpc.Rpc;
-import io.varve.timeline.Command;
 import io.varve.timeline.Job;
 import io.varve.timeline.Node;
-import io.varve.timeline.Outcome;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.varve.writer;
 
 import io.varve.schema.TableSchema;
-import io.varve.timeline.Command.Advance;
-import io.varve.timeline.Command.CommitAppend;
-import io.varve.timeline.Outcome;
+import io.varve.timeline.command.Command.Advance;
+import io.varve.timeline.command.Command.CommitAppend;
+import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

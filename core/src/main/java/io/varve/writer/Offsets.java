@@ -1,8 +1,8 @@
 package io.varve.writer;
 
 import io.varve.cluster.WriterApi.TaskProgress;
-import io.varve.timeline.Command.Advance;
-import io.varve.timeline.LogPosition;
+import io.varve.timeline.command.Command.Advance;
+import io.varve.timeline.command.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.varve.writer;
 
-import io.varve.timeline.Outcome.Allocated;
+import io.varve.timeline.command.Outcome.Allocated;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,10 +1,10 @@
 package io.varve.writer;
 
 import io.varve.base.VarveException;
-import io.varve.timeline.Command;
-import io.varve.timeline.Command.OffsetRange;
-import io.varve.timeline.LogPosition;
-import io.varve.timeline.Outcome;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Command.OffsetRange;
+import io.varve.timeline.command.LogPosition;
+import io.varve.timeline.command.Outcome;
 import io.varve.writer.source.RecordSource;
 import io.varve.writer.source.RecordSource.Diverged;
 import io.varve.writer.source.RecordSource.Fetch;

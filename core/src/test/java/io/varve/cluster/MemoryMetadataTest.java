@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.ThreadLoop;
-import io.varve.timeline.Command;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

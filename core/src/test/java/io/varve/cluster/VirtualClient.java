@@ -4,9 +4,9 @@ import io.varve.base.Loop;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.objects.ObjectStore;
 import io.varve.rpc.Rpc;
-import io.varve.timeline.Command;
-import io.varve.timeline.Outcome;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.cluster.MetaApi;
 import io.varve.meta.log.Log;
-import io.varve.timeline.Command;
-import io.varve.timeline.Outcome;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,8 +1,8 @@
 package io.varve.sim;
 
-import io.varve.timeline.Command;
 import io.varve.timeline.JobSpec;
-import io.varve.timeline.Outcome;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -16,7 +16,7 @@ final class BrokenRulesTest {
   enum Break {
     RULE_1_A_MERGE_REUSES_AN_ORIGIN(
         Promise.ORIGINS_ARE_NEVER_REUSED,
-        "timeline/MergeRules",
+        "timeline/catalog/MergeRules",
         "state.nextId++, bucket.version()",
         "swap.outputs().size() == 1 ? inputs.getFirst().origin() : state.nextId++, bucket.version()"),
     RULE_2_A_STORE_READS_ITS_OWN_LATEST_SNAPSHOT(
@@ -57,15 +57,18 @@ final class BrokenRulesTest {
         "cutFallsShort || replies.stream().anyMatch(Scanned::partial)",
         "false"),
     RULE_4_A_REPEATED_PART_IS_STAGED_AGAIN(
-        Promise.NO_ROW_COUNTS_TWICE, "timeline/ReplaceRules", "if (first != null)", "if (false)"),
+        Promise.NO_ROW_COUNTS_TWICE,
+        "timeline/catalog/ReplaceRules",
+        "if (first != null)",
+        "if (false)"),
     RULE_5_A_REPLACE_READS_ROWS_COMMITTED_AFTER_ITS_LOCK(
         Promise.ONE_COMMIT_GIVES_ONE_ANSWER,
-        "timeline/CatalogImage",
+        "timeline/catalog/CatalogImage",
         "pinned.tables().stream().map(table -> committedPart(table, lock)).toList()",
         "timeline.tables()"),
     RULE_5_A_LOCK_IGNORES_WHEN_ITS_ROWS_WERE_EXPORTED(
         Promise.ACKNOWLEDGED_ROWS_ARE_KEPT,
-        "timeline/LockRules",
+        "timeline/catalog/LockRules",
         "exportedAt == null ? id : exportedAt",
         "id"),
     RULE_6_A_REPLACE_CARRIES_NOTHING(
@@ -75,12 +78,15 @@ final class BrokenRulesTest {
         ""),
     RULE_7_A_COMMIT_DOES_NOT_COMPARE_POSITIONS(
         Promise.NO_ROW_COUNTS_TWICE,
-        "timeline/PushRules",
+        "timeline/catalog/PushRules",
         "String id = batch.producer();",
         "String id = null;"),
     // Stores show no live rows of a task that has gone, so none counts twice even then.
     RULE_8_A_HANDOVER_LEAVES_PENDING_ORIGINS(
-        Promise.EVERYTHING_RESUMES, "timeline/TaskRules", "buckets.dropAllPending(books);", ""),
+        Promise.EVERYTHING_RESUMES,
+        "timeline/catalog/TaskRules",
+        "buckets.dropAllPending(books);",
+        ""),
     RULE_9_A_MERGE_TAKES_A_REPLACES_INPUT(
         Promise.NO_ROW_COUNTS_TWICE,
         "timeline/ReplaceLock",
@@ -88,21 +94,24 @@ final class BrokenRulesTest {
         "return false;"),
     RULE_9_A_MERGE_MIXES_WHAT_AN_UNDO_MUST_PART(
         Promise.NO_ROW_COUNTS_TWICE,
-        "timeline/HistoryRules",
+        "timeline/catalog/HistoryRules",
         "buckets.open(start).withUndoCut(cut)",
         "buckets.open(start)"),
     RULE_6_AN_UNDO_IGNORES_LATER_REPLACES(
         Promise.NO_ANSWER_MIXES_VERSIONS,
-        "timeline/UndoRules",
+        "timeline/catalog/UndoRules",
         "requireLatest(past, revision);",
         ""),
     RULE_10_A_NAMED_SNAPSHOT_KEEPS_NO_FILE(
         Promise.NEEDED_FILES_ARE_KEPT,
-        "timeline/FileRules",
+        "timeline/catalog/FileRules",
         "if (pin.needs(hidden, use))",
         "if (false)"),
     RULE_10_A_PACK_DIES_WITH_ITS_FIRST_SEGMENT(
-        Promise.NEEDED_FILES_ARE_KEPT, "timeline/FileRules", "if (count == 0)", "if (count >= 0)");
+        Promise.NEEDED_FILES_ARE_KEPT,
+        "timeline/catalog/FileRules",
+        "if (count == 0)",
+        "if (count >= 0)");
 
     private final Promise promise;
     private final String type;

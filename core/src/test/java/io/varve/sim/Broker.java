@@ -2,8 +2,8 @@ package io.varve.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.varve.timeline.Command;
-import io.varve.timeline.LogPosition;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.LogPosition;
 import io.varve.writer.source.RecordSource;
 import java.time.Duration;
 import java.util.ArrayList;

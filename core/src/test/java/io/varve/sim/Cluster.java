@@ -3,11 +3,11 @@ package io.varve.sim;
 import static java.util.Objects.requireNonNull;
 
 import io.varve.objects.MemoryObjectStore;
-import io.varve.timeline.Command;
 import io.varve.timeline.Node;
-import io.varve.timeline.Outcome;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.TableView;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -8,7 +8,7 @@ import io.varve.cluster.StoreApi;
 import io.varve.cluster.WriterApi;
 import io.varve.input.InputFormat;
 import io.varve.schema.Slots;
-import io.varve.timeline.Command;
+import io.varve.timeline.command.Command;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.varve.sim;
 
 import io.varve.cluster.MetaApi;
-import io.varve.timeline.Command;
 import io.varve.timeline.Node;
 import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.command.Command;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

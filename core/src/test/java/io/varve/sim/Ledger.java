@@ -3,9 +3,9 @@ package io.varve.sim;
 import static java.util.Objects.requireNonNull;
 
 import io.varve.segment.RowBatch;
-import io.varve.timeline.Command;
 import io.varve.timeline.JobSpec;
-import io.varve.timeline.Outcome;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

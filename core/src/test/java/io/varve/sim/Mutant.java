@@ -2,7 +2,7 @@ package io.varve.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.timeline.Catalog;
+import io.varve.timeline.catalog.Catalog;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;

@@ -4,7 +4,7 @@ import io.varve.schema.ShardRange;
 import io.varve.schema.Shards;
 import io.varve.schema.Slots;
 import io.varve.timeline.Assignment;
-import io.varve.timeline.Command;
+import io.varve.timeline.command.Command;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

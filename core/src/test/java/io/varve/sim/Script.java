@@ -8,7 +8,7 @@ import io.varve.base.VarveException;
 import io.varve.cluster.MetaApi;
 import io.varve.router.scatter.Answer;
 import io.varve.timeline.Bucket;
-import io.varve.timeline.Command;
+import io.varve.timeline.command.Command;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;

@@ -1,11 +1,11 @@
 package io.varve.sim;
 
 import io.varve.router.scatter.Answer;
-import io.varve.timeline.Command;
 import io.varve.timeline.Job;
 import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

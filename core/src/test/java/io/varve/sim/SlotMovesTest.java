@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.cluster.LiveApi;
 import io.varve.schema.Shards;
-import io.varve.timeline.Command;
+import io.varve.timeline.command.Command;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.cluster.StoreApi;
 import io.varve.router.scatter.Answer;
-import io.varve.timeline.Command;
+import io.varve.timeline.command.Command;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -2,7 +2,7 @@ package io.varve.sim;
 
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
-import io.varve.timeline.Command;
+import io.varve.timeline.command.Command;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -6,9 +6,9 @@ import static io.varve.segment.SampleRows.cells;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.segment.RowBatch;
-import io.varve.timeline.Command;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
+import io.varve.timeline.command.Command;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.segment.SegmentSummary;
 import io.varve.timeline.Assignment;
-import io.varve.timeline.Command;
 import io.varve.timeline.StoredSegment;
+import io.varve.timeline.command.Command;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;

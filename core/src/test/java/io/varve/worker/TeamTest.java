@@ -3,8 +3,8 @@ package io.varve.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.schema.Slots;
-import io.varve.timeline.Command;
 import io.varve.timeline.Job;
+import io.varve.timeline.command.Command;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;

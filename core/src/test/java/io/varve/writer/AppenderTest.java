@@ -12,7 +12,7 @@ import io.varve.cluster.WriterApi.Appended;
 import io.varve.input.InputFormat;
 import io.varve.rpc.Method;
 import io.varve.rpc.Rpc;
-import io.varve.timeline.Command;
+import io.varve.timeline.command.Command;
 import io.varve.writer.FakeMetadata.Fate;
 import java.time.Duration;
 import java.util.List;

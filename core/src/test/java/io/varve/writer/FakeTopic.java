@@ -3,8 +3,8 @@ package io.varve.writer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.Loop;
-import io.varve.timeline.Command.OffsetRange;
-import io.varve.timeline.LogPosition;
+import io.varve.timeline.command.Command.OffsetRange;
+import io.varve.timeline.command.LogPosition;
 import io.varve.writer.source.RecordSource;
 import java.time.Duration;
 import java.util.ArrayList;

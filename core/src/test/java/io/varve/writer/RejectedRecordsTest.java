@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.cluster.CommandSink;
 import io.varve.cluster.WriterApi.Replayed;
-import io.varve.timeline.Command;
-import io.varve.timeline.Outcome;
 import io.varve.timeline.RejectFile;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.StreamView;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -6,10 +6,10 @@ import static io.varve.writer.WriterRig.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
-import io.varve.timeline.Command;
-import io.varve.timeline.Command.CommitAppend;
-import io.varve.timeline.Command.ResetStream;
 import io.varve.timeline.StreamView;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Command.CommitAppend;
+import io.varve.timeline.command.Command.ResetStream;
 import io.varve.writer.FakeMetadata.Fate;
 import java.time.Duration;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package io.varve.bench.meta;
 
-import io.varve.timeline.Command;
-import io.varve.timeline.LogPosition;
-import io.varve.timeline.Outcome;
 import io.varve.timeline.Task;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.LogPosition;
+import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

@@ -4,8 +4,8 @@ import static io.varve.bench.meta.MetaUser.HOUR;
 import static io.varve.bench.meta.MetaUser.TABLE;
 
 import io.varve.base.Interval;
-import io.varve.timeline.Command;
-import io.varve.timeline.Outcome;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

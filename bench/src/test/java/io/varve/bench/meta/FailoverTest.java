@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.bench.rig.Processes;
 import io.varve.cluster.Role;
-import io.varve.timeline.Command;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

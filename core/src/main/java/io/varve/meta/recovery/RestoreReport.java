@@ -2,9 +2,9 @@ package io.varve.meta.recovery;
 
 import io.varve.cluster.StoredImages.Stored;
 import io.varve.objects.ObjectStore.ObjectInfo;
-import io.varve.timeline.CatalogImage;
 import io.varve.timeline.Positions;
 import io.varve.timeline.TableView;
+import io.varve.timeline.catalog.CatalogImage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;

@@ -3,7 +3,7 @@ package io.varve.router.api;
 import io.varve.http.Access;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
-import io.varve.timeline.Command;
+import io.varve.timeline.command.Command;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 

@@ -11,8 +11,8 @@ import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
 import io.varve.input.InputFormat;
-import io.varve.timeline.Command;
-import io.varve.timeline.Outcome;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
 import java.util.concurrent.CompletableFuture;
 
 /**

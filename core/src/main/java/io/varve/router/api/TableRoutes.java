@@ -5,8 +5,8 @@ import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
 import io.varve.schema.TableSchema;
-import io.varve.timeline.Command;
 import io.varve.timeline.TableView;
+import io.varve.timeline.command.Command;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 

@@ -7,7 +7,7 @@ import io.varve.cluster.TimelineFeed;
 import io.varve.cluster.WorkerApi;
 import io.varve.rpc.Rpc;
 import io.varve.timeline.Node;
-import io.varve.timeline.Outcome;
+import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.varve.base.VarveException;
 import io.varve.input.KafkaSettings;
-import io.varve.timeline.Command.ResetStream;
 import io.varve.timeline.StreamSpec;
+import io.varve.timeline.command.Command.ResetStream;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URL;

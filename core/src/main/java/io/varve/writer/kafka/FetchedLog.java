@@ -2,7 +2,7 @@ package io.varve.writer.kafka;
 
 import io.varve.cluster.RejectedRecord;
 import io.varve.input.BatchReader;
-import io.varve.timeline.LogPosition;
+import io.varve.timeline.command.LogPosition;
 import io.varve.writer.source.RecordSource.SourceRecord;
 import java.io.IOException;
 import java.io.InputStream;

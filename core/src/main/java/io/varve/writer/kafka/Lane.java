@@ -1,6 +1,6 @@
 package io.varve.writer.kafka;
 
-import io.varve.timeline.LogPosition;
+import io.varve.timeline.command.LogPosition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package io.varve.writer.kafka;
 
-import io.varve.timeline.Command.OffsetRange;
-import io.varve.timeline.LogPosition;
+import io.varve.timeline.command.Command.OffsetRange;
+import io.varve.timeline.command.LogPosition;
 import io.varve.writer.source.RecordSource.Topic;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,8 +1,8 @@
 package io.varve.writer.source;
 
 import io.varve.input.WriterSchema;
-import io.varve.timeline.Command.OffsetRange;
-import io.varve.timeline.LogPosition;
+import io.varve.timeline.command.Command.OffsetRange;
+import io.varve.timeline.command.LogPosition;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;

@@ -1,7 +1,7 @@
 package io.varve.writer.source;
 
-import io.varve.timeline.LogPosition;
 import io.varve.timeline.StreamSpec;
+import io.varve.timeline.command.LogPosition;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.cluster.RejectedRecord;
-import io.varve.timeline.LogPosition;
+import io.varve.timeline.command.LogPosition;
 import io.varve.writer.source.RecordSource.SourceRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,0 +1,231 @@
+package io.varve.timeline.catalog;
+
+import io.varve.timeline.Delta;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import io.varve.timeline.index.Index;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The metadata state machine. The same commands and times give the same state on every replica.
+ *
+ * <p>One thread applies commands. {@link #image} may be called, and its result used, on any.
+ */
+public final class Catalog {
+  /**
+   * The most that the lease clock advances in one step. A longer gap is an outage or a jump of the
+   * calendar, during which nobody could have renewed a lease or finished a query.
+   */
+  static final long MAX_CLOCK_STEP_MILLIS = 2_000;
+
+  /** Each incarnation numbers its commits and origins from a multiple of 2^46. */
+  private static final int INCARNATION_SHIFT = 46;
+
+  private static final int FILES_SWEPT_A_TICK = 2_048;
+
+  private final State state;
+  private final FileRules files;
+  private final TaskRules tasks;
+  private final RejectRules rejects;
+  private final StreamRules streams;
+  private final FlushRules flushes;
+  private final AppendRules appends;
+  private final PushRules pushes;
+  private final MergeRules merges;
+  private final JobRecords records;
+  private final LockRules locks;
+  private final ReplaceRules replaces;
+  private final SwitchRules switches;
+  private final HistoryRules history;
+  private final UndoRules undos;
+  private final SnapshotRules snapshots;
+  private final ErasureRules erasures;
+  private final JobRules jobs;
+  private final SessionRules sessions;
+  private final TableRules tables;
+  private final CalendarRules calendar;
+  private volatile CatalogImage image;
+
+  /** What a batch of commands did: one outcome for each, and one delta for them all. */
+  public record Applied(List<Outcome> outcomes, Delta delta, Timeline timeline) {}
+
+  public Catalog() {
+    this(new CatalogImage(new State()));
+  }
+
+  public Catalog(CatalogImage from) {
+    image = from;
+    state = from.thaw();
+    files = new FileRules(state);
+    tasks = new TaskRules(state);
+    pushes = new PushRules(state, files);
+    rejects = new RejectRules(state, files, pushes);
+    streams = new StreamRules(state, tasks, files, rejects);
+    flushes = new FlushRules(state);
+    appends = new AppendRules(state, tasks, streams, flushes, files);
+
+    merges = new MergeRules(state, files);
+    records = new JobRecords(state, files);
+    locks = new LockRules(state, files, records);
+    replaces = new ReplaceRules(state, locks, files);
+    history = new HistoryRules(state, files);
+    erasures = new ErasureRules(state, history, rejects);
+    switches = new SwitchRules(state, locks, replaces, files, records, history, erasures);
+    snapshots = new SnapshotRules(state, files);
+    jobs = new JobRules(state, locks, flushes, records);
+    sessions = new SessionRules(state, tasks, jobs, files);
+    calendar = new CalendarRules(state);
+    tables = new TableRules(state, streams, jobs, history);
+    undos = new UndoRules(state, history, tables, locks, jobs, files);
+  }
+
+  /** The state after the latest batch. */
+  public CatalogImage image() {
+    return image;
+  }
+
+  public Timeline timeline() {
+    return image.timeline();
+  }
+
+  /** Applies a log entry of this release. */
+  public Applied apply(long wallMillis, List<? extends Command> commands) {
+    return apply(Rules.CURRENT, wallMillis, commands);
+  }
+
+  /** Applies one log entry: commands, and the leader's rules and calendar time as it wrote them. */
+  public Applied apply(Rules rules, long wallMillis, List<? extends Command> commands) {
+    Timeline before = timeline();
+    if (!state.rules.since(Rules.V2) && rules.since(Rules.V2)) {
+      records.dropFinishedRequests();
+    }
+    state.rules = rules;
+    advanceClock(wallMillis);
+    List<Outcome> outcomes = new ArrayList<>(commands.size());
+    for (Command command : commands) {
+      state.commit++;
+      outcomes.add(
+          command instanceof Command.Identified identified ? once(identified) : attempt(command));
+    }
+    image = new CatalogImage(state);
+    return new Applied(outcomes, Delta.between(before, timeline()), timeline());
+  }
+
+  private void advanceClock(long wallMillis) {
+    long step = wallMillis - state.wallMillis;
+    state.wallMillis = wallMillis;
+    long elapsed = Math.clamp(step, 0, MAX_CLOCK_STEP_MILLIS);
+    state.now += elapsed;
+    calendar.advance(elapsed);
+    if (step > MAX_CLOCK_STEP_MILLIS) {
+      locks.renewAll();
+    }
+  }
+
+  private Outcome once(Command.Identified command) {
+    Memory.Memo first = state.requests.find(command.request());
+    if (first != null) {
+      return first.outcome();
+    }
+    Outcome outcome = attempt(command);
+    long bytes = state.rules.since(Rules.V2) ? Sizes.of(outcome) : 0;
+    state.requests = state.requests.with(command.request(), 0, outcome, bytes);
+    return outcome;
+  }
+
+  private Outcome attempt(Command command) {
+    return state.attempt(() -> decide(command));
+  }
+
+  private Outcome decide(Command command) {
+    return switch (command) {
+      case Command.PutTable put -> tables.define(() -> tables.put(put.table(), put.schema()));
+      case Command.DropTable drop -> tables.drop(drop.table());
+      case Command.PutStream put ->
+          tables.define(() -> streams.put(put.table(), put.stream(), put.spec()));
+      case Command.DeleteStream delete -> streams.delete(delete.table(), delete.stream());
+      case Command.ResetStream reset ->
+          streams.reset(reset.table(), reset.stream(), reset.offsets());
+      case Command.RewriteRejects rewrite -> rejects.rewrite(rewrite);
+      case Command.DiscardRejects discard -> rejects.discard(discard);
+      case Command.OpenSession open -> sessions.open(open);
+      case Command.DrainSession drain -> sessions.drain(drain.session());
+      case Command.CloseSession close -> sessions.close(close.session());
+      case Command.ForgetNode forget -> sessions.forget(forget.name());
+      case Command.Place place -> sessions.place(place.placement());
+      case Command.StartTask start -> streams.startTask(start);
+      case Command.ReportTask report -> tasks.report(report.task(), report.error());
+      case Command.Allocate allocate -> appends.allocate(allocate);
+      case Command.CommitAppend commit -> appends.commit(commit);
+      case Command.Push push -> pushes.push(push);
+      case Command.PushShared push -> pushes.pushShared(push);
+      case Command.Merge merge -> merges.merge(merge);
+      case Command.RequestFlush flush -> flushes.request(flush.table());
+      case Command.LockReplace lock -> locks.lock(lock);
+      case Command.RenewReplace renew -> locks.renew(renew.lock());
+      case Command.BeginPart begin -> replaces.beginPart(begin);
+      case Command.AbandonPart abandon -> replaces.abandonPart(abandon);
+      case Command.StagePart stage -> replaces.stagePart(stage);
+      case Command.StageEdits stage -> replaces.stageEdits(stage);
+      case Command.CountRows count -> switches.count(count.lock());
+      case Command.CommitReplace commit -> switches.commit(commit);
+      case Command.AbortReplace abort -> locks.abort(abort.lock(), abort.reason(), abort.retry());
+      case Command.SubmitJob submit -> jobs.submit(submit.spec());
+      case Command.ClaimJob claim -> jobs.claim(claim.job(), claim.session());
+      case Command.ReportProgress report -> jobs.progress(report.lock(), report.fraction());
+      case Command.CancelJob cancel -> jobs.cancel(cancel.job());
+      case Command.Undo undo -> undos.undo(undo);
+      case Command.PutSnapshot put -> snapshots.put(put.name());
+      case Command.DropSnapshot drop -> snapshots.drop(drop.name());
+      case Command.ConfirmErased erased -> erasures.confirm(erased.job());
+      case Command.Tick _ -> tick();
+      case Command.AcceptCalendar accept -> calendar.accept(accept.witnessMillis());
+      case Command.RenewLeases _ -> locks.renewAll();
+      case Command.CondemnOrphans orphans -> files.condemnOrphans(orphans.keys());
+      case Command.ConfirmDeleted deleted -> files.confirmDeleted(deleted.through());
+      case Command.KeepBackup keep -> files.keepBackup(keep.commit(), keep.nextOrigin());
+      case Command.DropBackup drop -> files.dropBackup(drop.commit());
+    };
+  }
+
+  private Outcome tick() {
+    state.ticks++;
+    locks.expire();
+    boolean more = false;
+    for (TableView table : state.tables) {
+      flushes.expire(table);
+      if (state.rules.since(Rules.V2)) {
+        rejects.tick(table.name());
+      }
+      pushes.forgetIdle(table.name());
+      more |= tables.applyRetention(table);
+    }
+    more |= history.expire();
+    files.dropEndedPins();
+    more |= files.sweep(FILES_SWEPT_A_TICK);
+    more |= files.forgetDeleted(FILES_SWEPT_A_TICK);
+    return new Outcome.Ticked(more);
+  }
+
+  /** See {@link CatalogImage#restored}. */
+  CatalogImage reincarnate(long commitFloor) {
+    // The lost history may have dropped any other backup, and, under the first rules,
+    // deleted files of rejected records.
+    state.files.backups =
+        Index.empty(state.files.backups.order())
+            .with(new FileBook.Hold(state.commit, state.nextId));
+    state.tables.forEach(table ->
+        table.streams().forEach(stream -> streams.dropRejectFiles(table.name(), stream.name())));
+    long incarnation = (Math.max(state.commit, commitFloor) >> INCARNATION_SHIFT) + 1;
+    state.commit = incarnation << INCARNATION_SHIFT;
+    state.nextId = state.commit;
+    state.restoredAt = state.commit;
+    state.locks.forEach(
+        lock -> locks.abort(lock.id(), "metadata was restored from a backup", true));
+    sessions.closeAll();
+    return new CatalogImage(state);
+  }
+}

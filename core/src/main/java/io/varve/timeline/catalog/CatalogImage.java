@@ -1,0 +1,211 @@
+package io.varve.timeline.catalog;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.timeline.Bucket;
+import io.varve.timeline.Change;
+import io.varve.timeline.Condemned;
+import io.varve.timeline.Entry;
+import io.varve.timeline.Job;
+import io.varve.timeline.NamedSnapshot;
+import io.varve.timeline.Node;
+import io.varve.timeline.ObjectKeys;
+import io.varve.timeline.Positions;
+import io.varve.timeline.RejectFile;
+import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.StreamProgress;
+import io.varve.timeline.StreamView;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog at one commit. It never changes, so any thread may read it or write it out. */
+public final class CatalogImage {
+  private final State state;
+  private final Timeline timeline;
+
+  CatalogImage(State live) {
+    state = live.copy();
+    timeline = state.timeline();
+  }
+
+  State thaw() {
+    return state.copy();
+  }
+
+  /**
+   * Reads what {@link #writeTo} wrote, which must be the rest of the stream. Fails with {@code
+   * DAMAGED}.
+   */
+  public static CatalogImage readFrom(InputStream in) throws IOException {
+    return new CatalogImage(Snapshots.read(in));
+  }
+
+  /** Writes a snapshot, and leaves the stream open. */
+  public void writeTo(OutputStream out) throws IOException {
+    Snapshots.write(thaw(), out);
+  }
+
+  /**
+   * This backup as the start of a new incarnation, with no session, lock or pending segment, and
+   * with commits and origins above any that the lost history can have issued.
+   *
+   * @param commitFloor any commit of the latest incarnation that has existed
+   */
+  public CatalogImage restored(long commitFloor) {
+    return new Catalog(this).reincarnate(commitFloor);
+  }
+
+  /** A checksum of the whole state, for replicas to compare. It costs as much as a snapshot. */
+  public long digest() {
+    return Snapshots.digest(thaw());
+  }
+
+  /** The lease clock, which reads the same on every replica at one commit. */
+  public long leaseClockMillis() {
+    return state.now;
+  }
+
+  public Timeline timeline() {
+    return timeline;
+  }
+
+  /** The nodes that went without draining and are not back, sorted by name. */
+  public List<Node> lost() {
+    return state.lost;
+  }
+
+  /** How far the leader's calendar is ahead of the time that retention trusts. Normally 0. */
+  public long calendarGapMillis() {
+    return state.wallMillis - state.trustedMillis;
+  }
+
+  /** What an operator must know and do about a gap in the calendar, or null if there is none. */
+  public @Nullable String calendarProblem() {
+    long gap = calendarGapMillis();
+    return gap == 0
+        ? null
+        : ("The metadata leader's clock is %d minutes %s the time that the cluster has counted,"
+                + " after an outage or a change of the clock. Retention goes by the earlier of the"
+                + " two. If that clock is right, POST /v1/clock/accept.")
+            .formatted(
+                Duration.ofMillis(Math.abs(gap)).toMinutes(), gap > 0 ? "ahead of" : "behind");
+  }
+
+  /** A table's positions now, or {@code NOT_FOUND}. */
+  public Positions positions(String table) {
+    return LockPositions.of(0, timeline.requireTable(table), state.book(table)).positions();
+  }
+
+  /**
+   * The positions at a lock's grant. They are kept while it is held, and for the latest ended
+   * locks.
+   */
+  public @Nullable Positions positionsAt(long lock) {
+    LockPositions kept = state.lockPositions.find(lock);
+    return kept == null ? null : kept.positions();
+  }
+
+  /** What a stream has committed, or {@code NOT_FOUND}. A deleted one may have rejected records. */
+  public StreamProgress progress(String table, String name) {
+    StreamView stream = timeline.requireTable(table).stream(name);
+    List<RejectFile> kept = RejectBook.of(state, table, name).files();
+    if (stream == null && kept.isEmpty()) {
+      throw new VarveException(
+          ErrorCode.NOT_FOUND, "Table " + table + " has no stream named " + name);
+    }
+    TableBook book = state.book(table);
+    return new StreamProgress(
+        stream == null ? Map.of() : book.offsets(stream), book.rejects(name).count(), kept);
+  }
+
+  /**
+   * What a running replace reads: every table's committed rows at the grant, and in the locked
+   * interval exactly those that it will hide. Fails with {@code NOT_FOUND} once the lock has ended.
+   * Given a named snapshot's commit instead, it is what that holds.
+   */
+  public Timeline input(long lockId) {
+    Timeline named = state.named.find(lockId);
+    if (named != null) {
+      List<TableView> all = named.tables().stream().map(each -> committedPart(each, null)).toList();
+      return Timeline.ofTables(lockId, named.nextOrigin(), all);
+    }
+    ReplaceLock lock = state.locks.find(lockId);
+    Timeline pinned = state.pinned.find(lockId);
+    if (lock == null || pinned == null) {
+      throw new VarveException(ErrorCode.NOT_FOUND, "Replace " + lockId + " is not running");
+    }
+    List<TableView> tables =
+        pinned.tables().stream().map(table -> committedPart(table, lock)).toList();
+    return Timeline.ofTables(lockId, pinned.nextOrigin(), tables);
+  }
+
+  private static TableView committedPart(TableView table, @Nullable ReplaceLock lock) {
+    List<Bucket> buckets = new ArrayList<>();
+    for (Bucket bucket : table.buckets()) {
+      List<Entry> entries =
+          lock != null
+                  && table.name().equals(lock.table())
+                  && lock.interval().contains(bucket.start())
+              ? bucket.committedThrough(lock.cut())
+              : bucket.committed();
+      if (!entries.isEmpty()) {
+        buckets.add(bucket.withEntries(entries, List.of()));
+      }
+    }
+    return new TableView(
+        table.id(), table.name(), table.schema(), buckets, List.of(), List.of(), List.of());
+  }
+
+  public NamedSnapshot.All snapshots() {
+    return new NamedSnapshot.All(state.snapshots);
+  }
+
+  public Change.History history(String table) {
+    return new Change.History(
+        state.histories.stream()
+            .filter(history -> history.name().equals(table))
+            .flatMap(history -> history.revisions().stream().map(TableHistory.Revision::change))
+            .sorted(Comparator.comparingLong(Change::commit).reversed())
+            .toList());
+  }
+
+  /** The final jobs whose hidden files have all been condemned, but for named snapshots'. */
+  public List<Job> erasuresDue() {
+    FileRules files = new FileRules(state);
+    return state.jobs.stream()
+        .filter(job -> job.purging() && files.hasLetGoThrough(job.commit()))
+        .toList();
+  }
+
+  /** The oldest condemned objects whose deletion has not been confirmed. */
+  public List<Condemned> condemned(int limit) {
+    return state.files.condemned.between(state.files.deletedThrough + 1, Long.MAX_VALUE).stream()
+        .limit(limit)
+        .map(doomed ->
+            new Condemned(doomed.place(), ObjectKeys.of(doomed.session(), doomed.number())))
+        .toList();
+  }
+
+  /**
+   * Whether an object is an upload that is neither referred to nor condemned, so it may be an
+   * orphan.
+   */
+  public boolean unaccounted(String key) {
+    ObjectKeys.Upload upload = ObjectKeys.parse(key);
+    return upload != null && !state.files.references.has(upload);
+  }
+
+  /** The commits of the backups whose files are kept, oldest first. */
+  public List<Long> backups() {
+    return state.files.backups.stream().map(FileBook.Hold::commit).toList();
+  }
+}

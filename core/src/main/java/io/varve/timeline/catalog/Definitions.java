@@ -1,0 +1,107 @@
+package io.varve.timeline.catalog;
+
+import io.varve.schema.Column;
+import io.varve.schema.InputField;
+import io.varve.schema.Projection;
+import io.varve.schema.TableSchema;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** What makes a table's definition valid, and how it may change. */
+final class Definitions {
+  private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.-]{0,127}");
+  private static final int MAX_COLUMNS = 1_000;
+  private static final int MAX_PROJECTIONS = 16;
+  private static final Duration MAX_RETENTION = Duration.ofDays(365_000);
+
+  private Definitions() {}
+
+  static void requireName(String kind, String name) {
+    if (!NAME.matcher(name).matches()) {
+      throw Refusal.invalid(
+          "A "
+              + kind
+              + "'s name has 1 to 128 letters, digits, '_', '-' or '.', and does not start with '-' or '.'");
+    }
+  }
+
+  static void requireValid(TableSchema schema) {
+    List<Column> columns = schema.columns();
+    if (columns.isEmpty() || !columns.getFirst().equals(Column.TIME)) {
+      throw Refusal.invalid("A table's first column must be __time");
+    }
+    if (columns.size() > MAX_COLUMNS || schema.projections().size() > MAX_PROJECTIONS) {
+      throw Refusal.invalid(
+          "A table has at most "
+              + MAX_COLUMNS
+              + " columns and "
+              + MAX_PROJECTIONS
+              + " projections");
+    }
+    requireColumns(schema, "columns", columns.stream().map(Column::name).toList());
+    requireColumns(schema, "clusterBy", schema.clusterBy());
+    for (Projection projection : schema.projections()) {
+      requireColumns(schema, "A projection's dimensions", projection.dimensions());
+      requireColumns(schema, "A projection's measures", projection.measures());
+    }
+    if (schema.undoFor().isNegative() || schema.undoFor().compareTo(MAX_RETENTION) > 0) {
+      throw Refusal.invalid("undoFor must be from 0 to " + MAX_RETENTION.toDays() + " days");
+    }
+    Duration retention = schema.retention();
+    if (retention != null && (!retention.isPositive() || retention.compareTo(MAX_RETENTION) > 0)) {
+      throw Refusal.invalid(
+          "retention must be positive, and at most " + MAX_RETENTION.toDays() + " days");
+    }
+  }
+
+  private static void requireColumns(TableSchema schema, String list, List<String> names) {
+    Set<String> seen = new HashSet<>();
+    for (String name : names) {
+      if (schema.indexOf(name) < 0) {
+        throw Refusal.invalid(list + ": there is no column named " + name);
+      }
+      if (!seen.add(name)) {
+        throw Refusal.invalid(list + ": " + name + " is named twice");
+      }
+    }
+  }
+
+  /** The wanted definition, with its new columns after the old ones, which keep their indexes. */
+  static TableSchema alter(TableSchema old, TableSchema wanted) {
+    if (!old.time().field().equals(wanted.time().field())
+        || old.time().format() != wanted.time().format()) {
+      throw Refusal.conflict("A table's time field and format cannot change");
+    }
+    if (old.segmentGranularity() != wanted.segmentGranularity()) {
+      throw Refusal.conflict("A table's segmentGranularity cannot change");
+    }
+    Set<Column> columns = new LinkedHashSet<>();
+    for (Column column : old.columns()) {
+      int index = wanted.indexOf(column.name());
+      // Where a column is read from may change.
+      if (index < 0
+          || !wanted
+              .columns()
+              .get(index)
+              .readFrom(InputField.PLAIN)
+              .equals(column.readFrom(InputField.PLAIN))) {
+        throw Refusal.conflict(
+            "Column " + column.name() + " cannot be removed, or change its type");
+      }
+      columns.add(wanted.columns().get(index));
+    }
+    columns.addAll(wanted.columns());
+    return new TableSchema(
+        wanted.time(),
+        List.copyOf(columns),
+        old.segmentGranularity(),
+        wanted.clusterBy(),
+        wanted.projections(),
+        wanted.retention(),
+        wanted.undoFor());
+  }
+}

@@ -1,0 +1,72 @@
+package io.varve.timeline.catalog;
+
+import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.RejectFile;
+import io.varve.timeline.command.Outcome;
+import java.util.List;
+
+/**
+ * Makes a job's change final. Its commit ends whatever else would keep the rows that it hid, and
+ * the leader confirms when their files are gone.
+ */
+final class ErasureRules {
+  private final State state;
+  private final HistoryRules history;
+  private final RejectRules rejects;
+
+  ErasureRules(State state, HistoryRules history, RejectRules rejects) {
+    this.state = state;
+    this.history = history;
+    this.rejects = rejects;
+  }
+
+  void begin(Job job) {
+    String table = job.spec().table();
+    history.erase(table);
+    long discarded =
+        state.rejectBooks.stream()
+            .filter(book -> book.table().equals(table))
+            .flatMap(book -> book.files().stream())
+            .mapToLong(RejectFile::records)
+            .sum();
+    rejects.tableDropped(table);
+    for (Job earlier : state.jobs) {
+      if (earlier.finished() && earlier.spec().table().equals(table)) {
+        state.jobs =
+            state.jobs.with(
+                earlier.id() == job.id() ? purging(earlier, discarded) : redacted(earlier));
+      }
+    }
+  }
+
+  private Job purging(Job job, long discarded) {
+    return job.with(new Job.Erasure(false, snapshots(job), discarded));
+  }
+
+  /** A statement or an error may quote the values. Those of erasures and undos quote none. */
+  private static Job redacted(Job job) {
+    JobSpec spec = job.spec();
+    boolean quotes = spec.mode() != JobSpec.Mode.FINAL && spec.kind() != JobSpec.Kind.UNDO;
+    return job.recorded(
+        quotes ? null : spec.statement(),
+        job.error() == null ? null : "its error was erased",
+        job.finishedMillis());
+  }
+
+  Outcome confirm(long id) {
+    Job job = state.jobs.find(id);
+    Job.Erasure begun = job == null ? null : job.erasure();
+    if (job != null && begun != null && !begun.complete()) {
+      state.jobs =
+          state.jobs.with(
+              job.with(new Job.Erasure(true, snapshots(job), begun.rejectedRecords()))
+                  .recorded(job.spec().statement(), null, state.wallMillis));
+    }
+    return state.done();
+  }
+
+  private List<String> snapshots(Job job) {
+    return SnapshotRules.holding(state, job.spec().table(), job.commit());
+  }
+}

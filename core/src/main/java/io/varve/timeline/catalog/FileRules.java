@@ -1,0 +1,346 @@
+package io.varve.timeline.catalog;
+
+import io.varve.timeline.Entry;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.ObjectKeys;
+import io.varve.timeline.ObjectKeys.Upload;
+import io.varve.timeline.RejectFile;
+import io.varve.timeline.catalog.FileBook.Doomed;
+import io.varve.timeline.catalog.FileBook.Floor;
+import io.varve.timeline.catalog.FileBook.Hidden;
+import io.varve.timeline.catalog.FileBook.Hold;
+import io.varve.timeline.catalog.FileBook.Pin;
+import io.varve.timeline.catalog.FileBook.Place;
+import io.varve.timeline.catalog.FileBook.References;
+import io.varve.timeline.catalog.FileBook.Use;
+import io.varve.timeline.command.Outcome;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Files die by reference.
+ *
+ * <p>An object is counted once for each segment that names it. A hidden segment keeps its count
+ * through a grace, and then for as long as a lock or a backup from before its hiding remains. An
+ * object with no count is condemned, and remembered until its session's floor has passed it, so no
+ * late command can ever name it again.
+ */
+final class FileRules {
+  /** How long a query may go on reading a timeline that is no longer current. */
+  static final long GRACE_MILLIS = 60_000;
+
+  /** How long an upload may wait for its commit. */
+  static final long UPLOAD_MILLIS = 600_000;
+
+  private static final int MAX_ORPHANS_A_COMMAND = 10_000;
+
+  private final State state;
+  private final FileBook book;
+
+  FileRules(State state) {
+    this.state = state;
+    this.book = state.files;
+  }
+
+  /** Whether some command has named this object before. */
+  boolean known(FileRef file) {
+    return book.references.has(uploadOf(file));
+  }
+
+  void refer(FileRef file) {
+    Upload upload = uploadOf(file);
+    References old = book.references.find(upload);
+    if (old == null ? !committable(upload) : old.count() == 0) {
+      throw new Refusal(
+          Outcome.Reason.EXPIRED,
+          "The object "
+              + file.key()
+              + " can no longer be committed: it is too old, or its session has ended");
+    }
+    setCount(upload, old == null ? 1 : old.count() + 1);
+  }
+
+  private boolean committable(Upload upload) {
+    Floor floor = book.floors.find(upload.session());
+    return state.nodes.has(upload.session())
+        && (floor == null || upload.number() >= floor.number());
+  }
+
+  /** Drops a reference at once, with no grace. */
+  void release(FileRef file) {
+    release(uploadOf(file));
+  }
+
+  /** Queues a few entries that have left the timeline, and keeps only what sweeping needs. */
+  void hide(List<Entry> entries) {
+    queue(FileBook.NO_HOLDER, state.commit, entries.stream().map(FileRules::useOf).toList());
+  }
+
+  /** A job's request waits as a segment older than any backup does. */
+  void hideRequest(FileRef file) {
+    Upload upload = uploadOf(file);
+    queue(
+        FileBook.NO_HOLDER,
+        state.commit,
+        List.of(new Use(0, upload.session(), upload.number())),
+        FileBook.NEVER_VISIBLE);
+  }
+
+  /** Files of rejected records wait like segments, for a listing under way or for a backup. */
+  void hideRejects(List<RejectFile> rejects) {
+    queue(
+        FileBook.NO_HOLDER,
+        state.commit,
+        rejects.stream()
+            .map(each -> {
+              Upload upload = uploadOf(each.file());
+              return new Use(each.origin(), upload.session(), upload.number());
+            })
+            .toList(),
+        FileBook.NEVER_VISIBLE);
+  }
+
+  /** Queues any number of entries in constant time. The list must not change. */
+  void hideInBulk(List<Entry> entries) {
+    queue(FileBook.NO_HOLDER, state.commit, new Uses(entries));
+  }
+
+  /** As {@link #hideInBulk}, for entries that have not been in the timeline since a commit. */
+  void hideUndoable(List<Entry> entries, long leftAt) {
+    queue(FileBook.NO_HOLDER, state.commit, new Uses(entries), leftAt);
+  }
+
+  private void queue(long holder, long commit, List<Use> uses) {
+    queue(holder, commit, uses, 0);
+  }
+
+  private void queue(long holder, long commit, List<Use> uses, long leftAt) {
+    if (!uses.isEmpty()) {
+      book.hidden =
+          book.hidden.with(
+              new Hidden(new Place(holder, book.nextPlace++), commit, state.now, uses, leftAt));
+    }
+  }
+
+  /** Lets go of up to {@code budget} hidden segments, and says whether more may be due. */
+  boolean sweep(int budget) {
+    int left = budget;
+    for (Hidden due = nextDue(); due != null && left > 0; due = nextDue()) {
+      List<Use> uses = due.uses();
+      int taken = Math.min(left, uses.size());
+      book.hidden =
+          taken == uses.size()
+              ? book.hidden.without(due.place())
+              : book.hidden.with(due.with(due.place(), due.at(), uses.subList(taken, uses.size())));
+      book.sweptThrough = Math.max(book.sweptThrough, due.commit());
+      letGo(due, uses.subList(0, taken));
+      left -= taken;
+    }
+    return left == 0;
+  }
+
+  /** Looks at the head of each holder's queue. */
+  private @Nullable Hidden nextDue() {
+    int rank = 0;
+    while (rank < book.hidden.size()) {
+      Hidden head = book.hidden.get(rank);
+      long holder = head.place().holder();
+      boolean due =
+          holder == FileBook.NO_HOLDER
+              ? state.now - head.at() >= GRACE_MILLIS
+              : !state.pinned.has(holder)
+                  && !book.backups.has(holder)
+                  && !book.pins.has(Pin.flip(holder));
+      if (due) {
+        return head;
+      }
+      rank = book.hidden.rank(new Place(holder + 1, 0));
+    }
+    return null;
+  }
+
+  private void letGo(Hidden hidden, List<Use> uses) {
+    List<Hold> holds = new ArrayList<>(book.backups);
+    state.pinned.forEach(timeline -> holds.add(new Hold(timeline.commit(), timeline.nextOrigin())));
+    Map<Long, List<Use>> held = new TreeMap<>();
+    for (Use use : uses) {
+      Long holder = firstThatNeeds(holds, hidden, use);
+      if (holder == null) {
+        release(new Upload(use.session(), use.number()));
+      } else {
+        held.computeIfAbsent(holder, _ -> new ArrayList<>()).add(use);
+      }
+    }
+    held.forEach((holder, kept) -> queue(holder, hidden.commit(), kept, hidden.leftAt()));
+  }
+
+  private @Nullable Long firstThatNeeds(List<Hold> holds, Hidden hidden, Use use) {
+    for (Hold hold : holds) {
+      if (hold.needs(hidden, use)) {
+        return hold.commit();
+      }
+    }
+    for (Pin pin : book.pins) {
+      if (pin.needs(hidden, use)) {
+        return Pin.flip(pin.commit());
+      }
+    }
+    return null;
+  }
+
+  void pin() {
+    book.pins = book.pins.with(new Pin(state.commit, state.nextId, 0, 0));
+  }
+
+  void unpin(long commit) {
+    Pin pin = Objects.requireNonNull(book.pins.find(commit));
+    book.pins = book.pins.with(new Pin(commit, pin.nextOrigin(), state.commit, state.now));
+  }
+
+  /** A deleted snapshot's files stay through the grace, and while a backup has the snapshot. */
+  void dropEndedPins() {
+    for (Pin pin : book.pins) {
+      if (pin.endedIn() != 0
+          && state.now - pin.endedAt() >= GRACE_MILLIS
+          && book.backups.between(pin.commit(), pin.endedIn()).isEmpty()) {
+        book.pins = book.pins.without(pin.commit());
+        book.sweptThrough = Math.max(book.sweptThrough, pin.endedIn());
+      }
+    }
+  }
+
+  /** Whether only named snapshots still hold what was hidden through a commit, or back it up. */
+  boolean hasLetGoThrough(long commit) {
+    int rank = 0;
+    while (rank < book.hidden.size()) {
+      Hidden head = book.hidden.get(rank);
+      long holder = head.place().holder();
+      Pin pin = book.pins.find(Pin.flip(holder));
+      boolean holds =
+          holder == FileBook.NO_HOLDER
+              ? head.commit() <= commit
+              : Math.max(holder, Pin.flip(holder)) < commit && (pin == null || pin.endedIn() != 0);
+      if (holds) {
+        return false;
+      }
+      rank = book.hidden.rank(new Place(holder + 1, 0));
+    }
+    return book.backups.between(0L, commit).isEmpty();
+  }
+
+  private void release(Upload upload) {
+    int count = Objects.requireNonNull(book.references.find(upload)).count() - 1;
+    if (count == 0) {
+      condemn(upload);
+    } else {
+      setCount(upload, count);
+    }
+  }
+
+  private void condemn(Upload upload) {
+    setCount(upload, 0);
+    book.condemned =
+        book.condemned.with(
+            new Doomed(book.nextPlace++, state.now, upload.session(), upload.number()));
+  }
+
+  private void setCount(Upload upload, int count) {
+    book.references =
+        book.references.with(new References(upload.session(), upload.number(), count));
+  }
+
+  /** Forgets up to {@code budget} deleted objects, and says whether more may be due. */
+  boolean forgetDeleted(int budget) {
+    for (int i = 0; i < budget; i++) {
+      Doomed oldest = book.condemned.isEmpty() ? null : book.condemned.getFirst();
+      if (oldest == null
+          || oldest.place() > book.deletedThrough
+          || state.now - oldest.at() < UPLOAD_MILLIS) {
+        return false;
+      }
+      Upload upload = new Upload(oldest.session(), oldest.number());
+      raiseFloorPast(upload);
+      book.references = book.references.without(upload);
+      book.condemned = book.condemned.without(oldest.place());
+    }
+    return true;
+  }
+
+  private void raiseFloorPast(Upload upload) {
+    if (committable(upload)) {
+      book.floors = book.floors.with(new Floor(upload.session(), upload.number() + 1));
+    }
+  }
+
+  Outcome condemnOrphans(List<String> keys) {
+    Refusal.limit(keys.size(), MAX_ORPHANS_A_COMMAND, "objects in one command");
+    for (String key : keys) {
+      Upload upload = ObjectKeys.parse(key);
+      // A session that this log has not opened yet belongs to some other cluster.
+      if (upload != null && upload.session() < state.commit && !book.references.has(upload)) {
+        condemn(upload);
+      }
+    }
+    return state.done();
+  }
+
+  Outcome confirmDeleted(long through) {
+    book.deletedThrough = Math.max(book.deletedThrough, Math.min(through, book.nextPlace - 1));
+    return state.done();
+  }
+
+  Outcome keepBackup(long commit, long nextOrigin) {
+    if (commit < Math.max(book.sweptThrough, state.restoredAt)) {
+      throw Refusal.conflict(
+          "Some files of commit " + commit + " may be gone already: take a newer backup");
+    }
+    book.backups = book.backups.with(new Hold(commit, nextOrigin));
+    return state.done();
+  }
+
+  Outcome dropBackup(long commit) {
+    book.backups = book.backups.without(commit);
+    return state.done();
+  }
+
+  void sessionClosed(long session) {
+    book.floors = book.floors.without(session);
+  }
+
+  private static Upload uploadOf(FileRef file) {
+    Upload upload = ObjectKeys.parse(file.key());
+    if (upload == null) {
+      throw Refusal.invalid("The object " + file.key() + " is not named as an upload");
+    }
+    return upload;
+  }
+
+  private static Use useOf(Entry entry) {
+    Upload upload = uploadOf(entry.stored().file());
+    return new Use(entry.origin(), upload.session(), upload.number());
+  }
+
+  /** Entries, seen as their references. */
+  private static final class Uses extends AbstractList<Use> {
+    private final List<Entry> entries;
+
+    Uses(List<Entry> entries) {
+      this.entries = entries;
+    }
+
+    @Override
+    public Use get(int index) {
+      return useOf(entries.get(index));
+    }
+
+    @Override
+    public int size() {
+      return entries.size();
+    }
+  }
+}

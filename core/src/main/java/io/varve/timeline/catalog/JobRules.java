@@ -1,0 +1,117 @@
+package io.varve.timeline.catalog;
+
+import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.Node;
+import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.command.Outcome;
+
+/**
+ * The queue of replaces that workers run. Each attempt has a lock of its own, and only one can
+ * commit.
+ */
+final class JobRules {
+  private static final int MAX_UNFINISHED = 1_024;
+  private static final int KEPT_JOBS = 2_048;
+
+  private final State state;
+  private final LockRules locks;
+  private final FlushRules flushes;
+  private final JobRecords records;
+
+  JobRules(State state, LockRules locks, FlushRules flushes, JobRecords records) {
+    this.state = state;
+    this.locks = locks;
+    this.flushes = flushes;
+    this.records = records;
+  }
+
+  Outcome submit(JobSpec spec) {
+    for (Job job : state.jobs) {
+      if (spec.requestId() != null
+          && spec.requestId().equals(job.spec().requestId())
+          && spec.table().equals(job.spec().table())) {
+        if (spec.mode() != job.spec().mode()) {
+          throw Refusal.conflict(
+              "Job "
+                  + job.id()
+                  + " has this requestId, and another dryRun or final: use a new one");
+        }
+        return new Outcome.Done(job.id());
+      }
+    }
+    LockRules.requireWholeBuckets(state.table(spec.table()), spec.interval());
+    Refusal.limit(
+        state.jobs.stream().filter(job -> !job.finished()).count() + 1,
+        MAX_UNFINISHED,
+        "unfinished jobs");
+    records.add(spec, KEPT_JOBS);
+    return flushes.request(spec.table());
+  }
+
+  /** Records a job that this very commit has carried out. */
+  void recordDone(JobSpec spec, Job.Figures figures) {
+    records.put(records.add(spec, KEPT_JOBS).succeeded(state.commit, 0, 0, 0, figures));
+  }
+
+  Outcome claim(long id, long session) {
+    Job job = job(id);
+    if (state.node(session).draining() || !state.timeline().claimable(job)) {
+      throw Refusal.conflict("Job " + id + " cannot be claimed now");
+    }
+    state.jobs = state.jobs.with(job.claimed(session, state.commit));
+    return locks.grant(job.spec().table(), job.spec().interval(), null, id, 0);
+  }
+
+  Outcome progress(long lock, double fraction) {
+    Job job = job(locks.use(lock).job());
+    if (fraction > job.progress()) {
+      state.jobs = state.jobs.with(job.progressed(Math.min(fraction, 1)));
+    }
+    return state.done();
+  }
+
+  Outcome cancel(long id) {
+    Job job = job(id);
+    if (job.state() == Job.State.SUCCEEDED) {
+      throw Refusal.conflict("Job " + id + " has already succeeded");
+    }
+    fail(job, "it was cancelled");
+    return state.done();
+  }
+
+  void sessionClosed(Node worker) {
+    for (ReplaceLock lock : state.locks) {
+      if (lock.job() != 0 && job(lock.job()).session() == worker.session()) {
+        locks.abort(lock.id(), "its worker, " + worker.name() + ", was lost", true);
+      }
+    }
+  }
+
+  /** Ends every replace of a table, from outside too. */
+  void tableDropped(String table) {
+    String why = "table " + table + " was dropped";
+    state.jobs.stream()
+        .filter(job -> job.spec().table().equals(table))
+        .forEach(job -> fail(job, why));
+    state.locks.stream()
+        .filter(lock -> lock.table().equals(table))
+        .forEach(lock -> locks.abort(lock.id(), why, false));
+  }
+
+  private void fail(Job job, String why) {
+    if (job.state() == Job.State.RUNNING) {
+      locks.abort(job.lock(), why, false);
+    } else if (job.state() == Job.State.QUEUED) {
+      records.put(job.stopped(Job.State.FAILED, why));
+    }
+  }
+
+  private Job job(long id) {
+    Job job = state.jobs.find(id);
+    if (job == null) {
+      throw Refusal.notFound("There is no job " + id);
+    }
+    return job;
+  }
+}

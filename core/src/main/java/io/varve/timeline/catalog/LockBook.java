@@ -1,0 +1,92 @@
+package io.varve.timeline.catalog;
+
+import io.varve.timeline.Bucket;
+import io.varve.timeline.index.Index;
+import io.varve.timeline.index.Order;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replace lock's lease and parts.
+ *
+ * @param leaseMillis 0 for a job's lock, which lasts as long as its worker's session
+ * @param balances for a compaction, each staged bucket's input less its output
+ * @param edited for a DELETE or an UPDATE, the entries that its output stands for
+ * @param counted how far a job's rows have been added up since its last part, if at all
+ */
+record LockBook(
+    long id,
+    long leaseMillis,
+    long renewedAt,
+    List<Part> parts,
+    List<Arrival> arrivals,
+    List<Balance> balances,
+    List<Bucket> edited,
+    @Nullable Count counted) {
+  static final Order<Long, LockBook> ORDER = Order.byLong(LockBook::id);
+
+  private static final Order<Long, Part> PARTS = Order.byLong(Part::number);
+  private static final Order<Long, Balance> BALANCES = Order.byLong(Balance::bucket);
+
+  record Part(long number, long rows, long hash) {}
+
+  /** A part that some node is receiving. */
+  record Arrival(long request, long part, long session) {}
+
+  record Balance(long bucket, Totals totals) {}
+
+  /** The totals of the input and the output in the buckets before a time. */
+  record Count(long until, Totals input, Totals output) {
+    static final Count NONE = new Count(Long.MIN_VALUE, Totals.NONE, Totals.NONE);
+  }
+
+  LockBook {
+    parts = Index.of(PARTS, parts);
+    balances = Index.of(BALANCES, balances);
+    edited = Index.of(Bucket.ORDER, Objects.requireNonNullElse(edited, List.of()));
+  }
+
+  Index<Long, Part> partIndex() {
+    return Index.of(PARTS, parts);
+  }
+
+  Index<Long, Balance> balanceIndex() {
+    return Index.of(BALANCES, balances);
+  }
+
+  boolean expired(long now) {
+    return leaseMillis > 0 && now - renewedAt > leaseMillis;
+  }
+
+  LockBook renewed(long now) {
+    return new LockBook(id, leaseMillis, now, parts, arrivals, balances, edited, counted);
+  }
+
+  LockBook withArrivals(List<Arrival> others) {
+    return new LockBook(id, leaseMillis, renewedAt, parts, others, balances, edited, counted);
+  }
+
+  LockBook withBalances(List<Balance> others) {
+    return new LockBook(id, leaseMillis, renewedAt, parts, arrivals, others, edited, counted);
+  }
+
+  LockBook with(Part part) {
+    List<Arrival> others =
+        arrivals.stream().filter(arrival -> arrival.part() != part.number()).toList();
+    return new LockBook(
+        id, leaseMillis, renewedAt, partIndex().with(part), others, balances, edited, null);
+  }
+
+  Index<Long, Bucket> editedIndex() {
+    return Index.of(Bucket.ORDER, edited);
+  }
+
+  LockBook withEdited(List<Bucket> others) {
+    return new LockBook(id, leaseMillis, renewedAt, parts, arrivals, balances, others, counted);
+  }
+
+  LockBook with(Count count) {
+    return new LockBook(id, leaseMillis, renewedAt, parts, arrivals, balances, edited, count);
+  }
+}

@@ -1,0 +1,240 @@
+package io.varve.timeline.catalog;
+
+import io.varve.base.Interval;
+import io.varve.schema.Granularity;
+import io.varve.timeline.Bucket;
+import io.varve.timeline.Job;
+import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The life of a replace lock: its grant, which freezes the input, its lease, and its end. */
+final class LockRules {
+  private static final int MAX_LOCKS = 256;
+  private static final int KEPT_POSITIONS = 256;
+
+  /** Producers and partitions, in all the locks' positions together. */
+  private static final int MAX_POSITIONS = 1_000_000;
+
+  private static final int MAX_JOB_ATTEMPTS = 10;
+  private static final Duration MAX_LEASE = Duration.ofDays(7);
+
+  private final State state;
+  private final FileRules files;
+  private final JobRecords jobs;
+
+  LockRules(State state, FileRules files, JobRecords jobs) {
+    this.state = state;
+    this.files = files;
+    this.jobs = jobs;
+  }
+
+  /** An end of an interval may also be unbounded. */
+  static void requireWholeBuckets(TableView table, Interval interval) {
+    Granularity granularity = table.schema().segmentGranularity();
+    if (interval.start() >= interval.end()) {
+      throw Refusal.invalid("The interval " + interval + " is empty");
+    }
+    if ((interval.start() != Long.MIN_VALUE
+            && granularity.floor(interval.start()) != interval.start())
+        || (interval.end() != Long.MAX_VALUE
+            && granularity.floor(interval.end()) != interval.end())) {
+      throw Refusal.invalid(
+          "The interval "
+              + interval
+              + " does not cover whole buckets: the segment granularity of "
+              + table.name()
+              + " is "
+              + granularity.name().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  Outcome lock(Command.LockReplace command) {
+    if (command.lease().compareTo(MAX_LEASE) > 0 || !command.lease().isPositive()) {
+      throw Refusal.invalid(
+          "A lease must be positive, and at most " + MAX_LEASE.toSeconds() + " seconds");
+    }
+    return grant(
+        command.table(),
+        command.interval(),
+        command.exportedAt(),
+        0,
+        Math.max(1, command.lease().toMillis()));
+  }
+
+  Outcome grant(
+      String name, Interval interval, @Nullable Long exportedAt, long job, long leaseMillis) {
+    TableView table = state.table(name);
+    requireWholeBuckets(table, interval);
+    ReplaceLock rival = state.timeline().lockOver(name, interval);
+    if (rival != null) {
+      throw Refusal.conflict(
+          "Replace " + rival.id() + " holds " + rival.interval() + " of table " + name);
+    }
+    Refusal.limit(state.locks.size() + 1, MAX_LOCKS, "running replaces");
+    if (exportedAt != null) {
+      requireCleanCut(table, interval, exportedAt);
+    }
+    long id = state.commit;
+    state.locks =
+        state.locks.with(
+            new ReplaceLock(
+                id,
+                name,
+                table.schema(),
+                interval,
+                exportedAt == null ? id : exportedAt,
+                job,
+                List.of()));
+    state.lockBooks =
+        state.lockBooks.with(
+            new LockBook(
+                id, leaseMillis, state.now, List.of(), List.of(), List.of(), List.of(), null));
+    keep(LockPositions.of(id, table, state.book(name)));
+    state.pinned = state.pinned.with(Timeline.ofTables(id, state.nextId, state.tables));
+    return state.done();
+  }
+
+  private void keep(LockPositions positions) {
+    if (!state.rules.since(Rules.V2)) {
+      state.lockPositions = state.lockPositions.with(positions);
+      return;
+    }
+    state.lockPositions = state.lockPositions.with(positions.lean());
+    long size = state.lockPositions.stream().mapToLong(LockPositions::size).sum();
+    for (LockPositions oldest : state.lockPositions) {
+      if (size > MAX_POSITIONS && !state.locks.has(oldest.lock())) {
+        state.lockPositions = state.lockPositions.without(oldest.lock());
+        size -= oldest.size();
+      }
+    }
+    Refusal.limit(
+        size - positions.size(), MAX_POSITIONS, "producers and partitions in running replaces");
+  }
+
+  /** Requires that the rows committed through a position can still be told from the later ones. */
+  private void requireCleanCut(TableView table, Interval interval, long cut) {
+    if (cut < 0 || cut >= state.commit) {
+      throw Refusal.invalid("exportedAt is " + cut + ", but there has been no such commit");
+    }
+    String advice = " since commit " + cut + ": take the lock first, then export again";
+    if (cut < table.id() || cut < state.restoredAt) {
+      throw Refusal.conflict("Table " + table.name() + " was created or restored" + advice);
+    }
+    for (TableBook.Replaced replaced :
+        state.book(table.name()).replacedIndex().between(interval.start(), interval.end())) {
+      if (replaced.commit() > cut) {
+        throw Refusal.conflict(
+            Instant.ofEpochMilli(replaced.bucket()) + " has been replaced" + advice);
+      }
+    }
+    for (Bucket bucket : table.buckets(interval)) {
+      if (bucket.committedAfter(cut).stream().anyMatch(entry -> entry.firstCommit() <= cut)) {
+        throw Refusal.conflict(
+            "Rows of "
+                + Instant.ofEpochMilli(bucket.start())
+                + " have been merged with rows appended"
+                + advice);
+      }
+    }
+  }
+
+  /** The lock, with its lease renewed. */
+  ReplaceLock use(long id) {
+    ReplaceLock lock = state.locks.find(id);
+    if (lock == null) {
+      throw ended(id);
+    }
+    put(book(id).renewed(state.now));
+    return lock;
+  }
+
+  private Refusal ended(long id) {
+    Memory.Memo ending = state.endedLocks.find(id);
+    if (ending == null) {
+      return Refusal.notFound("There is no replace " + id);
+    }
+    return new Refusal(
+        Outcome.Reason.FENCED,
+        ending.outcome() instanceof Outcome.Refused refused
+            ? refused.message()
+            : "Replace " + id + " is already committed");
+  }
+
+  LockBook book(long id) {
+    return Objects.requireNonNull(state.lockBooks.find(id));
+  }
+
+  void put(LockBook book) {
+    state.lockBooks = state.lockBooks.with(book);
+  }
+
+  Outcome renew(long id) {
+    use(id);
+    return state.done();
+  }
+
+  Outcome renewAll() {
+    state.lockBooks.forEach(book -> put(book.renewed(state.now)));
+    return state.done();
+  }
+
+  void expire() {
+    for (LockBook book : state.lockBooks) {
+      if (book.expired(state.now)) {
+        abort(book.id(), "its lease expired", false);
+      }
+    }
+  }
+
+  Outcome abort(long id, String reason, boolean retry) {
+    Memory.Memo ending = state.endedLocks.find(id);
+    if (ending != null && ending.outcome() instanceof Outcome.Refused) {
+      return state.done();
+    }
+    ReplaceLock lock = use(id);
+    String why = TaskRules.shorten(reason);
+    discardOutput(lock);
+    release(
+        lock, new Outcome.Refused(Outcome.Reason.FENCED, "Replace " + id + " has ended: " + why));
+    Job job = state.jobs.find(lock.job());
+    if (job != null) {
+      boolean again = retry && job.attempts() < MAX_JOB_ATTEMPTS;
+      jobs.put(job.stopped(again ? Job.State.QUEUED : Job.State.FAILED, why));
+    }
+    return state.done();
+  }
+
+  /** Hides what a lock has staged, and gives back the references that its edits took. */
+  void discardOutput(ReplaceLock lock) {
+    lock.staged().forEach(bucket -> files.hideInBulk(bucket.committed()));
+    for (Bucket edited : book(lock.id()).edited()) {
+      Bucket bucket = Objects.requireNonNull(state.table(lock.table()).bucket(edited.start()));
+      files.hideInBulk(bucket.committedThrough(lock.cut()));
+    }
+  }
+
+  /** Ends a lock, and remembers what to answer a later commit of it. */
+  void release(ReplaceLock lock, Outcome ending) {
+    state.locks = state.locks.without(lock.id());
+    state.lockBooks = state.lockBooks.without(lock.id());
+    state.pinned = state.pinned.without(lock.id());
+    state.endedLocks = state.endedLocks.with(lock.id(), 0, ending);
+    for (LockPositions oldest : state.lockPositions) {
+      if (state.lockPositions.size() <= state.locks.size() + KEPT_POSITIONS) {
+        break;
+      }
+      if (!state.locks.has(oldest.lock())) {
+        state.lockPositions = state.lockPositions.without(oldest.lock());
+      }
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package io.varve.timeline.catalog;
+
+import io.varve.timeline.Bucket;
+import io.varve.timeline.Entry;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.catalog.TableBook.Producer;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Pushed batches. They have no pending stage, so they are visible only once their commit wins. */
+final class PushRules {
+  static final long IDLE_MILLIS = Duration.ofDays(7).toMillis();
+
+  private static final int MAX_PRODUCERS_A_TABLE = 250_000;
+
+  /** Of all tables. Each takes about a kilobyte, once it has sent a hundred batches. */
+  private static final int MAX_PRODUCERS = 250_000;
+
+  private static final int EARLIER_HASHES_KEPT = 100;
+  private static final int MAX_PRODUCER_CHARS = 200;
+  private static final int PRODUCERS_CHECKED_A_TICK = 16;
+
+  private final State state;
+  private final FileRules files;
+
+  PushRules(State state, FileRules files) {
+    this.state = state;
+    this.files = files;
+  }
+
+  Outcome push(Command.Push command) {
+    requireSameTable(command.table(), command.tableId());
+    // A batch without a producer has only its object to tell it from a very late copy of itself.
+    for (Command.Batch batch : command.batches()) {
+      if (batch.producer() == null) {
+        requireUnknown(batch.segments());
+      }
+    }
+    List<Outcome> outcomes = new ArrayList<>();
+    for (Command.Batch batch : command.batches()) {
+      outcomes.add(state.attempt(() -> push(command.table(), batch)));
+    }
+    return new Outcome.Each(outcomes);
+  }
+
+  Outcome pushShared(Command.PushShared command) {
+    String table = command.table();
+    requireSameTable(table, command.tableId());
+    requireUnknown(command.segments());
+    List<Integer> outOfTurn = new ArrayList<>();
+    Set<String> seen = new HashSet<>();
+    for (int i = 0; i < command.batches().size(); i++) {
+      Command.Batch batch = command.batches().get(i);
+      String id = batch.producer();
+      Producer known = id == null ? null : state.book(table).producerIndex().find(id);
+      if (id != null && (batch.seq() != (known == null ? 0 : known.nextSeq()) || !seen.add(id))) {
+        outOfTurn.add(i);
+      }
+    }
+    if (!outOfTurn.isEmpty()) {
+      return new Outcome.OutOfTurn(outOfTurn);
+    }
+    command.batches().forEach(batch -> push(table, batch));
+    push(table, new Command.Batch(null, 0, 0, command.segments()));
+    return state.done();
+  }
+
+  private void requireSameTable(String table, long id) {
+    if (state.table(table).id() != id) {
+      throw Refusal.conflict("Table " + table + " was dropped and created again during the append");
+    }
+  }
+
+  private void requireUnknown(List<StoredSegment> segments) {
+    if (segments.stream().anyMatch(segment -> files.known(segment.file()))) {
+      throw new Refusal(
+          Outcome.Reason.FORGOTTEN, "An earlier command already named this batch's object");
+    }
+  }
+
+  private Outcome push(String table, Command.Batch batch) {
+    Refusal.limit(
+        batch.segments().size(), BucketEditor.MAX_SEGMENTS_A_COMMAND, "buckets in one batch");
+    long rows = batch.segments().stream().mapToLong(segment -> segment.summary().rows()).sum();
+    String id = batch.producer();
+    if (id != null) {
+      Producer known = state.book(table).producerIndex().find(id);
+      if (known != null && batch.seq() >= 0 && batch.seq() < known.nextSeq()) {
+        requireSameContents(known, batch);
+        return new Outcome.Pushed(known.lastCommit(), rows, true);
+      }
+      advance(table, id, known, batch);
+    }
+    BucketEditor buckets = new BucketEditor(state, table);
+    for (StoredSegment segment : batch.segments()) {
+      files.refer(segment.file());
+      Bucket bucket = buckets.open(buckets.bucketOf(segment));
+      buckets.put(
+          bucket.with(
+              new Entry(
+                  state.nextId++,
+                  bucket.version(),
+                  Entry.Source.PUSH,
+                  0,
+                  segment,
+                  state.commit,
+                  state.commit)));
+    }
+    buckets.save();
+    return new Outcome.Pushed(state.commit, rows, false);
+  }
+
+  private void requireSameContents(Producer producer, Command.Batch batch) {
+    Long hash = producer.hashOf(batch.seq());
+    // The first rules took a batch whose hash they had not kept for a late copy.
+    if (hash == null ? state.rules.since(Rules.V2) : hash != batch.hash()) {
+      throw Refusal.conflict(
+          "Producer "
+              + producer.id()
+              + " already sent batch "
+              + batch.seq()
+              + (hash == null ? ", too long ago to compare its contents" : " with other contents")
+              + ": the expected seq is "
+              + producer.nextSeq());
+    }
+  }
+
+  private void advance(String table, String id, @Nullable Producer known, Command.Batch batch) {
+    if (id.isEmpty() || id.length() > MAX_PRODUCER_CHARS || batch.seq() < 0) {
+      throw Refusal.invalid(
+          "A producer's id has 1 to "
+              + MAX_PRODUCER_CHARS
+              + " characters, and its seq starts at 0");
+    }
+    long expected = known == null ? 0 : known.nextSeq();
+    if (batch.seq() != expected) {
+      throw Refusal.conflict(
+          "Producer "
+              + id
+              + " sent batch "
+              + batch.seq()
+              + ", but the expected seq is "
+              + expected);
+    }
+    long firstHash = known == null ? batch.hash() : known.firstHash();
+    boolean remembers = state.rules.since(Rules.V2);
+    if (known == null && remembers) {
+      long all = state.tableBooks.stream().mapToLong(each -> each.producers().size()).sum();
+      Refusal.limit(all + 1, MAX_PRODUCERS, "producers in 7 days");
+    }
+    long[] earlier =
+        known != null && remembers ? known.hashes(EARLIER_HASHES_KEPT) : Producer.NO_HASHES;
+    TableBook book = state.book(table);
+    List<Producer> producers =
+        book.producerIndex()
+            .with(
+                new Producer(
+                    id, expected + 1, firstHash, batch.hash(), state.commit, state.now, earlier));
+    Refusal.limit(producers.size(), MAX_PRODUCERS_A_TABLE, "producers on one table in 7 days");
+    state.put(book.withProducers(producers));
+  }
+
+  /** Looks at the next few producers in turn. */
+  void forgetIdle(String table) {
+    TableBook book = state.book(table);
+    int count = book.producers().size();
+    for (int i = 0; i < Math.min(count, PRODUCERS_CHECKED_A_TICK); i++) {
+      Producer producer =
+          book.producers().get(Math.floorMod(state.ticks * PRODUCERS_CHECKED_A_TICK + i, count));
+      if (state.now - producer.seenAt() > IDLE_MILLIS) {
+        TableBook current = state.book(table);
+        state.put(current.withProducers(current.producerIndex().without(producer.id())));
+      }
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package io.varve.timeline.catalog;
+
+import io.varve.timeline.FileRef;
+import io.varve.timeline.RejectFile;
+import io.varve.timeline.StreamSpec;
+import io.varve.timeline.StreamView;
+import io.varve.timeline.TableView;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A rejected record is kept for seven days, unless it is read in again or discarded first.
+ *
+ * <p>Each commit may add a file, and writers merge them, so that the catalog lists few. At a bound
+ * nothing is dropped: the stream is marked, and its tasks stop reading.
+ */
+final class RejectRules {
+  static final long KEPT_MILLIS = Duration.ofDays(7).toMillis();
+
+  /** Merged files reach this only past the largest bound in bytes. */
+  static final int FILES_THAT_STALL = 6_000;
+
+  /** Leaves room for the commits that are under way when a stream stalls. */
+  private static final int MAX_FILES = 30_000;
+
+  private static final int MAX_BOOKS_A_TABLE = 200;
+  private static final int FILES_EXPIRED_A_TICK = 256;
+
+  private final State state;
+  private final FileRules files;
+  private final PushRules pushes;
+
+  RejectRules(State state, FileRules files, PushRules pushes) {
+    this.state = state;
+    this.files = files;
+    this.pushes = pushes;
+  }
+
+  void committed(String table, String stream, Command.CommitAppend command) {
+    RejectBook book = RejectBook.of(state, table, stream);
+    FileRef file = command.rejectedFile();
+    if (file != null) {
+      Refusal.limit(book.files().size() + 1, MAX_FILES, "files of rejected records");
+      book = book.with(keep(state.commit, state.now, command.rejected(), file));
+    }
+    long rows = command.segments().stream().mapToLong(each -> each.data().summary().rows()).sum();
+    if (rows + command.rejected() > 0) {
+      put(book.with(book.recent().plus(rows, command.rejected(), state.now)));
+    }
+  }
+
+  Outcome rewrite(Command.RewriteRejects command) {
+    long tableId = state.table(command.table()).id();
+    RejectBook book =
+        drop(RejectBook.of(state, command.table(), command.stream()), command.inputs());
+    if (command.inputs().isEmpty()) {
+      throw Refusal.invalid("A rewrite of rejected records needs an input");
+    }
+    FileRef output = command.output();
+    if (output != null) {
+      RejectFile latest =
+          Collections.max(command.inputs(), Comparator.comparingLong(RejectFile::commit));
+      book = book.with(keep(latest.commit(), latest.at(), command.records(), output));
+    }
+    if (!command.segments().isEmpty()) {
+      var rows = new Command.Batch(null, 0, 0, command.segments());
+      Outcome pushed =
+          pushes.push(new Command.Push(command.request(), command.table(), tableId, List.of(rows)));
+      if (((Outcome.Each) pushed).outcomes().getFirst() instanceof Outcome.Refused refused) {
+        throw new Refusal(refused.reason(), refused.message());
+      }
+      book = book.with(RejectBook.Recent.NONE);
+    }
+    put(book);
+    return state.done();
+  }
+
+  Outcome discard(Command.DiscardRejects command) {
+    RejectBook book = RejectBook.of(state, state.table(command.table()).name(), command.stream());
+    List<RejectFile> old =
+        book.files().stream().filter(file -> file.commit() <= command.through()).toList();
+    put(drop(book, old).with(RejectBook.Recent.NONE));
+    return state.done();
+  }
+
+  /** Call it whenever a stream was stored or deleted. */
+  void streamChanged(String table, String stream) {
+    put(RejectBook.of(state, table, stream));
+  }
+
+  /** Deleted streams' records count too, so they bound how many streams a table can go through. */
+  void requireRoomFor(String table, String stream) {
+    if (!state.rejectBooks.has(RejectBook.key(table, stream))) {
+      Refusal.limit(
+          booksOf(table).size() + 1,
+          MAX_BOOKS_A_TABLE,
+          "streams on one table, with the deleted ones whose rejected records are kept");
+    }
+  }
+
+  void tableDropped(String table) {
+    for (RejectBook book : booksOf(table)) {
+      put(drop(book, book.files()));
+    }
+  }
+
+  /** Lets go of some records that are due, and takes over the files that release 0.1.0 listed. */
+  void tick(String table) {
+    for (TableBook.Rejects old : state.book(table).rejects()) {
+      if (!old.files().isEmpty()) {
+        adopt(table, old);
+      }
+    }
+    for (RejectBook book : booksOf(table)) {
+      List<RejectFile> due =
+          book.files().stream()
+              .takeWhile(file -> state.now - file.at() > KEPT_MILLIS)
+              .limit(FILES_EXPIRED_A_TICK)
+              .toList();
+      if (!due.isEmpty()) {
+        put(drop(book, due));
+      }
+    }
+  }
+
+  /** Each came with a commit of its own, so their numbers stay below any later file's. */
+  void adopt(String table, TableBook.Rejects old) {
+    RejectBook book = RejectBook.of(state, table, old.stream());
+    for (int i = 0; i < old.files().size(); i++) {
+      book = book.with(new RejectFile(i + 1, state.now, state.nextId++, 0, old.files().get(i)));
+    }
+    put(book);
+    TableBook counts = state.book(table);
+    state.put(
+        counts.withRejects(
+            counts
+                .rejectIndex()
+                .with(new TableBook.Rejects(old.stream(), old.count(), List.of()))));
+  }
+
+  private List<RejectBook> booksOf(String table) {
+    return state.rejectBooks.between(RejectBook.key(table, ""), RejectBook.key(table, "\uffff"));
+  }
+
+  private RejectFile keep(long commit, long at, long records, FileRef file) {
+    files.refer(file);
+    return new RejectFile(commit, at, state.nextId++, records, file);
+  }
+
+  private RejectBook drop(RejectBook book, List<RejectFile> dropped) {
+    RejectBook rest = book;
+    for (RejectFile file : dropped) {
+      if (!rest.holds(file)) {
+        throw Refusal.conflict("Those rejected records were rewritten or discarded meanwhile");
+      }
+      rest = rest.without(file);
+    }
+    files.hideRejects(dropped);
+    return rest;
+  }
+
+  /** Stores a book, and shows in its stream what follows from it. */
+  private void put(RejectBook book) {
+    TableView table = state.table(book.table());
+    StreamView stream = table.stream(book.stream());
+    state.rejectBooks =
+        stream == null && book.files().isEmpty()
+            ? state.rejectBooks.without(RejectBook.key(book.table(), book.stream()))
+            : state.rejectBooks.with(book);
+    if (stream != null && stream.rejecting() != judge(book, stream.spec())) {
+      state.put(
+          table.withStreams(table.streamIndex().with(stream.with(judge(book, stream.spec())))));
+    }
+  }
+
+  private static StreamView.@Nullable Rejecting judge(RejectBook book, StreamSpec spec) {
+    if (book.bytes() >= spec.rejectedBytesBound() || book.files().size() >= FILES_THAT_STALL) {
+      return StreamView.Rejecting.FULL;
+    }
+    return book.recent().rejected() > book.recent().rows() && !book.files().isEmpty()
+        ? StreamView.Rejecting.MOST
+        : null;
+  }
+}

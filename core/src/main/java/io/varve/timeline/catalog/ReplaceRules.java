@@ -1,0 +1,251 @@
+package io.varve.timeline.catalog;
+
+import io.varve.timeline.Bucket;
+import io.varve.timeline.Entry;
+import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.catalog.LockBook.Arrival;
+import io.varve.timeline.catalog.LockBook.Balance;
+import io.varve.timeline.catalog.LockBook.Part;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import io.varve.timeline.index.Index;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A replace's output, which is staged part by part. {@link SwitchRules} makes it visible. */
+final class ReplaceRules {
+  private static final int MAX_PARTS = 1_000_000;
+  private static final int MAX_ARRIVING_PARTS = 4_096;
+
+  private final State state;
+  private final LockRules locks;
+  private final FileRules files;
+
+  ReplaceRules(State state, LockRules locks, FileRules files) {
+    this.state = state;
+    this.locks = locks;
+    this.files = files;
+  }
+
+  /** Runs a step on a held lock, whose lease is renewed even if the step is refused. */
+  Outcome under(long id, BiFunction<ReplaceLock, LockBook, Outcome> step) {
+    ReplaceLock lock = locks.use(id);
+    return state.attempt(() -> step.apply(lock, locks.book(id)));
+  }
+
+  Outcome beginPart(Command.BeginPart command) {
+    return under(
+        command.lock(),
+        (_, book) -> {
+          Part part = book.partIndex().find(command.part());
+          if (part != null) {
+            return new Outcome.Staged(part.rows(), true);
+          }
+          List<Arrival> arrivals = new ArrayList<>(arriving(book));
+          arrivals.add(
+              new Arrival(
+                  command.request(), command.part(), state.node(command.session()).session()));
+          Refusal.limit(arrivals.size(), MAX_ARRIVING_PARTS, "parts arriving at once");
+          locks.put(book.withArrivals(arrivals));
+          return state.done();
+        });
+  }
+
+  Outcome abandonPart(Command.AbandonPart command) {
+    return under(
+        command.lock(),
+        (_, book) -> {
+          locks.put(
+              book.withArrivals(
+                  book.arrivals().stream()
+                      .filter(arrival -> arrival.request() != command.begun())
+                      .toList()));
+          return state.done();
+        });
+  }
+
+  List<Arrival> arriving(LockBook book) {
+    return book.arrivals().stream().filter(arrival -> state.nodes.has(arrival.session())).toList();
+  }
+
+  Outcome stagePart(Command.StagePart command) {
+    return once(
+        command.lock(),
+        command.part(),
+        command.hash(),
+        command.segments(),
+        (lock, book) -> {
+          JobSpec.Kind kind = kindOf(lock);
+          if (kind.edits() || (command.early() && kind != JobSpec.Kind.COMPACT)) {
+            throw Refusal.invalid("Replace " + lock.id() + " takes no such part");
+          }
+          Map<Long, List<StoredSegment>> output = byBucket(lock, command.segments());
+          output.forEach((start, segments) -> {
+            long commit = command.early() ? undoCutAtGrant(lock, start) : lock.cut();
+            stage(
+                lock.id(),
+                start,
+                segments,
+                segment ->
+                    new Entry(
+                        state.nextId++,
+                        lock.id(),
+                        Entry.Source.REPLACE,
+                        0,
+                        segment,
+                        commit,
+                        commit));
+          });
+          return kind == JobSpec.Kind.COMPACT
+              ? book.withBalances(balance(lock, book, output))
+              : book;
+        });
+  }
+
+  private long undoCutAtGrant(ReplaceLock lock, long start) {
+    Bucket bucket =
+        Objects.requireNonNull(state.pinned.find(lock.id()))
+            .requireTable(lock.table())
+            .bucket(start);
+    if (bucket == null || bucket.undoCut() == 0) {
+      throw Refusal.invalid(Instant.ofEpochMilli(start) + " has no undo cut");
+    }
+    return bucket.undoCut();
+  }
+
+  Outcome stageEdits(Command.StageEdits command) {
+    return once(
+        command.lock(),
+        command.part(),
+        0,
+        command.edits().stream().flatMap(edit -> edit.outputs().stream()).toList(),
+        (lock, book) -> {
+          if (!kindOf(lock).edits()) {
+            throw Refusal.invalid("Replace " + lock.id() + " takes no such part");
+          }
+          Index<Long, Bucket> edited = book.editedIndex();
+          for (Command.Edit edit : command.edits()) {
+            edited = edited.with(stage(lock, edit, edited.find(edit.bucket())));
+          }
+          return book.withEdited(edited);
+        });
+  }
+
+  /** Gives the bucket's edited entries, with this edit's input. */
+  private Bucket stage(ReplaceLock lock, Command.Edit edit, @Nullable Bucket soFar) {
+    BucketEditor buckets = new BucketEditor(state, lock.table());
+    Bucket edited = Objects.requireNonNullElse(soFar, Bucket.empty(edit.bucket(), 0));
+    Entry input = buckets.open(edit.bucket()).findCommitted(edit.input());
+    if (input == null
+        || !lock.freezes(edit.bucket(), input)
+        || edited.findCommitted(edit.input()) != null) {
+      throw Refusal.invalid("Origin " + edit.input().origin() + " is not there to be edited");
+    }
+    if (soFar == null) {
+      // Merges may mix the entries that stay with the output, so an undo will need them all.
+      buckets
+          .open(edit.bucket())
+          .committedThrough(lock.cut())
+          .forEach(entry -> files.refer(entry.stored().file()));
+    }
+    edit.outputs().forEach(output -> buckets.requireIn(edit.bucket(), output));
+    stage(
+        lock.id(),
+        edit.bucket(),
+        edit.outputs(),
+        segment -> input.succeededBy(state.nextId++, lock.id(), segment));
+    return edited.with(input);
+  }
+
+  /** Stages a part, unless its number is there already. */
+  private Outcome once(
+      long id,
+      long part,
+      long hash,
+      List<StoredSegment> segments,
+      BiFunction<ReplaceLock, LockBook, LockBook> staging) {
+    return under(
+        id,
+        (lock, book) -> {
+          Part first = book.partIndex().find(part);
+          if (first != null) {
+            // The first rules kept no hash.
+            if (first.hash() != hash && first.hash() != 0) {
+              throw Refusal.conflict("Part " + part + " was already sent with other contents");
+            }
+            return new Outcome.Staged(first.rows(), true);
+          }
+          Refusal.limit(book.parts().size() + 1, MAX_PARTS, "parts in one replace");
+          Refusal.limit(
+              segments.size(), BucketEditor.MAX_SEGMENTS_A_COMMAND, "segments in one part");
+          long rows = segments.stream().mapToLong(segment -> segment.summary().rows()).sum();
+          locks.put(staging.apply(lock, book).with(new Part(part, rows, hash)));
+          return new Outcome.Staged(rows, false);
+        });
+  }
+
+  private static Map<Long, List<StoredSegment>> byBucket(
+      ReplaceLock lock, List<StoredSegment> segments) {
+    Map<Long, List<StoredSegment>> output = new TreeMap<>();
+    for (StoredSegment segment : segments) {
+      long start = BucketEditor.bucketOf(lock.schema(), segment);
+      if (!lock.interval().contains(start)) {
+        throw Refusal.invalid(
+            "A row at "
+                + Instant.ofEpochMilli(segment.summary().minTime())
+                + " is outside the replace's interval, "
+                + lock.interval());
+      }
+      output.computeIfAbsent(start, _ -> new ArrayList<>()).add(segment);
+    }
+    return output;
+  }
+
+  private void stage(
+      long id, long start, List<StoredSegment> segments, Function<StoredSegment, Entry> entryOf) {
+    ReplaceLock lock = Objects.requireNonNull(state.locks.find(id));
+    Bucket bucket =
+        Objects.requireNonNullElse(lock.stagedIndex().find(start), Bucket.empty(start, 0));
+    for (StoredSegment segment : segments) {
+      files.refer(segment.file());
+      bucket = bucket.with(entryOf.apply(segment));
+    }
+    state.locks = state.locks.with(lock.withStaged(lock.stagedIndex().with(bucket)));
+  }
+
+  JobSpec.Kind kindOf(ReplaceLock lock) {
+    Job job = state.jobs.find(lock.job());
+    return job == null ? JobSpec.Kind.REPLACE : job.spec().kind();
+  }
+
+  private List<Balance> balance(
+      ReplaceLock lock, LockBook book, Map<Long, List<StoredSegment>> output) {
+    Index<Long, Balance> balances = book.balanceIndex();
+    for (Map.Entry<Long, List<StoredSegment>> each : output.entrySet()) {
+      long start = each.getKey();
+      balances =
+          balances.with(new Balance(start, unaccounted(lock, book, start).minus(each.getValue())));
+    }
+    return balances;
+  }
+
+  /** A bucket's input, less the output staged so far. */
+  Totals unaccounted(ReplaceLock lock, LockBook book, long start) {
+    Balance balance = book.balanceIndex().find(start);
+    if (balance != null) {
+      return balance.totals();
+    }
+    Bucket bucket = state.table(lock.table()).bucket(start);
+    return Totals.of(bucket == null ? List.of() : bucket.committedThrough(lock.cut()));
+  }
+}

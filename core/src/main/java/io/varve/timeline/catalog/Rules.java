@@ -1,0 +1,31 @@
+package io.varve.timeline.catalog;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A version of the catalog's rules. The log holds commands, and every replica decides them again,
+ * also years later. So each log entry names its rules, and a released version never changes: not
+ * its decisions, its constants or the wording of its refusals. {@code FrozenRulesTest} holds it to
+ * that.
+ */
+public enum Rules {
+  /** Release 0.1.0. */
+  V1,
+  V2;
+
+  /** The rules of the entries that this release writes. */
+  public static final Rules CURRENT = V2;
+
+  /** The rules of that number, or null if they are from a later release. */
+  public static @Nullable Rules numbered(int number) {
+    return number >= 1 && number <= values().length ? values()[number - 1] : null;
+  }
+
+  public int number() {
+    return ordinal() + 1;
+  }
+
+  boolean since(Rules first) {
+    return compareTo(first) >= 0;
+  }
+}

@@ -1,0 +1,72 @@
+package io.varve.timeline.catalog;
+
+import io.varve.schema.Column;
+import io.varve.schema.Projection;
+import io.varve.schema.TableSchema;
+import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.StreamSpec;
+import io.varve.timeline.StreamView;
+import io.varve.timeline.TableView;
+import io.varve.timeline.command.Outcome;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * About how many bytes of a replica's heap the things take whose size users choose. Bounds go by
+ * these figures, so they are rules too.
+ */
+final class Sizes {
+  private static final int OBJECT_BYTES = 48;
+
+  private Sizes() {}
+
+  static long of(@Nullable String text) {
+    return text == null ? 0 : OBJECT_BYTES + 2L * text.length();
+  }
+
+  static long of(Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Refused refused -> of(refused.message());
+      case Outcome.Each each ->
+          each.outcomes().stream().mapToLong(one -> OBJECT_BYTES + of(one)).sum();
+      default -> 0;
+    };
+  }
+
+  static long of(Job job) {
+    JobSpec spec = job.spec();
+    Job.Figures figures = job.figures();
+    return 8L * OBJECT_BYTES
+        + of(spec.sql())
+        + of(spec.statement())
+        + of(spec.requestId())
+        + of(job.error())
+        + (job.erasure() == null ? 0 : ofTexts(job.erasure().snapshots()))
+        + (figures == null ? 0 : 2 * ofColumns(figures.columns()));
+  }
+
+  /** A table's definition, with its streams'. */
+  static long of(TableView table) {
+    TableSchema schema = table.schema();
+    long bytes = ofColumns(schema.columns()) + ofTexts(schema.clusterBy());
+    for (Projection projection : schema.projections()) {
+      bytes += ofTexts(projection.dimensions()) + ofTexts(projection.measures());
+    }
+    for (StreamView stream : table.streams()) {
+      StreamSpec spec = stream.spec();
+      bytes += of(spec.topic()) + ofTexts(spec.consumer().keySet());
+      bytes += ofTexts(spec.consumer().values());
+    }
+    return bytes;
+  }
+
+  private static long ofColumns(List<Column> columns) {
+    return columns.stream().mapToLong(column -> of(column.name())).sum();
+  }
+
+  private static long ofTexts(Collection<String> texts) {
+    return texts.stream().mapToLong(Sizes::of).sum();
+  }
+}

@@ -1,0 +1,57 @@
+package io.varve.timeline.catalog;
+
+import io.varve.timeline.NamedSnapshot;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Outcome;
+import java.util.List;
+
+/** Named snapshots. Taking one copies nothing: its timeline is immutable, and its files stay. */
+final class SnapshotRules {
+  private static final int MAX_SNAPSHOTS = 256;
+
+  private final State state;
+  private final FileRules files;
+
+  SnapshotRules(State state, FileRules files) {
+    this.state = state;
+    this.files = files;
+  }
+
+  /** A name never moves, so a repeat answers with the first commit. */
+  Outcome put(String name) {
+    Definitions.requireName("snapshot", name);
+    NamedSnapshot known = state.snapshots.find(name);
+    if (known != null) {
+      return new Outcome.Done(known.commit());
+    }
+    Refusal.limit(state.snapshots.size() + 1, MAX_SNAPSHOTS, "named snapshots");
+    state.snapshots = state.snapshots.with(new NamedSnapshot(name, state.commit, state.wallMillis));
+    state.named = state.named.with(Timeline.ofTables(state.commit, state.nextId, state.tables));
+    files.pin();
+    return state.done();
+  }
+
+  Outcome drop(String name) {
+    NamedSnapshot known = state.snapshots.find(name);
+    if (known == null) {
+      throw Refusal.notFound("There is no snapshot named " + name);
+    }
+    state.snapshots = state.snapshots.without(name);
+    state.named = state.named.without(known.commit());
+    files.unpin(known.commit());
+    return state.done();
+  }
+
+  /** The names of those from before a commit that have rows of a table. */
+  static List<String> holding(State state, String table, long before) {
+    return state.snapshots.stream()
+        .filter(snapshot -> {
+          Timeline timeline = state.named.find(snapshot.commit());
+          TableView then = timeline == null ? null : timeline.table(table);
+          return snapshot.commit() < before && then != null && !then.buckets().isEmpty();
+        })
+        .map(NamedSnapshot::name)
+        .toList();
+  }
+}

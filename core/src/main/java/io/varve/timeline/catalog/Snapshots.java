@@ -1,0 +1,184 @@
+package io.varve.timeline.catalog;
+
+import io.varve.base.Mappers;
+import io.varve.timeline.Assignment;
+import io.varve.timeline.Delta;
+import io.varve.timeline.Envelope;
+import io.varve.timeline.Job;
+import io.varve.timeline.NamedSnapshot;
+import io.varve.timeline.Node;
+import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.index.Index;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.SerializationFeature;
+
+/**
+ * Writes, reads and digests a {@link State}. One method lists the fields for all three. New fields
+ * go at its end, and those that an earlier release did not write keep their initial values.
+ */
+final class Snapshots {
+  private static final int MAGIC = 0x56564341; // "VVCA"
+
+  private Snapshots() {}
+
+  /** Writes a value and gives it back, or reads one in its place. */
+  private interface Channel {
+    <T> T value(T value, Class<T> type);
+
+    default long number(long number) {
+      return value(number, Long.class);
+    }
+
+    <T> List<T> list(List<T> values, Class<T> type);
+
+    default <K, V> Index<K, V> index(Index<K, V> index, Class<V> type) {
+      return Index.of(index.order(), list(index, type));
+    }
+  }
+
+  static void write(State state, OutputStream out) throws IOException {
+    Envelope.write(out, MAGIC, generator -> transfer(state, new Writing(generator)));
+  }
+
+  static State read(InputStream in) throws IOException {
+    return Envelope.read(in, MAGIC, parser -> transfer(new State(), new Reading(parser)));
+  }
+
+  /** The same for equal states, however each came about. */
+  static long digest(State state) {
+    // How a pinned timeline is written depends on which objects it shares. Its commit says it all.
+    state.pinned =
+        Index.of(state.pinned.order(), state.pinned.stream().map(Snapshots::emptied).toList());
+    state.named = Index.empty(state.named.order());
+    CRC32C checksum = new CRC32C();
+    try (JsonGenerator generator =
+        Mappers.BINARY
+            .writer(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+            .createGenerator(new CheckedOutputStream(OutputStream.nullOutputStream(), checksum))) {
+      generator.writeStartArray();
+      transfer(state, new Writing(generator));
+      generator.writeEndArray();
+    }
+    return checksum.getValue();
+  }
+
+  private static Timeline emptied(Timeline pinned) {
+    return Timeline.ofTables(pinned.commit(), pinned.nextOrigin(), List.of());
+  }
+
+  private static State transfer(State state, Channel channel) {
+    state.commit = channel.number(state.commit);
+    state.nextId = channel.number(state.nextId);
+    state.restoredAt = channel.number(state.restoredAt);
+    state.wallMillis = channel.number(state.wallMillis);
+    state.trustedMillis = channel.number(state.trustedMillis);
+    state.now = channel.number(state.now);
+    state.ticks = channel.number(state.ticks);
+    state.tables = channel.index(state.tables, TableView.class);
+    state.nodes = channel.index(state.nodes, Node.class);
+    state.lost = channel.index(state.lost, Node.class);
+    state.jobs = channel.index(state.jobs, Job.class);
+    state.locks = channel.index(state.locks, ReplaceLock.class);
+    state.tableBooks = channel.index(state.tableBooks, TableBook.class);
+    state.taskBooks = channel.index(state.taskBooks, TaskBook.class);
+    state.lockBooks = channel.index(state.lockBooks, LockBook.class);
+    state.lockPositions = channel.index(state.lockPositions, LockPositions.class);
+    state.requests = channel.value(state.requests, Memory.class);
+    state.endedTasks = channel.value(state.endedTasks, Memory.class);
+    state.endedLocks = channel.value(state.endedLocks, Memory.class);
+    transferPinned(state, channel);
+    transferFiles(state.files, channel);
+    // Format version 1 ends here.
+    state.rules = channel.value(state.rules, Rules.class);
+    state.placement = channel.index(state.placement, Assignment.class);
+    state.rejectBooks = channel.index(state.rejectBooks, RejectBook.class);
+    state.histories = channel.index(state.histories, TableHistory.class);
+    state.snapshots = channel.index(state.snapshots, NamedSnapshot.class);
+    state.files.pins = channel.index(state.files.pins, FileBook.Pin.class);
+    transferNamed(state, channel);
+    return state;
+  }
+
+  /** Each named timeline is a delta from the next, with which it has most in common. */
+  private static void transferNamed(State state, Channel channel) {
+    Timeline current = Timeline.ofTables(state.commit, state.nextId, state.tables);
+    List<Delta> deltas = new ArrayList<>();
+    Timeline later = current;
+    for (Timeline named : state.named.reversed()) {
+      deltas.add(Delta.between(later, named));
+      later = named;
+    }
+    later = current;
+    for (Delta delta : channel.list(deltas, Delta.class)) {
+      later = later.apply(delta);
+      state.named = state.named.with(later);
+    }
+  }
+
+  /** A pinned timeline shares most of the current one, on disk and again once it is read. */
+  private static void transferPinned(State state, Channel channel) {
+    Timeline current = state.timeline();
+    List<Delta> deltas =
+        state.pinned.stream().map(pinned -> Delta.between(current, pinned)).toList();
+    state.pinned =
+        Index.of(
+            state.pinned.order(),
+            channel.list(deltas, Delta.class).stream().map(current::apply).toList());
+  }
+
+  private static void transferFiles(FileBook files, Channel channel) {
+    files.references = channel.index(files.references, FileBook.References.class);
+    files.hidden = channel.index(files.hidden, FileBook.Hidden.class);
+    files.condemned = channel.index(files.condemned, FileBook.Doomed.class);
+    files.floors = channel.index(files.floors, FileBook.Floor.class);
+    files.backups = channel.index(files.backups, FileBook.Hold.class);
+    files.nextPlace = channel.number(files.nextPlace);
+    files.deletedThrough = channel.number(files.deletedThrough);
+    files.sweptThrough = channel.number(files.sweptThrough);
+  }
+
+  private record Writing(JsonGenerator generator) implements Channel {
+    @Override
+    public <T> T value(T value, Class<T> type) {
+      generator.writePOJO(value);
+      return value;
+    }
+
+    @Override
+    public <T> List<T> list(List<T> values, Class<T> type) {
+      generator.writePOJO(values);
+      return values;
+    }
+  }
+
+  private record Reading(JsonParser parser) implements Channel {
+    @Override
+    public <T> T value(T value, Class<T> type) {
+      return advance() ? parser.readValueAs(type) : value;
+    }
+
+    @Override
+    public <T> List<T> list(List<T> values, Class<T> type) {
+      return advance()
+          ? parser.readValueAs(
+              Mappers.BINARY.getTypeFactory().constructCollectionType(List.class, type))
+          : values;
+    }
+
+    /** Moves to the next field, if the file has one. */
+    private boolean advance() {
+      return !parser.streamReadContext().inRoot() && parser.nextToken() != JsonToken.END_ARRAY;
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package io.varve.timeline.catalog;
+
+import io.varve.timeline.Assignment;
+import io.varve.timeline.Job;
+import io.varve.timeline.NamedSnapshot;
+import io.varve.timeline.Node;
+import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Outcome;
+import io.varve.timeline.index.Index;
+import io.varve.timeline.index.Order;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The whole state of the catalog. Every field holds an immutable value, so a copy is a snapshot.
+ * {@link Snapshots} lists the fields too.
+ */
+final class State {
+  private static final Logger LOG = LoggerFactory.getLogger(State.class);
+
+  /** At 5,000 commands a second this is 13 s, which outlasts a client's retries. */
+  private static final int REMEMBERED_REQUESTS = 65_536;
+
+  private static final int REMEMBERED_ENDINGS = 4_096;
+
+  /** The rules of the latest log entry. */
+  Rules rules = Rules.V1;
+
+  long commit;
+
+  /** The next origin or task id. */
+  long nextId = 1;
+
+  /** The first commit of this incarnation. */
+  long restoredAt;
+
+  /** The leader's calendar time. */
+  long wallMillis;
+
+  /** The calendar without the jumps that nobody has accepted. See {@link CalendarRules}. */
+  long trustedMillis;
+
+  /** The lease clock: milliseconds during which the log was being written. */
+  long now;
+
+  long ticks;
+
+  Index<String, TableView> tables = Index.empty(TableView.ORDER);
+  Index<Long, Node> nodes = Index.empty(Node.ORDER);
+  Index<Long, Job> jobs = Index.empty(Job.ORDER);
+  Index<Long, ReplaceLock> locks = Index.empty(ReplaceLock.ORDER);
+
+  Index<String, Assignment> placement = Index.empty(Assignment.ORDER);
+
+  /** Nodes whose session ended before they had drained, and that have opened none since. */
+  Index<String, Node> lost = Index.empty(Order.by(Node::name));
+
+  Index<String, TableBook> tableBooks = Index.empty(TableBook.ORDER);
+  Index<String, RejectBook> rejectBooks = Index.empty(RejectBook.ORDER);
+  Index<Long, TaskBook> taskBooks = Index.empty(TaskBook.ORDER);
+  Index<Long, LockBook> lockBooks = Index.empty(LockBook.ORDER);
+  Index<Long, LockPositions> lockPositions = Index.empty(LockPositions.ORDER);
+
+  /** For each lock, the tables at its grant. */
+  Index<Long, Timeline> pinned = Index.empty(Order.byLong(Timeline::commit));
+
+  Index<Long, TableHistory> histories = Index.empty(TableHistory.ORDER);
+  Index<String, NamedSnapshot> snapshots = Index.empty(NamedSnapshot.ORDER);
+
+  /** For each named snapshot, the tables at its commit. */
+  Index<Long, Timeline> named = Index.empty(Order.byLong(Timeline::commit));
+
+  Memory requests = Memory.of(REMEMBERED_REQUESTS);
+  Memory endedTasks = Memory.of(REMEMBERED_ENDINGS);
+  Memory endedLocks = Memory.of(REMEMBERED_ENDINGS);
+
+  final FileBook files = new FileBook();
+
+  State copy() {
+    State copy = new State();
+    copy.become(this);
+    return copy;
+  }
+
+  private void become(State other) {
+    rules = other.rules;
+    commit = other.commit;
+    nextId = other.nextId;
+    restoredAt = other.restoredAt;
+    wallMillis = other.wallMillis;
+    trustedMillis = other.trustedMillis;
+    now = other.now;
+    ticks = other.ticks;
+    tables = other.tables;
+    nodes = other.nodes;
+    lost = other.lost;
+    jobs = other.jobs;
+    locks = other.locks;
+    placement = other.placement;
+    tableBooks = other.tableBooks;
+    rejectBooks = other.rejectBooks;
+    taskBooks = other.taskBooks;
+    lockBooks = other.lockBooks;
+    lockPositions = other.lockPositions;
+    pinned = other.pinned;
+    histories = other.histories;
+    snapshots = other.snapshots;
+    named = other.named;
+    requests = other.requests;
+    endedTasks = other.endedTasks;
+    endedLocks = other.endedLocks;
+    files.become(other.files);
+  }
+
+  /** Runs a step wholly or not at all. */
+  Outcome attempt(Supplier<Outcome> step) {
+    State before = copy();
+    try {
+      return step.get();
+    } catch (Refusal refusal) {
+      become(before);
+      Outcome.Refused refused = refusal.outcome();
+      // A message may quote a name of any length, and is remembered for retries.
+      return rules.since(Rules.V2)
+          ? new Outcome.Refused(refused.reason(), TaskRules.shorten(refused.message()))
+          : refused;
+    } catch (RuntimeException bug) {
+      // Every replica fails alike, and would fail again on replaying its log.
+      become(before);
+      LOG.error("The catalog failed at commit {}", commit, bug);
+      // The outcome is part of the state, and an exception's message depends on the compiler.
+      return new Outcome.Refused(
+          Outcome.Reason.BUG,
+          "The catalog failed: " + (rules.since(Rules.V2) ? bug.getClass().getName() : bug));
+    }
+  }
+
+  Outcome.Done done() {
+    return new Outcome.Done(commit);
+  }
+
+  /** The time that retention goes by. See {@link CalendarRules}. */
+  long retentionMillis() {
+    return Math.min(trustedMillis, wallMillis);
+  }
+
+  Timeline timeline() {
+    return new Timeline(commit, nextId, tables, nodes, jobs, locks, placement);
+  }
+
+  TableView table(String name) {
+    TableView table = tables.find(name);
+    if (table == null) {
+      throw Refusal.notFound("There is no table named " + name);
+    }
+    return table;
+  }
+
+  TableBook book(String table) {
+    return Objects.requireNonNull(tableBooks.find(table));
+  }
+
+  Node node(long session) {
+    Node node = nodes.find(session);
+    if (node == null) {
+      throw new Refusal(Outcome.Reason.EXPIRED, "Session " + session + " has ended");
+    }
+    return node;
+  }
+
+  void put(TableView table) {
+    tables = tables.with(table);
+  }
+
+  void put(TableBook book) {
+    tableBooks = tableBooks.with(book);
+  }
+}

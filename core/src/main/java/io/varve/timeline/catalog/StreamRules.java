@@ -1,0 +1,306 @@
+package io.varve.timeline.catalog;
+
+import io.varve.timeline.FileRef;
+import io.varve.timeline.StreamSpec;
+import io.varve.timeline.StreamView;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Task;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.LogPosition;
+import io.varve.timeline.command.Outcome;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Streams: their definitions, their topics' identity, and where each partition starts. */
+final class StreamRules {
+  private static final int MAX_PARTITIONS = 10_000;
+  private static final int MAX_STREAMS_A_TABLE = 100;
+  private static final int KEPT_REJECT_FILES = 100;
+
+  private final State state;
+  private final TaskRules tasks;
+  private final FileRules files;
+  private final RejectRules rejects;
+
+  StreamRules(State state, TaskRules tasks, FileRules files, RejectRules rejects) {
+    this.rejects = rejects;
+    this.state = state;
+    this.tasks = tasks;
+    this.files = files;
+  }
+
+  StreamView stream(String table, String name) {
+    StreamView stream = state.table(table).stream(name);
+    if (stream == null) {
+      throw Refusal.notFound("Table " + table + " has no stream named " + name);
+    }
+    return stream;
+  }
+
+  Outcome put(String table, String name, StreamSpec spec) {
+    Definitions.requireName("stream", name);
+    if (spec.topic().isBlank() || spec.tasks() < 1) {
+      throw Refusal.invalid("A stream needs a topic and at least one task");
+    }
+    StreamView old = state.table(table).stream(name);
+    if (state.rules.since(Rules.V2)) {
+      rejects.requireRoomFor(table, name);
+    }
+    if (old == null || !old.spec().equals(spec)) {
+      // The topic's id is kept, so that a namesake in another cluster is noticed.
+      String topicId =
+          old != null && old.spec().topic().equals(spec.topic()) ? old.topicId() : null;
+      restart(table, new StreamView(name, spec, StreamView.State.STARTING, topicId, 0, null));
+      Refusal.limit(
+          state.table(table).streams().size(), MAX_STREAMS_A_TABLE, "streams on one table");
+    }
+    return state.done();
+  }
+
+  /** Starts a dropped table's stream again. It notices if its topic is another by now. */
+  void revive(String table, StreamView old) {
+    restart(
+        table,
+        new StreamView(old.name(), old.spec(), StreamView.State.STARTING, old.topicId(), 0, null));
+  }
+
+  Outcome delete(String name, String stream) {
+    stream(name, stream);
+    tasks.retireIf(name, task -> task.stream().equals(stream));
+    TableView table = state.table(name);
+    state.put(table.withStreams(table.streamIndex().without(stream)));
+    if (state.rules.since(Rules.V2)) {
+      rejects.adopt(name, state.book(name).rejects(stream));
+    } else {
+      dropRejectFiles(name, stream);
+    }
+    TableBook book = state.book(name);
+    state.put(book.withRejects(book.rejectIndex().without(stream)));
+    tasks.balance();
+    return state.done();
+  }
+
+  Outcome reset(String table, String name, Map<Integer, Long> offsets) {
+    StreamView stream = stream(table, name);
+    String topicId = stream.topicId();
+    if (offsets.isEmpty()) {
+      restart(
+          table, new StreamView(name, stream.spec(), StreamView.State.RESETTING, null, 0, null));
+      return state.done();
+    }
+    if (topicId == null || stream.state() != StreamView.State.RUNNING) {
+      throw Refusal.conflict(
+          "Stream " + name + " is not reading a topic: reset it without naming partitions");
+    }
+    new TreeMap<>(offsets)
+        .forEach((partition, offset) -> {
+          if (partition < 0
+              || partition >= stream.partitions()
+              || offset < Command.ResetStream.EARLIEST) {
+            throw Refusal.invalid(
+                "Stream " + name + " has no offset " + offset + " in partition " + partition);
+          }
+          state.put(state.book(table).withPosition(topicId, partition, LogPosition.at(offset)));
+        });
+    update(table, stream, task -> !Collections.disjoint(task.partitions(), offsets.keySet()));
+    return state.done();
+  }
+
+  Outcome startTask(Command.StartTask command) {
+    TaskBook book = tasks.book(command.task());
+    String table = book.table();
+    Task task = tasks.task(book);
+    StreamView stream = stream(table, task.stream());
+    int partitions = command.ranges().size();
+    String obstacle = obstacleToReading(table, stream, command);
+    if (obstacle != null) {
+      update(
+          table,
+          new StreamView(
+              stream.name(),
+              stream.spec(),
+              StreamView.State.FAILED,
+              stream.topicId(),
+              stream.partitions(),
+              obstacle));
+    } else if (partitions > stream.partitions()) {
+      pinNewPartitions(table, stream, command);
+      update(
+          table,
+          new StreamView(
+              stream.name(),
+              stream.spec(),
+              StreamView.State.RUNNING,
+              command.topicId(),
+              partitions,
+              null));
+    }
+    // Returned and not thrown, because what the task found out must stay.
+    return state.taskBooks.has(task.id())
+        ? new Outcome.TaskStarted(resolvePositions(table, task, command), state.retentionMillis())
+        : TaskRules.fenced(task.id()).outcome();
+  }
+
+  private @Nullable String obstacleToReading(
+      String table, StreamView stream, Command.StartTask command) {
+    String topic = stream.spec().topic();
+    if (stream.topicId() != null && !stream.topicId().equals(command.topicId())) {
+      return "Topic "
+          + topic
+          + " was recreated, or is in another cluster: its id changed from "
+          + stream.topicId()
+          + " to "
+          + command.topicId()
+          + ". Reset the stream to read the new topic from its start";
+    }
+    if (command.ranges().size() > MAX_PARTITIONS) {
+      return "Topic " + topic + " has more than " + MAX_PARTITIONS + " partitions";
+    }
+    for (StreamView other : state.table(table).streams()) {
+      if (other.state() == StreamView.State.RUNNING
+          && !other.name().equals(stream.name())
+          && command.topicId().equals(other.topicId())) {
+        return "Stream " + other.name() + " already reads topic " + topic + " into this table";
+      }
+    }
+    return null;
+  }
+
+  /**
+   * A partition that appears in a known topic may hold records already, so it starts at its first.
+   */
+  private void pinNewPartitions(String table, StreamView stream, Command.StartTask command) {
+    boolean atEnd =
+        stream.state() == StreamView.State.STARTING
+            && stream.topicId() == null
+            && stream.spec().startAt() == StreamSpec.StartAt.LATEST;
+    TableBook book = state.book(table);
+    for (int partition = 0; partition < command.ranges().size(); partition++) {
+      Command.OffsetRange range = command.ranges().get(partition);
+      if (book.position(command.topicId(), partition) == null) {
+        book =
+            book.withPosition(
+                command.topicId(),
+                partition,
+                LogPosition.at(atEnd ? range.latest() : range.earliest()));
+      }
+    }
+    state.put(book);
+  }
+
+  /** A task's positions, with those that a reset left as earliest or latest made definite. */
+  private Map<Integer, LogPosition> resolvePositions(
+      String table, Task task, Command.StartTask command) {
+    Map<Integer, LogPosition> positions = new TreeMap<>();
+    for (int partition : task.partitions()) {
+      if (partition >= command.ranges().size()) {
+        throw Refusal.conflict("Kafka did not list partition " + partition + ": ask it again");
+      }
+      LogPosition position =
+          Objects.requireNonNull(state.book(table).position(command.topicId(), partition));
+      if (position.offset() < 0) {
+        Command.OffsetRange range = command.ranges().get(partition);
+        position =
+            LogPosition.at(
+                position.offset() == Command.ResetStream.LATEST
+                    ? range.latest()
+                    : range.earliest());
+        state.put(state.book(table).withPosition(command.topicId(), partition, position));
+      }
+      positions.put(partition, position);
+    }
+    return positions;
+  }
+
+  void committed(String table, String stream, Command.CommitAppend command) {
+    boolean keptByAge = state.rules.since(Rules.V2);
+    if (command.rejected() > 0) {
+      countRejected(table, stream, command.rejected(), keptByAge ? null : command.rejectedFile());
+    }
+    if (keptByAge) {
+      rejects.committed(table, stream, command);
+    }
+  }
+
+  void tableDropped(String table) {
+    state.table(table).streams().forEach(stream -> delete(table, stream.name()));
+    rejects.tableDropped(table);
+  }
+
+  /** Only the first rules list files here. */
+  private void countRejected(String table, String stream, long count, @Nullable FileRef file) {
+    TableBook book = state.book(table);
+    TableBook.Rejects old = book.rejects(stream);
+    List<FileRef> kept = new ArrayList<>(old.files());
+    if (file != null) {
+      files.refer(file);
+      kept.add(file);
+    }
+    if (kept.size() > KEPT_REJECT_FILES) {
+      files.release(kept.removeFirst());
+    }
+    state.put(
+        book.withRejects(
+            book.rejectIndex().with(new TableBook.Rejects(stream, old.count() + count, kept))));
+  }
+
+  void dropRejectFiles(String table, String stream) {
+    TableBook book = state.book(table);
+    TableBook.Rejects old = book.rejects(stream);
+    old.files().forEach(files::release);
+    state.put(
+        book.withRejects(
+            book.rejectIndex().with(new TableBook.Rejects(stream, old.count(), List.of()))));
+  }
+
+  private void restart(String table, StreamView stream) {
+    update(table, stream, _ -> true);
+  }
+
+  private void update(String table, StreamView stream) {
+    update(table, stream, _ -> false);
+  }
+
+  /**
+   * Stores a stream and gives it the tasks that it needs, keeping those that fit and are not stale.
+   */
+  private void update(String name, StreamView stream, Predicate<Task> stale) {
+    TableView table = state.table(name);
+    state.put(table.withStreams(table.streamIndex().with(stream)));
+    if (state.rules.since(Rules.V2)) {
+      rejects.streamChanged(name, stream.name());
+    }
+    Set<List<Integer>> missing = partitionGroups(stream);
+    boolean inherits =
+        tasks.retireIf(
+            name,
+            task ->
+                task.stream().equals(stream.name())
+                    && (stale.test(task) || !missing.remove(task.partitions())));
+    missing.forEach(partitions -> tasks.create(name, stream.name(), 0, partitions, inherits));
+    tasks.balance();
+  }
+
+  private static Set<List<Integer>> partitionGroups(StreamView stream) {
+    Set<List<Integer>> groups = new LinkedHashSet<>();
+    if (stream.state() != StreamView.State.FAILED) {
+      int count = Math.clamp(stream.partitions(), 1, stream.spec().tasks());
+      for (int first = 0; first < count; first++) {
+        groups.add(
+            IntStream.iterate(first, next -> next < stream.partitions(), next -> next + count)
+                .boxed()
+                .toList());
+      }
+    }
+    return groups;
+  }
+}

@@ -1,0 +1,208 @@
+package io.varve.timeline.catalog;
+
+import io.varve.timeline.Bucket;
+import io.varve.timeline.Change;
+import io.varve.timeline.Entry;
+import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.TableView;
+import io.varve.timeline.catalog.LockBook.Arrival;
+import io.varve.timeline.catalog.LockBook.Count;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import io.varve.timeline.index.Index;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A replace's commit, which switches all its buckets in one step. */
+final class SwitchRules {
+  private static final int SEGMENTS_COUNTED_A_COMMAND = 10_000;
+
+  private final State state;
+  private final LockRules locks;
+  private final ReplaceRules replaces;
+  private final FileRules files;
+  private final JobRecords jobs;
+  private final HistoryRules history;
+  private final ErasureRules erasures;
+
+  SwitchRules(
+      State state,
+      LockRules locks,
+      ReplaceRules replaces,
+      FileRules files,
+      JobRecords jobs,
+      HistoryRules history,
+      ErasureRules erasures) {
+    this.state = state;
+    this.locks = locks;
+    this.replaces = replaces;
+    this.files = files;
+    this.jobs = jobs;
+    this.history = history;
+    this.erasures = erasures;
+  }
+
+  Outcome commit(Command.CommitReplace command) {
+    Memory.Memo ending = state.endedLocks.find(command.lock());
+    if (ending != null) {
+      return ending.outcome();
+    }
+    return replaces.under(
+        command.lock(),
+        (lock, book) -> {
+          requireAllParts(book, command.parts());
+          Job job = state.jobs.find(lock.job());
+          if (job == null) {
+            switchBuckets(lock, book);
+          } else {
+            finish(job, lock, book);
+          }
+          locks.release(lock, state.done());
+          return state.done();
+        });
+  }
+
+  private void requireAllParts(LockBook book, @Nullable Integer expected) {
+    List<Arrival> arriving = replaces.arriving(book);
+    if (!arriving.isEmpty()) {
+      throw Refusal.conflict("Part " + arriving.getFirst().part() + " is still arriving");
+    }
+    if (expected != null && expected != book.parts().size()) {
+      throw Refusal.conflict("The replace has " + book.parts().size() + " parts, not " + expected);
+    }
+  }
+
+  private void finish(Job job, ReplaceLock lock, LockBook book) {
+    Job.Figures figures = state.rules.since(Rules.V2) ? figures(lock, book) : null;
+    if (job.spec().mode() == JobSpec.Mode.DRY_RUN) {
+      locks.discardOutput(lock);
+      jobs.put(job.succeeded(0, 0, 0, 0, figures));
+      return;
+    }
+    List<Long> starts = switchBuckets(lock, book);
+    List<Bucket> switched =
+        starts.stream().map(state.table(lock.table())::bucket).filter(Objects::nonNull).toList();
+    long upgraded = switched.stream().mapToLong(bucket -> bucket.pending().size()).sum();
+    long tasks =
+        switched.stream()
+            .flatMap(bucket -> bucket.pending().stream())
+            .mapToLong(Entry::owner)
+            .distinct()
+            .count();
+    long carried =
+        switched.stream().mapToLong(bucket -> bucket.committedAfter(lock.cut()).size()).sum();
+    jobs.put(job.succeeded(state.commit, upgraded, tasks, carried, figures));
+    if (job.spec().mode() == JobSpec.Mode.FINAL) {
+      erasures.begin(job);
+    }
+  }
+
+  /** Does a share of the adding up, so that a commit of any size holds up no other. */
+  Outcome count(long id) {
+    return replaces.under(
+        id,
+        (lock, book) -> {
+          Count count = count(lock, book, SEGMENTS_COUNTED_A_COMMAND);
+          locks.put(book.with(count));
+          return new Outcome.Ticked(count.until() != Long.MAX_VALUE);
+        });
+  }
+
+  private Count count(ReplaceLock lock, LockBook book, long segments) {
+    Count done = Objects.requireNonNullElse(book.counted(), Count.NONE);
+    Index<Long, Bucket> inputs =
+        replaces.kindOf(lock).edits()
+            ? book.editedIndex()
+            : state.table(lock.table()).bucketIndex();
+    long from = Math.max(done.until(), lock.interval().start());
+    long end = lock.interval().end();
+    long until =
+        Math.min(
+            endOfShare(inputs.between(from, end), segments),
+            endOfShare(lock.stagedIndex().between(from, end), segments));
+    Totals input = done.input();
+    for (Bucket bucket : inputs.between(from, Math.min(until, end))) {
+      input = input.plus(bucket.committedThrough(lock.cut()));
+    }
+    return new Count(
+        until,
+        input,
+        done.output().plus(Bucket.committedOf(lock.stagedIndex().between(from, until))));
+  }
+
+  /** The start of the first bucket after so many segments. */
+  private static long endOfShare(List<Bucket> buckets, long segments) {
+    long left = segments;
+    for (Bucket bucket : buckets) {
+      if (left <= 0) {
+        return bucket.start();
+      }
+      left -= bucket.committed().size();
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private Job.Figures figures(ReplaceLock lock, LockBook book) {
+    Count count = count(lock, book, Long.MAX_VALUE);
+    return Totals.compare(lock.schema(), count.input(), count.output());
+  }
+
+  /** Gives the starts of the buckets that have a new version. */
+  private List<Long> switchBuckets(ReplaceLock lock, LockBook book) {
+    TableView earlier = state.table(lock.table());
+    JobSpec.Kind kind = replaces.kindOf(lock);
+    BucketEditor buckets = new BucketEditor(state, lock.table());
+    List<Long> starts = kind.edits() ? edit(lock, book, buckets) : replace(lock, buckets);
+    if (kind == JobSpec.Kind.COMPACT) {
+      starts.forEach(start -> requireSameRows(lock, book, start));
+    }
+    buckets.save();
+    if (kind == JobSpec.Kind.COMPACT) {
+      earlier
+          .buckets(lock.interval())
+          .forEach(bucket -> files.hideInBulk(bucket.committedThrough(lock.cut())));
+    } else {
+      history.record(earlier, Change.Kind.REPLACE, lock.job(), lock.cut(), starts);
+    }
+    return starts;
+  }
+
+  private List<Long> replace(ReplaceLock lock, BucketEditor buckets) {
+    Map<Long, List<Entry>> outputs = new TreeMap<>();
+    state
+        .table(lock.table())
+        .buckets(lock.interval())
+        .forEach(bucket -> outputs.put(bucket.start(), List.of()));
+    lock.staged().forEach(bucket -> outputs.put(bucket.start(), bucket.committed()));
+    outputs.forEach((start, output) -> buckets.replace(start, lock.id(), lock.cut(), output));
+    return List.copyOf(outputs.keySet());
+  }
+
+  private List<Long> edit(ReplaceLock lock, LockBook book, BucketEditor buckets) {
+    for (Bucket edited : book.edited()) {
+      files.hideInBulk(edited.committed());
+      buckets.edit(edited.start(), lock.id(), edited.committed(), lock.output(edited.start()));
+    }
+    return book.edited().stream().map(Bucket::start).toList();
+  }
+
+  /** A compaction keeps a bucket's totals, on each side of its undo cut. */
+  private void requireSameRows(ReplaceLock lock, LockBook book, long start) {
+    replaces.unaccounted(lock, book, start).requireZero(start);
+    Bucket bucket = state.table(lock.table()).bucket(start);
+    if (bucket != null && bucket.undoCut() != 0) {
+      Totals.of(bucket.committedThrough(bucket.undoCut()))
+          .minus(
+              lock.output(start).stream()
+                  .filter(entry -> entry.lastCommit() <= bucket.undoCut())
+                  .map(Entry::stored)
+                  .toList())
+          .requireZero(start);
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package io.varve.timeline.catalog;
+
+import io.varve.timeline.FileRef;
+import io.varve.timeline.StreamView;
+import io.varve.timeline.command.LogPosition;
+import io.varve.timeline.index.Index;
+import io.varve.timeline.index.Order;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the catalog knows of a table and readers do not need. */
+record TableBook(
+    String name,
+    List<Offset> offsets,
+    List<Producer> producers,
+    List<Replaced> replaced,
+    List<Rejects> rejects) {
+  static final Order<String, TableBook> ORDER = Order.by(TableBook::name);
+
+  private static final Comparator<Partition> PARTITIONS =
+      Comparator.comparing(Partition::topicId).thenComparingInt(Partition::number);
+  private static final Order<Partition, Offset> OFFSETS =
+      new Order<>(Offset::partition, (offset, key) -> PARTITIONS.compare(offset.partition(), key));
+  private static final Order<String, Producer> PRODUCERS = Order.by(Producer::id);
+  private static final Order<Long, Replaced> REPLACED = Order.byLong(Replaced::bucket);
+  private static final Order<String, Rejects> REJECTS = Order.by(Rejects::stream);
+
+  record Partition(String topicId, int number) {}
+
+  record Offset(Partition partition, LogPosition next) {}
+
+  /**
+   * A producer's first and latest batches, and the lease clock at the latest.
+   *
+   * @param earlierHashes of the batches just before the latest, oldest first
+   */
+  record Producer(
+      String id,
+      long nextSeq,
+      long firstHash,
+      long lastHash,
+      long lastCommit,
+      long seenAt,
+      long[] earlierHashes) {
+    static final long[] NO_HASHES = {};
+
+    Producer {
+      earlierHashes = Objects.requireNonNullElse(earlierHashes, NO_HASHES);
+    }
+
+    /** The hash of a batch that was committed, or null if it is too old. */
+    @Nullable Long hashOf(long seq) {
+      long age = nextSeq - 1 - seq;
+      if (seq == 0 || age == 0) {
+        return seq == 0 ? firstHash : lastHash;
+      }
+      return age > earlierHashes.length ? null : earlierHashes[earlierHashes.length - (int) age];
+    }
+
+    /** The last {@code most} hashes, the latest batch's included. */
+    long[] hashes(int most) {
+      int count = earlierHashes.length + 1;
+      long[] hashes = Arrays.copyOfRange(earlierHashes, Math.max(0, count - most), count);
+      hashes[hashes.length - 1] = lastHash;
+      return hashes;
+    }
+
+    Producer withoutHashes() {
+      return new Producer(id, nextSeq, 0, 0, 0, 0, NO_HASHES);
+    }
+  }
+
+  /**
+   * A bucket's latest replace. It outlives an emptied bucket, which an old export must not refill.
+   */
+  record Replaced(long bucket, long version, long commit) {}
+
+  record Rejects(String stream, long count, List<FileRef> files) {}
+
+  TableBook {
+    offsets = Index.of(OFFSETS, offsets);
+    producers = Index.of(PRODUCERS, producers);
+    replaced = Index.of(REPLACED, replaced);
+    rejects = Index.of(REJECTS, rejects);
+  }
+
+  static TableBook empty(String name) {
+    return new TableBook(name, List.of(), List.of(), List.of(), List.of());
+  }
+
+  @Nullable LogPosition position(String topicId, int partition) {
+    Offset offset = Index.of(OFFSETS, offsets).find(new Partition(topicId, partition));
+    return offset == null ? null : offset.next();
+  }
+
+  /** The next offset of each partition of a stream's topic. */
+  Map<Integer, Long> offsets(StreamView stream) {
+    Map<Integer, Long> result = new TreeMap<>();
+    String topicId = stream.topicId();
+    if (topicId != null) {
+      Index.of(OFFSETS, offsets)
+          .between(new Partition(topicId, 0), new Partition(topicId, Integer.MAX_VALUE))
+          .forEach(offset -> result.put(offset.partition().number(), offset.next().offset()));
+    }
+    return result;
+  }
+
+  TableBook withPosition(String topicId, int partition, LogPosition next) {
+    Offset offset = new Offset(new Partition(topicId, partition), next);
+    return new TableBook(
+        name, Index.of(OFFSETS, offsets).with(offset), producers, replaced, rejects);
+  }
+
+  Index<String, Producer> producerIndex() {
+    return Index.of(PRODUCERS, producers);
+  }
+
+  TableBook withProducers(List<Producer> others) {
+    return new TableBook(name, offsets, others, replaced, rejects);
+  }
+
+  Index<Long, Replaced> replacedIndex() {
+    return Index.of(REPLACED, replaced);
+  }
+
+  TableBook with(Replaced latest) {
+    return new TableBook(name, offsets, producers, replacedIndex().with(latest), rejects);
+  }
+
+  TableBook withoutReplaced(long bucket) {
+    return new TableBook(name, offsets, producers, replacedIndex().without(bucket), rejects);
+  }
+
+  Index<String, Rejects> rejectIndex() {
+    return Index.of(REJECTS, rejects);
+  }
+
+  Rejects rejects(String stream) {
+    return Objects.requireNonNullElse(
+        rejectIndex().find(stream), new Rejects(stream, 0, List.of()));
+  }
+
+  TableBook withRejects(List<Rejects> others) {
+    return new TableBook(name, offsets, producers, replaced, others);
+  }
+}

@@ -1,0 +1,88 @@
+package io.varve.timeline.catalog;
+
+import io.varve.timeline.Bucket;
+import io.varve.timeline.Change;
+import io.varve.timeline.TableView;
+import io.varve.timeline.index.Index;
+import io.varve.timeline.index.Order;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What can be undone of one table. It outlives the table.
+ *
+ * @param table the table's id
+ * @param revisions oldest first. They end in that order, so a later one is never missing.
+ * @param segments what the revisions {@link Revision#size keep} in all
+ * @param dropped what the last revision needs beside buckets, if that dropped the table
+ */
+record TableHistory(
+    long table, String name, List<Revision> revisions, long segments, @Nullable Dropped dropped) {
+  static final Order<Long, TableHistory> ORDER = Order.byLong(TableHistory::table);
+  private static final Order<Long, Revision> REVISIONS = Order.byLong(Revision::commit);
+
+  /** About what an entry takes. */
+  private static final int SEGMENT_BYTES = 256;
+
+  /**
+   * One replace, retention step or drop. It counts as a reference to each entry that it keeps.
+   *
+   * @param at the lease clock at its commit
+   * @param before the buckets that it switched, with their entries through its cut
+   * @param size one for itself, and one for each of those buckets and entries
+   */
+  record Revision(Change change, long cut, long at, List<Bucket> before, long size) {
+    Revision {
+      before = Index.of(Bucket.ORDER, before);
+    }
+
+    long commit() {
+      return change.commit();
+    }
+
+    static Revision of(Change change, long cut, long at, List<Bucket> before) {
+      long size = 1 + before.stream().mapToLong(bucket -> 1 + bucket.committed().size()).sum();
+      return new Revision(change, cut, at, before, size);
+    }
+
+    boolean overlaps(Revision other) {
+      return other.before.stream()
+          .anyMatch(bucket -> Index.of(Bucket.ORDER, before).has(bucket.start()));
+    }
+  }
+
+  /** A table without its buckets and tasks, and its positions. */
+  record Dropped(TableView table, TableBook book) {
+    long size() {
+      return Sizes.of(table) / SEGMENT_BYTES + 4L * book.producers().size() + book.offsets().size();
+    }
+  }
+
+  TableHistory {
+    revisions = Index.of(REVISIONS, revisions);
+  }
+
+  Index<Long, Revision> revisionIndex() {
+    return Index.of(REVISIONS, revisions);
+  }
+
+  TableHistory with(Revision latest) {
+    return new TableHistory(
+        table, name, revisionIndex().with(latest), segments + latest.size(), dropped);
+  }
+
+  TableHistory without(Revision gone) {
+    return new TableHistory(
+        table, name, revisionIndex().without(gone.commit()), segments - gone.size(), dropped);
+  }
+
+  TableHistory with(Dropped remains) {
+    return new TableHistory(table, name, revisions, segments + remains.size(), remains);
+  }
+
+  /** The history of a dropped table that is back under another id. */
+  TableHistory revivedAs(long id) {
+    return new TableHistory(
+        id, name, revisions, segments - (dropped == null ? 0 : dropped.size()), null);
+  }
+}

@@ -1,0 +1,130 @@
+package io.varve.timeline.catalog;
+
+import io.varve.base.Interval;
+import io.varve.schema.TableSchema;
+import io.varve.timeline.Bucket;
+import io.varve.timeline.Change;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Outcome;
+import io.varve.timeline.index.Index;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Creating, altering and dropping tables, and retention. */
+final class TableRules {
+  private static final int MAX_TABLES = 10_000;
+  private static final long MAX_DEFINITION_BYTES = 64 << 20;
+  private static final int BUCKETS_EXPIRED_A_TICK = 256;
+
+  private final State state;
+  private final StreamRules streams;
+  private final JobRules jobs;
+  private final HistoryRules history;
+
+  TableRules(State state, StreamRules streams, JobRules jobs, HistoryRules history) {
+    this.state = state;
+    this.streams = streams;
+    this.jobs = jobs;
+    this.history = history;
+  }
+
+  /** Changes a table's or a stream's definition, unless that makes them too large together. */
+  Outcome define(Supplier<Outcome> change) {
+    Index<String, TableView> before = state.tables;
+    Outcome outcome = change.get();
+    long bytes = bytesOf(state.tables);
+    if (state.rules.since(Rules.V2) && bytes > MAX_DEFINITION_BYTES && bytes > bytesOf(before)) {
+      Refusal.limit(bytes, MAX_DEFINITION_BYTES, "bytes in all tables' and streams' definitions");
+    }
+    return outcome;
+  }
+
+  private static long bytesOf(List<TableView> tables) {
+    return tables.stream().mapToLong(Sizes::of).sum();
+  }
+
+  Outcome put(String name, TableSchema wanted) {
+    Definitions.requireName("table", name);
+    Definitions.requireValid(wanted);
+    TableView old = state.tables.find(name);
+    if (old == null) {
+      Refusal.limit(state.tables.size() + 1, MAX_TABLES, "tables");
+      state.put(
+          new TableView(state.commit, name, wanted, List.of(), List.of(), List.of(), List.of()));
+      state.put(TableBook.empty(name));
+    } else {
+      TableSchema schema = Definitions.alter(old.schema(), wanted);
+      if (!schema.equals(old.schema())) {
+        state.put(
+            new TableView(
+                old.id(), name, schema, old.buckets(), old.streams(), old.tasks(), old.flushes()));
+      }
+    }
+    return state.done();
+  }
+
+  Outcome drop(String name) {
+    TableView table = state.table(name);
+    streams.tableDropped(name);
+    jobs.tableDropped(name);
+    history.recordDrop(table, state.book(name));
+    state.tables = state.tables.without(name);
+    state.tableBooks = state.tableBooks.without(name);
+    return state.done();
+  }
+
+  /** Creates a dropped table again, without rows. Its streams go on from where they were. */
+  void revive(TableHistory.Dropped dropped) {
+    String name = dropped.table().name();
+    if (state.tables.has(name)) {
+      throw Refusal.conflict("Another table is named " + name + " now: drop that first");
+    }
+    put(name, dropped.table().schema());
+    state.put(dropped.book());
+    dropped.table().streams().forEach(stream -> streams.revive(name, stream));
+  }
+
+  /**
+   * Replaces with nothing the unlocked buckets that lie wholly behind the horizon. Says whether
+   * more may be due.
+   */
+  boolean applyRetention(TableView table) {
+    Duration retention = table.schema().retention();
+    if (retention == null) {
+      return false;
+    }
+    long horizon =
+        table.schema().segmentGranularity().floor(state.retentionMillis() - retention.toMillis());
+    Timeline timeline = state.timeline();
+    List<Bucket> expired =
+        table.bucketIndex().between(Long.MIN_VALUE, horizon).stream()
+            .filter(bucket -> !bucket.committed().isEmpty())
+            .filter(bucket ->
+                timeline.lockOver(table.name(), new Interval(bucket.start(), bucket.start() + 1))
+                    == null)
+            .limit(BUCKETS_EXPIRED_A_TICK)
+            .toList();
+    if (!expired.isEmpty()) {
+      BucketEditor buckets = new BucketEditor(state, table.name());
+      List<Long> starts = expired.stream().map(Bucket::start).toList();
+      starts.forEach(start -> buckets.replace(start, state.commit, state.commit, List.of()));
+      buckets.save();
+      history.record(table, Change.Kind.RETENTION, 0, state.commit, starts);
+    }
+    if (state.rules.since(Rules.V2)) {
+      forgetReplaces(table.name(), horizon);
+    }
+    return expired.size() == BUCKETS_EXPIRED_A_TICK;
+  }
+
+  /** An old export cannot double the rows of a bucket that retention has emptied. */
+  private void forgetReplaces(String name, long horizon) {
+    TableView table = state.table(name);
+    state.book(name).replacedIndex().between(Long.MIN_VALUE, horizon).stream()
+        .limit(BUCKETS_EXPIRED_A_TICK)
+        .filter(replaced -> table.bucket(replaced.bucket()) == null)
+        .forEach(replaced -> state.put(state.book(name).withoutReplaced(replaced.bucket())));
+  }
+}

@@ -1,0 +1,188 @@
+package io.varve.timeline.catalog;
+
+import io.varve.timeline.Node;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Task;
+import io.varve.timeline.command.Outcome;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Spreads tasks over writers, and fences a task by ending it. */
+final class TaskRules {
+  private static final int MAX_ERROR_CHARS = 2_000;
+
+  private final State state;
+
+  private record Placed(String table, Task task) {}
+
+  /** A writer that can take tasks. */
+  private record Load(long session, List<Placed> tasks) {}
+
+  TaskRules(State state) {
+    this.state = state;
+  }
+
+  static String shorten(String error) {
+    return error.substring(0, Math.min(error.length(), MAX_ERROR_CHARS));
+  }
+
+  TaskBook book(long task) {
+    TaskBook book = state.taskBooks.find(task);
+    if (book == null) {
+      throw fenced(task);
+    }
+    return book;
+  }
+
+  static Refusal fenced(long task) {
+    return new Refusal(Outcome.Reason.FENCED, "Task " + task + " has ended");
+  }
+
+  Task task(TaskBook book) {
+    return Objects.requireNonNull(state.table(book.table()).task(book.id()));
+  }
+
+  Outcome report(long id, @Nullable String error) {
+    TaskBook book = book(id);
+    Task task = task(book);
+    put(
+        book.table(),
+        new Task(
+            id,
+            task.stream(),
+            task.session(),
+            task.partitions(),
+            task.inherits(),
+            error == null ? null : shorten(error)));
+    return state.done();
+  }
+
+  /** Makes a task under a fresh epoch. */
+  Task create(
+      String table, String stream, long session, List<Integer> partitions, boolean inherits) {
+    Task task = new Task(state.nextId++, stream, session, partitions, inherits, null);
+    state.taskBooks = state.taskBooks.with(TaskBook.empty(task.id(), table));
+    put(table, task);
+    return task;
+  }
+
+  private void put(String name, Task task) {
+    TableView table = state.table(name);
+    state.put(table.withTasks(table.taskIndex().with(task)));
+  }
+
+  /** Drops the pending entries of tasks that are about to {@link #end}, all together. */
+  private void dropPending(List<Placed> ending) {
+    Map<String, List<TaskBook>> byTable = new TreeMap<>();
+    for (Placed placed : ending) {
+      byTable.computeIfAbsent(placed.table(), _ -> new ArrayList<>()).add(book(placed.task().id()));
+    }
+    byTable.forEach((table, books) -> {
+      BucketEditor buckets = new BucketEditor(state, table);
+      buckets.dropAllPending(books);
+      buckets.save();
+    });
+  }
+
+  /**
+   * Ends a task whose pending entries are dropped. Only the answer to its last commit outlives it.
+   *
+   * @return whether its successor {@link Task#inherits}
+   */
+  private boolean end(long task) {
+    TaskBook book = book(task);
+    boolean bequeaths = task(book).inherits() || !book.allocations().isEmpty();
+    TableView table = state.table(book.table());
+    state.put(table.withTasks(table.taskIndex().without(task)));
+    state.taskBooks = state.taskBooks.without(task);
+    if (book.commit().seq() > 0) {
+      state.endedTasks = state.endedTasks.with(task, book.commit().seq(), book.commit().outcome());
+    }
+    return bequeaths;
+  }
+
+  /** Retires some tasks, and says whether any successor inherits. */
+  boolean retireIf(String table, Predicate<Task> condition) {
+    List<Placed> ending =
+        state.table(table).tasks().stream()
+            .filter(condition)
+            .map(task -> new Placed(table, task))
+            .toList();
+    dropPending(ending);
+    boolean bequeaths = false;
+    for (Placed placed : ending) {
+      bequeaths |= end(placed.task().id());
+    }
+    return bequeaths;
+  }
+
+  /**
+   * Gives a writer to each task that has none, or a draining one, and then evens the loads with as
+   * few moves as possible, since each move rereads a task's live rows.
+   */
+  void balance() {
+    Map<Long, Load> writers = new TreeMap<>();
+    for (Node node : state.nodes) {
+      if (node.role().equals(Node.WRITER) && !node.draining()) {
+        writers.put(node.session(), new Load(node.session(), new ArrayList<>()));
+      }
+    }
+    List<Placed> homeless = new ArrayList<>();
+    for (TableView table : state.tables) {
+      for (Task task : table.tasks()) {
+        Load owner = writers.get(task.session());
+        (owner == null ? homeless : owner.tasks()).add(new Placed(table.name(), task));
+      }
+    }
+    if (writers.isEmpty()) {
+      List<Placed> orphans =
+          homeless.stream()
+              .filter(placed ->
+                  placed.task().session() != 0 && !state.nodes.has(placed.task().session()))
+              .toList();
+      dropPending(orphans);
+      orphans.forEach(placed -> move(placed, 0));
+    } else {
+      spread(writers.values(), homeless);
+    }
+  }
+
+  private void spread(Collection<Load> writers, List<Placed> homeless) {
+    TreeSet<Load> loads =
+        new TreeSet<>(
+            Comparator.<Load>comparingInt(load -> load.tasks().size())
+                .thenComparingLong(Load::session));
+    loads.addAll(writers);
+    dropPending(homeless);
+    homeless.forEach(placed -> giveToLightest(loads, placed));
+    while (loads.last().tasks().size() - loads.first().tasks().size() > 1) {
+      Load heaviest = loads.removeLast();
+      Placed surplus = heaviest.tasks().removeLast();
+      dropPending(List.of(surplus));
+      giveToLightest(loads, surplus);
+      loads.add(heaviest);
+    }
+  }
+
+  private void giveToLightest(NavigableSet<Load> loads, Placed placed) {
+    Load lightest = loads.removeFirst();
+    lightest.tasks().add(move(placed, lightest.session()));
+    loads.add(lightest);
+  }
+
+  private Placed move(Placed placed, long session) {
+    Task old = placed.task();
+    boolean inherits = end(old.id());
+    return new Placed(
+        placed.table(), create(placed.table(), old.stream(), session, old.partitions(), inherits));
+  }
+}

@@ -1,0 +1,87 @@
+package io.varve.timeline.catalog;
+
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.TableSchema;
+import io.varve.segment.SegmentSummary;
+import io.varve.timeline.Entry;
+import io.varve.timeline.Job;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.command.Outcome;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What a rewrite must preserve: the row count, then each column's count of values and its sum
+ * modulo 2^64. Outputs are subtracted from inputs, and every figure must come to zero.
+ */
+record Totals(List<Long> figures) {
+  static final Totals NONE = new Totals(List.of());
+
+  static Totals of(List<Entry> entries) {
+    return NONE.plus(entries);
+  }
+
+  Totals plus(List<Entry> entries) {
+    return add(1, entries.stream().map(Entry::stored).toList());
+  }
+
+  Totals minus(List<StoredSegment> segments) {
+    return add(-1, segments);
+  }
+
+  private Totals add(int sign, List<StoredSegment> segments) {
+    long[] sum = figures.stream().mapToLong(Long::longValue).toArray();
+    for (StoredSegment segment : segments) {
+      SegmentSummary summary = segment.summary();
+      long[] columns = summary.totals();
+      if (sum.length < 1 + columns.length) {
+        sum = Arrays.copyOf(sum, 1 + columns.length);
+      }
+      sum[0] += sign * summary.rows();
+      for (int i = 0; i < columns.length; i++) {
+        sum[1 + i] += sign * columns[i];
+      }
+    }
+    return new Totals(Arrays.stream(sum).boxed().toList());
+  }
+
+  /** What users are shown of a change from some entries to others. */
+  static Job.Figures compare(TableSchema schema, Totals before, Totals after) {
+    List<Column> columns = schema.columns();
+    List<Integer> summed =
+        IntStream.range(0, columns.size())
+            .filter(i -> columns.get(i).type() == ColumnType.LONG)
+            .boxed()
+            .toList();
+    return new Job.Figures(
+        summed.stream().map(columns::get).toList(), before.tally(summed), after.tally(summed));
+  }
+
+  private Job.Tally tally(List<Integer> columns) {
+    return new Job.Tally(figure(0), columns.stream().map(i -> figure(2 + 2 * i)).toList());
+  }
+
+  private long figure(int index) {
+    return index < figures.size() ? figures.get(index) : 0;
+  }
+
+  void requireZero(long bucket) {
+    for (int i = 0; i < figures.size(); i++) {
+      if (figures.get(i) != 0) {
+        String figure =
+            i == 0 ? "row count" : (i % 2 == 1 ? "count" : "sum") + " of column " + (i - 1) / 2;
+        throw new Refusal(
+            Outcome.Reason.MISMATCH,
+            "The rewrite of "
+                + Instant.ofEpochMilli(bucket)
+                + " changes the "
+                + figure
+                + " by "
+                + -figures.get(i));
+      }
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package io.varve.timeline.catalog;
+
+import io.varve.base.Interval;
+import io.varve.timeline.Bucket;
+import io.varve.timeline.Change;
+import io.varve.timeline.Entry;
+import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.TableView;
+import io.varve.timeline.catalog.TableHistory.Revision;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Takes a revision back in one step, and moves no data: in each of its buckets, the entries through
+ * its cut give way to those that it kept.
+ */
+final class UndoRules {
+  private final State state;
+  private final HistoryRules history;
+  private final TableRules tables;
+  private final LockRules locks;
+  private final JobRules jobs;
+  private final FileRules files;
+
+  UndoRules(
+      State state,
+      HistoryRules history,
+      TableRules tables,
+      LockRules locks,
+      JobRules jobs,
+      FileRules files) {
+    this.state = state;
+    this.history = history;
+    this.tables = tables;
+    this.locks = locks;
+    this.jobs = jobs;
+    this.files = files;
+  }
+
+  Outcome undo(Command.Undo command) {
+    String statement = "UNDO " + command.commit();
+    for (Job job : state.jobs) {
+      if (job.spec().kind() == JobSpec.Kind.UNDO
+          && job.spec().table().equals(command.table())
+          && statement.equals(job.spec().statement())) {
+        return new Outcome.Done(job.id());
+      }
+    }
+    TableHistory past = historyWith(command.table(), command.commit());
+    Revision revision = Objects.requireNonNull(past.revisionIndex().find(command.commit()));
+    requireLatest(past, revision);
+    past = past.without(revision);
+    TableHistory.Dropped dropped = past.dropped();
+    if (dropped == null) {
+      requireRetained(state.table(past.name()), revision);
+      makeWay(past.name(), revision);
+    } else {
+      if (!command.mayCreateTable()) {
+        throw new Refusal(Outcome.Reason.FORBIDDEN, "Undoing a drop needs ADMIN access");
+      }
+      tables.revive(dropped);
+      state.histories = state.histories.without(past.table());
+      past = past.revivedAs(state.commit);
+    }
+    history.put(past);
+    Job.Figures figures = restore(past, revision);
+    history.release(revision);
+    jobs.recordDone(
+        new JobSpec(
+            past.name(),
+            revision.change().interval(),
+            null,
+            null,
+            JobSpec.Kind.UNDO,
+            JobSpec.Mode.COMMIT,
+            null,
+            statement,
+            command.askedBy()),
+        figures);
+    return state.done();
+  }
+
+  private TableHistory historyWith(String table, long commit) {
+    for (TableHistory past : state.histories) {
+      Revision revision = past.name().equals(table) ? past.revisionIndex().find(commit) : null;
+      if (revision != null && !history.isDue(past, revision)) {
+        return past;
+      }
+    }
+    throw Refusal.conflict(
+        "Commit "
+            + commit
+            + " of table "
+            + table
+            + " cannot be undone: its undoFor has passed, or it was no replace, retention step or"
+            + " drop. The table's history lists those that can");
+  }
+
+  private static void requireLatest(TableHistory past, Revision revision) {
+    for (Revision later :
+        past.revisionIndex().between(revision.commit() + 1, Long.MAX_VALUE).reversed()) {
+      if (later.change().kind() == Change.Kind.DROP || later.overlaps(revision)) {
+        throw Refusal.conflict(
+            "Commit " + later.commit() + " has changed those hours since: undo it first");
+      }
+    }
+  }
+
+  /** Retention would drop the rows again at its next step. */
+  private void requireRetained(TableView table, Revision revision) {
+    Duration retention = table.schema().retention();
+    Interval first =
+        table.schema().segmentGranularity().bucketOf(revision.change().interval().start());
+    if (retention != null && first.end() <= state.retentionMillis() - retention.toMillis()) {
+      throw Refusal.conflict(
+          Instant.ofEpochMilli(first.start())
+              + " lies behind the table's retention: lengthen that first");
+    }
+  }
+
+  /** A job that would change no row starts again afterwards. */
+  private void makeWay(String table, Revision revision) {
+    for (ReplaceLock lock : state.locks) {
+      if (lock.table().equals(table)
+          && revision.before().stream().anyMatch(each -> lock.interval().contains(each.start()))) {
+        Job job = state.jobs.find(lock.job());
+        if (job == null
+            || !(job.spec().compaction() || job.spec().mode() == JobSpec.Mode.DRY_RUN)) {
+          throw Refusal.conflict(
+              "Replace " + lock.id() + " is changing those hours: end it, or undo it first");
+        }
+        locks.abort(lock.id(), "an undo changed its input", true);
+      }
+    }
+  }
+
+  private Job.Figures restore(TableHistory rest, Revision revision) {
+    Set<Long> undoable = rest.revisions().stream().map(Revision::cut).collect(Collectors.toSet());
+    List<Entry> hidden = new ArrayList<>();
+    List<Entry> restored = new ArrayList<>();
+    BucketEditor buckets = new BucketEditor(state, rest.name());
+    for (Bucket before : revision.before()) {
+      long start = before.start();
+      Bucket now = buckets.open(start).through(revision.cut());
+      List<Entry> gone = lacking(before, now);
+      List<Entry> back = lacking(now, before).stream().map(this::again).toList();
+      buckets.edit(start, state.commit, gone, back);
+      long cut = undoable.contains(before.undoCut()) ? before.undoCut() : 0;
+      buckets.put(buckets.open(start).withUndoCut(cut));
+      hidden.addAll(gone);
+      restored.addAll(back);
+    }
+    buckets.save();
+    files.hide(hidden);
+    return Totals.compare(
+        state.table(rest.name()).schema(), Totals.of(hidden), Totals.of(restored));
+  }
+
+  /** The entries of one bucket that another lacks. */
+  private static List<Entry> lacking(Bucket other, Bucket one) {
+    return one.committed().stream()
+        .filter(each -> other.findCommitted(each.key()) == null)
+        .toList();
+  }
+
+  /** An origin never returns, but its file may. */
+  private Entry again(Entry old) {
+    files.refer(old.stored().file());
+    return old.succeededBy(state.nextId++, state.commit, old.stored());
+  }
+}

@@ -1,0 +1,324 @@
+package io.varve.timeline.command;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.varve.base.Interval;
+import io.varve.schema.TableSchema;
+import io.varve.timeline.Assignment;
+import io.varve.timeline.Entry;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.RejectFile;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.StreamSpec;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One atomic step of the catalog. Each takes the next commit number, and may be sent again with no
+ * further effect. Each record names the outcome of its success; any may be {@link Outcome.Refused}.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+public sealed interface Command {
+  /** A command whose retries are recognized by a number that the sender draws at random. */
+  sealed interface Identified extends Command {
+    long request();
+  }
+
+  // Tables and streams
+
+  /** Creates or alters a table. {@link Outcome.Done}. */
+  record PutTable(long request, String table, TableSchema schema) implements Identified {}
+
+  /** {@link Outcome.Done}. */
+  record DropTable(long request, String table) implements Identified {}
+
+  /** Creates or changes a stream. {@link Outcome.Done}. */
+  record PutStream(long request, String table, String stream, StreamSpec spec)
+      implements Identified {}
+
+  /** Stops a stream. Its positions stay with the table. {@link Outcome.Done}. */
+  record DeleteStream(long request, String table, String stream) implements Identified {}
+
+  /**
+   * Moves the named partitions to other offsets, and fences their tasks. With no partitions, it
+   * makes the stream look its topic up afresh, and accept a recreated one. {@link Outcome.Done}.
+   */
+  record ResetStream(long request, String table, String stream, Map<Integer, Long> offsets)
+      implements Identified {
+    public static final long LATEST = -1;
+    public static final long EARLIEST = -2;
+  }
+
+  /**
+   * Swaps files of rejected records for the rows that they have now given, and one file of the
+   * rest. With no rows, it is a merge. {@link Outcome.Done}.
+   *
+   * @param records how many the output holds
+   */
+  record RewriteRejects(
+      long request,
+      String table,
+      String stream,
+      List<RejectFile> inputs,
+      @Nullable FileRef output,
+      long records,
+      List<StoredSegment> segments)
+      implements Identified {}
+
+  /** Drops the records that were rejected up to a commit. {@link Outcome.Done}. */
+  record DiscardRejects(long request, String table, String stream, long through)
+      implements Identified {}
+
+  // Sessions
+
+  /**
+   * Registers a process, and closes any older session of its name. The commit of {@link
+   * Outcome.Done} is the session.
+   */
+  record OpenSession(long request, String name, String role, String http, String rpc)
+      implements Identified {}
+
+  /**
+   * Marks a node as leaving, and moves its tasks if another writer can take them. {@link
+   * Outcome.Done}.
+   */
+  record DrainSession(long session) implements Command {}
+
+  /** Ends a session that expired or left, with its tasks and job attempts. {@link Outcome.Done}. */
+  record CloseSession(long session) implements Command {}
+
+  /** Stops reporting a lost node. {@link Outcome.Done}. */
+  record ForgetNode(long request, String name) implements Identified {}
+
+  // Appends
+
+  /**
+   * Tells what the owner of a task sees in Kafka, and asks where to read. It is sent before
+   * reading, and again when the topic's id or partition count changes, which may fence the task.
+   * {@link Outcome.TaskStarted}.
+   *
+   * @param ranges one for each partition of the topic, in order
+   */
+  record StartTask(long task, String topicId, List<OffsetRange> ranges) implements Command {}
+
+  /** The offsets that a partition holds: its first, and the next to be written. */
+  record OffsetRange(long earliest, long latest) {}
+
+  /** Sets or clears {@link Task#error}. {@link Outcome.Done}. */
+  record ReportTask(long task, @Nullable String error) implements Command {}
+
+  /**
+   * Mints one pending origin for each listed bucket start. {@link Outcome.Allocated}.
+   *
+   * @param seq rises from 1 with each allocation of the task, which has one in flight
+   */
+  record Allocate(long task, long seq, List<Long> buckets) implements Command {}
+
+  /**
+   * Commits a task's rows and moves its positions. {@link Outcome.Allocated}, for the successors.
+   *
+   * @param seq rises from 1 with each commit of the task, which has one in flight
+   * @param unused pending origins that never took a row, to be dropped
+   * @param rejected the number of bad records skipped within the advances
+   * @param successors bucket starts in which to mint new pending origins
+   * @param flushed the highest {@link Flush} that the task had seen when it cut these rows, or 0
+   */
+  record CommitAppend(
+      long task,
+      long seq,
+      List<Sealed> segments,
+      List<Long> unused,
+      List<Advance> advances,
+      long rejected,
+      @Nullable FileRef rejectedFile,
+      List<Long> successors,
+      long flushed)
+      implements Command {}
+
+  /** A pending origin's rows, uploaded. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Sealed(long origin, StoredSegment data) {}
+
+  /** A compare-and-set of one partition's next offset. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Advance(int partition, long from, LogPosition to) {}
+
+  /**
+   * Commits pushed batches, in order. No other command may name their objects. {@link Outcome.Each}
+   * of {@link Outcome.Pushed}.
+   */
+  record Push(long request, String table, long tableId, List<Batch> batches)
+      implements Identified {}
+
+  /**
+   * Commits pushed batches whose rows lie together in some segments: all of them, or none. {@link
+   * Outcome.Done} or {@link Outcome.OutOfTurn}.
+   *
+   * @param batches with no segments of their own
+   */
+  record PushShared(
+      long request, String table, long tableId, List<Batch> batches, List<StoredSegment> segments)
+      implements Identified {}
+
+  /**
+   * One request's rows.
+   *
+   * @param producer null if the batch is always new
+   * @param hash of its contents
+   */
+  record Batch(@Nullable String producer, long seq, long hash, List<StoredSegment> segments) {}
+
+  /** Swaps segments for others with the same rows. {@link Outcome.Each} of {@link Outcome.Done}. */
+  record Merge(long request, String table, List<Swap> swaps) implements Identified {}
+
+  /** One bucket's part of a merge. */
+  record Swap(long bucket, List<Entry.Key> inputs, List<StoredSegment> outputs) {}
+
+  // Replaces
+
+  /**
+   * Asks writers to commit their live rows. The commit of {@link Outcome.Done} is the flush's id:
+   * wait for {@link TableView#flushing} to be false, then lock. A job does this by itself.
+   */
+  record RequestFlush(long request, String table) implements Identified {}
+
+  /**
+   * Takes a lock for a replace from outside. The commit of {@link Outcome.Done} is the lock's id.
+   *
+   * @param exportedAt the position at which to cut the input, or null for now
+   */
+  record LockReplace(
+      long request, String table, Interval interval, @Nullable Long exportedAt, Duration lease)
+      implements Identified {}
+
+  /** Gives a lock a fresh lease, as every command on it does. {@link Outcome.Done}. */
+  record RenewReplace(long lock) implements Command {}
+
+  /**
+   * Holds the commit back until the part is staged, or this upload is abandoned, or the session
+   * ends. {@link Outcome.Staged} if the part is already there, otherwise {@link Outcome.Done}.
+   */
+  record BeginPart(long request, long lock, long part, long session) implements Identified {}
+
+  /**
+   * Withdraws the {@link BeginPart} whose request number was {@code begun}. {@link Outcome.Done}.
+   */
+  record AbandonPart(long lock, long begun) implements Command {}
+
+  /**
+   * Adds output to a replace, from any node. A part number counts once. {@link Outcome.Staged}.
+   *
+   * @param early whether a compaction made it of the entries through their bucket's undo cut
+   * @param hash of the text that came from outside, or 0
+   */
+  record StagePart(long lock, long part, List<StoredSegment> segments, boolean early, long hash)
+      implements Command {
+    public StagePart(long lock, long part, List<StoredSegment> segments) {
+      this(lock, part, segments, false, 0);
+    }
+  }
+
+  /** The part of a DELETE or an UPDATE. {@link Outcome.Staged}. */
+  record StageEdits(long lock, long part, List<Edit> edits) implements Command {}
+
+  /**
+   * Adds up a share of a job's input and output, which its commit would otherwise do all at once.
+   * {@link Outcome.Ticked}.
+   */
+  record CountRows(long lock) implements Command {}
+
+  /** What takes the place of one entry of a lock's input. */
+  record Edit(long bucket, Entry.Key input, List<StoredSegment> outputs) {}
+
+  /**
+   * Switches the lock's buckets, and marks its job succeeded. {@link Outcome.Done}, with the first
+   * commit on a repeat. The new version is the lock's id.
+   *
+   * @param parts how many parts there must be, or null
+   */
+  record CommitReplace(long lock, @Nullable Integer parts) implements Command {}
+
+  /**
+   * Gives a lock up. Its job, if any, fails, or is queued again if {@code retry} is set and it has
+   * attempts left. {@link Outcome.Done}.
+   */
+  record AbortReplace(long lock, String reason, boolean retry) implements Command {}
+
+  // Jobs
+
+  /**
+   * Queues a job. The commit of {@link Outcome.Done} is the job's id, also for a repeated request
+   * id.
+   */
+  record SubmitJob(long request, JobSpec spec) implements Identified {}
+
+  /**
+   * Starts an attempt of a {@link Timeline#claimable} job, under a lock that lasts as long as the
+   * session. The commit of {@link Outcome.Done} is the lock's id.
+   */
+  record ClaimJob(long request, long job, long session) implements Identified {}
+
+  /** {@link Outcome.Done}. */
+  record ReportProgress(long lock, double fraction) implements Command {}
+
+  /** Fails a job that has not finished. {@link Outcome.Done}. */
+  record CancelJob(long job) implements Command {}
+
+  // History
+
+  /**
+   * Takes back the replace, retention step or drop of a commit. The commit of {@link Outcome.Done}
+   * is the id of the job that records it, also on a repeat.
+   */
+  record Undo(long request, String table, long commit, String askedBy, boolean mayCreateTable)
+      implements Identified {}
+
+  /** Names the committed rows. {@link Outcome.Done}, with the commit that the name stands for. */
+  record PutSnapshot(long request, String name) implements Identified {}
+
+  /** {@link Outcome.Done}. */
+  record DropSnapshot(long request, String name) implements Identified {}
+
+  // Upkeep, sent by the metadata leader
+
+  /**
+   * Does a bounded share of the work that time brings: leases, flush deadlines, retention, idle
+   * producers and dead files. Due about four times a second. {@link Outcome.Ticked}.
+   */
+  record Tick() implements Command {}
+
+  /**
+   * Lets retention trust the leader's calendar again, if the sender's agrees. {@link Outcome.Done}.
+   */
+  record AcceptCalendar(long witnessMillis) implements Command {}
+
+  /** Says anew which stores follow which shards. {@link Outcome.Done}. */
+  record Place(long request, List<Assignment> placement) implements Identified {}
+
+  /** Gives every replace lock a fresh lease, after an election. {@link Outcome.Done}. */
+  record RenewLeases() implements Command {}
+
+  /**
+   * Condemns those of the listed objects that nothing refers to. List only objects that were
+   * uploaded over ten minutes ago, since no commit can name them afterwards. {@link Outcome.Done}.
+   */
+  record CondemnOrphans(List<String> keys) implements Command {}
+
+  /** Records that the condemned objects up to this number are deleted. {@link Outcome.Done}. */
+  record ConfirmDeleted(long through) implements Command {}
+
+  /**
+   * Keeps the files of the timeline at a commit of the last minute, which had that {@code
+   * nextOrigin}. A backup is valid once this is {@link Outcome.Done}.
+   */
+  record KeepBackup(long request, long commit, long nextOrigin) implements Identified {}
+
+  /** Records that the files which a final job left behind are deleted. {@link Outcome.Done}. */
+  record ConfirmErased(long job) implements Command {}
+
+  /** Lets go of the files of the backup at a commit. {@link Outcome.Done}. */
+  record DropBackup(long commit) implements Command {}
+}

@@ -1,0 +1,84 @@
+package io.varve.timeline.catalog;
+
+import static io.varve.timeline.catalog.World.H;
+import static io.varve.timeline.catalog.World.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One hour of rows, which a retention of one hour lets go at H + 2 hours. */
+class CalendarTest {
+  private static final long YEAR = 365 * 24 * HOUR;
+
+  private final World world = new World();
+
+  @BeforeEach
+  void fill() {
+    world.push(H, World.ids(0, 10));
+    keep(Duration.ofHours(1));
+  }
+
+  private void keep(Duration retention) {
+    var schema = World.schema(retention, new Column("id", ColumnType.LONG));
+    world.done(new Command.PutTable(world.request(), World.TABLE, schema));
+  }
+
+  private void assertDroppedAfterMinutes(int minutes) {
+    world.pass(Duration.ofMinutes(minutes - 1));
+    assertThat(world.rows()).hasSize(10);
+    world.pass(Duration.ofMinutes(2));
+    assertThat(world.rows()).isEmpty();
+  }
+
+  @Test
+  void aClockThatStaysAYearAheadDropsRowsOnlyWhenTheyAreReallyOld() {
+    world.wall += YEAR;
+    world.submit(new Command.Tick());
+    world.restart();
+    assertThat(world.catalog.image().calendarProblem()).contains("ahead of", "/v1/clock/accept");
+    assertDroppedAfterMinutes(120);
+  }
+
+  @Test
+  void aClockThatIsSetRightNeedsNoOperator() {
+    for (long error : new long[] {YEAR, -YEAR}) {
+      world.wall += error;
+      world.pass(Duration.ofMinutes(30));
+      world.wall -= error;
+      world.submit(new Command.Tick());
+      assertThat(world.catalog.image().calendarProblem()).isNull();
+    }
+    assertDroppedAfterMinutes(60);
+  }
+
+  @Test
+  void aShortOutageIsBelieved() {
+    world.wall += Duration.ofMinutes(9).toMillis();
+    assertDroppedAfterMinutes(111);
+  }
+
+  @Test
+  void aLongOutageIsBelievedOnceAnOperatorAndASecondClockSaySo() {
+    world.wall += 3 * HOUR;
+    world.refuses(new Command.AcceptCalendar(H), Outcome.Reason.CONFLICT);
+    world.submit(new Command.Tick());
+    assertThat(world.rows()).hasSize(10);
+    world.done(new Command.AcceptCalendar(world.wall + 1000));
+    world.submit(new Command.Tick());
+    assertThat(world.rows()).isEmpty();
+  }
+
+  @Test
+  void withoutRetentionThereIsNothingToDoubt() {
+    keep(null);
+    world.wall += YEAR;
+    world.submit(new Command.Tick());
+    assertThat(world.catalog.image().calendarProblem()).isNull();
+  }
+}
