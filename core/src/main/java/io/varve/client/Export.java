@@ -6,7 +6,7 @@ import io.varve.base.VarveException;
 import io.varve.client.ExportFile.Encoded;
 import io.varve.client.Pager.Page;
 import io.varve.schema.TableSchema;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;

@@ -9,7 +9,7 @@ import io.varve.input.TimeWindow;
 import io.varve.schema.Column;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;

@@ -10,7 +10,7 @@ import io.varve.schema.Decimal;
 import io.varve.schema.FieldPaths;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.varve.rpc.Wire;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import org.jspecify.annotations.Nullable;
 
 /**

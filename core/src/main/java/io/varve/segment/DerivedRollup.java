@@ -1,6 +1,23 @@
 package io.varve.segment;
 
 import io.varve.schema.ColumnType;
+import io.varve.segment.bytes.ByteSink;
+import io.varve.segment.bytes.Cursor;
+import io.varve.segment.bytes.HeapBudget;
+import io.varve.segment.bytes.SegmentBytes;
+import io.varve.segment.column.Block;
+import io.varve.segment.column.Dictionary;
+import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.RowRange;
+import io.varve.segment.column.RowSorter;
+import io.varve.segment.column.Utf8List;
+import io.varve.segment.column.Vector;
+import io.varve.segment.format.RollupBlock;
+import io.varve.segment.format.RollupWriter;
+import io.varve.segment.format.StoredDictionary;
+import io.varve.segment.rollup.Rollup;
+import io.varve.segment.rollup.RollupRows;
+import io.varve.segment.rollup.RollupShape;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

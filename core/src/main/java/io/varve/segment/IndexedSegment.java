@@ -1,5 +1,7 @@
 package io.varve.segment;
 
+import io.varve.segment.column.Block;
+import io.varve.segment.rollup.Rollup;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;

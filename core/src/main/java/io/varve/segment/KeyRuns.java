@@ -2,6 +2,10 @@ package io.varve.segment;
 
 import io.varve.schema.ColumnType;
 import io.varve.schema.Slots;
+import io.varve.segment.bytes.Bits;
+import io.varve.segment.column.Block;
+import io.varve.segment.column.Chunk;
+import io.varve.segment.column.RowRange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.shorts.ShortArrayList;
 

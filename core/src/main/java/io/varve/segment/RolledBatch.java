@@ -1,6 +1,12 @@
 package io.varve.segment;
 
 import io.varve.schema.TableSchema;
+import io.varve.segment.column.Block;
+import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.Vector;
+import io.varve.segment.rollup.HeapRollup;
+import io.varve.segment.rollup.Rollup;
+import io.varve.segment.rollup.RollupChooser;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,5 +1,7 @@
 package io.varve.segment;
 
+import io.varve.segment.column.Block;
+import io.varve.segment.rollup.RollupSet;
 import org.jspecify.annotations.Nullable;
 
 /** At least one raw row, all of one bucket, with the rollups that can answer in their place. */

@@ -2,6 +2,13 @@ package io.varve.segment;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.segment.bytes.Cursor;
+import io.varve.segment.bytes.SegmentBytes;
+import io.varve.segment.column.Block;
+import io.varve.segment.column.RowBatch;
+import io.varve.segment.format.RawBlock;
+import io.varve.segment.format.RollupBlock;
+import io.varve.segment.rollup.Rollup;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.Consumer;
@@ -58,7 +65,7 @@ public final class Segment implements RowSet {
     return open(new SegmentBytes(file));
   }
 
-  static Segment open(SegmentBytes file) {
+  public static Segment open(SegmentBytes file) {
     long trailer = file.byteSize() - TRAILER_BYTES;
     if (trailer < HEAD_BYTES || file.getInt(0) != MAGIC) {
       throw damaged("it does not start as a segment does");
@@ -96,7 +103,7 @@ public final class Segment implements RowSet {
     reader.accept(own == null ? this : open(own));
   }
 
-  static VarveException damaged(String why) {
+  public static VarveException damaged(String why) {
     return new VarveException(ErrorCode.DAMAGED, "A segment cannot be read: " + why);
   }
 

@@ -2,6 +2,8 @@ package io.varve.segment;
 
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
+import io.varve.segment.column.BlockView;
+import io.varve.segment.column.RowRange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,5 +1,8 @@
 package io.varve.segment;
 
+import io.varve.segment.column.Block;
+import io.varve.segment.column.RowRange;
+
 /**
  * Where each second's rows lie in a block that is sorted by key. They lie in as many places as
  * there are keys, and searching for a place costs many times more than reading it.

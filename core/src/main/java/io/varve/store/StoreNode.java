@@ -10,7 +10,7 @@ import io.varve.cluster.NodeConfig;
 import io.varve.cluster.NodeContext;
 import io.varve.cluster.QueryLimits;
 import io.varve.cluster.RoleNode;
-import io.varve.segment.PagePool;
+import io.varve.segment.bytes.PagePool;
 import io.varve.store.cache.DiskCopies;
 import io.varve.store.env.SlotMeter;
 import io.varve.store.env.Surroundings;

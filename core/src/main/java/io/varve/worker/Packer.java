@@ -1,9 +1,9 @@
 package io.varve.worker;
 
 import io.varve.schema.TableSchema;
-import io.varve.segment.Block;
 import io.varve.segment.EncodedSegment;
 import io.varve.segment.SegmentWriter;
+import io.varve.segment.column.Block;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredSegment;
 import java.nio.ByteBuffer;

@@ -1,11 +1,11 @@
 package io.varve.worker;
 
 import io.varve.schema.TableSchema;
-import io.varve.segment.BlockView;
 import io.varve.segment.Division;
 import io.varve.segment.Segment;
 import io.varve.segment.SegmentMerger;
 import io.varve.segment.SegmentWriter;
+import io.varve.segment.column.BlockView;
 import io.varve.timeline.StoredSegment;
 import java.util.ArrayList;
 import java.util.Collections;

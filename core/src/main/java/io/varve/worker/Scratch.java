@@ -2,7 +2,7 @@ package io.varve.worker;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.segment.PagePool;
+import io.varve.segment.bytes.PagePool;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;

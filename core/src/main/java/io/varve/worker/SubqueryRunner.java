@@ -9,7 +9,7 @@ import io.varve.query.sql.PlanRunner;
 import io.varve.query.sql.PlannedQuery;
 import io.varve.query.sql.Source;
 import io.varve.schema.Slots;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.util.concurrent.CompletableFuture;

@@ -15,7 +15,7 @@ import io.varve.input.BatchReader;
 import io.varve.input.TimeWindow;
 import io.varve.rpc.Rpc;
 import io.varve.schema.TableSchema;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Outcome;

@@ -1,8 +1,8 @@
 package io.varve.writer;
 
 import io.varve.schema.Granularity;
-import io.varve.segment.BlockView;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.BlockView;
+import io.varve.segment.column.RowBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;

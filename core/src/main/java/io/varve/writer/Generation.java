@@ -2,8 +2,8 @@ package io.varve.writer;
 
 import io.varve.cluster.RejectedRecord;
 import io.varve.schema.TableSchema;
-import io.varve.segment.Block;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.Block;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.command.Command.Sealed;

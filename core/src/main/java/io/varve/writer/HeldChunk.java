@@ -5,7 +5,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.LiveChunk;
 import io.varve.schema.Slots;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

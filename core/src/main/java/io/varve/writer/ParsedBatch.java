@@ -1,7 +1,7 @@
 package io.varve.writer;
 
 import io.varve.schema.TableSchema;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 

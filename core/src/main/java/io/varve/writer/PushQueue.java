@@ -4,7 +4,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
 import io.varve.segment.EncodedSegment;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;

@@ -6,7 +6,7 @@ import io.varve.base.Loop;
 import io.varve.base.VarveException;
 import io.varve.cluster.LiveApi;
 import io.varve.cluster.LiveChunk;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Entry;
 import io.varve.timeline.StoredSegment;
 import java.util.LinkedHashMap;

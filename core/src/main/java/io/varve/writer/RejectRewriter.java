@@ -4,7 +4,7 @@ import io.varve.cluster.RejectedRecord;
 import io.varve.cluster.WriterApi.Replayed;
 import io.varve.input.RecordReader;
 import io.varve.schema.TableSchema;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.RejectFile;
 import io.varve.timeline.StoredSegment;

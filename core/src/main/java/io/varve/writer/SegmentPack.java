@@ -2,8 +2,8 @@ package io.varve.writer;
 
 import io.varve.schema.TableSchema;
 import io.varve.segment.EncodedSegment;
-import io.varve.segment.RowBatch;
 import io.varve.segment.SegmentWriter;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredSegment;
 import java.nio.ByteBuffer;

@@ -9,7 +9,7 @@ import io.varve.base.Mappers;
 import io.varve.base.VarveException;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;

@@ -8,7 +8,7 @@ import io.varve.schema.Granularity;
 import io.varve.schema.InputField;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

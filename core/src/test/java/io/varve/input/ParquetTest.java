@@ -8,7 +8,7 @@ import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;

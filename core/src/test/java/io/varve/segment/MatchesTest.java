@@ -3,6 +3,10 @@ package io.varve.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.schema.TableSchema;
+import io.varve.segment.bytes.Bits;
+import io.varve.segment.column.Block;
+import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.RowBatchBuilder;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;

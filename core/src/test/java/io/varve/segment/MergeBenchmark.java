@@ -3,6 +3,7 @@ package io.varve.segment;
 import static io.varve.segment.StorageBenchmark.CLICKS;
 import static io.varve.segment.StorageBenchmark.clicks;
 
+import io.varve.segment.column.RowBatch;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;

@@ -6,6 +6,8 @@ import io.varve.schema.Granularity;
 import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
+import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.RowBatchBuilder;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -9,6 +9,7 @@ import io.varve.base.Mangler;
 import io.varve.schema.Granularity;
 import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
+import io.varve.segment.column.RowBatch;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;

@@ -5,6 +5,7 @@ import static io.varve.segment.SampleRows.open;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.schema.TableSchema;
+import io.varve.segment.column.RowBatch;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;

@@ -2,7 +2,7 @@ package io.varve.sim;
 
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.QueryOptions;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Task;
 import java.util.Comparator;
 import java.util.HashSet;

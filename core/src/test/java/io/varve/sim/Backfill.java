@@ -6,7 +6,7 @@ import io.varve.base.ErrorCode;
 import io.varve.cluster.WorkerApi;
 import io.varve.input.InputFormat;
 import io.varve.router.scatter.Answer;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Positions;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;

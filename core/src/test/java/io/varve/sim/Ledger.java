@@ -2,7 +2,7 @@ package io.varve.sim;
 
 import static java.util.Objects.requireNonNull;
 
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;

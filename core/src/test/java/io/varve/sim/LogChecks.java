@@ -3,8 +3,8 @@ package io.varve.sim;
 import static java.util.Objects.requireNonNull;
 
 import io.varve.base.ErrorCode;
-import io.varve.segment.RowBatch;
 import io.varve.segment.Segment;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;

@@ -7,7 +7,7 @@ import io.varve.cluster.LiveApi;
 import io.varve.cluster.StoreApi;
 import io.varve.router.scatter.Answer;
 import io.varve.schema.Shards;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Job;
 import io.varve.timeline.Node;
 import io.varve.timeline.command.Command;

@@ -1,8 +1,8 @@
 package io.varve.store;
 
-import io.varve.segment.PagePool;
-import io.varve.segment.PageSource;
 import io.varve.segment.Segment;
+import io.varve.segment.bytes.PagePool;
+import io.varve.segment.bytes.PageSource;
 import io.varve.store.cache.LocalCopies;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredSegment;

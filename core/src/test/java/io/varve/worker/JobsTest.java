@@ -5,7 +5,7 @@ import static io.varve.segment.SampleRows.bag;
 import static io.varve.segment.SampleRows.cells;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
 import io.varve.timeline.command.Command;

@@ -3,9 +3,9 @@ package io.varve.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.objects.ObjectStore.ObjectInfo;
-import io.varve.segment.RowBatchBuilder;
 import io.varve.segment.SampleRows;
 import io.varve.segment.SegmentSummary;
+import io.varve.segment.column.RowBatchBuilder;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
 import io.varve.timeline.ObjectKeys;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
 import io.varve.schema.Slots;
-import io.varve.segment.RowBatchBuilder;
+import io.varve.segment.column.RowBatchBuilder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

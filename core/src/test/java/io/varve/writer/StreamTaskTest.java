@@ -13,7 +13,7 @@ import io.varve.cluster.RejectedRecord;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Slots;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
 import io.varve.writer.FakeMetadata.Fate;

@@ -9,7 +9,7 @@ import io.varve.query.exec.read.Reading;
 import io.varve.query.exec.read.RowSink;
 import io.varve.query.exec.read.Span;
 import io.varve.query.exec.rows.RowCollector;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;

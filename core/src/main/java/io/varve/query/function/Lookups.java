@@ -4,7 +4,7 @@ import io.varve.query.plan.ScalarFunction;
 import io.varve.query.rows.KeyIndex;
 import io.varve.query.rows.LookupTable;
 import io.varve.schema.ColumnType;
-import io.varve.segment.Vector;
+import io.varve.segment.column.Vector;
 import java.util.Arrays;
 import java.util.List;
 

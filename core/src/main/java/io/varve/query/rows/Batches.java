@@ -2,8 +2,8 @@ package io.varve.query.rows;
 
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.kernel.Doubles;
-import io.varve.segment.RowBatch;
-import io.varve.segment.Vector;
+import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.Vector;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

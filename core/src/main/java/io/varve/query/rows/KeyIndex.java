@@ -2,7 +2,7 @@ package io.varve.query.rows;
 
 import io.varve.query.exec.kernel.Doubles;
 import io.varve.schema.ColumnType;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;

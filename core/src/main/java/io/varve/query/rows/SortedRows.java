@@ -2,8 +2,8 @@ package io.varve.query.rows;
 
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
-import io.varve.segment.RowBatch;
-import io.varve.segment.Vector;
+import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.Vector;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -5,7 +5,7 @@ import io.varve.query.exec.Limits;
 import io.varve.query.plan.Select;
 import io.varve.query.rows.Batches;
 import io.varve.schema.Column;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

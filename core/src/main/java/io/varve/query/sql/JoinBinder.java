@@ -5,7 +5,7 @@ import io.varve.query.plan.Select;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.BoundQuery.Relation;
 import io.varve.schema.ColumnType;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.varve.query.plan.Select;
 import io.varve.query.rows.HashJoin;
 import io.varve.query.sql.BoundQuery.Relation;
 import io.varve.schema.ColumnType;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

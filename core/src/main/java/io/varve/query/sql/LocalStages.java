@@ -4,7 +4,7 @@ import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.function.Functions;
 import io.varve.query.plan.Select;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.util.List;
 
 /** Runs the stages of a plan that read rows already in memory. */

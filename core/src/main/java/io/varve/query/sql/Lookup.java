@@ -8,7 +8,7 @@ import io.varve.query.plan.Value;
 import io.varve.query.rows.KeyIndex;
 import io.varve.query.rows.LookupTable;
 import io.varve.schema.ColumnType;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

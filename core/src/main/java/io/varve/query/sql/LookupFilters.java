@@ -6,7 +6,7 @@ import io.varve.query.function.Lookups;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
 import io.varve.query.rows.LookupTable;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.util.List;
 import java.util.function.UnaryOperator;
 

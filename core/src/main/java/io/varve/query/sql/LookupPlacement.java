@@ -7,7 +7,7 @@ import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.sql.BoundQuery.Relation;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

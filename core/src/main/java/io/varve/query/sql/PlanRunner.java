@@ -1,7 +1,7 @@
 package io.varve.query.sql;
 
 import io.varve.query.exec.Limits;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the parts of one compound query, all on one snapshot. */

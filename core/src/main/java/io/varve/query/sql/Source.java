@@ -1,6 +1,6 @@
 package io.varve.query.sql;
 
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 
 /** Where a query's first stage gets its rows. */
 public sealed interface Source

@@ -2,7 +2,7 @@ package io.varve.query.sql;
 
 import io.varve.query.plan.Select;
 import io.varve.query.sql.BoundQuery.Relation;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.util.Collections;
 import java.util.List;
 

@@ -5,7 +5,7 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.BoundQuery.Relation;
 import io.varve.schema.ColumnType;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.util.List;
 import org.apache.calcite.sql.SqlNode;
 

@@ -6,7 +6,7 @@ import io.varve.query.plan.Select;
 import io.varve.query.rows.Window;
 import io.varve.query.rows.Windows;
 import io.varve.schema.ColumnType;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -14,7 +14,7 @@ import io.varve.query.exec.QueryMemory;
 import io.varve.query.exec.Scan;
 import io.varve.query.exec.ScanStats;
 import io.varve.schema.Shards;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -9,7 +9,7 @@ import io.varve.query.sql.Source;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.PinnedSnapshot;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.TableView;
 import java.util.ArrayList;
 import java.util.Collections;

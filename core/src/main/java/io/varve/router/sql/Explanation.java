@@ -14,7 +14,7 @@ import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
-import io.varve.segment.RowBatchBuilder;
+import io.varve.segment.column.RowBatchBuilder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

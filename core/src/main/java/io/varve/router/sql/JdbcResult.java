@@ -2,7 +2,7 @@ package io.varve.router.sql;
 
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,7 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.query.plan.Params;
 import io.varve.query.plan.Select;
 import io.varve.query.sql.PlannedQuery;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.TableView;
 import java.util.List;

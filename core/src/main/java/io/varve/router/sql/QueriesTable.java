@@ -2,7 +2,7 @@ package io.varve.router.sql;
 
 import io.varve.router.sql.QueryLog.Outcome;
 import io.varve.schema.ColumnType;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package io.varve.router.sql;
 
 import io.varve.router.scatter.Answer;
 import io.varve.schema.Column;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.util.List;
 
 /**

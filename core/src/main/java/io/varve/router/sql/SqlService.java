@@ -22,7 +22,7 @@ import io.varve.router.scatter.QueryOptions;
 import io.varve.router.scatter.QueryRunner;
 import io.varve.router.scatter.TableScan;
 import io.varve.schema.TableSchema;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.List;

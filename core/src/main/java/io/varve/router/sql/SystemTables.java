@@ -7,7 +7,7 @@ import io.varve.query.sql.Source;
 import io.varve.query.sql.SqlTypes;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Job;

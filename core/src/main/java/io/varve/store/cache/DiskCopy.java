@@ -3,7 +3,7 @@ package io.varve.store.cache;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.objects.ObjectStore;
-import io.varve.segment.PageSource;
+import io.varve.segment.bytes.PageSource;
 import io.varve.store.scheduler.Checkpoint;
 import io.varve.timeline.FileRef;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package io.varve.store.layout;
 
 import io.varve.base.Interval;
 import io.varve.segment.DerivedRollup;
-import io.varve.segment.Rollup;
-import io.varve.segment.RollupSet;
+import io.varve.segment.rollup.Rollup;
+import io.varve.segment.rollup.RollupSet;
 import io.varve.store.image.FileSet;
 import io.varve.store.image.HeldFile;
 import java.util.ArrayList;

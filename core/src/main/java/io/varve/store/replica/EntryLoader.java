@@ -5,7 +5,7 @@ import io.varve.base.Futures;
 import io.varve.base.Loop;
 import io.varve.cluster.LiveApi;
 import io.varve.schema.Slots;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import io.varve.store.cache.CachedSegment;
 import io.varve.store.cache.PackReader;
 import io.varve.store.cache.SegmentCache;

@@ -2,8 +2,8 @@ package io.varve.store.replica;
 
 import io.varve.schema.ShardRange;
 import io.varve.schema.Slots;
-import io.varve.segment.RowBatch;
 import io.varve.segment.SegmentSummary;
+import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Entry;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.Stripes;

@@ -8,7 +8,7 @@ import io.varve.query.exec.read.Span;
 import io.varve.query.plan.Params;
 import io.varve.schema.Slots;
 import io.varve.segment.RolledBatch;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.image.HeldFile;
 import io.varve.store.image.TableImage;

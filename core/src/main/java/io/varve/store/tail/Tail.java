@@ -3,7 +3,7 @@ package io.varve.store.tail;
 import io.varve.cluster.LiveChunk;
 import io.varve.cluster.LiveCut;
 import io.varve.schema.TableSchema;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import io.varve.store.tail.FreshOrigin.Visibility;
 import io.varve.timeline.Entry;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;

@@ -3,7 +3,7 @@ package io.varve.store.tail;
 import io.varve.query.exec.Scan;
 import io.varve.schema.TableSchema;
 import io.varve.segment.RolledBatch;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;

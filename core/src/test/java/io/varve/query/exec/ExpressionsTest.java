@@ -24,7 +24,7 @@ import io.varve.query.plan.FunctionLibrary;
 import io.varve.query.plan.Params;
 import io.varve.query.plan.Select;
 import io.varve.schema.ColumnType;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

@@ -6,7 +6,7 @@ import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.sql.SqlQuery;
-import io.varve.segment.RowBatch;
+import io.varve.segment.column.RowBatch;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

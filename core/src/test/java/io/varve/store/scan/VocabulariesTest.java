@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.VirtualLoop;
 import io.varve.query.exec.kernel.Vocabulary;
-import io.varve.segment.Dictionary;
+import io.varve.segment.column.Dictionary;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

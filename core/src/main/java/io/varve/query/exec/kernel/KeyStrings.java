@@ -1,8 +1,8 @@
 package io.varve.query.exec.kernel;
 
 import io.netty.buffer.ByteBuf;
-import io.varve.segment.Dictionary;
-import io.varve.segment.Utf8List;
+import io.varve.segment.column.Dictionary;
+import io.varve.segment.column.Utf8List;
 
 /**
  * The strings of a scan's group keys and distinct values. There may be millions, and most never

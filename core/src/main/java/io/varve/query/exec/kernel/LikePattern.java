@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.segment.Utf8List;
+import io.varve.segment.column.Utf8List;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.varve.query.exec.kernel;
 
-import io.varve.segment.Dictionary;
+import io.varve.segment.column.Dictionary;
 
 /** Numbers strings from 0, in order of first sight. */
 public interface StringIds {

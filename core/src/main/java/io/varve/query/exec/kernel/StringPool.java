@@ -1,6 +1,6 @@
 package io.varve.query.exec.kernel;
 
-import io.varve.segment.Dictionary;
+import io.varve.segment.column.Dictionary;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 

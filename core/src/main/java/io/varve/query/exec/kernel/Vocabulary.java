@@ -2,8 +2,8 @@ package io.varve.query.exec.kernel;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.varve.segment.Dictionary;
-import io.varve.segment.Utf8List;
+import io.varve.segment.column.Dictionary;
+import io.varve.segment.column.Utf8List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

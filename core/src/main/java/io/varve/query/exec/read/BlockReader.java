@@ -2,9 +2,9 @@ package io.varve.query.exec.read;
 
 import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.Scratch;
-import io.varve.segment.Block;
-import io.varve.segment.RowRange;
 import io.varve.segment.TimeIndex;
+import io.varve.segment.column.Block;
+import io.varve.segment.column.RowRange;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

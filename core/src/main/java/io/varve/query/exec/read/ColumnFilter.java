@@ -1,6 +1,6 @@
 package io.varve.query.exec.read;
 
-import io.varve.segment.Block;
+import io.varve.segment.column.Block;
 
 /** A test of one column's stored values, bound to one block at a time. For one thread. */
 abstract class ColumnFilter {

@@ -1,7 +1,7 @@
 package io.varve.query.exec.read;
 
-import io.varve.segment.Block;
-import io.varve.segment.Matches;
+import io.varve.segment.bytes.Matches;
+import io.varve.segment.column.Block;
 
 /**
  * Passes the rows whose first sort key can still get into a top N, so that no other row's columns

@@ -4,7 +4,7 @@ import io.varve.query.exec.kernel.Batch;
 import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.StringIds;
 import io.varve.query.exec.kernel.Workspace;
-import io.varve.segment.Block;
+import io.varve.segment.column.Block;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;

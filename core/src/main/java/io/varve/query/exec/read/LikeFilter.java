@@ -1,9 +1,9 @@
 package io.varve.query.exec.read;
 
 import io.varve.query.exec.kernel.LikePattern;
-import io.varve.segment.Block;
-import io.varve.segment.Dictionary;
-import io.varve.segment.Utf8List;
+import io.varve.segment.column.Block;
+import io.varve.segment.column.Dictionary;
+import io.varve.segment.column.Utf8List;
 import org.jspecify.annotations.Nullable;
 
 /** LIKE or NOT LIKE on a column, tested on the bytes of the dictionary entries that rows use. */

@@ -4,7 +4,7 @@ import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.CodeMemo;
 import io.varve.query.exec.kernel.Scratch;
 import io.varve.query.exec.kernel.StringIds;
-import io.varve.segment.Dictionary;
+import io.varve.segment.column.Dictionary;
 import org.jspecify.annotations.Nullable;
 
 /** Looks each code up once in a scan. */

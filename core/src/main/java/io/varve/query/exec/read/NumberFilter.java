@@ -4,7 +4,7 @@ import io.varve.query.exec.kernel.Bindings;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
 import io.varve.schema.Slots;
-import io.varve.segment.Block;
+import io.varve.segment.column.Block;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.varve.query.exec.read;
 
-import io.varve.segment.Block;
-import io.varve.segment.Dictionary;
-import io.varve.segment.RowRange;
+import io.varve.segment.column.Block;
+import io.varve.segment.column.Dictionary;
+import io.varve.segment.column.RowRange;
 import java.util.List;
 
 /**

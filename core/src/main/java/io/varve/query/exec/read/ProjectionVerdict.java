@@ -6,7 +6,7 @@ import io.varve.query.plan.TimeBuckets;
 import io.varve.schema.Projection;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
-import io.varve.segment.RollupShape;
+import io.varve.segment.rollup.RollupShape;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;

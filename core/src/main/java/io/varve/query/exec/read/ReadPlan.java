@@ -9,7 +9,7 @@ import io.varve.query.plan.TimeBuckets;
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Slots;
-import io.varve.segment.RollupShape;
+import io.varve.segment.rollup.RollupShape;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -4,7 +4,7 @@ import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.Scratch;
 import io.varve.query.exec.kernel.StringIds;
 import io.varve.query.exec.kernel.Vocabulary;
-import io.varve.segment.Dictionary;
+import io.varve.segment.column.Dictionary;
 
 /** Turns one column's dictionary codes into a scan's string ids. */
 sealed interface Recoder permits MemoRecoder, VocabularyRecoder {

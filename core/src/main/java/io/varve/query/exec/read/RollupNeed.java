@@ -3,7 +3,7 @@ package io.varve.query.exec.read;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.schema.ColumnType;
-import io.varve.segment.RollupShape;
+import io.varve.segment.rollup.RollupShape;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -2,8 +2,8 @@ package io.varve.query.exec.read;
 
 import io.varve.query.exec.kernel.Scratch;
 import io.varve.query.exec.read.ColumnFilter.Verdict;
-import io.varve.segment.Block;
-import io.varve.segment.RowRange;
+import io.varve.segment.column.Block;
+import io.varve.segment.column.RowRange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 

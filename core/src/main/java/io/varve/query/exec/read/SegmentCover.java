@@ -1,7 +1,7 @@
 package io.varve.query.exec.read;
 
-import io.varve.segment.Rollup;
-import io.varve.segment.RollupSet;
+import io.varve.segment.rollup.Rollup;
+import io.varve.segment.rollup.RollupSet;
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,8 @@ package io.varve.query.exec.read;
 
 import io.varve.schema.ColumnType;
 import io.varve.schema.Slots;
-import io.varve.segment.Block;
-import io.varve.segment.Dictionary;
+import io.varve.segment.column.Block;
+import io.varve.segment.column.Dictionary;
 
 /** Passes the rows whose key lies in some slots. */
 final class SlotFilter extends ColumnFilter {

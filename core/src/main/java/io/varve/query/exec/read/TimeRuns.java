@@ -1,7 +1,7 @@
 package io.varve.query.exec.read;
 
-import io.varve.segment.Block;
-import io.varve.segment.RowRange;
+import io.varve.segment.column.Block;
+import io.varve.segment.column.RowRange;
 
 /**
  * Searches for times among the rows of many keys, in a block that is sorted by key and then time. A

@@ -1,7 +1,7 @@
 package io.varve.query.exec.read;
 
 import io.varve.query.plan.Value;
-import io.varve.segment.Block;
+import io.varve.segment.column.Block;
 
 /** {@code <>} between a column and a constant. */
 final class UnequalFilter extends ColumnFilter {

@@ -3,7 +3,7 @@ package io.varve.query.exec.read;
 import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.Scratch;
 import io.varve.query.exec.kernel.Vocabulary;
-import io.varve.segment.Dictionary;
+import io.varve.segment.column.Dictionary;
 import org.jspecify.annotations.Nullable;
 
 /** Looks each code up once for all the scans that share a vocabulary. */

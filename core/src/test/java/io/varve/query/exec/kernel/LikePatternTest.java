@@ -2,7 +2,7 @@ package io.varve.query.exec.kernel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.segment.Utf8List;
+import io.varve.segment.column.Utf8List;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;

@@ -1,0 +1,31 @@
+package io.varve.segment.bytes;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+
+/** A local copy of a segment, which may go bad at any time. Safe for many threads. */
+public interface PageSource {
+  /** Fills the buffer with what the copy now holds from a position on. */
+  void read(long position, ByteBuffer into) throws IOException;
+
+  /** Called on each thread that has met damage. It may throw, if that thread must not wait. */
+  default void beforeReplacing() {}
+
+  /** Makes the copy anew, or throws. It blocks. */
+  void replace();
+
+  /** Whether its last readers are finishing, so that its pages are not worth keeping. */
+  boolean retired();
+
+  static void readFully(FileChannel file, long position, ByteBuffer into) throws IOException {
+    for (long at = position; into.hasRemaining(); ) {
+      int count = file.read(into, at);
+      if (count < 0) {
+        throw new EOFException("The file is cut short");
+      }
+      at += count;
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package io.varve.segment.bytes;
+
+import static io.varve.segment.bytes.Presence.PAGE_BYTES;
+
+import io.varve.base.SparseMemory;
+import io.varve.base.VarveException;
+import io.varve.segment.Segment;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A segment on a disk that is not trusted. Each page is copied to the process's own memory when it
+ * is first needed, and checked there against a checksum taken while the whole file was verified.
+ */
+final class PagedFile {
+  /** A reader that is moving forward gets this many pages more than it asked for. */
+  private static final int READ_AHEAD_PAGES = 3;
+
+  private static final ThreadLocal<ByteBuffer> BUFFERS =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(8 * PAGE_BYTES));
+
+  private static final ThreadLocal<@Nullable MemorySegment> PRIVATE_MEMORY = new ThreadLocal<>();
+
+  private final PagePool pool;
+  private final PageSource source;
+  private final MemorySegment memory;
+  private final long[] presence;
+  private final int[] checksums;
+
+  /** Held while the source is replaced, which must not stop those that only read it. */
+  private final Object repair = new Object();
+
+  private long residentBytes;
+
+  /** Reads the whole source once. Throws {@code DAMAGED} if it fails the segment's checksum. */
+  PagedFile(PagePool pool, PageSource source, long length) throws IOException {
+    this.pool = pool;
+    this.source = source;
+    checksums = checksumsOf(source, length);
+    presence = Presence.ofNone(checksums.length);
+    memory = SparseMemory.reserve(length);
+  }
+
+  /**
+   * Another reader of the same source, whose pages are in no shared pool. It is for this thread,
+   * and only until that makes another.
+   */
+  PagedFile(PagedFile original) {
+    pool = new PagePool(Long.MAX_VALUE);
+    source = original.source;
+    checksums = original.checksums;
+    presence = Presence.ofNone(checksums.length);
+    long length = original.memory.byteSize();
+    MemorySegment spare = PRIVATE_MEMORY.get();
+    if (spare == null || spare.byteSize() < length) {
+      if (spare != null) {
+        SparseMemory.clear(spare);
+      }
+      spare = SparseMemory.reserve(2 * length);
+      PRIVATE_MEMORY.set(spare);
+    }
+    memory = spare.asSlice(0, length);
+  }
+
+  private static int[] checksumsOf(PageSource source, long length) throws IOException {
+    int[] checksums = new int[Math.toIntExact(Math.ceilDiv(length, PAGE_BYTES))];
+    CRC32C whole = new CRC32C();
+    ByteBuffer stored = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer buffer = BUFFERS.get();
+    for (long at = 0; at < length; at += buffer.capacity()) {
+      int size = (int) Math.min(buffer.capacity(), length - at);
+      source.read(at, buffer.clear().limit(size));
+      for (int from = 0; from < size; from += PAGE_BYTES) {
+        checksums[Presence.pageOf(at + from)] = checksumOfPage(buffer, from);
+      }
+      int covered = Math.clamp(length - Integer.BYTES - at, 0, size);
+      whole.update(buffer.slice(0, covered));
+      stored.put(buffer.slice(covered, size - covered));
+    }
+    if (stored.hasRemaining() || stored.getInt(0) != (int) whole.getValue()) {
+      throw Segment.damaged("its data fails its checksum");
+    }
+    return checksums;
+  }
+
+  private static int checksumOfPage(ByteBuffer pages, int from) {
+    CRC32C crc = new CRC32C();
+    crc.update(pages.slice(from, Math.min(PAGE_BYTES, pages.limit() - from)));
+    return (int) crc.getValue();
+  }
+
+  MemorySegment memory() {
+    return memory;
+  }
+
+  long[] presence() {
+    return presence;
+  }
+
+  boolean retired() {
+    return source.retired();
+  }
+
+  boolean sourceIsWhole() {
+    try {
+      return Arrays.equals(checksumsOf(source, memory.byteSize()), checksums);
+    } catch (IOException | VarveException damage) {
+      return false;
+    }
+  }
+
+  /** Brings in the bytes from {@code first} to {@code last}, and returns a stamp for them. */
+  long load(long first, long last) {
+    Objects.checkFromToIndex(first, last + 1, memory.byteSize());
+    pool.makeRoom();
+    long stamp = fill(first, last);
+    return stamp == Presence.ABSENT ? repairAndFill(first, last) : stamp;
+  }
+
+  private long repairAndFill(long first, long last) {
+    source.beforeReplacing();
+    synchronized (repair) {
+      long stamp = fill(first, last);
+      if (stamp == Presence.ABSENT) {
+        source.replace();
+        stamp = fill(first, last);
+      }
+      if (stamp == Presence.ABSENT) {
+        throw Segment.damaged("even a fresh copy from " + source + " fails its checksum");
+      }
+      return stamp;
+    }
+  }
+
+  /** Returns {@link Presence#ABSENT} if the source is damaged there. */
+  private synchronized long fill(long first, long last) {
+    int page = Presence.pageOf(first);
+    int end = Presence.pageOf(last) + 1;
+    int ahead = page > 0 && Presence.has(presence, page - 1) ? READ_AHEAD_PAGES : 0;
+    int limit = Math.min(checksums.length, end + ahead);
+    while (page < end) {
+      int runEnd = page;
+      while (runEnd < limit && !Presence.has(presence, runEnd)) {
+        runEnd++;
+      }
+      if (runEnd > page) {
+        readPages(page, runEnd);
+      }
+      page = runEnd + 1;
+    }
+    return Presence.stampIfPresent(presence, first, last);
+  }
+
+  /** A page that cannot be read, or fails its checksum, stays absent. */
+  private void readPages(int first, int end) {
+    long from = (long) first * PAGE_BYTES;
+    long size = Math.min((long) end * PAGE_BYTES, memory.byteSize()) - from;
+    ByteBuffer pages = memory.asSlice(from, size).asByteBuffer();
+    try {
+      source.read(from, pages);
+    } catch (IOException unreadable) {
+      return;
+    }
+    for (int page = first; page < end; page++) {
+      if (checksumOfPage(pages, (page - first) * PAGE_BYTES) == checksums[page]) {
+        Presence.add(presence, page);
+      }
+    }
+    pool.charge(this, size, residentBytes == 0);
+    residentBytes += size;
+  }
+
+  /** Frees all pages, whoever is reading them. Returns how many bytes they were charged. */
+  synchronized long evict() {
+    Presence.clear(presence);
+    SparseMemory.clear(memory);
+    long freed = residentBytes;
+    residentBytes = 0;
+    return freed;
+  }
+}

@@ -1,0 +1,125 @@
+package io.varve.segment.column;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+
+/** Numbers strings as they come. It can look up a parser's characters without making a string. */
+final class DictionaryBuilder {
+  /** What a string costs on the heap, apart from its characters. */
+  static final int STRING_OVERHEAD_BYTES = 56;
+
+  private String[] values = new String[4];
+
+  /** Open addressing, at most half full. An entry is a code plus one, and 0 is free. */
+  private int[] table = new int[8];
+
+  private int size;
+  private long heapBytes;
+
+  int find(String value) {
+    for (int at = home(value.hashCode()); table[at] != 0; at = next(at)) {
+      if (values[table[at] - 1].equals(value)) {
+        return table[at] - 1;
+      }
+    }
+    return -1;
+  }
+
+  int add(String value) {
+    int code = find(value);
+    if (code >= 0) {
+      return code;
+    }
+    String storable = storable(value);
+    return storable.equals(value) ? append(value) : add(storable);
+  }
+
+  int add(char[] text, int offset, int length) {
+    int hash = 0;
+    boolean mayHaveSurrogates = false;
+    for (int i = 0; i < length; i++) {
+      hash = 31 * hash + text[offset + i];
+      mayHaveSurrogates |= text[offset + i] >= Character.MIN_SURROGATE;
+    }
+    for (int at = home(hash); table[at] != 0; at = next(at)) {
+      String known = values[table[at] - 1];
+      if (known.hashCode() == hash && matches(known, text, offset, length)) {
+        return table[at] - 1;
+      }
+    }
+    String value = new String(text, offset, length);
+    return mayHaveSurrogates ? add(value) : append(value);
+  }
+
+  /** Adds a string that is known to be new. */
+  int append(String value) {
+    if (size == values.length) {
+      values = Arrays.copyOf(values, 2 * size);
+      table = new int[4 * size];
+      for (int code = 0; code < size; code++) {
+        index(code);
+      }
+    }
+    values[size] = value;
+    heapBytes += STRING_OVERHEAD_BYTES + value.length();
+    index(size);
+    return size++;
+  }
+
+  /** Keeps tables of the size that was needed, since the next batch is likely to be the same. */
+  void clear() {
+    int capacity = Math.max(4, 2 * Integer.highestOneBit(size));
+    values = new String[capacity];
+    table = new int[2 * capacity];
+    size = 0;
+    heapBytes = 0;
+  }
+
+  long heapBytes() {
+    return heapBytes;
+  }
+
+  Dictionary build() {
+    return new HeapDictionary(Arrays.copyOf(values, size));
+  }
+
+  /** UTF-8 can't hold half a surrogate pair. Replacing it now keeps live and stored rows equal. */
+  private static String storable(String value) {
+    for (int i = 0; i < value.length(); i++) {
+      if (Character.isSurrogate(value.charAt(i))) {
+        return new String(value.getBytes(UTF_8), UTF_8);
+      }
+    }
+    return value;
+  }
+
+  private static boolean matches(String value, char[] text, int offset, int length) {
+    if (value.length() != length) {
+      return false;
+    }
+    for (int i = 0; i < length; i++) {
+      if (value.charAt(i) != text[offset + i]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void index(int code) {
+    int at = home(values[code].hashCode());
+    while (table[at] != 0) {
+      at = next(at);
+    }
+    table[at] = code + 1;
+  }
+
+  private int home(int hash) {
+    return HashCommon.mix(hash) & (table.length - 1);
+  }
+
+  private int next(int at) {
+    return (at + 1) & (table.length - 1);
+  }
+}

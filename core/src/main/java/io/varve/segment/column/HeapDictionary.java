@@ -1,0 +1,59 @@
+package io.varve.segment.column;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A dictionary in an array. Its index and its bytes are built on first use, since most get none.
+ */
+public final class HeapDictionary implements Dictionary {
+  private final String[] values;
+  private volatile @Nullable DictionaryBuilder index;
+  private volatile @Nullable Utf8List utf8;
+
+  public HeapDictionary(String[] values) {
+    this.values = values;
+  }
+
+  @Override
+  public int size() {
+    return values.length;
+  }
+
+  @Override
+  public String get(int code) {
+    return values[code];
+  }
+
+  @Override
+  public void copyTo(int code, Utf8List out) {
+    Utf8List built = utf8;
+    if (built == null) {
+      built = new Utf8List();
+      Arrays.stream(values).forEach(built::add);
+      utf8 = built;
+    }
+    out.add(built, code);
+  }
+
+  @Override
+  public long touch(String value, int step) {
+    return 0;
+  }
+
+  @Override
+  public void prefetch(int[] codes, int from, int to) {}
+
+  @Override
+  public int codeOf(String value) {
+    DictionaryBuilder built = index;
+    if (built == null) {
+      built = new DictionaryBuilder();
+      for (String each : values) {
+        built.append(each);
+      }
+      index = built;
+    }
+    return built.find(value);
+  }
+}

@@ -1,0 +1,151 @@
+package io.varve.segment.column;
+
+import io.varve.schema.ColumnType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects rows: put a row's cells in any order, then {@link #endRow}. A cell that was not put is
+ * null. For one thread.
+ */
+public final class RowBatchBuilder {
+  /** Small, since late events make many builders of a row or two. */
+  private static final int FIRST_CAPACITY = 8;
+
+  private final List<ColumnType> types;
+  private final long[][] values;
+  private final boolean[][] present;
+  private final DictionaryBuilder[] strings;
+  private int capacity;
+  private int rows;
+
+  public RowBatchBuilder(List<ColumnType> types) {
+    this(types, 0);
+  }
+
+  /** With room for so many rows from the start. */
+  public RowBatchBuilder(List<ColumnType> types, int expectedRows) {
+    capacity = Math.max(FIRST_CAPACITY, expectedRows + 1);
+    this.types = List.copyOf(types);
+    values = new long[types.size()][capacity];
+    present = new boolean[types.size()][capacity];
+    strings = new DictionaryBuilder[types.size()];
+    Arrays.setAll(strings, _ -> new DictionaryBuilder());
+  }
+
+  /** Puts a long or a timestamp, or any other type but a string as {@link Block} codes it. */
+  public void putLong(int column, long value) {
+    values[column][rows] = value;
+    present[column][rows] = true;
+  }
+
+  public void putDouble(int column, double value) {
+    putLong(column, Double.doubleToLongBits(value));
+  }
+
+  public void putBoolean(int column, boolean value) {
+    putLong(column, value ? 1 : 0);
+  }
+
+  public void putString(int column, String value) {
+    putLong(column, strings[column].add(value));
+  }
+
+  /** Puts a string straight from a parser's buffer, allocating only if it is new. */
+  public void putString(int column, char[] text, int offset, int length) {
+    putLong(column, strings[column].add(text, offset, length));
+  }
+
+  public void putNull(int column) {
+    values[column][rows] = 0;
+    present[column][rows] = false;
+  }
+
+  /** Whether the row that is being put has a value in this column. */
+  public boolean isPut(int column) {
+    return present[column][rows];
+  }
+
+  public void endRow() {
+    rows++;
+    if (rows == capacity) {
+      capacity = Math.multiplyExact(capacity, 2);
+      for (int column = 0; column < values.length; column++) {
+        values[column] = Arrays.copyOf(values[column], capacity);
+        present[column] = Arrays.copyOf(present[column], capacity);
+      }
+    }
+  }
+
+  /** Forgets the cells put since the last {@link #endRow}. */
+  public void rollbackRow() {
+    for (int column = 0; column < values.length; column++) {
+      putNull(column);
+    }
+  }
+
+  /** Appends one row of a block with the same types. */
+  public void addRow(Block block, int row) {
+    for (int column = 0; column < values.length; column++) {
+      if (block.isNull(column, row)) {
+        putNull(column);
+      } else if (types.get(column) == ColumnType.STRING) {
+        putString(column, block.dictionary(column).get((int) block.get(column, row)));
+      } else {
+        putLong(column, block.get(column, row));
+      }
+    }
+    endRow();
+  }
+
+  public int rows() {
+    return rows;
+  }
+
+  public List<ColumnType> types() {
+    return types;
+  }
+
+  /** An estimate. */
+  public long heapBytes() {
+    long bytes = (long) capacity * values.length * (Long.BYTES + 1);
+    for (DictionaryBuilder dictionary : strings) {
+      bytes += dictionary.heapBytes();
+    }
+    return bytes;
+  }
+
+  /** A copy of the rows ended so far. */
+  public RowBatch build() {
+    List<Vector> columns = new ArrayList<>(values.length);
+    for (int column = 0; column < values.length; column++) {
+      boolean[] nulls = nullsOf(present[column]);
+      long[] copy = Arrays.copyOf(values[column], rows);
+      columns.add(new Vector(types.get(column), copy, nulls, strings[column].build()));
+    }
+    return RowBatch.of(rows, columns);
+  }
+
+  private boolean @Nullable [] nullsOf(boolean[] flags) {
+    if (rows == 0 || (flags[0] && Arrays.equals(flags, 0, rows - 1, flags, 1, rows))) {
+      return null;
+    }
+    boolean[] nulls = new boolean[rows];
+    for (int row = 0; row < rows; row++) {
+      nulls[row] = !flags[row];
+    }
+    return nulls;
+  }
+
+  /** Drops every row and string, and keeps the memory for the next batch. */
+  public void clear() {
+    for (int column = 0; column < values.length; column++) {
+      Arrays.fill(values[column], 0, rows + 1, 0);
+      Arrays.fill(present[column], 0, rows + 1, false);
+      strings[column].clear();
+    }
+    rows = 0;
+  }
+}

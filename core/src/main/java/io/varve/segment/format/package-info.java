@@ -1,0 +1,2 @@
+/** How columns, dictionaries, key directories and rollups are laid out in a segment file. */
+package io.varve.segment.format;

@@ -1,0 +1,155 @@
+package io.varve.segment.rollup;
+
+import io.varve.schema.ColumnType;
+import io.varve.schema.Granularity;
+import io.varve.schema.Projection;
+import io.varve.schema.TableSchema;
+import io.varve.segment.bytes.HeapBudget;
+import io.varve.segment.column.Block;
+import io.varve.segment.column.RowBatch;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which rollups a segment gets: the declared projections that shrink its rows, and two that
+ * nobody declared, by key and by key and minute, where they shrink them a lot.
+ */
+public final class RollupChooser {
+  /** Fewer rows are read faster than a rollup is chosen. */
+  public static final int MIN_ROWS = 256;
+
+  private static final double MAX_DECLARED_SHARE = 0.6;
+
+  /** An implicit rollup holds every numeric column four times over, so it must be much shorter. */
+  private static final double MAX_IMPLICIT_SHARE = 1.0 / 8;
+
+  /** On the heap it costs no storage, and need only be quicker to read. */
+  private static final double MAX_IMPLICIT_SHARE_ON_HEAP = 1.0 / 3;
+
+  private static final int MAX_IMPLICIT_MEASURES = 32;
+
+  private record Groups(long grain, List<Integer> groupedBy) {}
+
+  private final TableSchema schema;
+  private final Supplier<Block> rows;
+  private final HeapBudget budget;
+  private final Consumer<RollupRows> sink;
+
+  private RollupChooser(
+      TableSchema schema, Supplier<Block> rows, HeapBudget budget, Consumer<RollupRows> sink) {
+    this.schema = schema;
+    this.rows = rows;
+    this.budget = budget;
+    this.sink = sink;
+  }
+
+  /** Computes the rollups of sorted rows, one at a time. */
+  public static void choose(
+      TableSchema schema, Supplier<Block> rows, HeapBudget budget, Consumer<RollupRows> sink) {
+    new RollupChooser(schema, rows, budget, sink).compute(MAX_IMPLICIT_SHARE);
+  }
+
+  /** The same, for rollups that are never stored. Those with fewest rows come first. */
+  public static List<RollupRows> chooseForHeap(TableSchema schema, RowBatch batch) {
+    List<RollupRows> rollups = new ArrayList<>();
+    new RollupChooser(schema, () -> batch, HeapBudget.unlimited(), rollups::add)
+        .compute(MAX_IMPLICIT_SHARE_ON_HEAP);
+    rollups.sort(Comparator.comparingInt(RollupRows::rows));
+    return rollups;
+  }
+
+  private void compute(double maxImplicitShare) {
+    Map<Groups, List<String>> declared = new LinkedHashMap<>();
+    for (Projection each : schema.projections()) {
+      declared
+          .computeIfAbsent(groups(each.granularity(), each.dimensions()), _ -> new ArrayList<>())
+          .addAll(each.measures());
+    }
+    declared.forEach((groups, measures) ->
+        offer(groups, numeric(measures.stream().mapToInt(schema::indexOf)), 1));
+    for (Groups groups : implicitGroups()) {
+      if (!declared.containsKey(groups) && !offer(groups, implicitMeasures(), maxImplicitShare)) {
+        break; // The next one is finer still.
+      }
+    }
+  }
+
+  /** Hands on a rollup if it pays, and has at most a share of the raw rows. */
+  private boolean offer(Groups groups, List<Integer> measures, double maxShare) {
+    try (HeapBudget scope = budget.scope()) {
+      RollupRows rollup = rollup(groups, measures, maxShare, scope);
+      if (rollup != null) {
+        sink.accept(rollup);
+      }
+      return rollup != null;
+    }
+  }
+
+  private @Nullable RollupRows rollup(
+      Groups groups, List<Integer> measures, double maxShare, HeapBudget scope) {
+    Block block = rows.get();
+    Grouping grouping = new Grouping(block, groups.grain(), groups.groupedBy(), measures, scope);
+    try {
+      boolean pays =
+          grouping.addUp((long) (maxShare * block.rows()))
+              && (grouping.share() <= MAX_DECLARED_SHARE
+                  || grouping.weightedShrink() <= MAX_DECLARED_SHARE);
+      return pays ? grouping.rollup() : null;
+    } catch (HeapBudget.Exceeded tooLarge) {
+      if (grouping.share() <= Math.min(maxShare, MAX_DECLARED_SHARE)) {
+        throw tooLarge;
+      }
+      return null; // Splitting the segment would most likely not save this rollup either.
+    }
+  }
+
+  private List<Groups> implicitGroups() {
+    List<String> key = schema.clusterBy().stream().limit(1).toList();
+    return Stream.of(schema.segmentGranularity(), Granularity.MINUTE)
+        .map(granularity -> groups(granularity, key))
+        .distinct()
+        .toList();
+  }
+
+  private List<Integer> implicitMeasures() {
+    List<Integer> all =
+        numeric(
+            IntStream.range(1, rows.get().width()).filter(column -> column != schema.keyColumn()));
+    return all.subList(0, Math.min(all.size(), MAX_IMPLICIT_MEASURES));
+  }
+
+  /** The key leads, so that it can be looked up. Time follows, unless it never varies. */
+  private Groups groups(Granularity granularity, List<String> dimensions) {
+    long bucket = schema.segmentGranularity().millis();
+    long grain = Math.min(granularity.millis(), bucket);
+    List<Integer> named = dimensions.stream().map(schema::indexOf).toList();
+    List<Integer> columns = new ArrayList<>();
+    if (named.contains(schema.keyColumn())) {
+      columns.add(schema.keyColumn());
+    }
+    if (grain < bucket) {
+      columns.add(0);
+    }
+    columns.addAll(named);
+    columns.add(0);
+    return new Groups(grain, columns.stream().distinct().toList());
+  }
+
+  private List<Integer> numeric(IntStream columns) {
+    Block block = rows.get();
+    return columns
+        .distinct()
+        .filter(column ->
+            block.type(column) == ColumnType.LONG || block.type(column) == ColumnType.DOUBLE)
+        .boxed()
+        .toList();
+  }
+}

@@ -1,0 +1,66 @@
+package io.varve.segment.rollup;
+
+import io.varve.segment.bytes.HeapBudget;
+import io.varve.segment.column.Block;
+import io.varve.segment.column.Vector;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A computed rollup on the heap, with its columns in {@link RollupShape#laneOf} order. */
+public record RollupRows(RollupShape shape, List<Vector> lanes) {
+  /**
+   * Rolls up some raw rows, or those of a finer rollup that has the shape's columns. Null if that
+   * takes more rows or heap than given, or a sum does not fit.
+   *
+   * @param ranges ascending {@link RowRange ranges} of whole keys, at least one
+   */
+  public static @Nullable RollupRows of(
+      RollupShape shape, Block source, long[] ranges, long maxRows, long maxBytes) {
+    int groups = shape.groupedBy().size();
+    List<Integer> aggregates = shape.columns().subList(groups, shape.lanes());
+    // A rollup's aggregates are measures in their turn.
+    List<Integer> measures = source instanceof Rollup ? aggregates : shape.measures();
+    Grouping.Lanes all;
+    try {
+      Grouping grouping =
+          new Grouping(
+              source, shape.grainMillis(), shape.groupedBy(), measures, new HeapBudget(maxBytes));
+      if (!grouping.addUp(ranges, maxRows)) {
+        return null;
+      }
+      all = grouping.lanes();
+    } catch (HeapBudget.Exceeded _) {
+      return null;
+    }
+    if (!all.measures().equals(measures)) {
+      return null;
+    }
+    List<Vector> lanes = new ArrayList<>(all.vectors().subList(0, groups));
+    for (int column : aggregates) {
+      lanes.add(
+          source instanceof Rollup ? all.of(column, combining(column)) : fromRaw(all, column));
+    }
+    return new RollupRows(shape, lanes);
+  }
+
+  /** Which of a measure's count, sum, min and max an aggregate's column is, from 0. */
+  private static int figureOf(int column) {
+    return (column - Rollup.countOf(0)) % Grouping.Lanes.FIGURES;
+  }
+
+  /** Counts combine by their sum, and every other figure by itself. */
+  private static int combining(int column) {
+    return Math.max(1, figureOf(column));
+  }
+
+  private static Vector fromRaw(Grouping.Lanes all, int column) {
+    return column == Rollup.ROW_COUNT
+        ? all.vectors().get(all.groups())
+        : all.of((column - Rollup.countOf(0)) / Grouping.Lanes.FIGURES, figureOf(column));
+  }
+
+  public int rows() {
+    return lanes.getFirst().values().length;
+  }
+}
