@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 
 import io.varve.base.VarveException;
-import io.varve.cluster.NodeConfig;
-import io.varve.cluster.Role;
-import io.varve.cluster.Secrets;
+import io.varve.cluster.node.NodeConfig;
+import io.varve.cluster.node.Role;
+import io.varve.cluster.node.Secrets;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.varve.cli;
 
-import io.varve.cluster.Role;
+import io.varve.cluster.node.Role;
 import java.nio.file.Path;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.varve.cli;
 
-import io.varve.cluster.LivePace;
-import io.varve.cluster.Role;
+import io.varve.cluster.api.LivePace;
+import io.varve.cluster.node.Role;
 import java.util.Map;
 import java.util.TreeMap;
 

@@ -1,6 +1,6 @@
 package io.varve.cli;
 
-import io.varve.cluster.Role;
+import io.varve.cluster.node.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

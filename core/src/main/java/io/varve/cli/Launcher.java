@@ -4,7 +4,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cli.ClusterFile.Member;
 import io.varve.cli.HealthProbe.Stage;
-import io.varve.cluster.Role;
+import io.varve.cluster.node.Role;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

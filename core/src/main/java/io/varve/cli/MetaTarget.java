@@ -1,9 +1,9 @@
 package io.varve.cli;
 
-import io.varve.cluster.Identity;
-import io.varve.cluster.MetaAdmin;
-import io.varve.cluster.NodeConfig;
-import io.varve.cluster.Role;
+import io.varve.cluster.link.MetaAdmin;
+import io.varve.cluster.node.Identity;
+import io.varve.cluster.node.NodeConfig;
+import io.varve.cluster.node.Role;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStores;
 import io.varve.rpc.NettyRpc;

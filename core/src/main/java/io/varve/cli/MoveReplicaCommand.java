@@ -1,7 +1,7 @@
 package io.varve.cli;
 
 import io.varve.base.VarveException;
-import io.varve.cluster.ReplicaAddresses;
+import io.varve.cluster.link.ReplicaAddresses;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,7 +1,7 @@
 package io.varve.cli;
 
 import io.varve.base.VarveException;
-import io.varve.cluster.Role;
+import io.varve.cluster.node.Role;
 import io.varve.http.JsonBody;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,9 +3,9 @@ package io.varve.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import io.varve.base.VarveException;
-import io.varve.cluster.NodeConfig;
-import io.varve.cluster.Role;
-import io.varve.cluster.Secrets;
+import io.varve.cluster.node.NodeConfig;
+import io.varve.cluster.node.Role;
+import io.varve.cluster.node.Secrets;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,7 +1,7 @@
 package io.varve.cli;
 
 import io.varve.base.Clock;
-import io.varve.cluster.StoredImages;
+import io.varve.cluster.metadata.StoredImages;
 import io.varve.meta.log.Witness;
 import io.varve.meta.recovery.Restore;
 import io.varve.meta.recovery.RestoreGuard;

@@ -1,6 +1,6 @@
 package io.varve.cli;
 
-import io.varve.cluster.Role;
+import io.varve.cluster.node.Role;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.Map;

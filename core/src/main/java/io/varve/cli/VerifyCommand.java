@@ -1,7 +1,7 @@
 package io.varve.cli;
 
 import io.varve.base.VarveException;
-import io.varve.cluster.StoredImages;
+import io.varve.cluster.metadata.StoredImages;
 import io.varve.meta.recovery.Verify;
 import io.varve.objects.ObjectStore;
 import java.util.List;

@@ -2,11 +2,11 @@ package io.varve.cli;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.varve.cli.rehearsal.Rehearsal;
-import io.varve.cluster.NodeConfig;
-import io.varve.cluster.NodeContext;
-import io.varve.cluster.Role;
-import io.varve.cluster.RoleNode;
-import io.varve.cluster.Secrets;
+import io.varve.cluster.node.NodeConfig;
+import io.varve.cluster.node.NodeContext;
+import io.varve.cluster.node.Role;
+import io.varve.cluster.node.RoleNode;
+import io.varve.cluster.node.Secrets;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 

@@ -2,6 +2,7 @@ package io.varve.cluster;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.cluster.metadata.TimelineFeed;
 import io.varve.rpc.Method;
 import io.varve.rpc.Rpc;
 import io.varve.timeline.Node;

@@ -1,7 +1,7 @@
 package io.varve.meta;
 
 import io.varve.base.Mappers;
-import io.varve.cluster.StoredImages;
+import io.varve.cluster.metadata.StoredImages;
 import io.varve.meta.log.Machine;
 import io.varve.timeline.catalog.Catalog;
 import io.varve.timeline.catalog.CatalogImage;

@@ -4,7 +4,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
-import io.varve.cluster.MetaApi;
+import io.varve.cluster.metadata.MetaApi;
 import io.varve.meta.log.Log;
 import io.varve.timeline.catalog.Rules;
 import io.varve.timeline.command.Command;

@@ -2,7 +2,7 @@ package io.varve.meta;
 
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
-import io.varve.cluster.Probes;
+import io.varve.cluster.node.Probes;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStore.ObjectInfo;
 import io.varve.timeline.Condemned;

@@ -2,9 +2,9 @@ package io.varve.router;
 
 import io.varve.base.Pools;
 import io.varve.base.ThreadLoop;
-import io.varve.cluster.MetaClient;
-import io.varve.cluster.NodeContext;
-import io.varve.cluster.RoleNode;
+import io.varve.cluster.link.MetaClient;
+import io.varve.cluster.node.NodeContext;
+import io.varve.cluster.node.RoleNode;
 import io.varve.router.api.ApiRoutes;
 import io.varve.router.console.ConsoleRoutes;
 import io.varve.router.ingest.IngestRoutes;

@@ -1,6 +1,6 @@
 package io.varve.worker;
 
-import io.varve.cluster.WorkerApi;
+import io.varve.cluster.api.WorkerApi;
 import io.varve.rpc.Rpc;
 import io.varve.timeline.Job;
 import io.varve.timeline.Node;

@@ -3,7 +3,7 @@ package io.varve.worker;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
-import io.varve.cluster.StoreApi;
+import io.varve.cluster.api.StoreApi;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.Division;

@@ -2,8 +2,8 @@ package io.varve.worker;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.cluster.StoreApi;
-import io.varve.cluster.WorkerApi;
+import io.varve.cluster.api.StoreApi;
+import io.varve.cluster.api.WorkerApi;
 import io.varve.input.BatchReader;
 import io.varve.input.TimeWindow;
 import io.varve.timeline.ReplaceLock;

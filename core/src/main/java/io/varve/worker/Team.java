@@ -1,6 +1,6 @@
 package io.varve.worker;
 
-import io.varve.cluster.StoreApi;
+import io.varve.cluster.api.StoreApi;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Node;

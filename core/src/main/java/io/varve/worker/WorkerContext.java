@@ -2,9 +2,9 @@ package io.varve.worker;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
-import io.varve.cluster.Metadata;
-import io.varve.cluster.Session;
-import io.varve.cluster.StoreApi;
+import io.varve.cluster.api.StoreApi;
+import io.varve.cluster.metadata.Metadata;
+import io.varve.cluster.metadata.Session;
 import io.varve.objects.ObjectStore;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;

@@ -2,11 +2,11 @@ package io.varve.worker;
 
 import io.varve.base.Loop;
 import io.varve.base.Pools;
-import io.varve.cluster.MetaClient;
-import io.varve.cluster.NodeContext;
-import io.varve.cluster.RoleNode;
-import io.varve.cluster.Session;
-import io.varve.cluster.WorkerApi;
+import io.varve.cluster.api.WorkerApi;
+import io.varve.cluster.link.MetaClient;
+import io.varve.cluster.metadata.Session;
+import io.varve.cluster.node.NodeContext;
+import io.varve.cluster.node.RoleNode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

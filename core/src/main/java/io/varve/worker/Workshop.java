@@ -2,9 +2,9 @@ package io.varve.worker;
 
 import io.varve.base.Pools;
 import io.varve.base.ThreadLoop;
-import io.varve.cluster.MetaClient;
-import io.varve.cluster.NodeContext;
-import io.varve.cluster.StoreApi;
+import io.varve.cluster.api.StoreApi;
+import io.varve.cluster.link.MetaClient;
+import io.varve.cluster.node.NodeContext;
 import io.varve.timeline.Timeline;
 import java.io.IOException;
 import java.io.UncheckedIOException;

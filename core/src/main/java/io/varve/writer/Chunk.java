@@ -1,6 +1,6 @@
 package io.varve.writer;
 
-import io.varve.cluster.RejectedRecord;
+import io.varve.cluster.api.RejectedRecord;
 import io.varve.input.BatchReader;
 import io.varve.input.RecordReader;
 import io.varve.input.TimeWindow;

@@ -1,9 +1,9 @@
 package io.varve.writer;
 
 import io.varve.base.Clock;
-import io.varve.cluster.LiveApi;
-import io.varve.cluster.LiveApi.LivePoll;
-import io.varve.cluster.LiveApi.Need;
+import io.varve.cluster.api.LiveApi;
+import io.varve.cluster.api.LiveApi.LivePoll;
+import io.varve.cluster.api.LiveApi.Need;
 import io.varve.schema.Slots;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,6 +1,6 @@
 package io.varve.writer;
 
-import io.varve.cluster.RejectedRecord;
+import io.varve.cluster.api.RejectedRecord;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.RowBatch;

@@ -3,7 +3,7 @@ package io.varve.writer;
 import io.varve.base.Counts;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.cluster.LiveChunk;
+import io.varve.cluster.api.LiveChunk;
 import io.varve.schema.Slots;
 import io.varve.segment.column.RowBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

@@ -1,6 +1,6 @@
 package io.varve.writer;
 
-import io.varve.cluster.WriterApi.TaskProgress;
+import io.varve.cluster.api.WriterApi.TaskProgress;
 import io.varve.timeline.command.Command.Advance;
 import io.varve.timeline.command.LogPosition;
 import java.util.ArrayList;

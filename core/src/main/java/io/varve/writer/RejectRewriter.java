@@ -1,7 +1,7 @@
 package io.varve.writer;
 
-import io.varve.cluster.RejectedRecord;
-import io.varve.cluster.WriterApi.Replayed;
+import io.varve.cluster.api.RejectedRecord;
+import io.varve.cluster.api.WriterApi.Replayed;
 import io.varve.input.RecordReader;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;

@@ -1,10 +1,10 @@
 package io.varve.writer;
 
 import io.varve.base.Loop;
-import io.varve.cluster.LiveApi;
-import io.varve.cluster.LiveApi.LivePoll;
-import io.varve.cluster.LiveApi.LiveReply;
-import io.varve.cluster.WriterApi.TaskProgress;
+import io.varve.cluster.api.LiveApi;
+import io.varve.cluster.api.LiveApi.LivePoll;
+import io.varve.cluster.api.LiveApi.LiveReply;
+import io.varve.cluster.api.WriterApi.TaskProgress;
 import io.varve.input.RecordReader;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Flush;

@@ -2,7 +2,7 @@ package io.varve.writer;
 
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
-import io.varve.cluster.CommandSink;
+import io.varve.cluster.metadata.CommandSink;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.time.Duration;

@@ -1,11 +1,11 @@
 package io.varve.writer;
 
 import io.varve.base.Loop;
-import io.varve.cluster.LiveApi.LivePoll;
-import io.varve.cluster.LiveApi.LiveReply;
-import io.varve.cluster.LivePace;
-import io.varve.cluster.MetaApi.StreamName;
-import io.varve.cluster.WriterApi.TaskProgress;
+import io.varve.cluster.api.LiveApi.LivePoll;
+import io.varve.cluster.api.LiveApi.LiveReply;
+import io.varve.cluster.api.LivePace;
+import io.varve.cluster.api.WriterApi.TaskProgress;
+import io.varve.cluster.metadata.MetaApi.StreamName;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;

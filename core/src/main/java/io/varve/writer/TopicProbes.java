@@ -2,11 +2,11 @@ package io.varve.writer;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.cluster.Dependency;
-import io.varve.cluster.MetaApi.StreamName;
 import io.varve.cluster.RoleCalls;
-import io.varve.cluster.TimelineFeed;
-import io.varve.cluster.WriterApi;
+import io.varve.cluster.api.WriterApi;
+import io.varve.cluster.metadata.Dependency;
+import io.varve.cluster.metadata.MetaApi.StreamName;
+import io.varve.cluster.metadata.TimelineFeed;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Rpc;
 import io.varve.timeline.Node;

@@ -1,8 +1,8 @@
 package io.varve.writer;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.varve.cluster.CommandSink;
-import io.varve.cluster.RejectedRecord;
+import io.varve.cluster.api.RejectedRecord;
+import io.varve.cluster.metadata.CommandSink;
 import io.varve.objects.ObjectStore;
 import io.varve.timeline.FileRef;
 import java.util.List;

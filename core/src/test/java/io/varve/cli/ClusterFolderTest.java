@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.cli.ClusterFile.Member;
-import io.varve.cluster.Role;
+import io.varve.cluster.node.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package io.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.cluster.Role;
+import io.varve.cluster.node.Role;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

@@ -1,8 +1,8 @@
 package io.varve.cli;
 
-import io.varve.cluster.NodeServer;
-import io.varve.cluster.Role;
-import io.varve.cluster.Secrets;
+import io.varve.cluster.node.NodeServer;
+import io.varve.cluster.node.Role;
+import io.varve.cluster.node.Secrets;
 import io.varve.http.RawClient;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -3,8 +3,8 @@ package io.varve.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.varve.cluster.NodeConfig;
-import io.varve.cluster.Role;
+import io.varve.cluster.node.NodeConfig;
+import io.varve.cluster.node.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

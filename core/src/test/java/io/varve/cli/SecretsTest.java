@@ -3,12 +3,12 @@ package io.varve.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.varve.cluster.NodeConfig;
-import io.varve.cluster.NodeServer;
-import io.varve.cluster.Role;
-import io.varve.cluster.RoleNode;
-import io.varve.cluster.Secrets;
-import io.varve.cluster.TokenFile;
+import io.varve.cluster.node.NodeConfig;
+import io.varve.cluster.node.NodeServer;
+import io.varve.cluster.node.Role;
+import io.varve.cluster.node.RoleNode;
+import io.varve.cluster.node.Secrets;
+import io.varve.cluster.node.TokenFile;
 import io.varve.http.RawClient;
 import io.varve.transport.ClusterKey;
 import java.nio.file.Files;

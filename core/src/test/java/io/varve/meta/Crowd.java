@@ -2,11 +2,11 @@ package io.varve.meta;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.varve.cluster.MetaApi;
-import io.varve.cluster.MetaStatus;
-import io.varve.cluster.NodeConfig;
-import io.varve.cluster.Role;
-import io.varve.cluster.VirtualClient;
+import io.varve.cluster.link.VirtualClient;
+import io.varve.cluster.metadata.MetaApi;
+import io.varve.cluster.metadata.MetaStatus;
+import io.varve.cluster.node.NodeConfig;
+import io.varve.cluster.node.Role;
 import io.varve.rpc.Codec;
 import io.varve.rpc.Method;
 import io.varve.schema.Column;

@@ -1,7 +1,7 @@
 package io.varve.meta;
 
 import io.varve.base.VirtualLoop;
-import io.varve.cluster.StoredImages;
+import io.varve.cluster.metadata.StoredImages;
 import io.varve.meta.log.Log;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.timeline.command.Command;

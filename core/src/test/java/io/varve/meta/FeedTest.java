@@ -2,9 +2,9 @@ package io.varve.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.cluster.MetaApi.Changes;
-import io.varve.cluster.MetaApi.Poll;
-import io.varve.cluster.MetaApi.PollMode;
+import io.varve.cluster.metadata.MetaApi.Changes;
+import io.varve.cluster.metadata.MetaApi.Poll;
+import io.varve.cluster.metadata.MetaApi.PollMode;
 import io.varve.timeline.Node;
 import io.varve.timeline.command.Command;
 import java.time.Duration;

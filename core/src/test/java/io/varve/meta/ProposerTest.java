@@ -2,7 +2,7 @@ package io.varve.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.cluster.MetaApi;
+import io.varve.cluster.metadata.MetaApi;
 import io.varve.meta.log.Log;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;

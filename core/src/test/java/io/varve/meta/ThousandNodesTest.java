@@ -2,7 +2,7 @@ package io.varve.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.cluster.Role;
+import io.varve.cluster.node.Role;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 

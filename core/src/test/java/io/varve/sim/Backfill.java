@@ -3,7 +3,7 @@ package io.varve.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
-import io.varve.cluster.WorkerApi;
+import io.varve.cluster.api.WorkerApi;
 import io.varve.input.InputFormat;
 import io.varve.router.scatter.Answer;
 import io.varve.segment.column.RowBatch;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.ErrorCode;
-import io.varve.cluster.StoreApi;
-import io.varve.cluster.WriterApi;
+import io.varve.cluster.api.StoreApi;
+import io.varve.cluster.api.WriterApi;
 import io.varve.input.InputFormat;
 import io.varve.schema.Slots;
 import io.varve.timeline.command.Command;

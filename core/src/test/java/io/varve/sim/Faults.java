@@ -1,6 +1,6 @@
 package io.varve.sim;
 
-import io.varve.cluster.MetaApi;
+import io.varve.cluster.metadata.MetaApi;
 import io.varve.timeline.Node;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.command.Command;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.cluster.MetaApi;
-import io.varve.cluster.TimelineFeed;
+import io.varve.cluster.metadata.MetaApi;
+import io.varve.cluster.metadata.TimelineFeed;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package io.varve.sim;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.cluster.MetaApi;
-import io.varve.cluster.Session;
+import io.varve.cluster.metadata.MetaApi;
+import io.varve.cluster.metadata.Session;
 import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.cluster.MetaApi;
-import io.varve.cluster.Metadata;
+import io.varve.cluster.metadata.MetaApi;
+import io.varve.cluster.metadata.Metadata;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StreamProgress;

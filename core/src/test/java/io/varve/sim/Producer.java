@@ -3,7 +3,7 @@ package io.varve.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
-import io.varve.cluster.WriterApi;
+import io.varve.cluster.api.WriterApi;
 import io.varve.input.InputFormat;
 import java.time.Duration;
 import java.util.List;

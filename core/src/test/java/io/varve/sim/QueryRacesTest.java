@@ -3,8 +3,8 @@ package io.varve.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.ErrorCode;
-import io.varve.cluster.LiveApi;
-import io.varve.cluster.StoreApi;
+import io.varve.cluster.api.LiveApi;
+import io.varve.cluster.api.StoreApi;
 import io.varve.router.scatter.Answer;
 import io.varve.schema.Shards;
 import io.varve.segment.column.RowBatch;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
-import io.varve.cluster.MetaApi;
+import io.varve.cluster.metadata.MetaApi;
 import io.varve.router.scatter.Answer;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.command.Command;

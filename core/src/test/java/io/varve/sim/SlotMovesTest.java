@@ -2,7 +2,7 @@ package io.varve.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.cluster.LiveApi;
+import io.varve.cluster.api.LiveApi;
 import io.varve.schema.Shards;
 import io.varve.timeline.command.Command;
 import java.util.List;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.cluster.StoreApi;
+import io.varve.cluster.api.StoreApi;
 import io.varve.router.scatter.Answer;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.varve.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.cluster.StoreApi;
+import io.varve.cluster.api.StoreApi;
 import io.varve.router.scatter.Answer;
 import io.varve.timeline.command.Command;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,6 +1,6 @@
 package io.varve.sim;
 
-import io.varve.cluster.LivePace;
+import io.varve.cluster.api.LivePace;
 import io.varve.query.exec.MemoryPool;
 import io.varve.store.HeapCopies;
 import io.varve.store.Store;

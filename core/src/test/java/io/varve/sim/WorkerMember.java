@@ -1,7 +1,7 @@
 package io.varve.sim;
 
-import io.varve.cluster.StoreApi;
-import io.varve.cluster.WorkerApi;
+import io.varve.cluster.api.StoreApi;
+import io.varve.cluster.api.WorkerApi;
 import io.varve.timeline.Node;
 import io.varve.timeline.Timeline;
 import io.varve.worker.Capacity;

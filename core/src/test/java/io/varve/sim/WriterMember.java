@@ -2,10 +2,10 @@ package io.varve.sim;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.cluster.LiveApi;
-import io.varve.cluster.LivePace;
-import io.varve.cluster.Session;
-import io.varve.cluster.WriterApi;
+import io.varve.cluster.api.LiveApi;
+import io.varve.cluster.api.LivePace;
+import io.varve.cluster.api.WriterApi;
+import io.varve.cluster.metadata.Session;
 import io.varve.rpc.Empty;
 import io.varve.timeline.Node;
 import io.varve.timeline.TableView;

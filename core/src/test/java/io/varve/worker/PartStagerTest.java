@@ -3,7 +3,7 @@ package io.varve.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.cluster.WorkerApi;
+import io.varve.cluster.api.WorkerApi;
 import io.varve.input.InputFormat;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.cluster.WriterApi.Append;
-import io.varve.cluster.WriterApi.Appended;
+import io.varve.cluster.api.WriterApi.Append;
+import io.varve.cluster.api.WriterApi.Appended;
 import io.varve.input.InputFormat;
 import io.varve.rpc.Method;
 import io.varve.rpc.Rpc;

@@ -3,7 +3,7 @@ package io.varve.writer;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
-import io.varve.cluster.Metadata;
+import io.varve.cluster.metadata.Metadata;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StreamProgress;

@@ -2,8 +2,8 @@ package io.varve.writer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.cluster.LiveApi.LivePoll;
-import io.varve.cluster.LiveApi.Need;
+import io.varve.cluster.api.LiveApi.LivePoll;
+import io.varve.cluster.api.LiveApi.Need;
 import io.varve.schema.Slots;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;

@@ -5,8 +5,8 @@ import static io.varve.writer.WriterRig.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.varve.cluster.CommandSink;
-import io.varve.cluster.WriterApi.Replayed;
+import io.varve.cluster.api.WriterApi.Replayed;
+import io.varve.cluster.metadata.CommandSink;
 import io.varve.timeline.RejectFile;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.StreamView;

@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.varve.cluster.LiveApi.LivePoll;
-import io.varve.cluster.LiveApi.LiveReply;
-import io.varve.cluster.LiveApi.Need;
-import io.varve.cluster.LiveChunk;
-import io.varve.cluster.RejectedRecord;
+import io.varve.cluster.api.LiveApi.LivePoll;
+import io.varve.cluster.api.LiveApi.LiveReply;
+import io.varve.cluster.api.LiveApi.Need;
+import io.varve.cluster.api.LiveChunk;
+import io.varve.cluster.api.RejectedRecord;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Slots;

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.varve.base.VirtualLoop;
-import io.varve.cluster.LiveApi;
-import io.varve.cluster.LiveApi.LivePoll;
-import io.varve.cluster.LiveApi.LiveReply;
-import io.varve.cluster.LiveApi.Need;
-import io.varve.cluster.LiveChunk;
-import io.varve.cluster.LivePace;
+import io.varve.cluster.api.LiveApi;
+import io.varve.cluster.api.LiveApi.LivePoll;
+import io.varve.cluster.api.LiveApi.LiveReply;
+import io.varve.cluster.api.LiveApi.Need;
+import io.varve.cluster.api.LiveChunk;
+import io.varve.cluster.api.LivePace;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;

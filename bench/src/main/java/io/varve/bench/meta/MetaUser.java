@@ -1,12 +1,12 @@
 package io.varve.bench.meta;
 
 import io.varve.bench.rig.Processes;
-import io.varve.cluster.MetaClient;
-import io.varve.cluster.NodeConfig;
-import io.varve.cluster.NodeServer;
-import io.varve.cluster.RoleNode;
-import io.varve.cluster.Secrets;
-import io.varve.cluster.Session;
+import io.varve.cluster.link.MetaClient;
+import io.varve.cluster.metadata.Session;
+import io.varve.cluster.node.NodeConfig;
+import io.varve.cluster.node.NodeServer;
+import io.varve.cluster.node.RoleNode;
+import io.varve.cluster.node.Secrets;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;

@@ -6,7 +6,7 @@ import static io.varve.bench.meta.MetaUser.request;
 
 import io.varve.base.Interval;
 import io.varve.bench.rig.Processes;
-import io.varve.cluster.Role;
+import io.varve.cluster.node.Role;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.TableView;

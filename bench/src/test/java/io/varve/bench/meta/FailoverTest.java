@@ -3,7 +3,7 @@ package io.varve.bench.meta;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.bench.rig.Processes;
-import io.varve.cluster.Role;
+import io.varve.cluster.node.Role;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import java.time.Duration;

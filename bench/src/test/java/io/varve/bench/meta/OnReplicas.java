@@ -7,7 +7,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.bench.rig.Processes;
 import io.varve.cli.Main;
-import io.varve.cluster.Role;
+import io.varve.cluster.node.Role;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -3,7 +3,7 @@ package io.varve.bench.meta;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.bench.rig.Processes;
-import io.varve.cluster.StoredImages;
+import io.varve.cluster.metadata.StoredImages;
 import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.Timeline;
 import java.nio.file.Files;

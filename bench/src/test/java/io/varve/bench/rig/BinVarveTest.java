@@ -2,8 +2,8 @@ package io.varve.bench.rig;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.cluster.Secrets;
-import io.varve.cluster.TokenFile;
+import io.varve.cluster.node.Secrets;
+import io.varve.cluster.node.TokenFile;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -1,12 +1,12 @@
 package io.varve.cli.rehearsal;
 
 import io.varve.base.VarveException;
-import io.varve.cluster.NodeConfig;
-import io.varve.cluster.NodeContext;
-import io.varve.cluster.NodeServer;
-import io.varve.cluster.Role;
-import io.varve.cluster.RoleNode;
-import io.varve.cluster.Secrets;
+import io.varve.cluster.node.NodeConfig;
+import io.varve.cluster.node.NodeContext;
+import io.varve.cluster.node.NodeServer;
+import io.varve.cluster.node.Role;
+import io.varve.cluster.node.RoleNode;
+import io.varve.cluster.node.Secrets;
 import io.varve.http.Access;
 import io.varve.http.Tokens;
 import io.varve.timeline.StreamSpec;

@@ -2,7 +2,7 @@ package io.varve.cli.rehearsal;
 
 import io.varve.base.Mappers;
 import io.varve.base.Pools;
-import io.varve.cluster.Role;
+import io.varve.cluster.node.Role;
 import io.varve.router.api.TableDefinition;
 import io.varve.timeline.StreamSpec;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.varve.cli.rehearsal;
 
 import io.varve.base.TimeSlices;
-import io.varve.cluster.NodeContext;
-import io.varve.cluster.RoleNode;
+import io.varve.cluster.node.NodeContext;
+import io.varve.cluster.node.RoleNode;
 import io.varve.objects.ObjectStores;
 import io.varve.transport.ClusterKey;
 import io.varve.writer.DryRun;

@@ -2,7 +2,7 @@ package io.varve.meta.log;
 
 import io.varve.base.ThreadLoop;
 import io.varve.base.VarveException;
-import io.varve.cluster.Dependency;
+import io.varve.cluster.metadata.Dependency;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;

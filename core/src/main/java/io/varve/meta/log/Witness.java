@@ -3,7 +3,7 @@ package io.varve.meta.log;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.cluster.Probes;
+import io.varve.cluster.node.Probes;
 import io.varve.meta.log.Mark.Kind;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStore.ObjectInfo;

@@ -1,6 +1,6 @@
 package io.varve.meta.log;
 
-import io.varve.cluster.Dependency;
+import io.varve.cluster.metadata.Dependency;
 import io.varve.rpc.Empty;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -2,9 +2,9 @@ package io.varve.meta.placement;
 
 import io.varve.base.Futures;
 import io.varve.base.Loop;
-import io.varve.cluster.CommandSink;
-import io.varve.cluster.SlotLoad;
-import io.varve.cluster.StoreApi;
+import io.varve.cluster.api.SlotLoad;
+import io.varve.cluster.api.StoreApi;
+import io.varve.cluster.metadata.CommandSink;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Rpc;
 import io.varve.schema.ShardRange;

@@ -1,7 +1,7 @@
 package io.varve.meta.placement;
 
 import io.varve.base.Clock;
-import io.varve.cluster.StoreApi;
+import io.varve.cluster.api.StoreApi;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Node;
 import io.varve.timeline.Timeline;

@@ -1,6 +1,6 @@
 package io.varve.meta.placement;
 
-import io.varve.cluster.SlotLoad;
+import io.varve.cluster.api.SlotLoad;
 import io.varve.schema.Shards;
 import io.varve.schema.Slots;
 import io.varve.segment.SegmentSummary;

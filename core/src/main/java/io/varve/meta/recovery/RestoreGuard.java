@@ -2,7 +2,7 @@ package io.varve.meta.recovery;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.cluster.ReplicaAddresses;
+import io.varve.cluster.link.ReplicaAddresses;
 import io.varve.meta.log.Mark;
 import io.varve.meta.log.RaftApi;
 import io.varve.meta.log.Witness;

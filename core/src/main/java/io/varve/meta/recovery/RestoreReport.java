@@ -1,6 +1,6 @@
 package io.varve.meta.recovery;
 
-import io.varve.cluster.StoredImages.Stored;
+import io.varve.cluster.metadata.StoredImages.Stored;
 import io.varve.objects.ObjectStore.ObjectInfo;
 import io.varve.timeline.Positions;
 import io.varve.timeline.TableView;

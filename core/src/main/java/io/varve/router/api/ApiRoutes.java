@@ -1,7 +1,7 @@
 package io.varve.router.api;
 
-import io.varve.cluster.MetaClient;
-import io.varve.cluster.NodeContext;
+import io.varve.cluster.link.MetaClient;
+import io.varve.cluster.node.NodeContext;
 import io.varve.router.scatter.QueryRunner;
 
 /** Adds this package's endpoints to a router. */

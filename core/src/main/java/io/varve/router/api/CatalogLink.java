@@ -2,8 +2,8 @@ package io.varve.router.api;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.cluster.Metadata;
-import io.varve.cluster.TimelineFeed;
+import io.varve.cluster.metadata.Metadata;
+import io.varve.cluster.metadata.TimelineFeed;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.router.scatter.QueryRunner;

@@ -1,7 +1,7 @@
 package io.varve.router.api;
 
 import io.varve.base.VarveException;
-import io.varve.cluster.MetaClient;
+import io.varve.cluster.link.MetaClient;
 import io.varve.http.Access;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;

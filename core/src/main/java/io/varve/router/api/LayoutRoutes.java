@@ -2,7 +2,7 @@ package io.varve.router.api;
 
 import io.varve.base.Futures;
 import io.varve.base.VarveException;
-import io.varve.cluster.StoreApi;
+import io.varve.cluster.api.StoreApi;
 import io.varve.http.Access;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;

@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.cluster.Session;
-import io.varve.cluster.WorkerApi;
+import io.varve.cluster.api.WorkerApi;
+import io.varve.cluster.metadata.Session;
 import io.varve.http.Access;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;

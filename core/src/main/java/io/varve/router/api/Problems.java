@@ -1,6 +1,6 @@
 package io.varve.router.api;
 
-import io.varve.cluster.MetaStatus;
+import io.varve.cluster.metadata.MetaStatus;
 import io.varve.router.ingest.StreamProblems;
 import io.varve.timeline.Job;
 import io.varve.timeline.Node;

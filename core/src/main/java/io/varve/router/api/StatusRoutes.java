@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Version;
-import io.varve.cluster.MetaStatus;
-import io.varve.cluster.Role;
-import io.varve.cluster.TimelineFeed;
+import io.varve.cluster.metadata.MetaStatus;
+import io.varve.cluster.metadata.TimelineFeed;
+import io.varve.cluster.node.Role;
 import io.varve.http.Access;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.cluster.TimelineFeed;
+import io.varve.cluster.metadata.TimelineFeed;
 import io.varve.http.Access;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;

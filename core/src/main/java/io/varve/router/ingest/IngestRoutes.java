@@ -1,8 +1,8 @@
 package io.varve.router.ingest;
 
-import io.varve.cluster.MetaClient;
-import io.varve.cluster.NodeContext;
-import io.varve.cluster.WriterApi;
+import io.varve.cluster.api.WriterApi;
+import io.varve.cluster.link.MetaClient;
+import io.varve.cluster.node.NodeContext;
 import io.varve.http.Access;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;

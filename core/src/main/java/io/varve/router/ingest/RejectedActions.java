@@ -2,11 +2,11 @@ package io.varve.router.ingest;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.cluster.MetaClient;
 import io.varve.cluster.RoleCalls;
-import io.varve.cluster.WriterApi;
-import io.varve.cluster.WriterApi.Replay;
-import io.varve.cluster.WriterApi.Replayed;
+import io.varve.cluster.api.WriterApi;
+import io.varve.cluster.api.WriterApi.Replay;
+import io.varve.cluster.api.WriterApi.Replayed;
+import io.varve.cluster.link.MetaClient;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.rpc.Rpc;

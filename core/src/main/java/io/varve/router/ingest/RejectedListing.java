@@ -3,8 +3,8 @@ package io.varve.router.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.varve.cluster.Metadata;
-import io.varve.cluster.RejectedRecord;
+import io.varve.cluster.api.RejectedRecord;
+import io.varve.cluster.metadata.Metadata;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.objects.ObjectStore;

@@ -1,6 +1,6 @@
 package io.varve.router.ingest;
 
-import io.varve.cluster.MetaClient;
+import io.varve.cluster.link.MetaClient;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.timeline.StreamSpec;

@@ -1,6 +1,6 @@
 package io.varve.router.scatter;
 
-import io.varve.cluster.ScanRequest;
+import io.varve.cluster.api.ScanRequest;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**

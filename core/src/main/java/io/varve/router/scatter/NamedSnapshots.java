@@ -4,7 +4,7 @@ import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.cluster.Metadata;
+import io.varve.cluster.metadata.Metadata;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 

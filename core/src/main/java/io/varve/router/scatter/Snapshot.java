@@ -2,7 +2,7 @@ package io.varve.router.scatter;
 
 import io.varve.base.Interval;
 import io.varve.cluster.BucketArray;
-import io.varve.cluster.ScanReply;
+import io.varve.cluster.api.ScanReply;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.util.HashMap;

@@ -3,7 +3,7 @@ package io.varve.router.scatter;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
-import io.varve.cluster.TimelineFeed;
+import io.varve.cluster.metadata.TimelineFeed;
 import io.varve.rpc.Rpc;
 import io.varve.schema.Slots;
 import io.varve.timeline.Timeline;

@@ -1,8 +1,8 @@
 package io.varve.router.scatter;
 
 import io.varve.base.Loop;
-import io.varve.cluster.StoreApi;
-import io.varve.cluster.StoreApi.Status;
+import io.varve.cluster.api.StoreApi;
+import io.varve.cluster.api.StoreApi.Status;
 import io.varve.router.scatter.StoreLink.Health;
 import io.varve.rpc.Rpc;
 import io.varve.schema.Shards;

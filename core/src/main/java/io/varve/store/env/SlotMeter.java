@@ -1,6 +1,6 @@
 package io.varve.store.env;
 
-import io.varve.cluster.SlotLoad;
+import io.varve.cluster.api.SlotLoad;
 import io.varve.schema.ShardRanges;
 import io.varve.schema.Slots;
 import java.util.Arrays;

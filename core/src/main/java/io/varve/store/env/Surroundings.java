@@ -1,7 +1,7 @@
 package io.varve.store.env;
 
 import io.varve.base.Loop;
-import io.varve.cluster.LivePace;
+import io.varve.cluster.api.LivePace;
 import io.varve.objects.ObjectStore;
 import io.varve.query.exec.MemoryPool;
 import io.varve.rpc.Rpc;

@@ -1,6 +1,6 @@
 package io.varve.store.image;
 
-import io.varve.cluster.ScanReply;
+import io.varve.cluster.api.ScanReply;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

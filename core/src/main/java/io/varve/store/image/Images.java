@@ -1,7 +1,7 @@
 package io.varve.store.image;
 
 import io.varve.base.Loop;
-import io.varve.cluster.StoreApi.Status;
+import io.varve.cluster.api.StoreApi.Status;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.varve.store.image;
 
 import io.varve.cluster.BucketArray;
-import io.varve.cluster.LiveCut;
+import io.varve.cluster.api.LiveCut;
 import io.varve.schema.TableSchema;
 import io.varve.store.tail.TailSlice;
 import java.util.Arrays;

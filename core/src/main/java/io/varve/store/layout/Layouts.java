@@ -6,7 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.base.Interval;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
-import io.varve.cluster.StoreApi;
+import io.varve.cluster.api.StoreApi;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.Scan;
 import io.varve.query.exec.read.RollupNeed;

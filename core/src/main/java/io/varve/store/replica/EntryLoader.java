@@ -3,7 +3,7 @@ package io.varve.store.replica;
 import io.varve.base.Counts;
 import io.varve.base.Futures;
 import io.varve.base.Loop;
-import io.varve.cluster.LiveApi;
+import io.varve.cluster.api.LiveApi;
 import io.varve.schema.Slots;
 import io.varve.segment.column.RowBatch;
 import io.varve.store.cache.CachedSegment;

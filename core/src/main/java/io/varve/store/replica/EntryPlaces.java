@@ -1,6 +1,6 @@
 package io.varve.store.replica;
 
-import io.varve.cluster.ScanReply;
+import io.varve.cluster.api.ScanReply;
 import io.varve.segment.SegmentSummary;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.image.BucketImage;

@@ -1,6 +1,6 @@
 package io.varve.store.replica;
 
-import io.varve.cluster.LiveChunk;
+import io.varve.cluster.api.LiveChunk;
 import io.varve.store.env.SlotMeter;
 import java.util.concurrent.atomic.LongAdder;
 

@@ -1,6 +1,6 @@
 package io.varve.store.replica;
 
-import io.varve.cluster.LiveCut;
+import io.varve.cluster.api.LiveCut;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Node;

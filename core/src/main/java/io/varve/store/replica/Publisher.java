@@ -6,7 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.varve.base.Futures;
 import io.varve.base.Loop;
-import io.varve.cluster.StoreApi;
+import io.varve.cluster.api.StoreApi;
 import io.varve.schema.ShardRange;
 import io.varve.schema.ShardRanges;
 import io.varve.store.cache.BulkLoads;

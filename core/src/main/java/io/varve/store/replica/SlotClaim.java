@@ -1,6 +1,6 @@
 package io.varve.store.replica;
 
-import io.varve.cluster.StoreApi;
+import io.varve.cluster.api.StoreApi;
 import io.varve.schema.ShardRanges;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Node;

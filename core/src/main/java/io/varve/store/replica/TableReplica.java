@@ -2,7 +2,7 @@ package io.varve.store.replica;
 
 import io.varve.base.Clock;
 import io.varve.cluster.BucketArray;
-import io.varve.cluster.LiveCut;
+import io.varve.cluster.api.LiveCut;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.env.Surroundings;
 import io.varve.store.image.FileTiers;

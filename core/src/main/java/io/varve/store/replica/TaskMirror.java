@@ -1,11 +1,11 @@
 package io.varve.store.replica;
 
 import io.varve.base.Loop;
-import io.varve.cluster.LiveApi;
-import io.varve.cluster.LiveApi.LivePoll;
-import io.varve.cluster.LiveApi.LiveReply;
-import io.varve.cluster.LiveChunk;
-import io.varve.cluster.LivePace;
+import io.varve.cluster.api.LiveApi;
+import io.varve.cluster.api.LiveApi.LivePoll;
+import io.varve.cluster.api.LiveApi.LiveReply;
+import io.varve.cluster.api.LiveChunk;
+import io.varve.cluster.api.LivePace;
 import io.varve.store.tail.Tail;
 import java.time.Duration;
 import java.util.ArrayDeque;

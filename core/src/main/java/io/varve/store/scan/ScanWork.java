@@ -1,7 +1,7 @@
 package io.varve.store.scan;
 
 import io.varve.base.Interval;
-import io.varve.cluster.ScanRequest;
+import io.varve.cluster.api.ScanRequest;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Scan;
 import io.varve.query.exec.read.Span;

@@ -1,6 +1,6 @@
 package io.varve.store.tail;
 
-import io.varve.cluster.LiveCut;
+import io.varve.cluster.api.LiveCut;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.varve.store.tail;
 
-import io.varve.cluster.LiveChunk;
-import io.varve.cluster.LiveCut;
+import io.varve.cluster.api.LiveChunk;
+import io.varve.cluster.api.LiveCut;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;
 import io.varve.store.tail.FreshOrigin.Visibility;

@@ -1,7 +1,7 @@
 package io.varve.store.tail;
 
-import io.varve.cluster.LiveCut;
-import io.varve.cluster.ScanReply;
+import io.varve.cluster.api.LiveCut;
+import io.varve.cluster.api.ScanReply;
 import io.varve.schema.Slots;
 import org.jspecify.annotations.Nullable;
 

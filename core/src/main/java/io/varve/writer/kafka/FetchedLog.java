@@ -1,6 +1,6 @@
 package io.varve.writer.kafka;
 
-import io.varve.cluster.RejectedRecord;
+import io.varve.cluster.api.RejectedRecord;
 import io.varve.input.BatchReader;
 import io.varve.timeline.command.LogPosition;
 import io.varve.writer.source.RecordSource.SourceRecord;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Mappers;
 import io.varve.cli.NodeMain;
-import io.varve.cluster.Role;
+import io.varve.cluster.node.Role;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStores;
 import io.varve.timeline.ObjectKeys;

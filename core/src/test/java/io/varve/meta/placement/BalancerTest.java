@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
 import io.varve.base.VirtualLoop;
-import io.varve.cluster.SlotLoad;
+import io.varve.cluster.api.SlotLoad;
 import io.varve.rpc.Method;
 import io.varve.rpc.Rpc;
 import io.varve.schema.ShardRanges;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Clock;
-import io.varve.cluster.Identity;
-import io.varve.cluster.StoredImages;
+import io.varve.cluster.metadata.StoredImages;
+import io.varve.cluster.node.Identity;
 import io.varve.meta.log.Mark;
 import io.varve.meta.log.Witness;
 import io.varve.objects.MemoryObjectStore;

@@ -3,7 +3,7 @@ package io.varve.router.scatter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.VirtualLoop;
-import io.varve.cluster.TimelineFeed;
+import io.varve.cluster.metadata.TimelineFeed;
 import io.varve.rpc.Method;
 import io.varve.rpc.Rpc;
 import io.varve.timeline.Timeline;

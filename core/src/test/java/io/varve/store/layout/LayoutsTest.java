@@ -3,7 +3,7 @@ package io.varve.store.layout;
 import static io.varve.segment.SampleRows.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.cluster.StoreApi.LayoutUse;
+import io.varve.cluster.api.StoreApi.LayoutUse;
 import io.varve.query.exec.ScanStats;
 import io.varve.schema.Granularity;
 import io.varve.schema.Slots;

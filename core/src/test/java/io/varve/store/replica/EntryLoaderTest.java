@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.cluster.LiveChunk;
-import io.varve.cluster.LivePace;
+import io.varve.cluster.api.LiveChunk;
+import io.varve.cluster.api.LivePace;
+import io.varve.base.VirtualLoop;
+import io.varve.cluster.api.LiveApi;
+import io.varve.cluster.api.LiveApi.LiveReply;
+import io.varve.cluster.api.LiveChunk;
+import io.varve.cluster.api.LivePace;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.query.exec.MemoryPool;
 import io.varve.rpc.Method;

@@ -4,8 +4,8 @@ import static io.varve.segment.SampleRows.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.VirtualLoop;
-import io.varve.cluster.LiveChunk;
-import io.varve.cluster.LiveCut;
+import io.varve.cluster.api.LiveChunk;
+import io.varve.cluster.api.LiveCut;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.Scan;

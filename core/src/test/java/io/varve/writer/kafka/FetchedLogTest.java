@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.varve.cluster.RejectedRecord;
+import io.varve.cluster.api.RejectedRecord;
 import io.varve.timeline.command.LogPosition;
 import io.varve.writer.source.RecordSource.SourceRecord;
 import java.nio.ByteBuffer;

@@ -1,0 +1,42 @@
+package io.varve.cluster.api;
+
+import io.varve.cluster.node.NodeConfig;
+import java.time.Duration;
+
+/**
+ * How often a task publishes a chunk, and the waits on both sides of a live poll that follow from
+ * it. Writers and stores must agree, or stores take a slow pace for a lost writer.
+ */
+public record LivePace(Duration chunkPeriod) {
+  public static final String SETTING = "writer.chunkMillis";
+  public static final LivePace USUAL = new LivePace(Duration.ofMillis(150));
+
+  public static LivePace of(NodeConfig config) {
+    long millis = config.setting(SETTING, USUAL.chunkPeriod.toMillis());
+    return new LivePace(Duration.ofMillis(Math.max(1, millis)));
+  }
+
+  /** A store gathers a steady stream of chunks for this long: small blocks must be sorted again. */
+  public Duration gathering() {
+    return chunkPeriod.multipliedBy(4).dividedBy(15);
+  }
+
+  /** A poll with no news is answered after this long, to show that the task is alive. */
+  public Duration hold() {
+    return chunkPeriod.plusMillis(150);
+  }
+
+  /** After this long without an answer, a store reads a writer's committed rows from its files. */
+  public Duration overdue() {
+    return hold().plusMillis(Math.clamp(2 * chunkPeriod.toMillis(), 400, 2_000));
+  }
+
+  /** After this long without word from a writer, answers are marked partial. */
+  public Duration silence() {
+    return hold().plus(gathering()).plusMillis(660);
+  }
+
+  public Duration pollTimeout() {
+    return silence().plusSeconds(2);
+  }
+}

@@ -1,0 +1,74 @@
+package io.varve.cluster.api;
+
+import io.netty.buffer.ByteBuf;
+import io.varve.query.exec.ScanStats;
+import io.varve.rpc.Wire;
+import io.varve.timeline.Bucket;
+import io.varve.timeline.Entry;
+import it.unimi.dsi.fastutil.HashCommon;
+
+/** A store's answer to a {@link ScanRequest}. */
+public sealed interface ScanReply {
+  /** The store does not hold that commit or those slots, and needs the table's view. */
+  record NeedsView() implements ScanReply {}
+
+  /**
+   * How far the store has followed each task.
+   *
+   * @param partial whether that may fall short of some live rows
+   */
+  record Cut(LiveCut cut, boolean partial) implements ScanReply {}
+
+  /**
+   * The scan's outcome.
+   *
+   * @param coverage the sum of {@link #coverageOf} over the origins that the store accounted for
+   * @param partial whether some live rows may be missing
+   * @param result a row batch or a partial result, as the request wanted
+   */
+  record Scanned(long coverage, boolean partial, ScanStats stats, byte[] result)
+      implements ScanReply {}
+
+  /**
+   * An origin's share of a coverage. A sum of these stands for a set of origins in eight bytes, and
+   * changes when one is left out or counted twice.
+   */
+  static long coverageOf(long origin) {
+    return HashCommon.murmurHash3(origin);
+  }
+
+  /** The coverage that a reply must show for a bucket. */
+  static long coverageOf(Bucket bucket) {
+    long coverage = 0;
+    for (Entry entry : bucket.committed()) {
+      coverage += coverageOf(entry.origin());
+    }
+    for (Entry entry : bucket.pending()) {
+      coverage += coverageOf(entry.origin());
+    }
+    return coverage;
+  }
+
+  static void write(ScanReply reply, ByteBuf out) {
+    switch (reply) {
+      case NeedsView _ -> out.writeByte(0);
+      case Cut(LiveCut cut, boolean partial) -> {
+        cut.write(out.writeByte(1));
+        out.writeBoolean(partial);
+      }
+      case Scanned(long coverage, boolean partial, ScanStats stats, byte[] result) -> {
+        stats.write(out.writeByte(2).writeLong(coverage).writeBoolean(partial));
+        Wire.writeBytes(out, result);
+      }
+    }
+  }
+
+  static ScanReply read(ByteBuf in) {
+    return switch (in.readByte()) {
+      case 0 -> new NeedsView();
+      case 1 -> new Cut(LiveCut.read(in), in.readBoolean());
+      default ->
+          new Scanned(in.readLong(), in.readBoolean(), ScanStats.read(in), Wire.readBytes(in));
+    };
+  }
+}

@@ -1,0 +1,214 @@
+package io.varve.cluster.api;
+
+import io.netty.buffer.ByteBuf;
+import io.varve.rpc.Codec;
+import io.varve.rpc.Empty;
+import io.varve.rpc.Method;
+import io.varve.rpc.Rpc;
+import io.varve.rpc.Wire;
+import io.varve.schema.ShardRange;
+import io.varve.schema.ShardRanges;
+import io.varve.timeline.Node;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What other nodes ask of a store. */
+public final class StoreApi {
+  /** A status request with no news is answered after this long, to show that the store is alive. */
+  public static final Duration STATUS_WAIT = Duration.ofMillis(500);
+
+  private static final Codec<Long> LONG =
+      Codec.of((value, out) -> out.writeLong(value), ByteBuf::readLong);
+
+  public static final Method<ScanRequest, ScanReply> SCAN =
+      new Method<>(
+              "store.scan",
+              Codec.of(ScanRequest::write, ScanRequest::read),
+              Codec.of(ScanReply::write, ScanReply::read))
+          .reading();
+
+  /** Stops the scans of the query with this id. */
+  public static final Method<Long, Empty> CANCEL = new Method<>("store.cancel", LONG, Empty.CODEC);
+
+  public static final Method<Watch, Status> STATUS =
+      new Method<>(
+          "store.status",
+          Codec.of(Watch::write, Watch::read),
+          Codec.of(Status::write, Status::read));
+
+  /** Answered once the store has loaded those of the segments that lie in its slots. */
+  public static final Method<Warm, Empty> WARM =
+      Method.bulk("store.warm", Codec.of(Warm.class), Empty.CODEC);
+
+  /** The layouts that a store has chosen from the queries of the table with this id. */
+  public static final Method<Long, LayoutUses> LAYOUTS =
+      new Method<>("store.layouts", LONG, Codec.of(LayoutUses.class));
+
+  private static final Duration WARM_WAIT = Duration.ofSeconds(20);
+
+  /** What keeps a store from its next epoch. */
+  public enum Progress {
+    /** Nothing: it has published all that it has heard of. */
+    CURRENT,
+    LOADING,
+    /** Object storage, which has not answered for a second. */
+    STALLED
+  }
+
+  /**
+   * How far a store has followed the timeline.
+   *
+   * @param held the commits of which it has images, ascending. A late store skips some.
+   * @param strainedTables those of which it can hardly take more fresh rows
+   */
+  public record Epochs(long[] held, Progress progress, long[] strainedTables) {
+    public static Epochs of(long... held) {
+      return new Epochs(held, Progress.CURRENT, new long[0]);
+    }
+
+    void write(ByteBuf out) {
+      Wire.writeLongs(out, held);
+      Wire.writeLongs(out.writeByte(progress.ordinal()), strainedTables);
+    }
+
+    static Epochs read(ByteBuf in) {
+      return new Epochs(Wire.readLongs(in), Progress.values()[in.readByte()], Wire.readLongs(in));
+    }
+  }
+
+  /**
+   * The shards that a store has images of.
+   *
+   * @param current what it follows, and has at commit {@code since} and later
+   * @param earlier what it has at the commits before, on which routers plan for a moment longer
+   * @param warm those of the current whose segments it has loaded
+   */
+  public record Holding(ShardRanges current, long since, ShardRanges earlier, ShardRanges warm) {
+    public static Holding of(ShardRanges ranges) {
+      return new Holding(ranges, 0, ranges, ranges);
+    }
+
+    public ShardRanges at(long commit) {
+      return commit >= since ? current : earlier;
+    }
+
+    void write(ByteBuf out) {
+      write(current, out);
+      write(earlier, out.writeLong(since));
+      write(warm, out);
+    }
+
+    static Holding read(ByteBuf in) {
+      return new Holding(readRanges(in), in.readLong(), readRanges(in), readRanges(in));
+    }
+
+    private static void write(ShardRanges ranges, ByteBuf out) {
+      out.writeByte(ranges.ranges().size());
+      ranges.ranges().forEach(range -> out.writeLong(range.slots()).writeByte(range.stripes()));
+    }
+
+    private static ShardRanges readRanges(ByteBuf in) {
+      ShardRange[] ranges = new ShardRange[in.readByte()];
+      Arrays.setAll(ranges, _ -> new ShardRange(in.readLong(), in.readUnsignedByte()));
+      return new ShardRanges(List.of(ranges));
+    }
+  }
+
+  /**
+   * What a store can answer quickly.
+   *
+   * @param partial whether it has lost touch with a writer
+   * @param draining whether it is about to stop
+   */
+  public record Status(Epochs epochs, Holding holding, boolean partial, boolean draining) {
+    public static final Status UNKNOWN =
+        new Status(Epochs.of(), Holding.of(ShardRanges.NONE), false, false);
+
+    /** Its latest epoch, or -1 before its first. */
+    public long commit() {
+      return epochs.held.length == 0 ? -1 : epochs.held[epochs.held.length - 1];
+    }
+
+    public boolean holds(long commit) {
+      return Arrays.binarySearch(epochs.held, commit) >= 0;
+    }
+
+    void write(ByteBuf out) {
+      epochs.write(out);
+      holding.write(out);
+      out.writeBoolean(partial).writeBoolean(draining);
+    }
+
+    static Status read(ByteBuf in) {
+      return new Status(Epochs.read(in), Holding.read(in), in.readBoolean(), in.readBoolean());
+    }
+  }
+
+  /**
+   * Segments that are about to be committed to a table.
+   *
+   * @param urgent whether they take fresh rows off the stores' heaps. Others are loaded in turn.
+   */
+  public record Warm(String table, List<StoredSegment> segments, boolean urgent) {}
+
+  /**
+   * A status request.
+   *
+   * @param known it is answered once the store serves a commit other than this
+   * @param inUse the commit that the caller plans queries on, whose image the store should keep
+   */
+  public record Watch(long known, long inUse) {
+    public static final long NO_COMMIT = Long.MAX_VALUE;
+    public static final Watch AT_ONCE = new Watch(NO_COMMIT, NO_COMMIT);
+
+    void write(ByteBuf out) {
+      out.writeLong(known).writeLong(inUse);
+    }
+
+    static Watch read(ByteBuf in) {
+      return new Watch(in.readLong(), in.readLong());
+    }
+  }
+
+  public record LayoutUses(List<LayoutUse> layouts) {}
+
+  /**
+   * One layout of one store.
+   *
+   * @param sortedBy its dimensions and time, in the order of its rows
+   * @param buckets how many its queries have lately read
+   * @param files how many have rollups or an index of their own
+   * @param summaries how many rollups stand for several files
+   */
+  public record LayoutUse(
+      List<String> sortedBy,
+      List<String> measures,
+      long queries,
+      long idleSeconds,
+      int buckets,
+      long files,
+      int summaries,
+      long bytes) {}
+
+  private StoreApi() {}
+
+  public static List<Node> stores(Timeline timeline) {
+    return timeline.nodes().stream().filter(node -> node.role().equals(Node.STORE)).toList();
+  }
+
+  /**
+   * Has stores load segments before their commit makes queries need them. The wait is bounded, and
+   * the future never fails: a store that missed this loads them afterwards.
+   */
+  public static CompletableFuture<Void> warm(Rpc rpc, Timeline timeline, Warm warm) {
+    return CompletableFuture.allOf(
+        stores(timeline).stream()
+            .map(store -> rpc.call(store.rpc(), WARM, warm, WARM_WAIT))
+            .map(reply -> reply.exceptionally(_ -> Empty.INSTANCE))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+}

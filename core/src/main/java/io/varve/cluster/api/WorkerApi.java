@@ -1,0 +1,50 @@
+package io.varve.cluster.api;
+
+import io.netty.buffer.ByteBuf;
+import io.varve.input.InputFormat;
+import io.varve.rpc.Codec;
+import io.varve.rpc.Method;
+import io.varve.rpc.Wire;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.command.Outcome;
+import java.util.List;
+
+/** What routers and other workers ask of workers. */
+public final class WorkerApi {
+  /**
+   * Stages one part of a replace from outside. Any worker takes any part, and a repeat counts once.
+   */
+  public static final Method<Part, Outcome.Staged> PART =
+      Method.bulk("worker.part", Codec.of(Part::write, Part::read), Codec.of(Outcome.Staged.class));
+
+  /** Rewrites and uploads a piece of a job. It stages nothing, so a repeat is harmless. */
+  public static final Method<Piece, Uploaded> PIECE =
+      Method.bulk("worker.piece", Codec.of(Piece.class), Codec.of(Uploaded.class));
+
+  /** Of the input pinned by a lock, the rows that some origins have in some slots. */
+  public record Piece(long lock, JobSpec job, List<Long> origins, long slots) {}
+
+  /** A piece's output. */
+  public record Uploaded(List<StoredSegment> segments) {}
+
+  /** A request's body as the client sent it, gzipped or not. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record Part(long lock, long part, InputFormat format, byte[] body) {
+    private void write(ByteBuf out) {
+      out.writeLong(lock).writeLong(part);
+      Wire.writeString(out, format.name());
+      Wire.writeBytes(out, body);
+    }
+
+    private static Part read(ByteBuf in) {
+      return new Part(
+          in.readLong(),
+          in.readLong(),
+          InputFormat.valueOf(Wire.readString(in)),
+          Wire.readBytes(in));
+    }
+  }
+
+  private WorkerApi() {}
+}

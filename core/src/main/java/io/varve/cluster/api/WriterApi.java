@@ -1,0 +1,137 @@
+package io.varve.cluster.api;
+
+import io.netty.buffer.ByteBuf;
+import io.varve.base.VarveException;
+import io.varve.cluster.metadata.MetaApi;
+import io.varve.http.HttpRequest;
+import io.varve.input.InputFormat;
+import io.varve.rpc.Codec;
+import io.varve.rpc.Empty;
+import io.varve.rpc.Method;
+import io.varve.rpc.Wire;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What routers ask of writers. */
+public final class WriterApi {
+  public static final String APPEND_PATH = "/v1/tables/{table}/append";
+
+  /** Answers once the batch is committed. */
+  public static final Method<Append, Appended> APPEND =
+      Method.bulk("writer.append", Codec.of(Append::write, Append::read), Codec.of(Appended.class));
+
+  /** Reads the next few of a stream's rejected records again. {@code CONFLICT} if a merge won. */
+  public static final Method<Replay, Replayed> REPLAY =
+      new Method<>("writer.replay", Codec.of(Replay.class), Codec.of(Replayed.class));
+
+  /** Shows that the writer is there. */
+  public static final Method<Empty, Empty> PING =
+      new Method<>("writer.ping", Empty.CODEC, Empty.CODEC);
+
+  /** Fails unless the writer can read a stream's topic. */
+  public static final Method<MetaApi.StreamName, Empty> PROBE =
+      new Method<>("writer.probe", Codec.of(MetaApi.StreamName.class), Empty.CODEC);
+
+  /** Tells how far a task has read. {@code NOT_FOUND} for a task that does not run there. */
+  public static final Method<Long, TaskProgress> PROGRESS =
+      new Method<>(
+          "writer.progress",
+          Codec.of((task, out) -> out.writeLong(task), ByteBuf::readLong),
+          Codec.of(TaskProgress::write, TaskProgress::read));
+
+  /**
+   * One pushed batch.
+   *
+   * @param producer null for a batch that is always new
+   * @param body as the client sent it, perhaps gzipped
+   */
+  public record Append(
+      String table, @Nullable String producer, long seq, InputFormat format, byte[] body) {
+    private static final Set<String> PARAMETERS = Set.of("producer", "seq");
+    private static final Set<String> ENCODINGS = Set.of("gzip", "x-gzip", "identity");
+
+    public static Append of(HttpRequest request) {
+      // A misspelled "producer" must not quietly turn a retry into a second batch.
+      if (!PARAMETERS.containsAll(request.queryParameters().keySet())) {
+        throw VarveException.badInput("An append takes only the parameters 'producer' and 'seq'");
+      }
+      String producer = request.query("producer");
+      Long seq = request.queryNumber("seq");
+      if ((producer == null) != (seq == null)) {
+        throw VarveException.badInput("Give both 'producer' and 'seq', or neither");
+      }
+      if (producer != null && producer.isEmpty()) {
+        throw VarveException.badInput("'producer' must not be empty");
+      }
+      String encoding = request.header("Content-Encoding");
+      if (encoding != null && ENCODINGS.stream().noneMatch(encoding::equalsIgnoreCase)) {
+        throw VarveException.badInput("Content-Encoding may only be gzip, not " + encoding);
+      }
+      InputFormat format = InputFormat.ofContentType(request.header("Content-Type"));
+      return new Append(
+          request.path("table"), producer, seq == null ? 0 : seq, format, request.body());
+    }
+
+    void write(ByteBuf out) {
+      Wire.writeString(out, table);
+      Wire.writeString(out, producer == null ? "" : producer);
+      out.writeLong(seq);
+      Wire.writeString(out, format.name());
+      Wire.writeBytes(out, body);
+    }
+
+    static Append read(ByteBuf in) {
+      String table = Wire.readString(in);
+      String producer = Wire.readString(in);
+      return new Append(
+          table,
+          producer.isEmpty() ? null : producer,
+          in.readLong(),
+          InputFormat.valueOf(Wire.readString(in)),
+          Wire.readBytes(in));
+    }
+  }
+
+  /** Asks for the records that were rejected after a commit. */
+  public record Replay(String table, String stream, long after) {}
+
+  /**
+   * One step of a replay.
+   *
+   * @param rejected the records that were rejected once more
+   * @param through where to go on
+   */
+  public record Replayed(long rows, long rejected, long through, long commit) {}
+
+  /** The acknowledgement, exactly as the client gets it. */
+  public record Appended(long rows, long commit, boolean duplicate) {}
+
+  /** By partition: the offset below which rows are visible, and the end of the log. */
+  public record TaskProgress(Map<Integer, Long> read, Map<Integer, Long> ends) {
+    void write(ByteBuf out) {
+      writeOffsets(read, out);
+      writeOffsets(ends, out);
+    }
+
+    static TaskProgress read(ByteBuf in) {
+      return new TaskProgress(readOffsets(in), readOffsets(in));
+    }
+
+    private static void writeOffsets(Map<Integer, Long> offsets, ByteBuf out) {
+      Wire.writeVarInt(out, offsets.size());
+      offsets.forEach((partition, offset) -> out.writeInt(partition).writeLong(offset));
+    }
+
+    private static Map<Integer, Long> readOffsets(ByteBuf in) {
+      Map<Integer, Long> offsets = new TreeMap<>();
+      for (int left = Wire.readCount(in); left > 0; left--) {
+        offsets.put(in.readInt(), in.readLong());
+      }
+      return offsets;
+    }
+  }
+
+  private WriterApi() {}
+}

@@ -1,0 +1,104 @@
+package io.varve.cluster.link;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.Loop;
+import io.varve.base.VarveException;
+import io.varve.cluster.metadata.MetaApi;
+import io.varve.cluster.node.Identity;
+import io.varve.cluster.node.NodeContext;
+import io.varve.cluster.node.Probes;
+import io.varve.objects.ObjectStore;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Shows that a node's object storage is the cluster's, before it opens a session: the leader writes
+ * an object under a name that the node draws, and the node must find it. A copy of the storage has
+ * the cluster's id too, so comparing ids would not do.
+ */
+final class Admission {
+  private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+  private static final Duration RETRY = Duration.ofMillis(400);
+
+  private final NodeContext node;
+  private final LeaderLink link;
+  private final Loop loop;
+  private final Outage outage;
+  private boolean warned;
+
+  Admission(NodeContext node, LeaderLink link, Loop loop) {
+    this.node = node;
+    this.link = link;
+    this.loop = loop;
+    this.outage = new Outage(loop);
+  }
+
+  /**
+   * Keeps trying, and runs {@code admitted} on the loop unless the storage proves to be another.
+   */
+  void seek(Runnable admitted) {
+    UUID probe = UUID.randomUUID();
+    loop.await(
+        link.call(MetaApi.ADMIT, probe)
+            .thenApplyAsync(cluster -> objection(cluster, probe), Thread::startVirtualThread),
+        objection -> objection.ifPresentOrElse(node.identity()::refuse, admitted),
+        failure -> {
+          report(failure);
+          loop.schedule(RETRY, () -> seek(admitted));
+        });
+  }
+
+  private Optional<String> objection(UUID cluster, UUID probe) {
+    ObjectStore objects = node.objects();
+    String key = Probes.key(probe.toString());
+    // To a reader, a directory that does not exist is only out of reach.
+    boolean nowhere =
+        objects.localFile(key).filter(file -> Files.notExists(file.resolveSibling(""))).isPresent();
+    if (!nowhere && exists(objects, key)) {
+      node.identity().join(cluster);
+      return Optional.empty();
+    }
+    return Optional.of(
+        Identity.wrongStorage(node.config().objects(), idOf(objects, nowhere), cluster));
+  }
+
+  private static boolean exists(ObjectStore objects, String key) {
+    try {
+      objects.get(key);
+      return true;
+    } catch (VarveException e) {
+      if (e.code() == ErrorCode.NOT_FOUND) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private static @Nullable UUID idOf(ObjectStore objects, boolean nowhere) {
+    try {
+      return Identity.storedIn(objects);
+    } catch (VarveException e) {
+      if (nowhere) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  private void report(VarveException failure) {
+    if (failure.code() != ErrorCode.NO_QUORUM && !warned) {
+      warned = true;
+      LOG.warn("This node joins once it can read object storage. {}", failure.getMessage());
+    }
+    outage.failed(seconds ->
+        LOG.warn(
+            "Could not join for {} s, so this node gets no work. {}",
+            seconds,
+            failure.getMessage()));
+  }
+}

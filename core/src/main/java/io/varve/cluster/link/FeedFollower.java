@@ -1,0 +1,156 @@
+package io.varve.cluster.link;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.Loop;
+import io.varve.base.VarveException;
+import io.varve.cluster.metadata.MetaApi;
+import io.varve.cluster.metadata.MetaApi.Changes;
+import io.varve.cluster.metadata.MetaApi.Poll;
+import io.varve.cluster.metadata.MetaApi.PollMode;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a {@link FeedState} current: from the leader, or while there is none, from anyone. */
+final class FeedFollower {
+  private static final Logger LOG = LoggerFactory.getLogger(FeedFollower.class);
+  private static final Duration WAIT_FOR_LEADER = Duration.ofSeconds(2);
+  private static final Duration WAIT_BEYOND_HOLD = WAIT_FOR_LEADER.minus(MetaApi.POLL_HOLD);
+  private static final Duration RETRY = Duration.ofMillis(100);
+
+  private final boolean outline;
+  private final LeaderLink link;
+  private final LastKnownTimeline others;
+  private final Loop loop;
+  private final Executor blocking;
+  private final FeedState state;
+  private final FeedRelay relay;
+  private final Outage outage;
+  private boolean lookingAround;
+
+  /**
+   * @param outline whether to follow only {@link Timeline#outline}
+   */
+  FeedFollower(
+      boolean outline, LeaderLink link, LastKnownTimeline others, Loop loop, Executor blocking) {
+    this.outline = outline;
+    this.link = link;
+    this.others = others;
+    this.loop = loop;
+    this.blocking = blocking;
+    this.outage = new Outage(loop);
+    this.state = new FeedState(loop, _ -> hurry());
+    this.relay =
+        new FeedRelay(loop, others.rpc(), state, peer -> inBackground(() -> others.fetch(peer)));
+  }
+
+  FeedRelay relay() {
+    return relay;
+  }
+
+  FeedState state() {
+    return state;
+  }
+
+  void poll() {
+    long asked = loop.nanos();
+    loop.await(
+        ask(PollMode.HELD),
+        answer -> {
+          state.setLeaderless(false);
+          if (answer.reply().gap()) {
+            String leader = others.replicas().addressOf(answer.replica());
+            loop.await(
+                inBackground(() -> others.fetchToFollow(leader, outline)),
+                this::resume,
+                this::retry);
+          } else {
+            relay.apply(answer.reply(), asked);
+            outage.ended(
+                seconds -> LOG.info("Following the metadata leader again, after {} s", seconds));
+            poll();
+          }
+        },
+        this::retry);
+  }
+
+  private CompletableFuture<LeaderLink.From<Changes>> ask(PollMode mode) {
+    Poll poll = new Poll(state.commit(), outline, mode);
+    return link.call(MetaApi.POLL, poll, poll.hold(), poll.hold().plus(WAIT_BEYOND_HOLD));
+  }
+
+  /** An outline's poll is held through commits that leave it alone, so a waiter asks apart. */
+  private void hurry() {
+    if (outline) {
+      long asked = loop.nanos();
+      loop.await(ask(PollMode.NOW), answer -> state.apply(answer.reply(), asked), _ -> {});
+    }
+  }
+
+  private void resume(Timeline snapshot) {
+    state.offer(snapshot);
+    poll();
+  }
+
+  private void retry(VarveException failure) {
+    state.setLeaderless(true);
+    outage.failed(seconds ->
+        LOG.warn(
+            "Could not follow the metadata leader for {} s, and will keep trying. Check that most replicas run, and that this node can reach them. {}",
+            seconds,
+            failure.getMessage()));
+    if (failure.code() == ErrorCode.NO_QUORUM && !outline && !lookingAround) {
+      lookingAround = true;
+      Timeline known = state.current();
+      loop.await(inBackground(() -> lookAround(known)), this::finishLooking, this::failLooking);
+    }
+    if (!outline) {
+      relay.follow();
+    }
+    loop.schedule(RETRY, this::poll);
+  }
+
+  /** Returns what to do, on the loop, with whatever newer it found. */
+  private Runnable lookAround(@Nullable Timeline known) {
+    if (known == null) {
+      Timeline found = others.find();
+      return found == null ? () -> {} : () -> startFrom(found);
+    }
+    LastKnownTimeline.Holder best = others.bestReplica();
+    long after = known.commit();
+    if (best == null || best.commit() <= after) {
+      return () -> {};
+    }
+    Poll poll = new Poll(after, false, PollMode.UNCONFIRMED);
+    Changes changes = others.rpc().call(best.address(), MetaApi.POLL, poll, WAIT_FOR_LEADER).join();
+    if (!changes.gap()) {
+      return () -> relay.apply(changes, 0);
+    }
+    Timeline snapshot = others.fetch(best.address());
+    return () -> state.offer(snapshot);
+  }
+
+  private void startFrom(Timeline found) {
+    LOG.info("Starting from commit {} until a metadata leader answers", found.commit());
+    state.offer(found);
+  }
+
+  private void finishLooking(Runnable update) {
+    lookingAround = false;
+    update.run();
+  }
+
+  private void failLooking(VarveException failure) {
+    lookingAround = false;
+    LOG.debug("Found no other source of the timeline: {}", failure.getMessage());
+  }
+
+  private <T> CompletableFuture<T> inBackground(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(work, blocking);
+  }
+}

@@ -1,0 +1,108 @@
+package io.varve.cluster.link;
+
+import io.varve.base.VarveException;
+import io.varve.cluster.metadata.MetaApi;
+import io.varve.cluster.metadata.MetaApi.Holding;
+import io.varve.cluster.metadata.StoredImages;
+import io.varve.cluster.metadata.Transfers;
+import io.varve.rpc.Empty;
+import io.varve.rpc.Rpc;
+import io.varve.timeline.Node;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the newest timeline while there is no leader: on the replicas that answer, in the latest
+ * backup, and on the routers and stores that either of those names. All methods block.
+ */
+record LastKnownTimeline(ReplicaAddresses replicas, Rpc rpc, StoredImages backups) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Holding NOTHING = new Holding(-1, Holding.State.UNKNOWN);
+
+  /** A node, and what it holds. */
+  record Holder(String address, Holding holding) {
+    long commit() {
+      return holding.commit();
+    }
+  }
+
+  /** The replica that holds the most, or null if one that is still loading may hold more. */
+  @Nullable Holder bestReplica() {
+    List<Holder> holders = ask(replicas.names().stream().map(replicas::addressOf));
+    Holder best = best(holders);
+    boolean loading = holders.stream().anyMatch(h -> h.holding().state() == Holding.State.LOADING);
+    return loading && best.holding().state() != Holding.State.COMPLETE ? null : best;
+  }
+
+  /** Null if there is none to be had yet. */
+  @Nullable Timeline find() {
+    Holder replica = bestReplica();
+    if (replica == null) {
+      return null;
+    }
+    Timeline found = replica.commit() < 0 ? null : fetch(replica.address());
+    if (replica.holding().state() == Holding.State.COMPLETE) {
+      return found;
+    }
+    found = orNewerBackup(found);
+    return found == null ? null : orNewerPeer(found);
+  }
+
+  private @Nullable Timeline orNewerBackup(@Nullable Timeline found) {
+    try {
+      List<StoredImages.Stored> stored = backups.list();
+      return stored.isEmpty() || (found != null && found.commit() >= stored.getLast().number())
+          ? found
+          : backups.read(stored.getLast().number()).timeline();
+    } catch (VarveException e) {
+      if (found == null) {
+        throw e;
+      }
+      return found;
+    }
+  }
+
+  private Timeline orNewerPeer(Timeline found) {
+    Holder peer = bestPeer(found);
+    return peer.commit() > found.commit() ? fetch(peer.address()) : found;
+  }
+
+  /** The one that holds the most among the routers, stores and workers that a timeline names. */
+  private Holder bestPeer(Timeline known) {
+    Stream<Node> peers = known.nodes().stream().filter(node -> !node.role().equals(Node.WRITER));
+    return best(ask(peers.map(Node::rpc)));
+  }
+
+  Timeline fetch(String address) {
+    return Transfers.take(
+        rpc, address, rpc.call(address, MetaApi.CURRENT, Empty.INSTANCE, TIMEOUT).join());
+  }
+
+  /** A timeline that may be far behind, so it is of use only with the leader's later deltas. */
+  Timeline fetchToFollow(String address, boolean outline) {
+    return Transfers.take(
+        rpc, address, rpc.call(address, MetaApi.SNAPSHOT, outline, TIMEOUT).join());
+  }
+
+  private List<Holder> ask(Stream<String> addresses) {
+    List<CompletableFuture<Holder>> answers = addresses.map(this::ask).toList();
+    return answers.stream().map(CompletableFuture::join).toList();
+  }
+
+  private CompletableFuture<Holder> ask(String address) {
+    return rpc.call(address, MetaApi.HOLDING, Empty.INSTANCE, TIMEOUT)
+        .exceptionally(_ -> NOTHING)
+        .thenApply(holding -> new Holder(address, holding));
+  }
+
+  private static Holder best(List<Holder> holders) {
+    return holders.stream()
+        .max(Comparator.comparingLong(Holder::commit))
+        .orElse(new Holder("", NOTHING));
+  }
+}

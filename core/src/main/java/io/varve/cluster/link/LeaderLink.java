@@ -1,0 +1,204 @@
+package io.varve.cluster.link;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.Futures;
+import io.varve.base.Loop;
+import io.varve.base.VarveException;
+import io.varve.cluster.metadata.MetaApi;
+import io.varve.cluster.metadata.MetaStatus;
+import io.varve.rpc.Empty;
+import io.varve.rpc.Method;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets calls to whichever replica leads. A paused leader breaks no connection, so as soon as a call
+ * is overdue we ask all replicas who leads, and send every open call again if that has changed.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Each callback here handles both outcomes.
+final class LeaderLink {
+  private static final Duration OVERDUE = Duration.ofMillis(250);
+  private static final Duration SEARCH_EVERY = Duration.ofMillis(80);
+  private static final Duration SEARCH_EVERY_IN_OUTAGE = Duration.ofMillis(400);
+  private static final Duration OUTAGE = Duration.ofSeconds(3);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+
+  private final ReplicaAddresses replicas;
+  private final Loop loop;
+
+  // All guarded by this. Nothing is sent or completed under the lock.
+  private final Set<Call<?, ?>> open = new LinkedHashSet<>();
+  private MetaStatus.@Nullable Replica leader;
+  private boolean searching;
+
+  LeaderLink(ReplicaAddresses replicas, Loop loop) {
+    this.replicas = replicas;
+    this.loop = loop;
+  }
+
+  /** A reply, and the name of the replica that gave it. */
+  record From<R>(String replica, R reply) {}
+
+  <Q, R> CompletableFuture<R> call(Method<Q, R> method, Q request) {
+    return call(method, request, Duration.ZERO, MetaApi.RETRY_FOR).thenApply(From::reply);
+  }
+
+  /**
+   * @param expected how long a healthy leader may take on purpose
+   */
+  <Q, R> CompletableFuture<From<R>> call(
+      Method<Q, R> method, Q request, Duration expected, Duration retryFor) {
+    Call<Q, R> call = new Call<>(method, request, retryFor);
+    String target;
+    synchronized (this) {
+      open.add(call);
+      target = leader == null ? null : leader.name();
+      call.sentTo = target;
+    }
+    if (target == null) {
+      search();
+    } else {
+      call.send(target);
+    }
+    loop.schedule(expected.plus(OVERDUE), () -> suspect(call));
+    return call.result;
+  }
+
+  /** Asks every replica how it is. Never fails. */
+  CompletableFuture<MetaStatus> status() {
+    List<CompletableFuture<MetaStatus.Replica>> answers =
+        replicas.names().stream().map(this::ask).toList();
+    return Futures.allOf(answers)
+        .thenApply(_ -> new MetaStatus(answers.stream().map(CompletableFuture::join).toList()));
+  }
+
+  private CompletableFuture<MetaStatus.Replica> ask(String name) {
+    return replicas
+        .call(name, MetaApi.STATUS, Empty.INSTANCE, STATUS_TIMEOUT)
+        .thenApply(reply -> reply.name().equals(name) ? reply : MetaStatus.Replica.silent(name))
+        .exceptionally(_ -> MetaStatus.Replica.silent(name));
+  }
+
+  private void suspect(Call<?, ?> call) {
+    if (!call.result.isDone()) {
+      call.overdue = true;
+      search();
+    }
+  }
+
+  private void search() {
+    synchronized (this) {
+      if (searching) {
+        return;
+      }
+      searching = true;
+    }
+    long began = loop.nanos();
+    loop.execute(() -> searchRound(began));
+  }
+
+  private void searchRound(long began) {
+    List<Call<?, ?>> waiting;
+    synchronized (this) {
+      waiting = open.stream().filter(call -> call.overdue || call.sentTo == null).toList();
+      searching = !waiting.isEmpty();
+    }
+    if (waiting.isEmpty()) {
+      return;
+    }
+    waiting.forEach(Call::giveUpIfLate);
+    replicas.names().forEach(name -> ask(name).thenAccept(this::consider));
+    boolean outage = loop.nanos() - began > OUTAGE.toNanos();
+    loop.schedule(outage ? SEARCH_EVERY_IN_OUTAGE : SEARCH_EVERY, () -> searchRound(began));
+  }
+
+  private void consider(MetaStatus.Replica replica) {
+    List<Call<?, ?>> astray;
+    synchronized (this) {
+      if (!replica.leads()
+          || (leader != null && MetaStatus.Replica.BY_REIGN.compare(replica, leader) < 0)) {
+        return;
+      }
+      leader = replica;
+      astray = open.stream().filter(call -> !replica.name().equals(call.sentTo)).toList();
+      astray.forEach(call -> call.sentTo = replica.name());
+    }
+    astray.forEach(call -> call.send(replica.name()));
+  }
+
+  private void lost(Call<?, ?> call, String target) {
+    synchronized (this) {
+      if (!target.equals(call.sentTo)) {
+        return;
+      }
+      call.sentTo = null;
+      if (leader != null && leader.name().equals(target)) {
+        leader = null;
+      }
+    }
+    search();
+  }
+
+  private synchronized void forget(Call<?, ?> call) {
+    open.remove(call);
+  }
+
+  private final class Call<Q, R> {
+    final CompletableFuture<From<R>> result = new CompletableFuture<>();
+    private final Method<Q, R> method;
+    private final Q request;
+    private final Duration retryFor;
+    private final long startNanos = loop.nanos();
+    private volatile String lastError = "no replica leads";
+    volatile boolean overdue;
+    @Nullable String sentTo;
+
+    Call(Method<Q, R> method, Q request, Duration retryFor) {
+      this.method = method;
+      this.request = request;
+      this.retryFor = retryFor;
+    }
+
+    void send(String target) {
+      replicas
+          .call(target, method, request, retryFor)
+          .whenComplete((reply, failure) -> {
+            if (failure == null) {
+              forget(this);
+              result.complete(new From<>(target, reply));
+            } else {
+              failed(target, VarveException.of(failure));
+            }
+          });
+    }
+
+    private void failed(String target, VarveException failure) {
+      switch (failure.code()) {
+        case NO_QUORUM, UNAVAILABLE, TIMEOUT -> {
+          lastError = failure.getMessage();
+          lost(this, target);
+        }
+        default -> fail(failure);
+      }
+    }
+
+    void giveUpIfLate() {
+      if (loop.nanos() - startNanos >= retryFor.toNanos()) {
+        fail(
+            new VarveException(
+                ErrorCode.NO_QUORUM,
+                "No metadata quorum answered within %d s (%s). See /v1/status."
+                    .formatted(retryFor.toSeconds(), lastError)));
+      }
+    }
+
+    private void fail(VarveException failure) {
+      forget(this);
+      result.completeExceptionally(failure);
+    }
+  }
+}

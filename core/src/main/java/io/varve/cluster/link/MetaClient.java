@@ -1,0 +1,227 @@
+package io.varve.cluster.link;
+
+import io.micrometer.core.instrument.Gauge;
+import io.varve.base.ErrorCode;
+import io.varve.base.Mappers;
+import io.varve.base.ThreadLoop;
+import io.varve.base.VarveException;
+import io.varve.cluster.metadata.Dependency;
+import io.varve.cluster.metadata.MetaApi;
+import io.varve.cluster.metadata.MetaApi.Holding;
+import io.varve.cluster.metadata.MetaStatus;
+import io.varve.cluster.metadata.Metadata;
+import io.varve.cluster.metadata.Session;
+import io.varve.cluster.metadata.StoredImages;
+import io.varve.cluster.metadata.TimelineFeed;
+import io.varve.cluster.metadata.Transfers;
+import io.varve.cluster.node.NodeContext;
+import io.varve.cluster.node.Probes;
+import io.varve.cluster.node.Role;
+import io.varve.rpc.Empty;
+import io.varve.rpc.RpcServer;
+import io.varve.timeline.Change;
+import io.varve.timeline.NamedSnapshot;
+import io.varve.timeline.Positions;
+import io.varve.timeline.StreamProgress;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** A role's connection to metadata: commands and reads, the timeline feed, and its session. */
+public final class MetaClient implements Metadata, AutoCloseable {
+  /** Larger commands take the bulk connection, so that they delay no heartbeat. */
+  private static final int SMALL_COMMAND_BYTES = 256 << 10;
+
+  private static final Duration GOODBYE = Duration.ofMillis(500);
+  private static final Executor BLOCKING =
+      task -> Thread.ofPlatform().name("timeline-fetch").daemon().start(task);
+
+  // Two loops, so that a slow listener or a large delta never holds up a heartbeat.
+  private final ThreadLoop timers = new ThreadLoop("meta-client");
+  private final ThreadLoop feedLoop = new ThreadLoop("timeline-feed");
+  private final NodeContext node;
+  private final ReplicaAddresses replicas;
+  private final LeaderLink link;
+  private final FeedFollower follower;
+  private final LeasedSession session;
+  private final CutOffWatch watch;
+
+  private MetaClient(NodeContext node, boolean outline) {
+    this.node = node;
+    replicas = new ReplicaAddresses(node.config().metaRpcAddresses(), node.objects(), node.rpc());
+    link = new LeaderLink(replicas, timers);
+    LastKnownTimeline others =
+        new LastKnownTimeline(replicas, node.rpc(), StoredImages.backups(node.objects()));
+    follower = new FeedFollower(outline, link, others, feedLoop, BLOCKING);
+    session = new LeasedSession(node.config(), this::submit, link, timers);
+    watch = new CutOffWatch(session, timers);
+  }
+
+  /**
+   * Starts registering and following, and returns at once. A writer's feed carries only {@link
+   * Timeline#outline}. Other nodes may call this one as soon as it is registered.
+   */
+  public static MetaClient connect(NodeContext node) {
+    boolean outline = node.config().role() == Role.WRITER;
+    MetaClient client = new MetaClient(node, outline);
+    if (!outline) {
+      client.shareTimeline(node.rpcServer());
+    }
+    // Stores and routers answer queries without storage.
+    if (outline || node.config().role() == Role.WORKER) {
+      Optional<Dependency> storage = Optional.of(client.new Storage());
+      client.stepAsideIfCutOff(() -> node.objects().struggles() ? storage : Optional.empty());
+    }
+    Gauge.builder("varve.timeline.staleness", client::stalenessSeconds)
+        .description("Time since the metadata leader last confirmed this node's timeline")
+        .baseUnit("seconds")
+        .register(node.metrics());
+    Gauge.builder("varve.timeline.commit", client.follower.state()::commit)
+        .description("The latest commit that this node knows, or -1")
+        .register(node.metrics());
+    client.feedLoop.execute(client.follower::poll);
+    client.timers.execute(
+        () -> new Admission(node, client.link, client.timers).seek(client.session::open));
+    return client;
+  }
+
+  /**
+   * Leaves this node's work to others while it alone can't reach something.
+   *
+   * @param struggling gives what the work is waiting for in vain just now, and must not block
+   */
+  public void stepAsideIfCutOff(Supplier<Optional<Dependency>> struggling) {
+    watch.add(struggling);
+  }
+
+  /**
+   * Fails once this node steps aside, so that the work's client need not wait for it to give up.
+   */
+  public <T> CompletableFuture<T> unlessCutOff(CompletableFuture<T> work) {
+    return session.unlessSuspended(work);
+  }
+
+  private final class Storage implements Dependency {
+    @Override
+    public String name() {
+      return "object storage";
+    }
+
+    /** The leader answers only once it has written to the witness. */
+    @Override
+    public CompletableFuture<?> tryElsewhere() {
+      return latestCommit();
+    }
+
+    @Override
+    public CompletableFuture<?> tryHere() {
+      return CompletableFuture.runAsync(
+          () -> Probes.write(node.objects(), node.config().name()), Thread::startVirtualThread);
+    }
+  }
+
+  /** Lets a node that cannot reach a leader take our timeline. */
+  private void shareTimeline(RpcServer server) {
+    FeedState feed = follower.state();
+    Transfers transfers = new Transfers(server);
+    server.serve(
+        MetaApi.HOLDING,
+        _ -> CompletableFuture.completedFuture(new Holding(feed.commit(), Holding.State.UNKNOWN)));
+    server.serve(MetaApi.CURRENT, _ -> feed.await(0, Duration.ZERO).thenApply(transfers::offer));
+    server.serve(FeedRelay.POLL, follower.relay()::serve);
+  }
+
+  private double stalenessSeconds() {
+    return (timers.nanos() - feed().confirmedAtNanos()) / 1e9;
+  }
+
+  public Metadata metadata() {
+    return this;
+  }
+
+  public TimelineFeed feed() {
+    return follower.state();
+  }
+
+  public Session session() {
+    return session;
+  }
+
+  /** Asks every replica how it is. It takes a second at most, and never fails. */
+  public CompletableFuture<MetaStatus> status() {
+    return link.status();
+  }
+
+  public CompletableFuture<Timeline> latest() {
+    return latest(feed());
+  }
+
+  @Override
+  public CompletableFuture<Outcome> submit(Command command) {
+    byte[] bytes = Mappers.BINARY.writerFor(Command.class).writeValueAsBytes(command);
+    if (bytes.length > MetaApi.MAX_COMMAND_BYTES) {
+      String message =
+          "A metadata command takes %d bytes, and the limit is %d"
+              .formatted(bytes.length, MetaApi.MAX_COMMAND_BYTES);
+      return CompletableFuture.failedFuture(new VarveException(ErrorCode.TOO_LARGE, message));
+    }
+    return link.call(
+        bytes.length <= SMALL_COMMAND_BYTES ? MetaApi.SUBMIT : MetaApi.SUBMIT_LARGE, bytes);
+  }
+
+  @Override
+  public CompletableFuture<Long> latestCommit() {
+    return link.call(MetaApi.LATEST_COMMIT, Empty.INSTANCE);
+  }
+
+  @Override
+  public CompletableFuture<Positions> positions(String table) {
+    return link.call(MetaApi.POSITIONS, table);
+  }
+
+  @Override
+  public CompletableFuture<Positions> positionsAt(long lock) {
+    return link.call(MetaApi.POSITIONS_AT, lock);
+  }
+
+  @Override
+  public CompletableFuture<StreamProgress> progress(String table, String stream) {
+    return link.call(MetaApi.PROGRESS, new MetaApi.StreamName(table, stream));
+  }
+
+  /** What can be undone of a table. */
+  public CompletableFuture<Change.History> history(String table) {
+    return link.call(MetaApi.HISTORY, table);
+  }
+
+  @Override
+  public CompletableFuture<NamedSnapshot.All> snapshots() {
+    return link.call(MetaApi.NAMED_SNAPSHOTS, Empty.INSTANCE);
+  }
+
+  @Override
+  public CompletableFuture<Timeline> input(long lock) {
+    return link.call(MetaApi.INPUT, lock, Duration.ZERO, MetaApi.RETRY_FOR)
+        .thenApplyAsync(
+            from -> Transfers.take(node.rpc(), replicas.addressOf(from.replica()), from.reply()),
+            BLOCKING);
+  }
+
+  /** Ends the session at once if the leader is in reach. Otherwise its lease runs out. */
+  @Override
+  public void close() {
+    session
+        .close()
+        .orTimeout(GOODBYE.toMillis(), TimeUnit.MILLISECONDS)
+        .handle((_, _) -> true)
+        .join();
+    timers.close();
+    feedLoop.close();
+  }
+}

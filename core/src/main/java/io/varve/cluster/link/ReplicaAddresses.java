@@ -1,0 +1,93 @@
+package io.varve.cluster.link;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.varve.base.Clock;
+import io.varve.base.VarveException;
+import io.varve.cluster.node.NodeConfig;
+import io.varve.objects.ObjectStore;
+import io.varve.objects.ObjectStore.ObjectInfo;
+import io.varve.rpc.Method;
+import io.varve.rpc.Rpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Calls metadata replicas by name. A replica is where the configuration says, unless an operator
+ * has recorded a new address in object storage, which we look for whenever one does not answer.
+ */
+public final class ReplicaAddresses {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaAddresses.class);
+  private static final String PREFIX = "meta/replicas/";
+  private static final Duration LOOK_EVERY = Duration.ofSeconds(3);
+
+  private final List<String> names;
+  private final Map<String, String> addresses;
+  private final ObjectStore objects;
+  private final Rpc rpc;
+  private final AtomicLong lookAfterNanos = new AtomicLong(Clock.SYSTEM.nanos());
+
+  /**
+   * @param configured each replica's RPC address
+   */
+  public ReplicaAddresses(Map<String, String> configured, ObjectStore objects, Rpc rpc) {
+    this.names = configured.keySet().stream().sorted().toList();
+    this.addresses = new ConcurrentHashMap<>(configured);
+    this.objects = objects;
+    this.rpc = rpc;
+  }
+
+  /** Tells every node, running or not, that a replica now has another {@code host:port}. */
+  public static void move(ObjectStore objects, String name, String httpAddress) {
+    objects.put(PREFIX + name, httpAddress.getBytes(UTF_8));
+  }
+
+  public List<String> names() {
+    return names;
+  }
+
+  public String addressOf(String name) {
+    return Objects.requireNonNull(addresses.get(name), name);
+  }
+
+  public <Q, R> CompletableFuture<R> call(
+      String name, Method<Q, R> method, Q request, Duration timeout) {
+    return rpc.call(addressOf(name), method, request, timeout)
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            lookForMovesSoon();
+          }
+        });
+  }
+
+  private void lookForMovesSoon() {
+    long now = Clock.SYSTEM.nanos();
+    long due = lookAfterNanos.get();
+    if (now - due >= 0 && lookAfterNanos.compareAndSet(due, now + LOOK_EVERY.toNanos())) {
+      Thread.startVirtualThread(this::lookForMoves);
+    }
+  }
+
+  void lookForMoves() {
+    try {
+      for (ObjectInfo info : objects.list(PREFIX)) {
+        String name = info.key().substring(PREFIX.length());
+        String http = new String(objects.get(info.key()), UTF_8);
+        String address = NodeConfig.shifted(http, NodeConfig.RPC_PORT_OFFSET);
+        String before = addresses.replace(name, address);
+        if (before != null && !before.equals(address)) {
+          LOG.info("Metadata replica {} has moved to {}", name, http);
+        }
+      }
+    } catch (VarveException e) {
+      LOG.debug("Could not look for moved metadata replicas", e);
+    }
+  }
+}

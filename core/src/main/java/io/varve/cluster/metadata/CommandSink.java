@@ -1,0 +1,19 @@
+package io.varve.cluster.metadata;
+
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import java.util.concurrent.CompletableFuture;
+
+/** The part of {@link Metadata} that changes it. */
+public interface CommandSink {
+  /**
+   * A refusal is an outcome, not a failure. After {@code NO_QUORUM} the command may or may not take
+   * effect, and the same command may be submitted again to find out.
+   */
+  CompletableFuture<Outcome> submit(Command command);
+
+  /** Like {@link #submit(Command)}, but a refusal fails the future. */
+  default <T extends Outcome> CompletableFuture<T> submit(Command command, Class<T> success) {
+    return submit(command).thenApply(outcome -> outcome.expect(success));
+  }
+}

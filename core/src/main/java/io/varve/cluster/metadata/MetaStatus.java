@@ -1,0 +1,81 @@
+package io.varve.cluster.metadata;
+
+import io.varve.timeline.Node;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The metadata replicas as one node finds them, in the order of their names. */
+public record MetaStatus(List<Replica> replicas) {
+  /**
+   * One replica's account of itself.
+   *
+   * @param term the term in which it leads, or 0
+   * @param commit the latest commit that it knows to be acknowledged, or -1
+   * @param problem what keeps it from its job, and what to do
+   * @param lost the nodes that it knows to be dead
+   */
+  public record Replica(
+      String name,
+      boolean alive,
+      long incarnation,
+      long term,
+      long commit,
+      @Nullable String problem,
+      List<Node> lost) {
+    public static final Comparator<Replica> BY_REIGN =
+        Comparator.comparingLong(Replica::incarnation).thenComparingLong(Replica::term);
+
+    public static Replica silent(String name) {
+      return new Replica(name, false, 0, 0, -1, null, List.of());
+    }
+
+    public boolean leads() {
+      return term > 0;
+    }
+  }
+
+  public @Nullable String leader() {
+    return replicas.stream()
+        .filter(Replica::leads)
+        .max(Replica.BY_REIGN)
+        .map(Replica::name)
+        .orElse(null);
+  }
+
+  /** The dead nodes, by the account of the replica that knows most. */
+  public List<Node> lost() {
+    return replicas.stream()
+        .max(Comparator.comparingLong(Replica::commit))
+        .map(Replica::lost)
+        .orElse(List.of());
+  }
+
+  public boolean quorum() {
+    return leader() != null;
+  }
+
+  /** What an operator needs to know, or null if all is well. */
+  public @Nullable String problem() {
+    String problems =
+        replicas.stream()
+            .map(MetaStatus::describe)
+            .filter(Objects::nonNull)
+            .collect(Collectors.joining(" "));
+    if (quorum()) {
+      return problems.isEmpty() ? null : problems;
+    }
+    return "No metadata replica leads. It takes %d of the %d, one of them with a full log. %s"
+        .formatted(replicas.size() / 2 + 1, replicas.size(), problems)
+        .strip();
+  }
+
+  private static @Nullable String describe(Replica replica) {
+    if (!replica.alive()) {
+      return replica.name() + " does not answer.";
+    }
+    return replica.problem() == null ? null : replica.name() + ": " + replica.problem();
+  }
+}

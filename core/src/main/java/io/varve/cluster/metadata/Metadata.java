@@ -1,0 +1,40 @@
+package io.varve.cluster.metadata;
+
+import io.varve.timeline.NamedSnapshot;
+import io.varve.timeline.Positions;
+import io.varve.timeline.StreamProgress;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The metadata service as other roles see it.
+ *
+ * <p>Each call finds the leader and retries by itself for 8 s, then fails with {@code NO_QUORUM}.
+ * Reads reflect everything acknowledged before they were made. Futures may end on an I/O thread, so
+ * what follows them must not block.
+ */
+public interface Metadata extends CommandSink {
+  /** How long a feed may take to bring a commit that the leader has named. */
+  Duration FEED_LAG_LIMIT = Duration.ofSeconds(5);
+
+  /** The latest acknowledged commit. */
+  CompletableFuture<Long> latestCommit();
+
+  /** A timeline with everything that was acknowledged before this call. */
+  default CompletableFuture<Timeline> latest(TimelineFeed feed) {
+    return latestCommit().thenCompose(commit -> feed.await(commit, FEED_LAG_LIMIT));
+  }
+
+  CompletableFuture<Positions> positions(String table);
+
+  /** What was committed when a replace lock was granted. {@code NOT_FOUND} long after it ended. */
+  CompletableFuture<Positions> positionsAt(long lock);
+
+  CompletableFuture<StreamProgress> progress(String table, String stream);
+
+  CompletableFuture<NamedSnapshot.All> snapshots();
+
+  /** The timeline that a running replace reads, or the one of the named snapshot at that commit. */
+  CompletableFuture<Timeline> input(long lock);
+}

@@ -1,0 +1,79 @@
+package io.varve.cluster.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.objects.ObjectStore;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which cluster a node belongs to. The first metadata replica draws an id and keeps it in object
+ * storage, and each replica keeps a copy beside its catalog. Nodes refuse calls that name another.
+ */
+public final class Identity {
+  /** The copy in a replica's folder. */
+  public static final String FILE = "cluster-id";
+
+  private static final String KEY = "meta/cluster-id";
+
+  private final CompletableFuture<String> refusal = new CompletableFuture<>();
+  private volatile @Nullable UUID cluster;
+
+  /** Null if the storage has none. Blocks. */
+  public static @Nullable UUID storedIn(ObjectStore objects) {
+    try {
+      return parse(new String(objects.get(KEY), UTF_8), KEY);
+    } catch (VarveException e) {
+      if (e.code() == ErrorCode.NOT_FOUND) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  /** Gives the storage a new id unless it has one, and returns the one that it has. Blocks. */
+  public static UUID establishIn(ObjectStore objects) {
+    objects.putIfAbsent(KEY, (UUID.randomUUID() + "\n").getBytes(UTF_8));
+    return parse(new String(objects.get(KEY), UTF_8), KEY);
+  }
+
+  /** Reads an id as it is stored. */
+  public static UUID parse(String text, String source) {
+    try {
+      return UUID.fromString(text.strip());
+    } catch (IllegalArgumentException e) {
+      throw new VarveException(ErrorCode.DAMAGED, source + " does not hold a cluster's id", e);
+    }
+  }
+
+  /** Says how storage with the id {@code found} is not that of the cluster {@code expected}. */
+  public static String wrongStorage(String location, @Nullable UUID found, UUID expected) {
+    String holds =
+        found == null
+            ? "holds no cluster's id"
+            : found.equals(expected) ? "is only a copy of it" : "belongs to cluster " + found;
+    return "This node needs the object storage of cluster %s, but %s %s. Check the objects setting, and that the share is mounted."
+        .formatted(expected, location, holds);
+  }
+
+  /** Null until the node has joined. */
+  public @Nullable UUID cluster() {
+    return cluster;
+  }
+
+  public void join(UUID id) {
+    cluster = id;
+  }
+
+  /** Tells the process that this node must not run, and why. */
+  public void refuse(String reason) {
+    refusal.complete(reason);
+  }
+
+  CompletableFuture<String> refusal() {
+    return refusal;
+  }
+}

@@ -1,0 +1,62 @@
+package io.varve.cluster.node;
+
+import io.varve.base.VarveException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What one node is and where it finds the rest.
+ *
+ * @param host the address that it listens on and gives to other nodes
+ * @param port its HTTP port. RPC takes the next one.
+ * @param objects the location of object storage
+ * @param meta each metadata replica's {@code host:port} (its HTTP port), sorted by name
+ * @param settings tuning for its role, such as {@code store.cacheBytes}
+ */
+public record NodeConfig(
+    String name,
+    Role role,
+    String host,
+    int port,
+    Path dataDir,
+    String objects,
+    Map<String, String> meta,
+    Map<String, String> settings) {
+  public static final int RPC_PORT_OFFSET = 1;
+
+  public NodeConfig {
+    meta = Collections.unmodifiableMap(new TreeMap<>(meta));
+    settings = Map.copyOf(settings);
+  }
+
+  public String httpAddress() {
+    return host + ":" + port;
+  }
+
+  public String rpcAddress() {
+    return shifted(httpAddress(), RPC_PORT_OFFSET);
+  }
+
+  public Map<String, String> metaRpcAddresses() {
+    Map<String, String> addresses = new TreeMap<>(meta);
+    addresses.replaceAll((_, address) -> shifted(address, RPC_PORT_OFFSET));
+    return addresses;
+  }
+
+  public long setting(String key, long fallback) {
+    String text = settings.get(key);
+    try {
+      return text == null ? fallback : Long.parseLong(text);
+    } catch (NumberFormatException e) {
+      throw VarveException.badInput("Setting " + key + " must be a whole number, not " + text);
+    }
+  }
+
+  /** The {@code host:port} that lies {@code offset} ports above an address. */
+  public static String shifted(String address, int offset) {
+    int port = address.lastIndexOf(':') + 1;
+    return address.substring(0, port) + (Integer.parseInt(address.substring(port)) + offset);
+  }
+}
