@@ -1,5 +1,8 @@
 package io.varve.cli;
 
+import io.varve.cli.launch.ClusterFile;
+import io.varve.cli.launch.ClusterSpec;
+import io.varve.cli.node.NodeMain;
 import io.varve.cluster.node.NodeServer;
 import io.varve.cluster.node.Role;
 import io.varve.cluster.node.Secrets;

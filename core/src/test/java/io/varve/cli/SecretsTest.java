@@ -3,6 +3,11 @@ package io.varve.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.cli.admin.SecretsCommand;
+import io.varve.cli.launch.ClusterFile;
+import io.varve.cli.launch.ClusterSpec;
+import io.varve.cli.launch.HealthProbe;
+import io.varve.cli.node.NodeFile;
 import io.varve.cluster.node.NodeConfig;
 import io.varve.cluster.node.NodeServer;
 import io.varve.cluster.node.Role;

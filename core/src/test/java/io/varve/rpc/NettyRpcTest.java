@@ -9,7 +9,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.cli.SecretsCommand;
+import io.varve.cli.admin.SecretsCommand;
 import io.varve.cluster.node.Secrets;
 import io.varve.transport.ClusterKey;
 import io.varve.transport.Transport;

@@ -8,7 +8,7 @@ import io.varve.base.Mappers;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
-import io.varve.cli.SecretsCommand;
+import io.varve.cli.admin.SecretsCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -126,7 +126,7 @@ final class BinVarveTest {
     for (LocalCluster.Node node : cluster().nodes()) {
       assertThat(dir.resolve("loaded-" + node.pid()))
           .content()
-          .contains("io.varve.cli.NodeMain source: shared objects file");
+          .contains("io.varve.cli.node.NodeMain source: shared objects file");
     }
     assertThat(dir.resolve("varve-data/logs/router-1.log"))
         .content()

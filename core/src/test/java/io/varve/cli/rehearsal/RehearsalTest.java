@@ -3,7 +3,7 @@ package io.varve.cli.rehearsal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Mappers;
-import io.varve.cli.NodeMain;
+import io.varve.cli.node.NodeMain;
 import io.varve.cluster.node.Role;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStores;

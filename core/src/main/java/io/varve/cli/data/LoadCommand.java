@@ -1,0 +1,36 @@
+package io.varve.cli.data;
+
+import io.varve.client.Load;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "load",
+    description = "Appends files to a table. Running it again adds only what is missing.")
+public final class LoadCommand implements Callable<Integer> {
+  private static final int NOT_LOADED = 3;
+
+  @Mixin final RouterOptions router = new RouterOptions();
+  @Mixin final UploadOptions upload = new UploadOptions();
+
+  @Option(names = "--check", description = "Only read the files, and report the first bad row.")
+  boolean check;
+
+  @Option(
+      names = "--as",
+      paramLabel = "NAME",
+      description = "Names this load. Under a new name, a file is loaded once more.")
+  String label = "";
+
+  @Override
+  public Integer call() {
+    Load load = new Load(router.api(), upload.table, upload.parallel(), RouterOptions.output());
+    if (check) {
+      load.check(upload.files);
+      return 0;
+    }
+    return load.run(upload.files, label) ? 0 : NOT_LOADED;
+  }
+}

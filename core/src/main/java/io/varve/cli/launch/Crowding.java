@@ -1,0 +1,84 @@
+package io.varve.cli.launch;
+
+import io.varve.cli.node.NodeFile;
+import io.varve.cli.node.WarmUp;
+import io.varve.cluster.api.LivePace;
+import io.varve.cluster.node.Role;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Settings for a cluster whose one machine is small for it. The user's own still win. */
+record Crowding(int cores, int nodes, int writers, int stores) {
+  private static final int CROWD_A_CORE = 6;
+
+  /** A poll costs its two ends about 0.3 ms, so this is a fourteenth of the machine. */
+  private static final int LIVE_POLLS_A_CORE_SECOND = 240;
+
+  /** With fewer, the time allowed would go to starting the made-up clusters. */
+  private static final int MIN_CORES_TO_WARM_UP = 6;
+
+  /** Under load, a crowd has no core to spare for compilers. */
+  private static final long CROWD_WARM_UP_MILLIS = 25_000;
+
+  /** Fetching a chunk, and its part of a commit, cost about as much as this many polls. */
+  private static final int POLLS_FOR_A_CHUNK = 8;
+
+  private static final long MAX_CHUNK_MILLIS = 1_500;
+  private static final long MAX_COMMIT_MILLIS = 4_000;
+
+  static Crowding of(ClusterFile cluster, Machine machine) {
+    return new Crowding(
+        machine.cores(),
+        cluster.nodes().size(),
+        cluster.nodes(Role.WRITER).size(),
+        cluster.nodes(Role.STORE).size());
+  }
+
+  NodeFile suit(NodeFile node) {
+    Map<String, String> settings = new TreeMap<>();
+    patience().forEach((key, millis) -> settings.put(key, millis.toString()));
+    pace().forEach((key, millis) -> settings.put(key, millis.toString()));
+    if (cores < MIN_CORES_TO_WARM_UP) {
+      settings.put(WarmUp.SETTING, "0");
+    } else if (isCrowd() && stores <= cores / 2) {
+      settings.put(WarmUp.SETTING, Long.toString(CROWD_WARM_UP_MILLIS));
+    }
+    return node.over(new NodeFile(null, null, null, null, null, null, null, null, settings));
+  }
+
+  private boolean isCrowd() {
+    return nodes > cores * CROWD_A_CORE;
+  }
+
+  /** Nodes that wait long for a core would start elections and lose leases with nothing wrong. */
+  private Map<String, Long> patience() {
+    if (cores <= 2) {
+      return Map.of("meta.electionMillis", 1_000L, "meta.writerLeaseMillis", 4_000L);
+    }
+    return !isCrowd()
+        ? Map.of()
+        : Map.of(
+            "meta.electionMillis", 500L,
+            "meta.writerLeaseMillis", 10_000L,
+            "meta.leaseMillis", 10_000L);
+  }
+
+  /**
+   * Every store takes each chunk, segment and log entry of every writer, however few of its rows
+   * they hold. So many of both get fewer and larger ones.
+   */
+  private Map<String, Long> pace() {
+    long polls = (long) writers * (stores + POLLS_FOR_A_CHUNK);
+    long chunk = Math.min(MAX_CHUNK_MILLIS, 1_000 * polls / cores / LIVE_POLLS_A_CORE_SECOND);
+    if (chunk <= LivePace.USUAL.chunkPeriod().toMillis()) {
+      return Map.of();
+    }
+    return Map.of(
+        LivePace.SETTING,
+        chunk,
+        "writer.commitMillis",
+        Math.clamp(4 * chunk, 1_000, MAX_COMMIT_MILLIS),
+        "meta.entryMillis",
+        chunk / 8);
+  }
+}

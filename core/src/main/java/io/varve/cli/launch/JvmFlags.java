@@ -1,0 +1,223 @@
+package io.varve.cli.launch;
+
+import io.varve.cluster.node.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** How a node's JVM is sized and tuned. */
+public record JvmFlags(
+    Role role, long heapMebibytes, int cores, boolean compilesLightly, boolean crowded) {
+  private static final String EXTRA_OPTIONS = "VARVE_JAVA_OPTS";
+
+  static final List<String> COMMON =
+      List.of(
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:+UseCompactObjectHeaders",
+          // A write to the mapped statistics file can stall a collection on a busy disk.
+          "-XX:+PerfDisableSharedMem",
+          // Otherwise loading classes sets off full collections, just when the first work comes.
+          "-XX:MetaspaceSize=128m",
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-Dio.netty.leakDetection.level=disabled");
+
+  /** A JVM on another system refuses to start with this. */
+  private static final String HUGE_PAGES = "-XX:+UseTransparentHugePages";
+
+  /** A store takes up to as much again for its segments' pages. */
+  private static final int ALONE_PERCENT = 40;
+
+  /** A store may take as much again in direct memory, and again in checked pages. */
+  private static final int ALONE_STORE_PERCENT = 30;
+
+  private static final int ALONE_CAP_FACTOR = 4;
+  private static final long MIN_DIRECT_MEBIBYTES = 768;
+
+  private static final int FEW_CORES = 4;
+  private static final int CROWD_A_CORE = 3;
+  private static final long MIN_WORKING_MEBIBYTES = 256;
+  private static final long WRITER_START_MEBIBYTES = 512;
+  private static final int WORKING_FRACTION = 4;
+  private static final int MAX_UNCROWDED_STORES = 8;
+
+  /** One of a crowd. Its heap grows for a large append, and must not stay that size. */
+  private static final List<String> SMALL_WRITER =
+      List.of(
+          "-XX:+UseSerialGC",
+          "-Xmn32m",
+          "-XX:SurvivorRatio=6",
+          "-XX:MinHeapFreeRatio=20",
+          "-XX:MaxHeapFreeRatio=40",
+          "-XX:-ShrinkHeapInSteps",
+          // Each wake-up finds the processor's caches cold, its page translations too.
+          HUGE_PAGES,
+          // The JVM would otherwise wake four times a second, and keep its own copy of shared
+          // classes.
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:AsyncDeflationInterval=30000",
+          "-XX:ArchiveRelocationMode=0");
+
+  /** A commit's code runs once a second, and would be interpreted for minutes. */
+  private static final String EAGER_COMPILER = "-XX:CompileThresholdScaling=0.1";
+
+  private static final List<String> MUCH_INLINING = List.of("-XX:C1MaxInlineSize=70");
+
+  /** It halves the compiler's work, which is most of what a writer with few rows does. */
+  private static final List<String> LITTLE_INLINING =
+      List.of("-XX:C1MaxInlineSize=15", "-XX:C1MaxInlineLevel=3");
+
+  /** The part of a machine's memory that all of a role's heaps share, and one heap's bounds. */
+  private record Share(int percent, long minMebibytes, long maxMebibytes) {
+    static Share of(Role role) {
+      return switch (role) {
+        case META -> new Share(12, 384, 4096);
+        // Most of this is room for a large append, and stays untouched without one.
+        case WRITER -> new Share(40, 448, 2048);
+        case STORE -> new Share(22, 512, 8192);
+        case ROUTER -> new Share(8, 512, 4096);
+        case WORKER -> new Share(10, 512, 8192);
+      };
+    }
+  }
+
+  /** For one of {@code count} nodes of a role, on a machine that runs the whole cluster. */
+  static JvmFlags sharing(Role role, int count, Machine machine) {
+    Share share = Share.of(role);
+    long heap = machine.mebibytes() * share.percent() / 100 / count;
+    // Thread pools follow the cores that a JVM sees, so a crowd of JVMs must each see few.
+    int cores = Math.min(machine.cores(), Math.max(2, 2 * machine.cores() / count));
+    return new JvmFlags(
+        role,
+        Math.clamp(heap, share.minMebibytes(), share.maxMebibytes()),
+        cores,
+        compilesLightly(role, count, machine),
+        count > CROWD_A_CORE * machine.cores());
+  }
+
+  /**
+   * Dozens of writers each have little to do, and their optimizing compilers would take minutes to
+   * repay. So would those of more stores than cores, at a quarter of a core each. On up to four
+   * cores, a cluster's compilers starve its heartbeats, so only one or two stores get one.
+   */
+  private static boolean compilesLightly(Role role, int count, Machine machine) {
+    if (machine.cores() <= FEW_CORES) {
+      return role != Role.STORE || count > 2;
+    }
+    return (role == Role.WRITER && count > machine.cores() / 2 + 4)
+        || (role == Role.STORE && count > Math.max(machine.cores(), MAX_UNCROWDED_STORES));
+  }
+
+  /** For a node with a machine to itself. */
+  public static JvmFlags alone(Role role, Machine machine) {
+    Share share = Share.of(role);
+    long heap =
+        machine.mebibytes() * (role == Role.STORE ? ALONE_STORE_PERCENT : ALONE_PERCENT) / 100;
+    long cap = share.maxMebibytes() * ALONE_CAP_FACTOR;
+    return new JvmFlags(
+        role, Math.clamp(heap, share.minMebibytes(), cap), machine.cores(), false, false);
+  }
+
+  /** The user's own options come last, so they win. In them, {@code %n} is the node's name. */
+  List<String> options(String name, Map<String, String> environment) {
+    return options(name, environment, System.getProperty("os.name"));
+  }
+
+  List<String> options(String name, Map<String, String> environment, String system) {
+    List<String> extra =
+        Stream.of(EXTRA_OPTIONS, EXTRA_OPTIONS + "_" + role.name())
+            .map(variable -> environment.getOrDefault(variable, ""))
+            .flatMap(Pattern.compile("\\s+")::splitAsStream)
+            .filter(option -> !option.isEmpty())
+            .map(option -> option.replace("%n", name))
+            .toList();
+    List<String> options = new ArrayList<>();
+    if (extra.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
+      options.addAll(heap());
+    }
+    if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      options.addAll(collector());
+    }
+    options.addAll(
+        List.of(
+            "-XX:MaxDirectMemorySize=" + Math.max(heapMebibytes, MIN_DIRECT_MEBIBYTES) + "m",
+            "-XX:ActiveProcessorCount=" + cores));
+    options.addAll(COMMON);
+    if (compilesLightly) {
+      options.add("-XX:TieredStopAtLevel=1");
+    }
+    if (compilesLightly && role == Role.WRITER) {
+      options.add(EAGER_COMPILER);
+      options.addAll(crowded ? LITTLE_INLINING : MUCH_INLINING);
+    }
+    if (!system.equals("Linux")) {
+      options.remove(HUGE_PAGES);
+    }
+    options.addAll(extra);
+    return options;
+  }
+
+  /**
+   * Left alone, ZGC fills the whole heap, and a query that is first to touch a page waits for it.
+   * So it gets a working size that is touched at the start. The rest is for big queries and
+   * outages.
+   */
+  private List<String> heap() {
+    String max = "-Xmx" + heapMebibytes + "m";
+    if (isSmallStore()) {
+      return List.of(max, "-Xms128m");
+    }
+    String working = Math.max(MIN_WORKING_MEBIBYTES, heapMebibytes / WORKING_FRACTION) + "m";
+    return switch (role) {
+      case STORE, ROUTER ->
+          List.of(
+              max,
+              "-Xms" + working,
+              "-XX:SoftMaxHeapSize=" + working,
+              "-XX:+AlwaysPreTouch",
+              "-XX:ZUncommitDelay=20");
+      // Its limit follows the timeline's size by itself.
+      case META -> List.of(max, "-Xms96m", "-XX:SoftMaxHeapSize=" + MIN_WORKING_MEBIBYTES + "m");
+      // From a small heap, G1 collects a busy writer's fetches and batches many times a second.
+      case WRITER ->
+          List.of(
+              max,
+              isSmallWriter()
+                  ? "-Xms64m"
+                  : "-Xms"
+                      + Math.min(heapMebibytes / WORKING_FRACTION, WRITER_START_MEBIBYTES)
+                      + "m");
+      case WORKER -> List.of(max, "-Xms64m");
+    };
+  }
+
+  /** One of a crowd. Its pauses are short, and no core is spare for collecting beside it. */
+  private boolean isSmallStore() {
+    return role == Role.STORE && compilesLightly;
+  }
+
+  private boolean isSmallWriter() {
+    return cores <= 2;
+  }
+
+  private List<String> collector() {
+    if (isSmallStore()) {
+      return List.of("-XX:+UseSerialGC", "-Xmn64m");
+    }
+    return switch (role) {
+      // Queries and commits wait on these. The regular cycle closes files that are no longer used.
+      case STORE, ROUTER -> List.of("-XX:+UseZGC", "-XX:ZCollectionIntervalMajor=30");
+      case META -> List.of("-XX:+UseZGC");
+      // In smaller regions, each fetch would be a humongous object, and start a marking cycle.
+      case WRITER ->
+          isSmallWriter() ? SMALL_WRITER : List.of("-XX:+UseG1GC", "-XX:G1HeapRegionSize=8m");
+      // The parallel collector's full pauses could outlast a worker's lease.
+      // A collection on every core would hold up the queries beside it.
+      // Rewrites stream through fresh memory, where small pages cost a third of their time.
+      case WORKER ->
+          List.of("-XX:+UseG1GC", HUGE_PAGES, "-XX:ParallelGCThreads=" + Math.max(2, cores / 4));
+    };
+  }
+}

@@ -1,0 +1,39 @@
+package io.varve.cli.launch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.cli.node.NodeFile;
+import io.varve.cluster.node.Role;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class CrowdingTest {
+  private static final Map<String, String> OWN = Map.of("meta.writerLeaseMillis", "900");
+  private static final NodeFile NODE =
+      new NodeFile("m", Role.META, null, null, null, null, null, null, OWN);
+
+  @Test
+  void aClusterThatFitsItsMachineIsLeftAlone() {
+    assertThat(new Crowding(32, 55, 48, 2).suit(NODE)).isEqualTo(NODE);
+  }
+
+  @Test
+  void onTwoCoresReplicasAreMorePatientUnlessToldOtherwise() {
+    assertThat(new Crowding(2, 9, 2, 2).suit(NODE).settings())
+        .containsEntry("meta.electionMillis", "1000")
+        .containsEntry("warmUpMillis", "0")
+        .containsAllEntriesOf(OWN)
+        .doesNotContainKey("writer.chunkMillis");
+  }
+
+  @Test
+  void manyWritersAndStoresGetFewerChunksUpToABound() {
+    assertThat(new Crowding(32, 300, 280, 8).suit(NODE).settings())
+        .containsEntry("writer.chunkMillis", "583")
+        .containsEntry("meta.leaseMillis", "10000")
+        .containsAllEntriesOf(OWN);
+    assertThat(new Crowding(4, 300, 240, 45).suit(NODE).settings())
+        .containsEntry("writer.chunkMillis", "1500")
+        .containsEntry("writer.commitMillis", "4000");
+  }
+}
