@@ -5,7 +5,7 @@ import io.varve.cluster.node.NodeContext;
 import io.varve.cluster.node.RoleNode;
 import io.varve.objects.ObjectStores;
 import io.varve.transport.ClusterKey;
-import io.varve.writer.DryRun;
+import io.varve.writer.stream.DryRun;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -8,7 +8,7 @@ import io.varve.cluster.node.Role;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStores;
 import io.varve.timeline.ObjectKeys;
-import io.varve.writer.DryRun;
+import io.varve.writer.stream.DryRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,0 +1,37 @@
+package io.varve.writer.env;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.varve.cluster.api.RejectedRecord;
+import io.varve.cluster.metadata.CommandSink;
+import io.varve.objects.ObjectStore;
+import io.varve.timeline.FileRef;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * The world outside a task or the appender.
+ *
+ * @param background runs what takes long: decoding a batch, encoding segments and uploading
+ * @param objectKeys gives a fresh name for each upload, on any thread
+ */
+public record WriterEnv(
+    Executor background,
+    ObjectStore objects,
+    CommandSink metadata,
+    Supplier<String> objectKeys,
+    MeterRegistry metrics) {
+
+  /** Stores an object under a fresh name, and returns the name. It blocks. */
+  String upload(byte[] contents) {
+    String key = objectKeys.get();
+    objects.put(key, contents);
+    return key;
+  }
+
+  /** It blocks. */
+  public FileRef uploadRejects(List<RejectedRecord> records) {
+    byte[] file = RejectedRecord.toFile(records);
+    return new FileRef(upload(file), 0, file.length);
+  }
+}

@@ -1,0 +1,264 @@
+package io.varve.writer.push;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
+import io.varve.base.ErrorCode;
+import io.varve.base.Loop;
+import io.varve.base.VarveException;
+import io.varve.cluster.AppendWindows;
+import io.varve.cluster.api.LiveApi;
+import io.varve.cluster.api.LiveChunk;
+import io.varve.cluster.api.WriterApi.Append;
+import io.varve.cluster.api.WriterApi.Appended;
+import io.varve.input.BatchReader;
+import io.varve.input.TimeWindow;
+import io.varve.rpc.Rpc;
+import io.varve.schema.TableSchema;
+import io.varve.segment.column.RowBatch;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Outcome;
+import io.varve.writer.env.SegmentPack;
+import io.varve.writer.env.WriterEnv;
+import io.varve.writer.stream.TaskMeters;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Takes pushed batches from text to acknowledgement, within a bound on memory. */
+public final class Appender {
+  /** Over a year of hours. Each bucket costs a segment, however few rows it gets. */
+  private static final int MAX_BUCKETS = 10_000;
+
+  /** Decoded rows exist twice while they are split and sorted, and then beside their segments. */
+  private static final int COPIES_OF_ROWS = 2;
+
+  /** Committed rows that stores may ask for take this part of the memory, besides. */
+  private static final int RECENT_SHARE = 4;
+
+  /** While a batch has waited this long for a thread, others are refused and do not queue up. */
+  private static final Duration MAX_DECODE_WAIT = Duration.ofMillis(200);
+
+  /**
+   * What an appender may hold, and when batches share segments.
+   *
+   * @param minWindowBytes so many bytes of rows may wait for stores that lag a little
+   * @param scatteredBuckets a batch with a few rows in each of so many buckets is scattered
+   */
+  public record Bounds(long memoryBytes, long minWindowBytes, int scatteredBuckets) {
+    public Bounds(long memoryBytes) {
+      this(memoryBytes, 16 << 20, 16);
+    }
+  }
+
+  /** Where a scattered batch is better committed. */
+  public interface Elsewhere {
+    /** The acknowledgement, or nothing if the batch is to be committed here. */
+    CompletableFuture<Optional<Appended>> offer(Append append, long table, Timeline timeline);
+  }
+
+  private static final Elsewhere NOWHERE =
+      (_, _, _) -> CompletableFuture.completedFuture(Optional.empty());
+
+  private final Loop loop;
+  private final WriterEnv env;
+  private final Supplier<CompletableFuture<Timeline>> latest;
+  private final Executor decoders;
+  private final RandomGenerator random;
+  private final MemoryBudget memory;
+  private final RecentPacks recent;
+  private final PushThrottle throttle;
+  private final AppendWindows windows;
+
+  /** When each batch that waits for a decoder began to. */
+  private final Queue<Long> undecoded = new ConcurrentLinkedQueue<>();
+
+  private final Elsewhere elsewhere;
+  private final int scatteredBuckets;
+  private final Timer ackTime;
+  private final Map<Long, PushQueue> queues = new HashMap<>();
+  private final Map<Long, SharedPushQueue> sharedQueues = new HashMap<>();
+
+  /**
+   * Makes an appender.
+   *
+   * @param latest gives a leader-confirmed timeline. With an older schema, a column that was just
+   *     added would be dropped as an unknown field.
+   * @param decoders its few threads bound how many batches grow from text to rows at once
+   */
+  public Appender(
+      Loop loop,
+      Rpc rpc,
+      Elsewhere elsewhere,
+      WriterEnv env,
+      Supplier<CompletableFuture<Timeline>> latest,
+      Executor decoders,
+      RandomGenerator random,
+      Bounds bounds) {
+    scatteredBuckets = bounds.scatteredBuckets;
+    this.loop = loop;
+    this.elsewhere = elsewhere;
+    this.env = env;
+    this.latest = latest;
+    this.decoders = decoders;
+    this.random = random;
+    windows = new AppendWindows(loop);
+    throttle = new PushThrottle(loop, rpc, bounds.minWindowBytes);
+    memory = new MemoryBudget(bounds.memoryBytes);
+    recent = new RecentPacks(loop, bounds.memoryBytes / RECENT_SHARE);
+    ackTime = TaskMeters.timer("varve.append.ack", Tags.empty(), env.metrics());
+    Gauge.builder("varve.append.memory.bytes", memory::used).register(env.metrics());
+  }
+
+  /** May be called on any thread. The future ends once the batch is committed, or refused. */
+  public CompletableFuture<Appended> append(Append append) {
+    return append(append, elsewhere);
+  }
+
+  /** Likewise for a batch that another writer has sent on. */
+  public CompletableFuture<Appended> gather(Append append) {
+    return append(append, NOWHERE);
+  }
+
+  private CompletableFuture<Appended> append(Append append, Elsewhere other) {
+    long start = loop.nanos();
+    MemoryBudget.Share share = memory.newShare();
+    return windows
+        .pass(
+            append.table(),
+            append.body().length,
+            () -> {
+              admit(append, share);
+              return latest.get().thenCompose(timeline -> append(append, timeline, share, other));
+            })
+        .whenComplete((_, failure) -> {
+          share.release();
+          if (failure == null) {
+            ackTime.record(Duration.ofNanos(loop.nanos() - start));
+          } else {
+            String error = VarveException.of(failure).code().name();
+            env.metrics().counter("varve.append.refused", "error", error).increment();
+          }
+        });
+  }
+
+  private void admit(Append append, MemoryBudget.Share share) {
+    Long oldest = undecoded.peek();
+    if (oldest != null && loop.nanos() - oldest > MAX_DECODE_WAIT.toNanos()) {
+      throw new VarveException(
+          ErrorCode.OVERLOADED, "The writer is busy with other batches: retry shortly");
+    }
+    share.grow(append.body().length);
+  }
+
+  private CompletableFuture<Appended> append(
+      Append append, Timeline timeline, MemoryBudget.Share share, Elsewhere other) {
+    TableView table = timeline.requireTable(append.table());
+    throttle.admit(table, timeline);
+    undecoded.add(loop.nanos());
+    return CompletableFuture.completedFuture(append)
+        .thenComposeAsync(
+            _ -> {
+              undecoded.remove();
+              ParsedBatch batch = parse(append, table.schema(), share);
+              if (!batch.scattered(scatteredBuckets)) {
+                return commitAlone(batch, table);
+              }
+              return other
+                  .offer(append, table.id(), timeline)
+                  .thenCompose(done ->
+                      done.map(CompletableFuture::completedFuture)
+                          .orElseGet(() -> commitShared(batch, table)));
+            },
+            decoders);
+  }
+
+  /** It encodes on this thread. */
+  private CompletableFuture<Appended> commitAlone(ParsedBatch batch, TableView table) {
+    return CompletableFuture.completedFuture(encode(batch))
+        .thenComposeAsync(encoded -> queueOf(table).add(encoded), loop)
+        .thenApply(outcome -> acknowledge(batch, table, outcome));
+  }
+
+  private CompletableFuture<Appended> commitShared(ParsedBatch batch, TableView table) {
+    return CompletableFuture.completedFuture(batch)
+        .thenComposeAsync(_ -> sharedQueueOf(table).add(batch), loop)
+        .thenCompose(outcome ->
+            outcome.isPresent()
+                ? CompletableFuture.completedFuture(acknowledge(batch, table, outcome.get()))
+                : CompletableFuture.completedFuture(batch)
+                    .thenComposeAsync(_ -> commitAlone(batch, table), decoders));
+  }
+
+  private ParsedBatch parse(Append append, TableSchema schema, MemoryBudget.Share share) {
+    BatchReader.Batch batch =
+        BatchReader.read(
+            append.body(),
+            append.format(),
+            schema,
+            TimeWindow.retained(schema, loop.wallMillis()),
+            bytes -> share.grow(COPIES_OF_ROWS * bytes));
+    SortedMap<Long, RowBatch> buckets = batch.rows().byBucket(schema.segmentGranularity());
+    if (buckets.size() > MAX_BUCKETS) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "The batch has rows in %d segment buckets, and the limit is %d: check its times, or split it"
+              .formatted(buckets.size(), MAX_BUCKETS));
+    }
+    return new ParsedBatch(
+        append.producer(), append.seq(), batch.digest(), schema, batch.rows(), buckets);
+  }
+
+  private static PushQueue.Encoded encode(ParsedBatch batch) {
+    List<RowBatch> runs = List.copyOf(batch.buckets().values());
+    return new PushQueue.Encoded(
+        batch.producer(),
+        batch.seq(),
+        batch.digest(),
+        SegmentPack.encode(batch.schema(), runs),
+        runs);
+  }
+
+  private SharedPushQueue sharedQueueOf(TableView table) {
+    sharedQueues.values().removeIf(SharedPushQueue::isIdle);
+    return sharedQueues.computeIfAbsent(
+        table.id(), _ -> new SharedPushQueue(loop, env, recent, random, table));
+  }
+
+  private PushQueue queueOf(TableView table) {
+    queues.values().removeIf(PushQueue::isIdle);
+    return queues.computeIfAbsent(
+        table.id(), id -> new PushQueue(loop, env, recent, random, table.name(), id));
+  }
+
+  private Appended acknowledge(ParsedBatch batch, TableView table, Outcome outcome) {
+    Outcome.Pushed pushed = outcome.expect(Outcome.Pushed.class);
+    if (!pushed.duplicate()) {
+      throttle.acknowledged(pushed.commit(), batch.rows().heapBytes());
+      env.metrics()
+          .counter("varve.append.rows", "table", table.name())
+          .increment((double) pushed.rows());
+    }
+    return new Appended(pushed.rows(), pushed.commit(), pushed.duplicate());
+  }
+
+  /** A store's share of a pack that was committed a moment ago. For any thread. */
+  public CompletableFuture<LiveChunk> read(LiveApi.PackRead request) {
+    return CompletableFuture.completedFuture(request).thenApply(recent::read);
+  }
+
+  /** Whether no batch is waiting for its answer. */
+  public boolean isIdle() {
+    return memory.used() == 0;
+  }
+}

@@ -1,0 +1,157 @@
+package io.varve.writer.push;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.Loop;
+import io.varve.base.VarveException;
+import io.varve.cluster.api.StoreApi;
+import io.varve.cluster.api.StoreApi.Status;
+import io.varve.rpc.Rpc;
+import io.varve.schema.Shards;
+import io.varve.timeline.Node;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses pushes while stores are not showing those that were acknowledged, so that what they
+ * cannot take yet stays with its producer.
+ *
+ * <p>Just the best store of each slot counts, so one that is slow, paused or dead holds up nothing.
+ * Stores are asked only while pushes come.
+ */
+final class PushThrottle {
+  /** Leaves stores time to work off what was let in, within the five seconds that are promised. */
+  private static final Duration MAX_LAG = Duration.ofSeconds(2);
+
+  /**
+   * From this lag on, no more is let in than stores have lately shown in {@link #MAX_LAG}. Else a
+   * flood would have all of that time to pile up.
+   */
+  private static final Duration SOME_LAG = Duration.ofMillis(500);
+
+  /** Over about this time, the rate at which stores show rows is averaged. */
+  private static final Duration LATELY = Duration.ofSeconds(5);
+
+  /** Asking gets rarer as stores get many, but stays well within the lag. */
+  private static final Duration ASK_EACH_STORE = Duration.ofMillis(20);
+
+  private static final int MIN_SPACINGS = 8;
+  private static final int MAX_SPACINGS = 40;
+
+  private record Acknowledged(long commit, long bytes, long atNanos) {}
+
+  private final Loop loop;
+  private final Rpc rpc;
+  private final long minWindowBytes;
+  private final Deque<Acknowledged> unshown = new ArrayDeque<>();
+  private final Map<String, Status> statuses = new LinkedHashMap<>();
+  private final Set<String> asking = new HashSet<>();
+  private List<String> stores = List.of();
+  private long unshownBytes;
+  private double shownLately;
+  private long askedAtNanos;
+  private boolean lagging;
+  private long usedAtNanos;
+  private boolean watching;
+
+  /** Until stores are {@link #MAX_LAG} behind, {@code minWindowBytes} may always be unshown. */
+  PushThrottle(Loop loop, Rpc rpc, long minWindowBytes) {
+    this.minWindowBytes = minWindowBytes;
+    askedAtNanos = loop.nanos();
+    this.loop = loop;
+    this.rpc = rpc;
+  }
+
+  /** Throws {@code OVERLOADED} if a table should take no more rows for now. */
+  synchronized void admit(TableView table, Timeline timeline) {
+    usedAtNanos = loop.nanos();
+    stores = StoreApi.stores(timeline).stream().map(Node::rpc).toList();
+    if (!watching) {
+      watching = true;
+      loop.execute(this::watch);
+    }
+    boolean hasRoom =
+        coveredBy(status ->
+            LongStream.of(status.epochs().strainedTables()).noneMatch(id -> id == table.id()));
+    if (!hasRoom || isBehind()) {
+      throw new VarveException(
+          ErrorCode.OVERLOADED,
+          "Stores are behind with the rows of table %s: retry shortly".formatted(table.name()));
+    }
+  }
+
+  private boolean isBehind() {
+    double window = shownLately * (double) MAX_LAG.toNanos() / (double) LATELY.toNanos();
+    return !unshown.isEmpty()
+        && (loop.nanos() - unshown.getFirst().atNanos > MAX_LAG.toNanos()
+            || (lagging && (double) unshownBytes > Math.max((double) minWindowBytes, window)));
+  }
+
+  /** Whether the stores that pass a test hold every shard that any store does. */
+  private boolean coveredBy(Predicate<Status> test) {
+    Shards followed = Shards.NONE;
+    Shards passed = Shards.NONE;
+    for (Status status : statuses.values()) {
+      Shards held = status.holding().current().shards();
+      followed = followed.plus(held);
+      passed = test.test(status) ? passed.plus(held) : passed;
+    }
+    return passed.equals(followed);
+  }
+
+  synchronized void acknowledged(long commit, long bytes) {
+    if (watching) {
+      unshown.add(new Acknowledged(commit, bytes, loop.nanos()));
+      unshownBytes += bytes;
+    }
+  }
+
+  /** Takes in the answers to the last round of asking, and starts the next. */
+  private synchronized void watch() {
+    long now = loop.nanos();
+    shownLately *= Math.exp((double) (askedAtNanos - now) / (double) LATELY.toNanos());
+    while (!unshown.isEmpty()
+        && coveredBy(status -> status.commit() >= unshown.getFirst().commit)) {
+      long bytes = unshown.removeFirst().bytes;
+      unshownBytes -= bytes;
+      shownLately += (double) bytes;
+    }
+    lagging = !unshown.isEmpty() && askedAtNanos - unshown.getFirst().atNanos > SOME_LAG.toNanos();
+    askedAtNanos = now;
+    watching = !unshown.isEmpty() || now - usedAtNanos < MAX_LAG.toNanos();
+    if (!watching) {
+      statuses.clear();
+      return;
+    }
+    statuses.keySet().retainAll(stores);
+    stores.stream().filter(asking::add).toList().forEach(this::ask);
+    loop.schedule(
+        ASK_EACH_STORE.multipliedBy(Math.clamp(stores.size(), MIN_SPACINGS, MAX_SPACINGS)),
+        this::watch);
+  }
+
+  /** A store that is only silent keeps its last status, and so falls behind. */
+  private void ask(String store) {
+    loop.await(
+        rpc.call(store, StoreApi.STATUS, StoreApi.Watch.AT_ONCE, MAX_LAG),
+        status -> heard(store, status),
+        failure -> heard(store, failure.code() == ErrorCode.TIMEOUT ? null : Status.UNKNOWN));
+  }
+
+  private synchronized void heard(String store, @Nullable Status status) {
+    asking.remove(store);
+    if (status != null && watching) {
+      statuses.put(store, status);
+    }
+  }
+}

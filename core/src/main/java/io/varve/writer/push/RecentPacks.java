@@ -1,0 +1,81 @@
+package io.varve.writer.push;
+
+import io.varve.base.Counts;
+import io.varve.base.ErrorCode;
+import io.varve.base.Loop;
+import io.varve.base.VarveException;
+import io.varve.cluster.api.LiveApi;
+import io.varve.cluster.api.LiveChunk;
+import io.varve.segment.column.RowBatch;
+import io.varve.timeline.Entry;
+import io.varve.timeline.StoredSegment;
+import io.varve.writer.live.HeldChunk;
+import io.varve.writer.live.LiveLog;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.stream.IntStream;
+
+/**
+ * The rows of the latest pushed packs, from which each store takes its share once it hears of their
+ * commit. A store that comes too late reads the whole object instead.
+ */
+final class RecentPacks {
+  private record Held(HeldChunk rows, long bytes) {}
+
+  private final Loop loop;
+  private final long capacityBytes;
+  private final SequencedMap<String, Held> packs = new LinkedHashMap<>();
+  private long bytes;
+
+  RecentPacks(Loop loop, long capacityBytes) {
+    this.loop = loop;
+    this.capacityBytes = capacityBytes;
+  }
+
+  /** Keeps the rows of a pack's small segments. {@code rows} has a batch for each segment. */
+  void add(List<StoredSegment> segments, List<RowBatch> rows) {
+    int[] small =
+        IntStream.range(0, rows.size())
+            .filter(run -> segments.get(run).summary().rows() <= Entry.MAX_FRESH_ROWS)
+            .toArray();
+    if (small.length == 0) {
+      return;
+    }
+    RowBatch all = RowBatch.concat(IntStream.of(small).mapToObj(rows::get).toList());
+    long[] offsets =
+        IntStream.of(small).mapToLong(run -> segments.get(run).file().offset()).toArray();
+    int[] ends = IntStream.of(small).map(run -> rows.get(run).rows()).toArray();
+    Counts.accumulate(ends);
+    var held = new Held(new HeldChunk(0, loop.nanos(), offsets, ends, all), all.heapBytes());
+    synchronized (this) {
+      packs.put(segments.getFirst().file().key(), held);
+      bytes += held.bytes;
+      trim();
+    }
+    loop.schedule(LiveLog.HOLD, this::trim);
+  }
+
+  private synchronized void trim() {
+    long oldest = loop.nanos() - LiveLog.HOLD.toNanos();
+    while (!packs.isEmpty()
+        && (bytes > capacityBytes
+            || packs.firstEntry().getValue().rows.madeAtNanos() - oldest <= 0)) {
+      bytes -= packs.pollFirstEntry().getValue().bytes;
+    }
+  }
+
+  LiveChunk read(LiveApi.PackRead request) {
+    return find(request.key())
+        .rows
+        .selectRuns(request.keyColumn(), request.offsets(), request.slots());
+  }
+
+  private synchronized Held find(String key) {
+    Held held = packs.get(key);
+    if (held == null) {
+      throw new VarveException(ErrorCode.NOT_FOUND, "This writer no longer has the rows of " + key);
+    }
+    return held;
+  }
+}

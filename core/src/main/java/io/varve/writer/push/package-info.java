@@ -1,0 +1,2 @@
+/** Takes pushed batches from text to acknowledgement. */
+package io.varve.writer.push;

@@ -1,0 +1,80 @@
+package io.varve.writer.stream;
+
+import io.varve.schema.TableSchema;
+import io.varve.timeline.command.Command.Advance;
+import io.varve.timeline.command.Command.CommitAppend;
+import io.varve.timeline.command.Outcome;
+import io.varve.writer.env.WriterEnv;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Uploads and commits a task's generations, one at a time, for as long as each takes. */
+final class Committer {
+  private static final Duration UPLOAD_RETRY_DELAY = Duration.ofMillis(500);
+  private static final String STORAGE = "object storage";
+
+  /** Everything that one commit does, fixed when its generation is cut. */
+  record Plan(
+      Generation generation,
+      TableSchema schema,
+      OriginPool.Cut origins,
+      List<Advance> advances,
+      long flushed) {}
+
+  private final TaskChannel channel;
+  private final WriterEnv env;
+  private long seq;
+
+  Committer(TaskChannel channel, WriterEnv env) {
+    this.channel = channel;
+    this.env = env;
+  }
+
+  void commit(Plan plan, Consumer<Outcome.Allocated> then) {
+    seq++;
+    upload(plan, then);
+  }
+
+  private void upload(Plan plan, Consumer<Outcome.Allocated> then) {
+    channel.await(
+        CompletableFuture.supplyAsync(
+            () -> plan.generation().upload(env, plan.schema(), plan.origins().filled()),
+            env.background()),
+        uploaded -> {
+          channel.report(STORAGE, null);
+          submit(plan, uploaded, then);
+        },
+        failure -> {
+          // Each attempt names another object, which is no news.
+          if (!channel.hasProblem(STORAGE)) {
+            channel.report(STORAGE, "Rows can't be stored: " + failure.getMessage());
+          }
+          channel.schedule(UPLOAD_RETRY_DELAY, () -> upload(plan, then));
+        });
+  }
+
+  private void submit(Plan plan, Generation.Uploaded uploaded, Consumer<Outcome.Allocated> then) {
+    CommitAppend command =
+        new CommitAppend(
+            channel.task(),
+            seq,
+            uploaded.segments(),
+            plan.origins().unused(),
+            plan.advances(),
+            plan.generation().rejected(),
+            uploaded.rejects(),
+            plan.origins().successors(),
+            plan.flushed());
+    channel.submit(
+        command,
+        outcome -> {
+          if (TaskChannel.isRefused(outcome, Outcome.Reason.EXPIRED)) {
+            channel.schedule(UPLOAD_RETRY_DELAY, () -> commit(plan, then));
+          } else {
+            then.accept(outcome.expect(Outcome.Allocated.class));
+          }
+        });
+  }
+}

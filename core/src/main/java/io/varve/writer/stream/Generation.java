@@ -1,0 +1,76 @@
+package io.varve.writer.stream;
+
+import io.varve.cluster.api.RejectedRecord;
+import io.varve.schema.TableSchema;
+import io.varve.segment.column.Block;
+import io.varve.segment.column.RowBatch;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.command.Command.Sealed;
+import io.varve.writer.env.SegmentPack;
+import io.varve.writer.env.WriterEnv;
+import io.varve.writer.live.BucketedRows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The chunks that one commit will cover. Once it is cut, nothing more is added. */
+final class Generation {
+  /** Where a generation's rows and rejects were stored. */
+  record Uploaded(List<Sealed> segments, @Nullable FileRef rejects) {}
+
+  private final List<BucketedRows> batches = new ArrayList<>();
+  private final List<RejectedRecord> rejects = new ArrayList<>();
+  private long heapBytes;
+  private long rows;
+
+  /** {@code chunkBytes} is the chunk's own {@link Chunk#heapBytes}. */
+  void add(Chunk chunk, long chunkBytes) {
+    if (chunk.rows().rows().rows() > 0) {
+      batches.add(chunk.rows());
+    }
+    rejects.addAll(chunk.rejects());
+    heapBytes += chunkBytes;
+    rows += chunk.rows().rows().rows();
+  }
+
+  long heapBytes() {
+    return heapBytes;
+  }
+
+  long rows() {
+    return rows;
+  }
+
+  int rejected() {
+    return rejects.size();
+  }
+
+  /**
+   * Encodes and stores everything. It blocks.
+   *
+   * @param origins one for each bucket that has rows, in the buckets' order
+   */
+  Uploaded upload(WriterEnv env, TableSchema schema, List<Long> origins) {
+    return new Uploaded(
+        batches.isEmpty() ? List.of() : uploadRows(env, schema, origins),
+        rejects.isEmpty() ? null : env.uploadRejects(rejects));
+  }
+
+  private List<Sealed> uploadRows(WriterEnv env, TableSchema schema, List<Long> origins) {
+    SortedMap<Long, List<Block>> runs = new TreeMap<>();
+    for (BucketedRows batch : batches) {
+      for (int run = 0; run < batch.buckets().length; run++) {
+        runs.computeIfAbsent(batch.buckets()[run], _ -> new ArrayList<>()).add(batch.run(run));
+      }
+    }
+    List<RowBatch> all = runs.values().stream().map(RowBatch::concat).toList();
+    List<StoredSegment> stored = SegmentPack.upload(env, SegmentPack.encode(schema, all));
+    return IntStream.range(0, stored.size())
+        .mapToObj(run -> new Sealed(origins.get(run), stored.get(run)))
+        .toList();
+  }
+}

@@ -1,0 +1,198 @@
+package io.varve.writer.stream;
+
+import io.varve.timeline.command.Outcome.Allocated;
+import io.varve.writer.live.BucketedRows;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * A task's pending origins: for each bucket, the one that takes rows now, and spares for later.
+ *
+ * <p>A bucket's origins are filled in the order in which they were minted. So a snapshot that holds
+ * one of them also holds all that were filled before, and shows a prefix of each partition.
+ */
+final class OriginPool {
+  /** A bucket that gets no row for this long gives its spares back. */
+  private static final Duration IDLE = Duration.ofSeconds(4);
+
+  /** With this many rows in a commit, more will come while that commit is in flight. */
+  private static final int BUSY_ROWS = 8;
+
+  /** Queries plan every pending origin, so scattered events must not leave spares everywhere. */
+  private static final int MAX_SPARES = 48;
+
+  private static final int BUSY_SPARES = 2;
+
+  /**
+   * Reading stops for each allocation. After one as slow as this, all buckets count as busy for a
+   * while, or nearly every chunk would wait for one.
+   */
+  private static final Duration SLOW = Duration.ofMillis(100);
+
+  private static final Duration WARY_FOR = Duration.ofMinutes(1);
+
+  /** Takes the place of {@link #IDLE} meanwhile, unless the whole task is idle. */
+  private static final Duration WARY_IDLE = Duration.ofSeconds(20);
+
+  private static final long NONE = 0;
+
+  /**
+   * What a commit does with origins.
+   *
+   * @param filled in the order of their buckets
+   * @param successors the buckets in which to mint spares
+   */
+  record Cut(List<Long> filled, List<Long> unused, List<Long> successors) {}
+
+  private static final class Lane {
+    final Queue<Long> spares = new PriorityQueue<>();
+    long open = NONE;
+    long lastFilled = NONE;
+    long rows;
+    long busyAtNanos;
+    boolean recurring;
+  }
+
+  private final SortedMap<Long, Lane> lanes = new TreeMap<>();
+  private final List<Long> unused = new ArrayList<>();
+  private int openCount;
+  private long allocatedThrough;
+  private boolean wary;
+  private long slowAtNanos;
+  private long filledAtNanos;
+
+  /** What to allocate before some buckets can take rows: nothing, if all can. */
+  List<Long> lacking(long[] buckets) {
+    List<Long> wanted = new ArrayList<>();
+    Arrays.stream(buckets).filter(bucket -> !canFill(bucket)).forEach(wanted::add);
+    if (wary && !wanted.isEmpty()) {
+      // A cut may come before the answer, and must not make a second allocation necessary.
+      int room = Math.max(0, MAX_SPARES - spares());
+      Arrays.stream(buckets).filter(this::hasNoSpare).limit(room).forEach(wanted::add);
+    }
+    return wanted;
+  }
+
+  private boolean hasNoSpare(long bucket) {
+    Lane lane = lanes.get(bucket);
+    return lane == null || lane.spares.isEmpty();
+  }
+
+  private int spares() {
+    return lanes.values().stream().mapToInt(lane -> lane.spares.size()).sum();
+  }
+
+  /** Learns how long reading had to wait for an allocation. */
+  void waited(long sinceNanos, long nowNanos) {
+    if (nowNanos - sinceNanos >= SLOW.toNanos()) {
+      wary = true;
+      slowAtNanos = nowNanos;
+    }
+  }
+
+  private boolean canFill(long bucket) {
+    Lane lane = lanes.get(bucket);
+    return lane != null && (lane.open != NONE || !lane.spares.isEmpty());
+  }
+
+  void add(List<Long> buckets, Allocated allocated, long nowNanos) {
+    allocatedThrough = Math.max(allocatedThrough, allocated.commit());
+    for (int i = 0; i < buckets.size(); i++) {
+      Lane lane = lane(buckets.get(i));
+      lane.busyAtNanos = nowNanos;
+      long origin = allocated.origin(i);
+      // A commit's reply can be overtaken by that of a later allocation.
+      (origin > lane.lastFilled ? lane.spares : unused).add(origin);
+    }
+  }
+
+  private Lane lane(long bucket) {
+    return lanes.computeIfAbsent(bucket, _ -> new Lane());
+  }
+
+  /** The origin of each run. No bucket may be {@link #lacking}. */
+  long[] fill(BucketedRows rows, long nowNanos) {
+    filledAtNanos = nowNanos;
+    long[] origins = new long[rows.buckets().length];
+    for (int run = 0; run < origins.length; run++) {
+      Lane lane = lane(rows.buckets()[run]);
+      if (lane.open == NONE) {
+        lane.recurring = lane.lastFilled != NONE;
+        lane.open = lane.spares.remove();
+        lane.lastFilled = lane.open;
+        openCount++;
+      }
+      lane.rows += rows.size(run);
+      lane.busyAtNanos = nowNanos;
+      origins[run] = lane.open;
+    }
+    return origins;
+  }
+
+  /** A commit at which every origin filled so far had been allocated. */
+  long allocatedThrough() {
+    return allocatedThrough;
+  }
+
+  int openCount() {
+    return openCount;
+  }
+
+  /** Ends the open origins. The previous commit's successors must have been added. */
+  Cut cut(long nowNanos) {
+    wary &= nowNanos - slowAtNanos < WARY_FOR.toNanos();
+    dropIdleLanes(nowNanos);
+    List<Long> successors = successors();
+    List<Long> filled = new ArrayList<>();
+    for (Lane lane : lanes.values()) {
+      if (lane.open != NONE) {
+        filled.add(lane.open);
+        lane.open = NONE;
+        lane.rows = 0;
+      }
+    }
+    openCount = 0;
+    Cut cut = new Cut(filled, List.copyOf(unused), successors);
+    unused.clear();
+    return cut;
+  }
+
+  private void dropIdleLanes(long nowNanos) {
+    Duration idle = wary && nowNanos - filledAtNanos < IDLE.toNanos() ? WARY_IDLE : IDLE;
+    for (var each = lanes.values().iterator(); each.hasNext(); ) {
+      Lane lane = each.next();
+      if (lane.open == NONE && nowNanos - lane.busyAtNanos >= idle.toNanos()) {
+        lane.spares.stream().sorted().forEach(unused::add);
+        each.remove();
+      }
+    }
+  }
+
+  /**
+   * A busy bucket keeps two spares: one to go on with at the next cut without waiting for that
+   * commit, and one that has reached every router by the time it takes its first row.
+   */
+  private List<Long> successors() {
+    List<Long> buckets = new ArrayList<>();
+    lanes.entrySet().stream()
+        .filter(each -> each.getValue().open != NONE)
+        .sorted(Comparator.comparingLong((Map.Entry<Long, Lane> each) -> -each.getValue().rows))
+        .forEachOrdered(each -> {
+          Lane lane = each.getValue();
+          int wanted = wary || lane.rows >= BUSY_ROWS ? BUSY_SPARES : lane.recurring ? 1 : 0;
+          int missing = Math.max(0, wanted - lane.spares.size());
+          buckets.addAll(Collections.nCopies(missing, each.getKey()));
+        });
+    int room = Math.max(MAX_SPARES - spares(), BUSY_SPARES);
+    return List.copyOf(buckets.subList(0, Math.min(room, buckets.size())));
+  }
+}

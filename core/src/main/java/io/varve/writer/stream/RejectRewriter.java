@@ -1,0 +1,167 @@
+package io.varve.writer.stream;
+
+import io.varve.cluster.api.RejectedRecord;
+import io.varve.cluster.api.WriterApi.Replayed;
+import io.varve.input.RecordReader;
+import io.varve.schema.TableSchema;
+import io.varve.segment.column.RowBatch;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.RejectFile;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.TableView;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.LogPosition;
+import io.varve.timeline.command.Outcome;
+import io.varve.writer.env.SegmentPack;
+import io.varve.writer.env.WriterEnv;
+import io.varve.writer.source.RecordSource.SourceRecord;
+import io.varve.writer.source.SchemaRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import java.util.stream.Gatherers;
+
+/**
+ * Rewrites a stream's files of rejected records: merges small ones, or reads their records again.
+ * Each step is one command, so a record becomes a row at most once. Its methods block.
+ */
+final class RejectRewriter {
+  /** What one step reads, unless a single file is larger. */
+  private static final long GROUP_BYTES = 8 << 20;
+
+  /** A merged file is kept as long as its latest record, so only those of one hour are merged. */
+  private static final long GROUP_MILLIS = Duration.ofHours(1).toMillis();
+
+  private static final int MAX_GROUP_FILES = 1_000;
+  private static final int MIN_FILES_OF_AN_OPEN_GROUP = 16;
+  private static final int PARALLEL_READS = 32;
+
+  /** Bounds the rows of one step, which short records in a wide table would not. */
+  private static final int MAX_CELLS = 4 * StreamTask.MAX_CHUNK_CELLS;
+
+  private final WriterEnv env;
+  private final LongSupplier requests;
+
+  RejectRewriter(WriterEnv env, LongSupplier requests) {
+    this.env = env;
+    this.requests = requests;
+  }
+
+  void merge(String table, String stream, List<RejectFile> files) {
+    List<List<RejectFile>> groups = groups(files);
+    for (List<RejectFile> group : groups) {
+      List<RejectFile> inputs = group.equals(groups.getLast()) ? worthMerging(group) : group;
+      if (inputs.size() > 1) {
+        var _ = swap(table, stream, inputs, read(inputs), List.of());
+      }
+    }
+  }
+
+  /** In the group that still grows, a file waits until those after it are as large. */
+  private static List<RejectFile> worthMerging(List<RejectFile> open) {
+    long after = open.stream().mapToLong(each -> each.file().length()).sum();
+    int first = 0;
+    while (first < open.size() && 2 * open.get(first).file().length() > after) {
+      after -= open.get(first++).file().length();
+    }
+    return open.size() - first < MIN_FILES_OF_AN_OPEN_GROUP
+        ? List.of()
+        : open.subList(first, open.size());
+  }
+
+  /** Reads the first group of files after a commit as the stream would read them now. */
+  Replayed replay(
+      TableView table, String stream, List<RejectFile> files, long after, long nowMillis) {
+    List<List<RejectFile>> groups =
+        groups(files.stream().filter(file -> file.commit() > after).toList());
+    if (groups.isEmpty()) {
+      return new Replayed(0, 0, Long.MAX_VALUE, 0);
+    }
+    List<RejectFile> inputs = groups.getFirst();
+    List<RejectedRecord> records = read(inputs);
+    TableSchema schema = table.schema();
+    RecordReader reader = new RecordReader(schema);
+    var resolver = SchemaRegistry.resolverFor(Objects.requireNonNull(table.stream(stream)).spec());
+    int width = schema.columns().size();
+    List<RowBatch> taken = new ArrayList<>(List.of(RowBatch.empty(schema.types())));
+    List<RejectedRecord> left = new ArrayList<>();
+    int done = 0;
+    while (done < records.size() && (long) (done - left.size()) * width < MAX_CELLS) {
+      List<RejectedRecord> some =
+          records.subList(
+              done, Math.min(records.size(), done + StreamTask.MAX_CHUNK_CELLS / width));
+      Chunk chunk =
+          Chunk.decode(
+              resolver.apply(some.stream().map(RejectRewriter::asRead).toList()),
+              reader,
+              schema,
+              nowMillis);
+      taken.add(chunk.rows().rows());
+      left.addAll(chunk.rejects());
+      done += some.size();
+    }
+    RowBatch rows = RowBatch.concat(taken);
+    boolean whole = done == records.size();
+    long rejected = whole ? left.size() : 0;
+    left.addAll(records.subList(done, records.size()));
+    List<StoredSegment> segments =
+        SegmentPack.upload(
+            env, SegmentPack.encode(schema, rows.byBucket(schema.segmentGranularity()).values()));
+    long commit = swap(table.name(), stream, inputs, left, segments);
+    return new Replayed(rows.rows(), rejected, whole ? inputs.getLast().commit() : after, commit);
+  }
+
+  /** A record that was not kept whole stays rejected, for the same reason. */
+  private static SourceRecord asRead(RejectedRecord record) {
+    String problem = record.value().length == record.size() ? null : record.reason();
+    return new SourceRecord(
+        record.partition(),
+        record.offset(),
+        LogPosition.NO_EPOCH,
+        record.value(),
+        record.size(),
+        null,
+        problem);
+  }
+
+  private static List<List<RejectFile>> groups(List<RejectFile> files) {
+    List<List<RejectFile>> groups = new ArrayList<>();
+    long bytes = 0;
+    for (RejectFile file : files) {
+      bytes += file.file().length();
+      if (groups.isEmpty()
+          || bytes > GROUP_BYTES
+          || groups.getLast().size() == MAX_GROUP_FILES
+          || file.at() / GROUP_MILLIS != groups.getLast().getFirst().at() / GROUP_MILLIS) {
+        groups.add(new ArrayList<>());
+        bytes = file.file().length();
+      }
+      groups.getLast().add(file);
+    }
+    return groups;
+  }
+
+  private List<RejectedRecord> read(List<RejectFile> files) {
+    return files.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                PARALLEL_READS, each -> RejectedRecord.load(env.objects(), each.file())))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private long swap(
+      String table,
+      String stream,
+      List<RejectFile> inputs,
+      List<RejectedRecord> left,
+      List<StoredSegment> segments) {
+    FileRef output = left.isEmpty() ? null : env.uploadRejects(left);
+    var command =
+        new Command.RewriteRejects(
+            requests.getAsLong(), table, stream, inputs, output, left.size(), segments);
+    return env.metadata().submit(command, Outcome.Done.class).join().commit();
+  }
+}

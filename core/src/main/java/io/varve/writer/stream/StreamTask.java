@@ -1,0 +1,340 @@
+package io.varve.writer.stream;
+
+import io.varve.base.Loop;
+import io.varve.cluster.api.LiveApi;
+import io.varve.cluster.api.LiveApi.LivePoll;
+import io.varve.cluster.api.LiveApi.LiveReply;
+import io.varve.cluster.api.WriterApi.TaskProgress;
+import io.varve.input.RecordReader;
+import io.varve.schema.TableSchema;
+import io.varve.timeline.Flush;
+import io.varve.timeline.StreamView;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Task;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Command.Advance;
+import io.varve.timeline.command.LogPosition;
+import io.varve.timeline.command.Outcome;
+import io.varve.writer.env.WriterEnv;
+import io.varve.writer.live.LiveLog;
+import io.varve.writer.source.RecordSource;
+import io.varve.writer.source.RecordSource.Records;
+import io.varve.writer.source.RecordSource.SourceRecord;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One task: reads its partitions, makes their rows live, and commits them with their offsets.
+ *
+ * <p>Two cycles run side by side on one loop. Reading fetches records, allocates what origins they
+ * lack, and publishes them as a chunk. Committing cuts the published chunks off as a generation,
+ * uploads it and commits it. Reading pauses at a bound or for stores, and the task never goes back:
+ * when it is fenced it ends, and a new task starts from the committed offsets.
+ *
+ * <p>The public methods may be called on any thread.
+ */
+public final class StreamTask {
+  /**
+   * Reading waits for the next commit once this many buckets have rows, and no chunk has more. That
+   * bounds a command's size, and how fast scattered times can add segments.
+   */
+  static final int MAX_BUCKETS = 1_000;
+
+  /** Short records make big rows in a wide table, so a fetch's size in bytes is no bound. */
+  static final int MAX_CHUNK_CELLS = 1 << 19;
+
+  private static final Duration WAIT_FOR_STORES = Duration.ofMillis(20);
+
+  private final Loop loop;
+  private final String stream;
+  private final TaskLimits limits;
+  private final TaskChannel channel;
+  private final PartitionReader reader;
+  private final Committer committer;
+  private final TaskMeters meters;
+  private final LiveLog live;
+  private final Followers followers;
+  private final CatchUp catchUp;
+  private final RetentionClock retentionClock;
+  private final OriginPool origins = new OriginPool();
+  private final Offsets offsets = new Offsets();
+  private final Deque<Records> unpublished = new ArrayDeque<>();
+  private TableSchema schema;
+  private RecordReader decoder;
+  private Generation open = new Generation();
+  private @Nullable Generation committing;
+  private long allocations;
+  private long publishedBytes;
+  private long flushSeen;
+  private long flushCut;
+  private boolean commitDue;
+  private boolean paused;
+  private boolean rejectsFull;
+  private volatile boolean stalled;
+
+  /** The caller closes the source once the task has {@link #ended}. */
+  public StreamTask(
+      Loop loop,
+      WriterEnv env,
+      TaskLimits limits,
+      RecordSource source,
+      TableView table,
+      Task task) {
+    this.loop = loop;
+    this.limits = limits;
+    stream = task.stream();
+    schema = table.schema();
+    decoder = new RecordReader(schema);
+    channel = new TaskChannel(task.id(), task.error(), loop, env.metadata());
+    reader = new PartitionReader(channel, source);
+    committer = new Committer(channel, env);
+    meters = new TaskMeters(env.metrics(), table.name(), task);
+    live = new LiveLog(loop, limits.pollHold());
+    followers = new Followers(loop);
+    catchUp = new CatchUp(loop);
+    retentionClock = new RetentionClock(loop);
+    if (!task.inherits()) {
+      live.markCaughtUp(0);
+    }
+    loop.await(channel.ended(), _ -> release(), _ -> release());
+  }
+
+  public void start() {
+    channel.execute(() -> {
+      scheduleTick();
+      reader.start(started -> {
+        retentionClock.hear(started.retentionMillis());
+        offsets.start(started.positions(), reader::knownEnd);
+        checkCaughtUp();
+        readOn();
+      });
+    });
+  }
+
+  /** Takes up a changed schema, and commits at once if a replace is waiting for live rows. */
+  public void update(TableView table) {
+    channel.execute(() -> {
+      if (!schema.equals(table.schema())) {
+        schema = table.schema();
+        decoder = new RecordReader(schema);
+      }
+      StreamView view = table.stream(stream);
+      rejectsFull = view != null && view.rejecting() == StreamView.Rejecting.FULL;
+      stalled = rejectsFull || channel.hasProblems();
+      for (Flush flush : table.flushes()) {
+        if (flush.tasks().contains(channel.task())) {
+          flushSeen = Math.max(flushSeen, flush.id());
+        }
+      }
+      commitIfDue();
+    });
+  }
+
+  public CompletableFuture<LiveReply> poll(LivePoll poll) {
+    followers.hear(poll);
+    if (poll.need() == LiveApi.Need.ROOM) {
+      return CompletableFuture.completedFuture(
+          new LiveReply(
+              poll.afterSeq(), false, 0, LiveReply.BEHIND, List.of(), LiveApi.Timing.AT_ONCE));
+    }
+    return live.poll(poll);
+  }
+
+  public TaskProgress progress() {
+    return offsets.progress();
+  }
+
+  /** Whether it has stopped hearing where its partitions end. */
+  boolean isStalled() {
+    return stalled;
+  }
+
+  public void stop() {
+    channel.execute(channel::end);
+  }
+
+  /** Completes when the task is stopped or fenced. It fails if the task broke down instead. */
+  public CompletableFuture<Void> ended() {
+    return channel.ended();
+  }
+
+  private void release() {
+    live.close();
+    meters.close();
+  }
+
+  private void readOn() {
+    paused =
+        uncommittedBytes() >= memoryBytes()
+            || origins.openCount() >= MAX_BUCKETS
+            // The rows that a predecessor showed are read again in any case.
+            || (rejectsFull && live.caughtUp());
+    if (paused) {
+      return;
+    }
+    if (followers.behind(catchUp.rushing())) {
+      meters.heldForStores(WAIT_FOR_STORES);
+      channel.schedule(WAIT_FOR_STORES, this::readOn);
+    } else if (unpublished.isEmpty()) {
+      reader.read(this::decode);
+    } else {
+      decode(unpublished.removeFirst());
+    }
+  }
+
+  private void decode(Records records) {
+    if (records.records().isEmpty()) {
+      advance(records);
+      return;
+    }
+    long cells = (long) records.records().size() * schema.columns().size();
+    Chunk chunk =
+        cells > MAX_CHUNK_CELLS
+            ? null
+            : Chunk.decode(records.records(), decoder, schema, retentionClock.millis());
+    if (chunk != null && chunk.rows().buckets().length <= MAX_BUCKETS) {
+      allocateAndPublish(chunk, records);
+    } else {
+      splitInHalves(records);
+      readOn();
+    }
+  }
+
+  private void splitInHalves(Records records) {
+    List<SourceRecord> all = records.records();
+    List<SourceRecord> first = all.subList(0, all.size() / 2);
+    Map<Integer, LogPosition> afterFirst = new TreeMap<>();
+    first.forEach(record -> afterFirst.put(record.partition(), record.next()));
+    unpublished.addFirst(
+        new Records(all.subList(first.size(), all.size()), records.next(), records.ends()));
+    unpublished.addFirst(new Records(first, afterFirst, records.ends()));
+  }
+
+  private void allocateAndPublish(Chunk chunk, Records records) {
+    List<Long> lacking = origins.lacking(chunk.rows().buckets());
+    if (lacking.isEmpty()) {
+      publish(chunk);
+      advance(records);
+      return;
+    }
+    long askedAt = loop.nanos();
+    channel.submit(
+        new Command.Allocate(channel.task(), ++allocations, lacking),
+        outcome -> {
+          origins.waited(askedAt, loop.nanos());
+          origins.add(lacking, outcome.expect(Outcome.Allocated.class), loop.nanos());
+          // A cut may have closed other buckets' origins meanwhile.
+          allocateAndPublish(chunk, records);
+        });
+  }
+
+  private void publish(Chunk chunk) {
+    if (chunk.rows().buckets().length > 0) {
+      live.publish(origins.fill(chunk.rows(), loop.nanos()), chunk.rows());
+      followers.published(live.seq());
+    }
+    long bytes = chunk.heapBytes();
+    open.add(chunk, bytes);
+    publishedBytes += bytes;
+  }
+
+  private void advance(Records records) {
+    long lagBefore = offsets.lag();
+    long passed = offsets.advance(records.next(), records.ends());
+    catchUp.read(passed, offsets.lag(), lagBefore);
+    checkCaughtUp();
+    commitIfDue();
+    account();
+    channel.execute(this::readOn);
+  }
+
+  /** A predecessor showed nothing past the log's end, and no more than its memory could hold. */
+  private void checkCaughtUp() {
+    if (offsets.reachedFirstEnds(reader::canRead)
+        || publishedBytes >= TaskLimits.MAX_MEMORY_BYTES) {
+      live.markCaughtUp(origins.allocatedThrough());
+    }
+  }
+
+  /**
+   * All tasks commit early in each period, so that one merge can sweep up what they wrote. They are
+   * spread a little, or on a shared machine they would take every core at once.
+   */
+  private void scheduleTick() {
+    long period = limits.commitPeriod().toMillis();
+    long turn =
+        Math.floorMod(HashCommon.murmurHash3(channel.task()), limits.commitSpread().toMillis() + 1);
+    long delay = period - Math.floorMod(loop.wallMillis() - turn, period);
+    // A timer that fires a moment early must not tick twice.
+    channel.schedule(Duration.ofMillis(delay < period / 10 ? delay + period : delay), this::tick);
+  }
+
+  private void tick() {
+    scheduleTick();
+    commitDue = true;
+    commitIfDue();
+    account();
+  }
+
+  private void commitIfDue() {
+    // A flush also waits for the rows that a predecessor showed.
+    boolean flush = flushSeen > flushCut && live.caughtUp();
+    boolean full = open.heapBytes() >= memoryBytes() / 2;
+    if (committing == null && (commitDue || flush || full)) {
+      commitDue = false;
+      OriginPool.Cut cut = origins.cut(loop.nanos());
+      List<Advance> advances = offsets.cut();
+      if (flush || !advances.isEmpty() || !cut.unused().isEmpty()) {
+        commit(new Committer.Plan(open, schema, cut, advances, flush ? flushSeen : flushCut));
+      }
+    }
+    if (paused) {
+      paused = false;
+      channel.execute(this::readOn);
+    }
+  }
+
+  private void commit(Committer.Plan plan) {
+    Generation generation = plan.generation();
+    long lastChunk = live.seq();
+    long cutAt = loop.nanos();
+    committing = generation;
+    open = new Generation();
+    flushCut = plan.flushed();
+    committer.commit(
+        plan,
+        done -> {
+          committing = null;
+          retentionClock.hear(done.retentionMillis());
+          origins.add(plan.origins().successors(), done, loop.nanos());
+          live.markCommitted(lastChunk, done.commit(), generation.heapBytes());
+          if (generation.rows() > 0) {
+            followers.committed(done.commit());
+          }
+          meters.committed(generation, Duration.ofNanos(loop.nanos() - cutAt));
+          commitIfDue();
+          account();
+        });
+  }
+
+  private void account() {
+    live.trim(memoryBytes() - uncommittedBytes());
+    meters.setUncommittedBytes(uncommittedBytes());
+    meters.setLag(offsets.lag());
+  }
+
+  private long uncommittedBytes() {
+    return open.heapBytes() + (committing == null ? 0 : committing.heapBytes());
+  }
+
+  private long memoryBytes() {
+    return Math.min(limits.memoryBytes().getAsLong(), TaskLimits.MAX_MEMORY_BYTES);
+  }
+}

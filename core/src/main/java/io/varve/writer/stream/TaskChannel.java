@@ -1,0 +1,136 @@
+package io.varve.writer.stream;
+
+import io.varve.base.Loop;
+import io.varve.base.VarveException;
+import io.varve.cluster.metadata.CommandSink;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A task's line to the outside. Nothing that it waits for runs after the task has ended, and a
+ * command whose outcome is unknown is sent again, unchanged, until the outcome is known.
+ */
+final class TaskChannel {
+  static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  private static final Logger LOG = LoggerFactory.getLogger(TaskChannel.class);
+
+  private final long task;
+  private final Loop loop;
+  private final CommandSink metadata;
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private final Map<String, String> problems = new TreeMap<>();
+  private @Nullable String reported;
+  private boolean reporting;
+
+  TaskChannel(long task, @Nullable String reported, Loop loop, CommandSink metadata) {
+    this.task = task;
+    this.reported = reported;
+    this.loop = loop;
+    this.metadata = metadata;
+  }
+
+  long task() {
+    return task;
+  }
+
+  CompletableFuture<Void> ended() {
+    return ended;
+  }
+
+  void end() {
+    ended.complete(null);
+  }
+
+  /** Ends the task because it can't go on, although it may still own its partitions. */
+  void fail(Throwable cause) {
+    ended.completeExceptionally(cause);
+  }
+
+  void execute(Runnable step) {
+    loop.execute(() -> run(step));
+  }
+
+  void schedule(Duration delay, Runnable step) {
+    loop.schedule(delay, () -> run(step));
+  }
+
+  <T> void await(
+      CompletableFuture<T> future, Consumer<T> onValue, Consumer<VarveException> onFailure) {
+    loop.await(
+        future,
+        value -> run(() -> onValue.accept(value)),
+        failure -> run(() -> onFailure.accept(failure)));
+  }
+
+  private void run(Runnable step) {
+    try {
+      if (!ended.isDone()) {
+        step.run();
+      }
+    } catch (RuntimeException unexpected) {
+      fail(unexpected);
+    }
+  }
+
+  /** Hands on any outcome but "fenced", which ends the task. */
+  void submit(Command command, Consumer<Outcome> then) {
+    await(
+        metadata.submit(command),
+        outcome -> {
+          if (isRefused(outcome, Outcome.Reason.FENCED)) {
+            end();
+          } else {
+            then.accept(outcome);
+          }
+        },
+        _ -> schedule(RETRY_DELAY, () -> submit(command, then)));
+  }
+
+  static boolean isRefused(Outcome outcome, Outcome.Reason reason) {
+    return outcome instanceof Outcome.Refused refused && refused.reason() == reason;
+  }
+
+  /** Shows a problem in the stream's state, or with null withdraws the one about this subject. */
+  void report(String subject, @Nullable String problem) {
+    String before = problem == null ? problems.remove(subject) : problems.put(subject, problem);
+    if (problem != null && !problem.equals(before)) {
+      LOG.warn("Task {}: {}", task, problem);
+    } else if (problem == null && before != null) {
+      LOG.info("Task {}: {} works again", task, subject);
+    }
+    sendReport();
+  }
+
+  boolean hasProblems() {
+    return !problems.isEmpty();
+  }
+
+  boolean hasProblem(String subject) {
+    return problems.containsKey(subject);
+  }
+
+  private void sendReport() {
+    String error = problems.isEmpty() ? null : String.join(" ", problems.values());
+    if (reporting || Objects.equals(error, reported)) {
+      return;
+    }
+    reporting = true;
+    submit(
+        new Command.ReportTask(task, error),
+        _ -> {
+          reporting = false;
+          reported = error;
+          sendReport();
+        });
+  }
+}

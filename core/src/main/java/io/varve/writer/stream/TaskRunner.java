@@ -1,0 +1,170 @@
+package io.varve.writer.stream;
+
+import io.varve.base.Loop;
+import io.varve.cluster.api.LiveApi.LivePoll;
+import io.varve.cluster.api.LiveApi.LiveReply;
+import io.varve.cluster.api.LivePace;
+import io.varve.cluster.api.WriterApi.TaskProgress;
+import io.varve.cluster.metadata.MetaApi.StreamName;
+import io.varve.timeline.StreamSpec;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Task;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
+import io.varve.writer.env.WriterEnv;
+import io.varve.writer.kafka.KafkaSource;
+import io.varve.writer.live.LiveLog;
+import io.varve.writer.source.SourceWithSchemas;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the tasks that the timeline gives to this process's session, each on its own threads. */
+public final class TaskRunner implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
+  private static final Duration MAX_WAIT_FOR_ENDS = Duration.ofMillis(500);
+
+  /**
+   * Keeps a task that breaks each time from taking the process's other tasks round with it fast.
+   */
+  private static final Duration PAUSE_AFTER_BREAKDOWN = Duration.ofSeconds(1);
+
+  private record Running(String table, Task task, StreamTask core, KafkaSource source, Loop loop) {}
+
+  private final WriterEnv env;
+  private final Duration chunkPeriod;
+  private final TaskLimits limits;
+
+  /** An ended task stays here while the timeline lists it, so that it is never started twice. */
+  private final Map<Long, Running> running = new ConcurrentHashMap<>();
+
+  private Timeline timeline = Timeline.EMPTY;
+  private long session;
+  private boolean closed;
+
+  public TaskRunner(WriterEnv env, LivePace pace, Duration commitPeriod, long memoryBytes) {
+    this.env = env;
+    chunkPeriod = pace.chunkPeriod();
+    limits =
+        new TaskLimits(
+            pace.hold(),
+            commitPeriod,
+            commitPeriod.dividedBy(8),
+            () -> memoryBytes / Math.max(1, running.size()));
+  }
+
+  public synchronized void onSession(long id) {
+    session = id;
+    reconcile();
+  }
+
+  public synchronized void onTimeline(Timeline latest) {
+    boolean same = latest.tables().equals(timeline.tables());
+    timeline = latest;
+    if (!same) {
+      reconcile();
+    }
+  }
+
+  private void reconcile() {
+    Set<Long> ours = new HashSet<>();
+    for (TableView table : timeline.tables()) {
+      for (Task task : table.tasks()) {
+        if (!closed && session != 0 && task.session() == session) {
+          ours.add(task.id());
+          running.computeIfAbsent(task.id(), _ -> start(table, task)).core().update(table);
+        }
+      }
+    }
+    running.values().stream()
+        .filter(each -> !ours.contains(each.task().id()))
+        .forEach(each -> each.core().stop());
+    running.keySet().retainAll(ours);
+  }
+
+  private Running start(TableView table, Task task) {
+    LOG.info(
+        "Task {} reads partitions {} of stream {} into table {}",
+        task.id(),
+        task.partitions(),
+        task.stream(),
+        table.name());
+    StreamSpec spec = Objects.requireNonNull(table.stream(task.stream())).spec();
+    TaskLoop loop = new TaskLoop("task-" + task.id());
+    KafkaSource source = new KafkaSource(loop.newFetcher(), spec, chunkPeriod);
+    StreamTask core =
+        new StreamTask(
+            loop, env, limits, SourceWithSchemas.of(source, spec, env.background()), table, task);
+    Runnable release =
+        () -> {
+          source.close();
+          loop.execute(loop::close);
+        };
+    loop.await(
+        core.ended(),
+        _ -> release.run(),
+        failure -> {
+          LOG.error("Task {} broke down, so this writer hands its tasks on", task.id(), failure);
+          loop.schedule(PAUSE_AFTER_BREAKDOWN, () -> handOn(task, loop, release));
+        });
+    core.start();
+    return new Running(table.name(), task, core, source, loop);
+  }
+
+  /** Only metadata can retire a task's live rows and send its partitions back. */
+  private void handOn(Task task, Loop loop, Runnable then) {
+    loop.await(
+        env.metadata().submit(new Command.CloseSession(task.session())),
+        _ -> then.run(),
+        _ -> handOn(task, loop, then));
+  }
+
+  public CompletableFuture<LiveReply> poll(LivePoll poll) {
+    return find(poll.task()).core().poll(poll);
+  }
+
+  /** Ends come from Kafka if it answers, since the task's own are as old as its last fetch. */
+  public CompletableFuture<TaskProgress> progress(long task) {
+    Running found = find(task);
+    var ends = found.source().ends(found.task().partitions());
+    found.loop().schedule(MAX_WAIT_FOR_ENDS, () -> ends.complete(Map.of()));
+    return ends.thenApply(known -> {
+      TaskProgress progress = found.core().progress();
+      if (found.core().isStalled()) {
+        // Its own ends would show no lag, however much is waiting.
+        progress.ends().clear();
+      }
+      progress.ends().putAll(known);
+      return progress;
+    });
+  }
+
+  /** A stream whose brokers do not answer one of the tasks here. */
+  public Optional<StreamName> strugglingStream() {
+    return running.values().stream()
+        .filter(each -> each.source().struggles())
+        .findAny()
+        .map(each -> new StreamName(each.table(), each.task().stream()));
+  }
+
+  private Running find(long task) {
+    Running found = running.get(task);
+    if (found == null) {
+      throw LiveLog.notHere(task);
+    }
+    return found;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    reconcile();
+  }
+}

@@ -1,0 +1,109 @@
+package io.varve.writer.stream;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.Loop;
+import io.varve.base.VarveException;
+import io.varve.cluster.metadata.Metadata;
+import io.varve.timeline.NamedSnapshot;
+import io.varve.timeline.Positions;
+import io.varve.timeline.StreamProgress;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.catalog.Catalog;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The real catalog behind a network that a test controls. */
+public final class FakeMetadata implements Metadata {
+  /** What happens to one command on its way there and back. */
+  public record Fate(long millisThere, boolean arrives, long millisBack, boolean answered) {
+    public static final Fate PROMPT = new Fate(2, true, 2, true);
+    public static final Fate LOST = new Fate(2, false, 500, false);
+    public static final Fate REPLY_LOST = new Fate(2, true, 500, false);
+  }
+
+  final List<Command> applied = new ArrayList<>();
+  public Function<Command, Fate> network = _ -> Fate.PROMPT;
+  long clockAheadMillis;
+  Runnable afterEach = () -> {};
+
+  private final Catalog catalog = new Catalog();
+  private final Loop loop;
+
+  FakeMetadata(Loop loop) {
+    this.loop = loop;
+  }
+
+  Outcome apply(Command command) {
+    applied.add(command);
+    Outcome outcome =
+        catalog.apply(loop.wallMillis() + clockAheadMillis, List.of(command)).outcomes().getFirst();
+    afterEach.run();
+    return outcome;
+  }
+
+  public long done(Command command) {
+    return apply(command).expect(Outcome.Done.class).commit();
+  }
+
+  public <T> List<T> applied(Class<T> kind) {
+    return applied.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  public Timeline timeline() {
+    return catalog.timeline();
+  }
+
+  @Override
+  public CompletableFuture<Outcome> submit(Command command) {
+    Fate fate = network.apply(command);
+    CompletableFuture<Outcome> reply = new CompletableFuture<>();
+    loop.schedule(
+        Duration.ofMillis(fate.millisThere()),
+        () -> {
+          Outcome outcome = fate.arrives() ? apply(command) : null;
+          loop.schedule(
+              Duration.ofMillis(fate.millisBack()),
+              fate.answered()
+                  ? () -> reply.complete(outcome)
+                  : () ->
+                      reply.completeExceptionally(
+                          new VarveException(ErrorCode.NO_QUORUM, "no leader")));
+        });
+    return reply;
+  }
+
+  @Override
+  public CompletableFuture<Long> latestCommit() {
+    return CompletableFuture.completedFuture(timeline().commit());
+  }
+
+  @Override
+  public CompletableFuture<Positions> positions(String table) {
+    return CompletableFuture.completedFuture(catalog.image().positions(table));
+  }
+
+  @Override
+  public CompletableFuture<Positions> positionsAt(long lock) {
+    return CompletableFuture.completedFuture(catalog.image().positionsAt(lock));
+  }
+
+  @Override
+  public CompletableFuture<StreamProgress> progress(String table, String stream) {
+    return CompletableFuture.completedFuture(catalog.image().progress(table, stream));
+  }
+
+  @Override
+  public CompletableFuture<NamedSnapshot.All> snapshots() {
+    return CompletableFuture.completedFuture(catalog.image().snapshots());
+  }
+
+  @Override
+  public CompletableFuture<Timeline> input(long lock) {
+    return CompletableFuture.completedFuture(catalog.image().input(lock));
+  }
+}

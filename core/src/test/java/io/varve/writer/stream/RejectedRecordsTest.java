@@ -1,0 +1,101 @@
+package io.varve.writer.stream;
+
+import static io.varve.writer.stream.WriterRig.STREAM;
+import static io.varve.writer.stream.WriterRig.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.varve.cluster.api.WriterApi.Replayed;
+import io.varve.cluster.metadata.CommandSink;
+import io.varve.timeline.RejectFile;
+import io.varve.timeline.StreamSpec;
+import io.varve.timeline.StreamView;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import io.varve.writer.env.WriterEnv;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class RejectedRecordsTest {
+  private final WriterRig rig = new WriterRig(1).withStream();
+
+  /** It blocks, so its commands are applied at once and not on the rig's clock. */
+  private RejectRewriter rewriter() {
+    WriterEnv env = rig.env();
+    CommandSink atOnce =
+        command -> {
+          CompletableFuture<Outcome> outcome = rig.meta.submit(command);
+          rig.loop.run(100);
+          return outcome;
+        };
+    return new RejectRewriter(
+        new WriterEnv(env.background(), env.objects(), atOnce, env.objectKeys(), env.metrics()),
+        rig::request);
+  }
+
+  private List<RejectFile> files() {
+    return rig.progress().rejectedFiles();
+  }
+
+  private StreamView.@Nullable Rejecting rejecting() {
+    return rig.table().stream(STREAM).rejecting();
+  }
+
+  @Test
+  void everyRecordIsKeptInAFewFilesAndReadInOnce() {
+    rig.retention = Duration.ofHours(1);
+    rig.putTable();
+    rig.loop.run(2_000);
+    rig.topic.add(0, "never a row");
+    for (int commit = 0; commit < 300; commit++) {
+      rig.produce(0, -5, 2);
+      rig.loop.run(1_000);
+      rewriter().merge(TABLE, STREAM, files());
+      assertThat(files()).hasSizeLessThan(25);
+    }
+    rig.loop.run(2_000);
+    assertThat(rejecting()).isEqualTo(StreamView.Rejecting.MOST);
+    rig.retention = null;
+    rig.putTable();
+    List<RejectFile> before = files();
+
+    Replayed replayed = rewriter().replay(rig.table(), STREAM, before, 0, 0);
+
+    assertThat(List.of(replayed.rows(), replayed.rejected())).containsExactly(600L, 1L);
+    assertThatThrownBy(() -> rewriter().replay(rig.table(), STREAM, before, 0, 0))
+        .hasMessageContaining("meanwhile");
+    assertThat(rewriter().replay(rig.table(), STREAM, files(), 0, 0).rows()).isZero();
+    rig.assertAllCommittedOnce();
+    assertThat(rejecting()).isNull();
+  }
+
+  @Test
+  void atItsBoundAStreamStallsUntilRecordsAreDiscarded() {
+    StreamSpec spec = rig.table().stream(STREAM).spec();
+    rig.meta.done(
+        new Command.PutStream(
+            rig.request(),
+            TABLE,
+            STREAM,
+            new StreamSpec(
+                spec.topic(), spec.consumer(), "json", 1, spec.startAt(), 1_000L, null)));
+    rig.topic.add(0, "x".repeat(1_000));
+    rig.loop.run(5_000);
+    rig.topic.add(0, "y");
+    rig.loop.run(5_000);
+    rig.produce(0, 0, 10);
+    rig.loop.run(5_000);
+    assertThat(rejecting()).isEqualTo(StreamView.Rejecting.FULL);
+    assertThat(rig.visible()).isEmpty();
+
+    rig.meta.done(
+        new Command.DiscardRejects(rig.request(), TABLE, STREAM, files().getFirst().commit()));
+    rig.loop.run(5_000);
+
+    rig.assertAllCommittedOnce();
+    assertThat(files()).extracting(RejectFile::records).containsExactly(1L);
+  }
+}
