@@ -1,5 +1,9 @@
 package io.varve.worker;
 
+import io.varve.worker.env.Capacity;
+import io.varve.worker.job.JobScheduler;
+import io.varve.worker.merge.MergeScheduler;
+
 /**
  * How a worker divides its heap, so that all it may do at once fits. What is left over is for the
  * timeline and the collector.

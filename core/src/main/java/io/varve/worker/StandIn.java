@@ -2,6 +2,9 @@ package io.varve.worker;
 
 import io.varve.base.Loop;
 import io.varve.timeline.Timeline;
+import io.varve.worker.env.Team;
+import io.varve.worker.env.WorkerContext;
+import io.varve.worker.merge.MergeScheduler;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

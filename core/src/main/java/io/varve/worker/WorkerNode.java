@@ -7,6 +7,10 @@ import io.varve.cluster.link.MetaClient;
 import io.varve.cluster.metadata.Session;
 import io.varve.cluster.node.NodeContext;
 import io.varve.cluster.node.RoleNode;
+import io.varve.worker.env.WorkerContext;
+import io.varve.worker.job.JobScheduler;
+import io.varve.worker.job.PartStager;
+import io.varve.worker.merge.MergeScheduler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

@@ -2,6 +2,9 @@ package io.varve.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.worker.env.Capacity;
+import io.varve.worker.job.JobScheduler;
+import io.varve.worker.merge.MergeScheduler;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -33,6 +33,14 @@ import io.varve.timeline.StreamProgress;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import io.varve.worker.env.Capacity;
+import io.varve.worker.env.Lane;
+import io.varve.worker.env.Scratch;
+import io.varve.worker.env.WorkerContext;
+import io.varve.worker.env.WorkerMetrics;
+import io.varve.worker.job.JobScheduler;
+import io.varve.worker.merge.MergeScheduler;
+import io.varve.worker.rewrite.Packer;
 import java.io.File;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -48,17 +56,17 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Real workers and a real catalog on one thread, in virtual time, with outputs of 2,000 rows. */
-final class Rig {
-  static final String TABLE = "t";
-  static final int OUTPUT_ROWS = 2000;
-  static final Capacity CAPACITY = new Capacity(8L * OUTPUT_ROWS, 10_000, 100_000, 64 << 20);
+public final class Rig {
+  public static final String TABLE = "t";
+  public static final int OUTPUT_ROWS = 2000;
+  public static final Capacity CAPACITY = new Capacity(8L * OUTPUT_ROWS, 10_000, 100_000, 64 << 20);
 
-  final VirtualLoop loop = new VirtualLoop();
+  public final VirtualLoop loop = new VirtualLoop();
   final Random random = new Random(1);
-  final List<Command> log = new ArrayList<>();
-  final List<RowBatch> appended = new ArrayList<>();
-  final List<String> reads = new ArrayList<>();
-  final MemoryObjectStore objects =
+  public final List<Command> log = new ArrayList<>();
+  public final List<RowBatch> appended = new ArrayList<>();
+  public final List<String> reads = new ArrayList<>();
+  public final MemoryObjectStore objects =
       new MemoryObjectStore() {
         @Override
         public byte[] get(String key, long offset, int length) {
@@ -87,32 +95,32 @@ final class Rig {
       };
 
   /** Where the objects are kept as files too, for workers to read in place. */
-  Optional<ObjectStore> folder = Optional.empty();
+  public Optional<ObjectStore> folder = Optional.empty();
 
   /** Commands that take effect, but whose sender hears {@code NO_QUORUM}. */
-  Predicate<Command> losesReply = _ -> false;
+  public Predicate<Command> losesReply = _ -> false;
 
   /** Each worker's disk, and the memory for the pages of one that starts later. */
-  long diskBytes = 1 << 30;
+  public long diskBytes = 1 << 30;
 
-  long pageBytes = 16 << 20;
+  public long pageBytes = 16 << 20;
 
   /** For workers that start later. */
-  long queryBytes = CAPACITY.queryBytes();
+  public long queryBytes = CAPACITY.queryBytes();
 
-  long bytesRead;
+  public long bytesRead;
 
   /** The most that any one worker has had on its disk. */
-  long mostScratchBytes;
+  public long mostScratchBytes;
 
-  Duration readTime = Duration.ZERO;
-  Duration heavyStep = Duration.ofMillis(5);
-  boolean storesAnswer = true;
+  public Duration readTime = Duration.ZERO;
+  public Duration heavyStep = Duration.ofMillis(5);
+  public boolean storesAnswer = true;
 
   /** Workers that do the pieces they are given, but whose answers never arrive. */
-  Predicate<Node> mute = _ -> false;
+  public Predicate<Node> mute = _ -> false;
 
-  final List<WorkerApi.Piece> sharedPieces = new ArrayList<>();
+  public final List<WorkerApi.Piece> sharedPieces = new ArrayList<>();
 
   private final MemoryMetadata metadata = new MemoryMetadata(loop);
   private final List<Worker> workers = new ArrayList<>();
@@ -120,18 +128,18 @@ final class Rig {
   private final Worker pusher;
   private TableSchema schema;
 
-  Rig(Path scratch) {
+  public Rig(Path scratch) {
     this.scratch = scratch;
     pusher = new Worker("pusher", Node.WRITER);
     define(SampleRows.schema(List.of("key")));
   }
 
-  void define(TableSchema next) {
+  public void define(TableSchema next) {
     schema = next;
     done(new Command.PutTable(random.nextLong(), TABLE, next));
   }
 
-  Worker startWorker() {
+  public Worker startWorker() {
     Worker worker = new Worker("worker-" + workers.size(), Node.WORKER);
     workers.add(worker);
     worker.merges.start();
@@ -148,14 +156,14 @@ final class Rig {
   }
 
   /** Registers writers, from whose number workers judge how fast appends come. */
-  void addWriters(int count) {
+  public void addWriters(int count) {
     for (int i = 0; i < count; i++) {
       done(new Command.OpenSession(random.nextLong(), "writer-" + i, Node.WRITER, "", ""));
     }
   }
 
   /** The files that all workers have on their disks now. */
-  List<File> scratchFiles() {
+  public List<File> scratchFiles() {
     return filesIn(scratch.toFile()).flatMap(Rig::filesIn).toList();
   }
 
@@ -167,11 +175,11 @@ final class Rig {
     return Stream.of(folder.listFiles());
   }
 
-  long storedBytes() {
+  public long storedBytes() {
     return entries().stream().mapToLong(entry -> entry.stored().file().length()).sum();
   }
 
-  Timeline timeline() {
+  public Timeline timeline() {
     return metadata.image().timeline();
   }
 
@@ -182,12 +190,12 @@ final class Rig {
     return outcome;
   }
 
-  long done(Command command) {
+  public long done(Command command) {
     return apply(command).expect(Outcome.Done.class).commit();
   }
 
   /** Pushes some rows to each of some hours, as one pack. */
-  void append(int rows, int... hours) {
+  public void append(int rows, int... hours) {
     List<RowBatch> batches = new ArrayList<>();
     for (int hour : hours) {
       batches.add(SampleRows.random(random, rows, hour * SampleRows.HOUR));
@@ -195,7 +203,7 @@ final class Rig {
     append(batches);
   }
 
-  void append(List<RowBatch> batches) {
+  public void append(List<RowBatch> batches) {
     appended.addAll(batches);
     Packer packer = new Packer(pusher.context);
     batches.forEach(batch -> packer.add(SegmentWriter.writeWithoutRollups(schema, batch)));
@@ -209,55 +217,55 @@ final class Rig {
     apply(push).expect(Outcome.Each.class).outcomes().getFirst().expect(Outcome.Pushed.class);
   }
 
-  static Interval hours(int from, int to) {
+  public static Interval hours(int from, int to) {
     return new Interval(from * SampleRows.HOUR, to * SampleRows.HOUR);
   }
 
-  long submit(Interval interval, String sql) {
+  public long submit(Interval interval, String sql) {
     String json =
         sql == null ? null : new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0).toJson();
     return done(new Command.SubmitJob(random.nextLong(), new JobSpec(TABLE, interval, json, null)));
   }
 
   /** Runs until a job has finished, for a virtual minute at most. */
-  Job await(long job) {
+  public Job await(long job) {
     for (int step = 0; step < 6000 && !timeline().job(job).finished(); step++) {
       loop.run(10);
     }
     return timeline().job(job);
   }
 
-  Bucket bucket(int hour) {
+  public Bucket bucket(int hour) {
     return timeline().requireTable(TABLE).bucket(hour * SampleRows.HOUR);
   }
 
-  List<Entry> entries() {
+  public List<Entry> entries() {
     return timeline().requireTable(TABLE).buckets().stream()
         .flatMap(bucket -> bucket.committed().stream())
         .toList();
   }
 
-  Segment open(Entry entry) {
+  public Segment open(Entry entry) {
     FileRef file = entry.stored().file();
     return Segment.open(
         MemorySegment.ofArray(objects.get(file.key())).asSlice(file.offset(), file.length()));
   }
 
-  RowBatch visible() {
+  public RowBatch visible() {
     return RowBatch.concat(entries().stream().map(entry -> open(entry).raw()).toList());
   }
 
-  boolean holdsExactlyWhatWasAppended() {
+  public boolean holdsExactlyWhatWasAppended() {
     return SampleRows.bag(visible()).equals(SampleRows.bag(RowBatch.concat(appended)));
   }
 
-  <T extends Command> List<T> logged(Class<T> kind) {
+  public <T extends Command> List<T> logged(Class<T> kind) {
     return log.stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 
   /** One process. Ending its session leaves it running, as a paused process would wake. */
-  final class Worker implements Session, Metadata {
-    final WorkerContext context;
+  public final class Worker implements Session, Metadata {
+    public final WorkerContext context;
     private final MergeScheduler merges;
     private final JobScheduler jobs;
     private final long id;

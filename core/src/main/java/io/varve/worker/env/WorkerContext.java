@@ -1,0 +1,87 @@
+package io.varve.worker.env;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.Loop;
+import io.varve.cluster.api.StoreApi;
+import io.varve.cluster.metadata.Metadata;
+import io.varve.cluster.metadata.Session;
+import io.varve.objects.ObjectStore;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything outside itself that a worker uses, so that a simulation can stand in for all of it.
+ *
+ * @param random used on the loop alone
+ * @param prompt for merges of new rows, which must never wait for a big rewrite
+ * @param tiers for merges of older rows, which must never wait for a whole job
+ * @param jobs for compactions, backfills and the parts of outside replaces
+ * @param fetches many threads for small reads from object storage, which are nearly all waiting
+ */
+public record WorkerContext(
+    Loop loop,
+    RandomGenerator random,
+    Metadata metadata,
+    Session session,
+    ObjectStore objects,
+    Stores stores,
+    Lane prompt,
+    Lane tiers,
+    Lane jobs,
+    Lane fetches,
+    Scratch scratch,
+    Capacity capacity,
+    WorkerMetrics metrics) {
+  private static final Duration RESUBMIT_AFTER = Duration.ofMillis(200);
+
+  /** Tells stores of segments that queries will soon need. */
+  public interface Stores {
+    CompletableFuture<?> warm(StoreApi.Warm segments);
+  }
+
+  /** Submits a command again and again until its outcome is known. */
+  public CompletableFuture<Outcome> settle(Command command) {
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    submit(command, outcome);
+    return outcome;
+  }
+
+  /** As {@link #settle(Command)}, but a refusal fails the future. */
+  public <T extends Outcome> CompletableFuture<T> settle(Command command, Class<T> success) {
+    return settle(command).thenApply(outcome -> outcome.expect(success));
+  }
+
+  private void submit(Command command, CompletableFuture<Outcome> outcome) {
+    loop.await(
+        metadata.submit(command),
+        outcome::complete,
+        failure -> {
+          if (isPassing(failure.code())) {
+            loop.schedule(RESUBMIT_AFTER, () -> submit(command, outcome));
+          } else {
+            outcome.completeExceptionally(failure);
+          }
+        });
+  }
+
+  /** Whether the same request may succeed later. */
+  public static boolean isPassing(ErrorCode code) {
+    return switch (code) {
+      case NO_QUORUM, UNAVAILABLE, TIMEOUT, OVERLOADED -> true;
+      default -> false;
+    };
+  }
+
+  /**
+   * Ends on the loop when the stores are warm or the wait is over, since it affects speed alone.
+   */
+  public CompletableFuture<Void> warm(StoreApi.Warm segments, Duration wait) {
+    CompletableFuture<Void> over = new CompletableFuture<>();
+    loop.await(stores.warm(segments), _ -> over.complete(null), _ -> over.complete(null));
+    loop.schedule(wait, () -> over.complete(null));
+    return over;
+  }
+}

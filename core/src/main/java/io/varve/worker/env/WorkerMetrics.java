@@ -1,0 +1,21 @@
+package io.varve.worker.env;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/** A worker's counters. They exist from its start, so that a rate includes the first merge. */
+public record WorkerMetrics(
+    Counter rowsWritten,
+    Counter bytesWritten,
+    Counter mergesCommitted,
+    Counter mergesRefused,
+    Counter mergeCpu) {
+  public static WorkerMetrics in(MeterRegistry registry) {
+    return new WorkerMetrics(
+        registry.counter("varve.worker.rows.written"),
+        registry.counter("varve.worker.bytes.written"),
+        registry.counter("varve.worker.merges", "result", "committed"),
+        registry.counter("varve.worker.merges", "result", "refused"),
+        registry.counter("varve.worker.merge.cpu.seconds"));
+  }
+}

@@ -1,0 +1,302 @@
+package io.varve.worker.job;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.Futures;
+import io.varve.base.VarveException;
+import io.varve.cluster.api.StoreApi;
+import io.varve.cluster.api.WorkerApi;
+import io.varve.schema.Slots;
+import io.varve.timeline.Entry;
+import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.Node;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import io.varve.worker.env.Run;
+import io.varve.worker.env.Team;
+import io.varve.worker.env.WorkerContext;
+import io.varve.worker.rewrite.Cutter;
+import io.varve.worker.rewrite.Piece;
+import io.varve.worker.rewrite.Rewriter;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt at a job, under one lock: cut the pinned input into pieces, share them with the other
+ * workers, stage what is uploaded, and switch every bucket with one commit.
+ *
+ * <p>Only this worker stages, and it stages a helper's piece as one part. So a piece whose helper
+ * fails or falls silent is simply done again, and the first try can never count.
+ */
+final class JobAttempt {
+  private static final Logger LOG = LoggerFactory.getLogger(JobAttempt.class);
+  private static final Duration WARM_WAIT = Duration.ofSeconds(10);
+  private static final Duration PROGRESS_GAP = Duration.ofSeconds(1);
+
+  /** Enough for the workers to end at about the same time. */
+  private static final int PIECES_PER_WORKER = 4;
+
+  private static final int SMALLEST_PIECES_PER_WAVE = 16;
+
+  /** A helper downloads one piece while it rewrites another. */
+  private static final int PIECES_PER_HELPER = 2;
+
+  /** Once idle, this worker waits for helpers so many times as long as its own work took. */
+  private static final int PATIENCE = 2;
+
+  private static final Duration LEAST_PATIENCE = Duration.ofSeconds(2);
+
+  private final WorkerContext context;
+  private final JobScheduler.Peers peers;
+
+  /** A job that cannot be divided holds its result on the heap, which has room for one such. */
+  private final Turns largeQueries;
+
+  private final Job job;
+  private final long lock;
+  private final JobWork work;
+
+  // Touched on the loop alone.
+  private final Deque<Piece> waiting = new ArrayDeque<>();
+  private final List<CompletableFuture<?>> calls = new ArrayList<>();
+  private final List<CompletableFuture<?>> warming = new ArrayList<>();
+  private boolean idle;
+  private long nextPart;
+  private int stagedParts;
+  private long inputRows;
+  private long stagedRows;
+  private long lastReport;
+
+  JobAttempt(
+      WorkerContext context,
+      JobScheduler.Peers peers,
+      Team team,
+      Turns largeQueries,
+      Job job,
+      long lock) {
+    this.context = context;
+    this.peers = peers;
+    this.largeQueries = largeQueries;
+    this.job = job;
+    this.lock = lock;
+    work = new JobWork(context, team, job.spec(), lock);
+    lastReport = context.loop().nanos();
+  }
+
+  void cancel() {
+    work.cancel();
+  }
+
+  /** Ends when the catalog has recorded this attempt's success or failure. */
+  CompletableFuture<Outcome> run(List<Node> helpers) {
+    return (job.spec().kind().edits() ? edit() : replace(helpers))
+        .thenComposeAsync(_ -> Futures.allOf(warming), context.loop())
+        .thenCompose(_ -> countRows())
+        .thenCompose(
+            _ -> context.settle(new Command.CommitReplace(lock, stagedParts), Outcome.Done.class))
+        .<Outcome>thenApply(done -> {
+          LOG.info(
+              "Job {} ({}, {}) rewrote {} of table {} as {} rows",
+              job.id(),
+              job.spec().kind(),
+              job.spec().mode(),
+              job.spec().interval(),
+              job.spec().table(),
+              stagedRows);
+          return done;
+        })
+        .exceptionallyCompose(failure -> abort(VarveException.of(failure)));
+  }
+
+  private CompletableFuture<Void> countRows() {
+    return context
+        .settle(new Command.CountRows(lock), Outcome.Ticked.class)
+        .thenCompose(share -> share.more() ? countRows() : CompletableFuture.completedFuture(null));
+  }
+
+  private CompletableFuture<Outcome> abort(VarveException failure) {
+    work.cancel();
+    boolean bug = failure.code() == ErrorCode.INTERNAL;
+    LOG.atWarn()
+        .setCause(bug ? failure : null)
+        .log("An attempt at job {} failed: {}", job.id(), failure.getMessage());
+    return context.settle(
+        new Command.AbortReplace(
+            lock, failure.getMessage(), WorkerContext.isPassing(failure.code())));
+  }
+
+  private CompletableFuture<Void> edit() {
+    return work.editor()
+        .thenComposeAsync(
+            editor -> {
+              inputRows = editor.rowsToSearch();
+              return editor.run(
+                  job.spec().mode() == JobSpec.Mode.FINAL,
+                  edit ->
+                      stage(
+                          edit.outputs(),
+                          part -> new Command.StageEdits(lock, part, List.of(edit))));
+            },
+            context.loop());
+  }
+
+  private CompletableFuture<Void> replace(List<Node> helpers) {
+    return work.source()
+        .thenComposeAsync(
+            source ->
+                source.divisible()
+                    ? rewrite(source, helpers)
+                    : largeQueries.take(context.loop(), () -> rewriteAlone(source)),
+            context.loop());
+  }
+
+  /** A source that cannot be divided stages nothing before its end, so another can start over. */
+  private CompletableFuture<Void> rewriteAlone(JobSource source) {
+    return rewrite(source, List.of())
+        .exceptionallyComposeAsync(
+            failure -> {
+              JobSource onDisk =
+                  VarveException.of(failure).code() == ErrorCode.TOO_LARGE ? source.onDisk() : null;
+              return onDisk == null
+                  ? CompletableFuture.failedFuture(failure)
+                  : rewrite(onDisk, List.of()).whenComplete((_, _) -> onDisk.close());
+            },
+            context.loop());
+  }
+
+  private CompletableFuture<Void> rewrite(JobSource source, List<Node> helpers) {
+    inputRows = new Piece(source.input(), Slots.ALL).rowsRead();
+    for (boolean early : List.of(true, false)) {
+      List<List<Entry>> side =
+          source.input().stream().filter(entries -> source.isEarly(entries) == early).toList();
+      waiting.addAll(cut(new Piece(side, Slots.ALL), source.keyColumn(), helpers.size() + 1));
+    }
+    long start = context.loop().nanos();
+    CompletableFuture<?> own =
+        workHere(source).whenCompleteAsync((_, _) -> limitWait(start), context.loop());
+    List<CompletableFuture<?>> strands = new ArrayList<>(List.of(own));
+    for (int round = 0; round < PIECES_PER_HELPER; round++) {
+      helpers.forEach(helper -> strands.add(workAt(source, helper)));
+    }
+    return Futures.allOf(strands)
+        // What helpers gave back after this worker had run out.
+        .thenComposeAsync(_ -> workHere(source), context.loop())
+        .thenCompose(_ -> source.finish(sink(false)))
+        .thenApply(_ -> null);
+  }
+
+  private Rewriter.Sink sink(boolean early) {
+    return segments ->
+        segments.isEmpty()
+            ? CompletableFuture.runAsync(work::checkLock, context.loop())
+            : stage(segments, part -> new Command.StagePart(lock, part, segments, early, 0));
+  }
+
+  /** Pieces for so many workers, the largest first if they are several. */
+  private List<Piece> cut(Piece all, int keyColumn, int workers) {
+    long most = context.capacity().waveRows();
+    if (workers == 1) {
+      return new Cutter(keyColumn, Run::rowsOf, most, most).cut(all);
+    }
+    long even = all.rowsRead() / ((long) workers * PIECES_PER_WORKER);
+    long wanted = Math.clamp(even, Math.ceilDiv(most, SMALLEST_PIECES_PER_WAVE), most);
+    return new Cutter(keyColumn, Run::rowsOf, wanted, most)
+        .cut(all).stream().sorted(Comparator.comparingLong(Piece::rowsRead).reversed()).toList();
+  }
+
+  private CompletableFuture<Void> workHere(JobSource source) {
+    Piece piece = waiting.poll();
+    if (piece == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return work.rewrite(source, piece, sink(source.isEarly(piece.buckets().getFirst())))
+        .whenCompleteAsync((_, failure) -> stopIfFailed(failure != null), context.loop())
+        .thenCompose(_ -> workHere(source));
+  }
+
+  /** A helper that fails is asked no more. If the fault is the job's own, it recurs here. */
+  private CompletableFuture<Void> workAt(JobSource source, Node helper) {
+    Piece piece = idle ? null : waiting.poll();
+    if (piece == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    List<Long> origins = piece.entries().stream().map(Entry::origin).toList();
+    var request = new WorkerApi.Piece(lock, job.spec(), origins, piece.slots());
+    CompletableFuture<List<StoredSegment>> call = peers.rewrite(helper, request).copy();
+    calls.add(call);
+    return call.thenCompose(sink(source.isEarly(piece.buckets().getFirst()))::take)
+        .handleAsync(
+            (_, failure) -> {
+              if (failure != null) {
+                String why = VarveException.of(failure).getMessage();
+                LOG.warn("Job {} takes a piece back from {}: {}", job.id(), helper.name(), why);
+                waiting.add(piece);
+              }
+              return failure == null;
+            },
+            context.loop())
+        .thenCompose(
+            done -> done ? workAt(source, helper) : CompletableFuture.completedFuture(null));
+  }
+
+  /** This worker took the largest piece, so a helper that needs far longer is stuck or cut off. */
+  private void limitWait(long start) {
+    idle = true;
+    Duration patience = LEAST_PATIENCE.plusNanos(PATIENCE * (context.loop().nanos() - start));
+    var silence =
+        new VarveException(ErrorCode.TIMEOUT, "No answer in " + patience.toSeconds() + " s");
+    context
+        .loop()
+        .schedule(
+            patience,
+            () -> List.copyOf(calls).forEach(call -> call.completeExceptionally(silence)));
+  }
+
+  private void stopIfFailed(boolean failed) {
+    if (failed) {
+      waiting.clear();
+    }
+  }
+
+  /** Any thread may call it. */
+  private CompletableFuture<?> stage(List<StoredSegment> segments, LongFunction<Command> part) {
+    return CompletableFuture.completedFuture(null)
+        .thenComposeAsync(_ -> stageOnLoop(segments, part.apply(nextPart++)), context.loop());
+  }
+
+  private CompletableFuture<Void> stageOnLoop(List<StoredSegment> segments, Command part) {
+    work.checkLock();
+    if (!segments.isEmpty() && job.spec().mode() != JobSpec.Mode.DRY_RUN) {
+      warming.add(context.warm(new StoreApi.Warm(job.spec().table(), segments, false), WARM_WAIT));
+    }
+    return context
+        .settle(part, Outcome.Staged.class)
+        .thenAcceptAsync(
+            staged -> {
+              stagedParts++;
+              stagedRows += staged.rows();
+              reportProgress();
+            },
+            context.loop());
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The next report makes up for a lost one.
+  private void reportProgress() {
+    long now = context.loop().nanos();
+    if (now - lastReport >= PROGRESS_GAP.toNanos()) {
+      lastReport = now;
+      // Exact for a compaction, and too low for SQL that drops rows.
+      double fraction = Math.min(1, (double) stagedRows / Math.max(1, inputRows));
+      context.metadata().submit(new Command.ReportProgress(lock, fraction));
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package io.varve.worker.job;
+
+import io.varve.cluster.api.WorkerApi;
+import io.varve.rpc.Rpc;
+import io.varve.timeline.Job;
+import io.varve.timeline.Node;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import io.varve.worker.env.Team;
+import io.varve.worker.env.WorkerContext;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Claims queued jobs and runs them. Everything here runs on the loop.
+ *
+ * <p>A claim is a lock that ends with this worker's session. So when a worker dies, the catalog
+ * queues its jobs again, and whatever it had staged can never be committed.
+ */
+public final class JobScheduler {
+  /** Several, so that a short job need not wait for a long one. They share the threads. */
+  public static final int MAX_JOBS = 4;
+
+  private static final Duration RECLAIM_AFTER = Duration.ofSeconds(1);
+
+  /** Well inside the ten minutes for which an uploaded object can be staged. */
+  private static final Duration PIECE_LIMIT = Duration.ofMinutes(5);
+
+  /** Reaches other workers' {@link #help}. */
+  public interface Peers {
+    CompletableFuture<List<StoredSegment>> rewrite(Node worker, WorkerApi.Piece piece);
+
+    static Peers over(Rpc rpc) {
+      return (worker, piece) ->
+          rpc.call(worker.rpc(), WorkerApi.PIECE, piece, PIECE_LIMIT)
+              .thenApply(WorkerApi.Uploaded::segments);
+    }
+  }
+
+  private final WorkerContext context;
+  private final Peers peers;
+  private final Map<Long, JobWork> helpByLock = new TreeMap<>();
+  private final Set<Long> takenJobs = new HashSet<>();
+  private final Map<Long, JobAttempt> attemptsByLock = new TreeMap<>();
+  private final Turns largeQueries = new Turns();
+  private Timeline timeline = Timeline.EMPTY;
+
+  public JobScheduler(WorkerContext context, Peers peers) {
+    this.peers = peers;
+    this.context = context;
+  }
+
+  public void onTimeline(Timeline next) {
+    timeline = next;
+    attemptsByLock.forEach((lock, attempt) -> {
+      if (hasEnded(lock)) {
+        attempt.cancel();
+      }
+    });
+    for (long lock : List.copyOf(helpByLock.keySet())) {
+      if (hasEnded(lock)) {
+        Objects.requireNonNull(helpByLock.remove(lock)).cancel();
+      }
+    }
+    claimWhatIsFree();
+  }
+
+  private Team team() {
+    return Team.of(timeline, context.session().id());
+  }
+
+  private boolean hasEnded(long lock) {
+    return lock <= timeline.commit() && timeline.lock(lock) == null;
+  }
+
+  /** Rewrites a piece of another worker's job. Any thread may call it. */
+  public CompletableFuture<WorkerApi.Uploaded> help(WorkerApi.Piece piece) {
+    return CompletableFuture.completedFuture(piece.lock())
+        .thenComposeAsync(
+            lock ->
+                helpByLock
+                    .computeIfAbsent(lock, _ -> new JobWork(context, team(), piece.job(), lock))
+                    .upload(Set.copyOf(piece.origins()), piece.slots()),
+            context.loop())
+        .thenApply(WorkerApi.Uploaded::new);
+  }
+
+  /** Also due when the session changes, which the feed may have shown first. */
+  public void claimWhatIsFree() {
+    Node self = timeline.node(context.session().id());
+    if (self == null || self.draining()) {
+      return;
+    }
+    for (Job job : timeline.jobs()) {
+      if (job.state() == Job.State.QUEUED
+          && takenJobs.size() < MAX_JOBS
+          && timeline.claimable(job)
+          && takenJobs.add(job.id())) {
+        Command claim = new Command.ClaimJob(context.random().nextLong(), job.id(), self.session());
+        context
+            .loop()
+            .await(
+                context.settle(claim, Outcome.Done.class),
+                granted -> run(job, granted.commit()),
+                _ -> letGo(job));
+      }
+    }
+  }
+
+  private void run(Job job, long lock) {
+    JobAttempt attempt = new JobAttempt(context, peers, team(), largeQueries, job, lock);
+    attemptsByLock.put(lock, attempt);
+    Runnable ended =
+        () -> {
+          attemptsByLock.remove(lock);
+          letGo(job);
+        };
+    context.loop().await(attempt.run(team().others()), _ -> ended.run(), _ -> ended.run());
+  }
+
+  /** The pause keeps a brief outage from using up all of a job's attempts. */
+  private void letGo(Job job) {
+    context
+        .loop()
+        .schedule(
+            RECLAIM_AFTER,
+            () -> {
+              takenJobs.remove(job.id());
+              claimWhatIsFree();
+            });
+  }
+}

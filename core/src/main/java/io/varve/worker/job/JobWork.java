@@ -1,0 +1,162 @@
+package io.varve.worker.job;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.query.sql.PlanRunner;
+import io.varve.query.sql.ReplacePlan;
+import io.varve.query.sql.SqlPlanner;
+import io.varve.query.sql.SqlQuery;
+import io.varve.segment.Division;
+import io.varve.timeline.Entry;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import io.varve.worker.env.Run;
+import io.varve.worker.env.Team;
+import io.varve.worker.env.WorkerContext;
+import io.varve.worker.rewrite.Passes;
+import io.varve.worker.rewrite.Piece;
+import io.varve.worker.rewrite.Rewriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** What one worker does under a job's lock, whether it holds that lock or helps its holder. */
+final class JobWork {
+  private final WorkerContext context;
+  private final Team team;
+  private final JobSpec spec;
+  private final CompletableFuture<Timeline> pinned;
+  private @Nullable CompletableFuture<JobSource> source;
+  private volatile boolean cancelled;
+
+  JobWork(WorkerContext context, Team team, JobSpec spec, long lock) {
+    this.team = team;
+    this.context = context;
+    this.spec = spec;
+    pinned = context.metadata().input(lock);
+  }
+
+  /** For a compaction or a REPLACE. Call it on the loop. */
+  CompletableFuture<JobSource> source() {
+    if (source == null) {
+      source =
+          spec.compaction()
+              ? pinned.thenApplyAsync(this::compaction, context.jobs().executor())
+              : planned((tables, plan) ->
+                  new SqlSource(context, tables, spec, plan.query(), () -> cancelled));
+    }
+    return source;
+  }
+
+  /** For a DELETE or an UPDATE. */
+  CompletableFuture<SegmentEditor> editor() {
+    return planned((tables, plan) ->
+        new SegmentEditor(context, tables.requireTable(spec.table()), plan, () -> cancelled));
+  }
+
+  /** Stops the work soon. It is for a lock that has ended, so nothing could be committed anyway. */
+  void cancel() {
+    cancelled = true;
+  }
+
+  void checkLock() {
+    if (cancelled) {
+      throw new VarveException(ErrorCode.CANCELLED, "The job's lock has ended");
+    }
+  }
+
+  /** Uploads the output of some origins' slots, and leaves the staging to the lock's holder. */
+  CompletableFuture<List<StoredSegment>> upload(Set<Long> origins, long slots) {
+    List<StoredSegment> output = new ArrayList<>();
+    Rewriter.Sink sink =
+        segments ->
+            CompletableFuture.runAsync(
+                () -> {
+                  checkLock();
+                  output.addAll(segments);
+                },
+                context.loop());
+    return source()
+        .thenCompose(from -> rewrite(from, new Piece(bucketsOf(from, origins), slots), sink))
+        .thenApply(_ -> output);
+  }
+
+  private static List<List<Entry>> bucketsOf(JobSource from, Set<Long> origins) {
+    return from.input().stream()
+        .map(bucket -> bucket.stream().filter(entry -> origins.contains(entry.origin())).toList())
+        .filter(bucket -> !bucket.isEmpty())
+        .toList();
+  }
+
+  CompletableFuture<?> rewrite(JobSource from, Piece piece, Rewriter.Sink sink) {
+    checkLock();
+    Set<Long> bySlot = keptBySlot(from);
+    return new Passes(context, context.jobs(), context.fetches(), from.keyColumn(), false)
+        .run(
+            piece,
+            (pass, fetched, workspace) -> {
+              checkLock();
+              List<Rewriter.Input> buckets = new ArrayList<>();
+              for (List<Entry> bucket : pass.buckets()) {
+                boolean apart = bySlot.contains(Run.bucketOf(from.schema(), bucket));
+                buckets.add(
+                    new Rewriter.Input(
+                        bucket.stream().map(fetched::get).toList(),
+                        new Division(pass.slots(), apart)));
+              }
+              return from.process(buckets, workspace, sink);
+            });
+  }
+
+  /** A large bucket is kept slot by slot, as merges keep it, so a store fetches only its own. */
+  private Set<Long> keptBySlot(JobSource from) {
+    return from.input().stream()
+        .filter(
+            bucket -> team.gainsFromSlots() && context.capacity().isLarge(from.schema(), bucket))
+        .map(bucket -> Run.bucketOf(from.schema(), bucket))
+        .collect(Collectors.toSet());
+  }
+
+  private JobSource compaction(Timeline tables) {
+    TableView table = tables.requireTable(spec.table());
+    return JobSource.Compaction.of(
+        table, spec.interval(), Rewriter.merging(context, context.jobs(), table.schema()));
+  }
+
+  /**
+   * Planning waits for any subqueries, which need the lane's threads, so it then leaves the lane.
+   */
+  private <T> CompletableFuture<T> planned(BiFunction<Timeline, ReplacePlan, T> use) {
+    return pinned.thenComposeAsync(
+        tables -> {
+          SqlQuery request = request();
+          ReplacePlan plan = SqlPlanner.planReplace(request, tables, null);
+          PlanRunner runner = new SubqueryRunner(context, tables, () -> cancelled);
+          return plan.compound()
+              ? CompletableFuture.supplyAsync(
+                  () -> use.apply(tables, SqlPlanner.planReplace(request, tables, runner)),
+                  Thread::startVirtualThread)
+              : CompletableFuture.completedFuture(use.apply(tables, plan));
+        },
+        context.jobs().executor());
+  }
+
+  private SqlQuery request() {
+    FileRef file = spec.request();
+    return SqlQuery.fromJson(
+        file == null
+            ? Objects.requireNonNull(spec.sql())
+            : new String(
+                context.objects().get(file.key(), file.offset(), (int) file.length()), UTF_8));
+  }
+}

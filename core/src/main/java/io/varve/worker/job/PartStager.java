@@ -1,0 +1,87 @@
+package io.varve.worker.job;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.cluster.api.StoreApi;
+import io.varve.cluster.api.WorkerApi;
+import io.varve.input.BatchReader;
+import io.varve.input.TimeWindow;
+import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import io.varve.worker.env.WorkerContext;
+import io.varve.worker.rewrite.Packer;
+import io.varve.worker.rewrite.ResultWriter;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Turns the parts of a replace from outside into staged segments. Any thread may call it. */
+public final class PartStager {
+  private static final Duration WARM_WAIT = Duration.ofSeconds(2);
+
+  /** A small text can make many wide rows, which would hold a thread for minutes. */
+  private static final long MAX_PARSED_BYTES = 384 << 20;
+
+  private final WorkerContext context;
+  private final long maxQueuedBytes;
+  private final AtomicLong queuedBytes = new AtomicLong();
+
+  /** Parts are refused as {@code OVERLOADED} while more than this many bytes of them wait. */
+  public PartStager(WorkerContext context, long maxQueuedBytes) {
+    this.context = context;
+    this.maxQueuedBytes = maxQueuedBytes;
+  }
+
+  /** Stages a part, given a timeline that is no older than its lock. */
+  public CompletableFuture<Outcome.Staged> stage(WorkerApi.Part part, Timeline timeline) {
+    ReplaceLock lock = timeline.lock(part.lock());
+    if (lock == null || lock.job() != 0) {
+      return refuse(ErrorCode.CONFLICT, "Replace " + part.lock() + " is not open for parts");
+    }
+    long bytes = part.body().length;
+    if (queuedBytes.getAndAdd(bytes) > maxQueuedBytes) {
+      queuedBytes.addAndGet(-bytes);
+      return refuse(
+          ErrorCode.OVERLOADED, "The worker has too many parts waiting: send this one again");
+    }
+    return context
+        .jobs()
+        .supply(() -> upload(part, lock))
+        .whenComplete((_, _) -> queuedBytes.addAndGet(-bytes))
+        .thenCompose(staging ->
+            context
+                .warm(new StoreApi.Warm(lock.table(), staging.segments(), false), WARM_WAIT)
+                .thenCompose(_ ->
+                    // Not retried here: the client hears of an unknown outcome, and sends the part
+                    // again.
+                    context.metadata().submit(staging, Outcome.Staged.class)));
+  }
+
+  private Command.StagePart upload(WorkerApi.Part part, ReplaceLock lock) {
+    Packer packer = new Packer(context);
+    ResultWriter result =
+        new ResultWriter(lock.schema(), lock.interval(), context.capacity().heldBytes(), packer);
+    AtomicLong parsed = new AtomicLong();
+    long hash =
+        BatchReader.stream(
+            part.body(),
+            part.format(),
+            lock.schema(),
+            TimeWindow.replacing(lock.interval()),
+            rows -> {
+              if (parsed.addAndGet(rows.heapBytes()) > MAX_PARSED_BYTES) {
+                throw new VarveException(
+                    ErrorCode.TOO_LARGE, "The part has too many rows for their width: split it");
+              }
+              result.add(rows);
+            });
+    result.flush();
+    return new Command.StagePart(lock.id(), part.part(), packer.finish(), false, hash);
+  }
+
+  private static CompletableFuture<Outcome.Staged> refuse(ErrorCode code, String message) {
+    return CompletableFuture.failedFuture(new VarveException(code, message));
+  }
+}

@@ -1,0 +1,166 @@
+package io.varve.worker.job;
+
+import static java.util.Objects.requireNonNull;
+
+import io.varve.base.Interval;
+import io.varve.query.exec.CompiledSelect;
+import io.varve.query.exec.Limits;
+import io.varve.query.exec.Scan;
+import io.varve.query.function.Functions;
+import io.varve.query.plan.Params;
+import io.varve.query.sql.PlannedQuery;
+import io.varve.query.sql.ReplacePlan;
+import io.varve.schema.Slots;
+import io.varve.schema.TableSchema;
+import io.varve.segment.Segment;
+import io.varve.segment.SegmentSummary;
+import io.varve.segment.column.BlockView;
+import io.varve.timeline.Entry;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.ObjectKeys;
+import io.varve.timeline.TableView;
+import io.varve.timeline.command.Command;
+import io.varve.worker.env.Lane;
+import io.varve.worker.env.WorkerContext;
+import io.varve.worker.rewrite.Cutter;
+import io.varve.worker.rewrite.Packer;
+import io.varve.worker.rewrite.Passes;
+import io.varve.worker.rewrite.Piece;
+import io.varve.worker.rewrite.ResultWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/**
+ * Carries out a DELETE or an UPDATE. It searches each segment that the filter allows, on every
+ * thread, and rewrites only those with a matching row, each by itself.
+ */
+final class SegmentEditor {
+  /** Takes an edit whose outputs are uploaded, on any thread. Its failure stops the job. */
+  interface Sink {
+    CompletableFuture<?> take(Command.Edit edit);
+  }
+
+  private final WorkerContext context;
+  private final TableView table;
+  private final TableSchema schema;
+  private final CompiledSelect matches;
+  private final Params params;
+  private final RowMapping mapping;
+  private final Limits limits;
+  private final Set<Long> rewritten = ConcurrentHashMap.newKeySet();
+
+  SegmentEditor(
+      WorkerContext context, TableView table, ReplacePlan plan, BooleanSupplier cancelled) {
+    this.context = context;
+    this.table = table;
+    schema = table.schema();
+    PlannedQuery counting = requireNonNull(plan.edit()).matches();
+    matches =
+        CompiledSelect.compile(counting.stages().getFirst(), schema.types(), Functions.LIBRARY);
+    params = counting.params();
+    mapping =
+        new RowMapping(plan.query().stages().getFirst(), schema.types(), plan.query().params());
+    long bytes = context.capacity().bytesPerThread() / 2;
+    limits =
+        new Limits(
+            Limits.NO_DEADLINE, bytes, Integer.MAX_VALUE, Integer.MAX_VALUE, cancelled, true);
+  }
+
+  long rowsToSearch() {
+    return candidates().rowsRead();
+  }
+
+  /**
+   * @param erase whether to move every other segment out of the objects that hold hidden rows
+   */
+  CompletableFuture<Void> run(boolean erase, Sink sink) {
+    CompletableFuture<Void> edited = rewrite(candidates(), this::hasMatch, sink);
+    return erase
+        ? edited
+            .thenCompose(_ -> context.jobs().supply(this::besideHiddenRows))
+            .thenCompose(neighbours -> rewrite(neighbours, _ -> true, sink))
+        : edited;
+  }
+
+  private Piece candidates() {
+    Interval times = matches.timeRange(params);
+    int key = schema.keyColumn();
+    long slots = key < 0 ? Slots.ALL : matches.slots(params, key);
+    return select(
+        times,
+        entry -> {
+          SegmentSummary summary = entry.stored().summary();
+          return summary.maxTime() >= times.start()
+              && summary.minTime() < times.end()
+              && (Cutter.slotsOf(entry, key) & slots) != 0;
+        });
+  }
+
+  /** Whatever else is in their objects may be an earlier copy of the erased rows. */
+  private Piece besideHiddenRows() {
+    Piece kept = select(Interval.ALL, entry -> !rewritten.contains(entry.origin()));
+    Map<String, Long> otherBytes = new HashMap<>();
+    context
+        .objects()
+        .list(ObjectKeys.PREFIX)
+        .forEach(object -> otherBytes.put(object.key(), object.size()));
+    for (Entry entry : kept.entries()) {
+      FileRef file = entry.stored().file();
+      otherBytes.merge(file.key(), -file.length(), Long::sum);
+    }
+    return select(
+        Interval.ALL,
+        entry ->
+            !rewritten.contains(entry.origin())
+                && otherBytes.getOrDefault(entry.stored().file().key(), 0L) != 0);
+  }
+
+  private Piece select(Interval times, Predicate<Entry> wanted) {
+    return new Piece(
+        JobSource.committedIn(table, times).stream()
+            .map(bucket -> bucket.stream().filter(wanted).toList())
+            .filter(bucket -> !bucket.isEmpty())
+            .toList(),
+        Slots.ALL);
+  }
+
+  private CompletableFuture<Void> rewrite(Piece piece, Predicate<Segment> changes, Sink sink) {
+    Lane lane = context.jobs();
+    return new Passes(context, lane, context.fetches(), -1, false)
+        .run(
+            piece,
+            (pass, fetched, _) ->
+                lane.forEachAsync(
+                    pass.entries(),
+                    entry ->
+                        lane.supply(() -> changes.test(fetched.get(entry)))
+                            .thenCompose(changed ->
+                                changed
+                                    ? lane.supply(() -> rewrite(entry, fetched.get(entry)))
+                                        .thenCompose(sink::take)
+                                    : CompletableFuture.completedFuture(null))));
+  }
+
+  private boolean hasMatch(Segment segment) {
+    limits.checkWanted();
+    Scan scan = matches.open(params, limits);
+    scan.add(segment);
+    return scan.finish().get(0, 0) > 0;
+  }
+
+  private Command.Edit rewrite(Entry entry, Segment segment) {
+    Interval bucket = schema.segmentGranularity().bucketOf(segment.minTime());
+    Packer packer = new Packer(context);
+    ResultWriter result = new ResultWriter(schema, bucket, context.capacity().heldBytes(), packer);
+    mapping.run(List.of(BlockView.of(segment.raw(), schema.types())), limits, result::add);
+    result.flush();
+    rewritten.add(entry.origin());
+    return new Command.Edit(bucket.start(), entry.key(), packer.finish());
+  }
+}

@@ -1,0 +1,179 @@
+package io.varve.worker.job;
+
+import io.varve.base.Interval;
+import io.varve.query.exec.CompiledSelect;
+import io.varve.query.exec.Limits;
+import io.varve.query.exec.Scan;
+import io.varve.query.function.Functions;
+import io.varve.query.plan.Select;
+import io.varve.query.sql.LocalStages;
+import io.varve.query.sql.PlannedQuery;
+import io.varve.query.sql.Source;
+import io.varve.schema.Column;
+import io.varve.schema.TableSchema;
+import io.varve.segment.Segment;
+import io.varve.segment.column.BlockView;
+import io.varve.timeline.Entry;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import io.varve.worker.env.Capacity;
+import io.varve.worker.env.Lane;
+import io.varve.worker.env.WorkerContext;
+import io.varve.worker.env.Workspace;
+import io.varve.worker.rewrite.Packer;
+import io.varve.worker.rewrite.ResultWriter;
+import io.varve.worker.rewrite.Rewriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a REPLACE's query. One that maps rows to rows streams on every thread, at any size.
+ * Its input is cut by key first, so that unless it changes keys or buckets, each piece becomes one
+ * finished segment in one pass. One that groups, sorts or limits runs on one thread, in memory. If
+ * its groups do not fit there, a {@link SpillingSource} takes over.
+ */
+final class SqlSource implements JobSource {
+  private final WorkerContext context;
+  private final TableSchema source;
+  private final TableSchema target;
+  private final Interval interval;
+  private final PlannedQuery query;
+  private final CompiledSelect first;
+  private final Limits limits;
+  private final List<List<Entry>> input;
+
+  /** What a query that can't stream has seen so far. */
+  private volatile @Nullable Scan gathered;
+
+  SqlSource(
+      WorkerContext context,
+      Timeline pinned,
+      JobSpec job,
+      PlannedQuery query,
+      BooleanSupplier cancelled) {
+    this.context = context;
+    target = pinned.requireTable(job.table()).schema();
+    interval = job.interval();
+    this.query = query;
+    first =
+        CompiledSelect.compile(
+            query.stages().getFirst(),
+            query.input().stream().map(Column::type).toList(),
+            Functions.LIBRARY);
+    // The planner folds nested queries that map rows into one stage.
+    boolean streams =
+        query.source() instanceof Source.Table
+            && query.stages().size() == 1
+            && mapsRows(first.select());
+    limits =
+        new Limits(
+            Limits.NO_DEADLINE,
+            streams ? context.capacity().bytesPerThread() / 2 : context.capacity().queryBytes(),
+            Integer.MAX_VALUE,
+            Integer.MAX_VALUE,
+            cancelled,
+            true);
+    gathered = streams ? null : first.open(query.params(), limits);
+    TableView read =
+        query.source() instanceof Source.Table(String name) ? pinned.requireTable(name) : null;
+    source = read == null ? target : read.schema();
+    input = read == null ? List.of() : JobSource.committedIn(read, first.timeRange(query.params()));
+  }
+
+  private static boolean mapsRows(Select stage) {
+    return !stage.grouped()
+        && stage.order().isEmpty()
+        && stage.offset() == 0
+        && stage.limit() == Select.NO_LIMIT;
+  }
+
+  @Override
+  public TableSchema schema() {
+    return source;
+  }
+
+  @Override
+  public boolean divisible() {
+    return gathered == null;
+  }
+
+  @Override
+  public @Nullable JobSource onDisk() {
+    gathered = null;
+    Select grouping = first.select();
+    boolean partitions =
+        query.source() instanceof Source.Table
+            && !grouping.groupBy().isEmpty()
+            && grouping.offset() == 0
+            && grouping.limit() == Select.NO_LIMIT
+            && query.stages().stream().skip(1).allMatch(SqlSource::mapsRows);
+    return partitions
+        ? new SpillingSource(
+            context, source, input, query, first, limits.cancelled(), this::resultWriter)
+        : null;
+  }
+
+  @Override
+  public List<List<Entry>> input() {
+    return input;
+  }
+
+  @Override
+  public CompletableFuture<?> process(
+      List<Rewriter.Input> buckets, Workspace workspace, Rewriter.Sink sink) {
+    Scan scan = gathered;
+    if (scan != null) {
+      List<Segment> segments =
+          buckets.stream().flatMap(bucket -> bucket.segments().stream()).toList();
+      return Lane.inTurn(
+          segments,
+          segment ->
+              CompletableFuture.runAsync(() -> scan.add(segment), context.jobs().executor()));
+    }
+    RowMapping mapping = new RowMapping(first.select(), source.types(), query.params());
+    Capacity capacity = context.capacity();
+    int outputRows = Math.min(capacity.outputRows(source), capacity.outputRows(target));
+    // A piece's computed columns must all be held until its one segment is written.
+    int pieceRows =
+        Math.clamp(context.capacity().heldBytes() / mapping.bytesPerRow(), 1, outputRows);
+    return new Rewriter(
+            context,
+            context.jobs(),
+            source,
+            pieceRows,
+            (rows, packer) -> stream(mapping, rows, packer))
+        .rewrite(buckets, workspace, sink);
+  }
+
+  private void stream(RowMapping mapping, List<BlockView> parts, Packer packer) {
+    ResultWriter result = resultWriter(packer);
+    mapping.run(parts, limits, result::add);
+    result.flush();
+  }
+
+  @Override
+  public CompletableFuture<?> finish(Rewriter.Sink sink) {
+    return context.jobs().supply(this::writeRemainder).thenCompose(sink::take);
+  }
+
+  private List<StoredSegment> writeRemainder() {
+    Packer packer = new Packer(context);
+    ResultWriter result = resultWriter(packer);
+    Scan scan = gathered;
+    if (!(query.source() instanceof Source.Table)) {
+      result.add(LocalStages.runAll(query, limits));
+    } else if (scan != null) {
+      result.add(LocalStages.run(query, 1, scan.finish(), limits));
+    }
+    result.flush();
+    return packer.finish();
+  }
+
+  private ResultWriter resultWriter(Packer packer) {
+    return new ResultWriter(target, interval, context.capacity().heldBytes(), packer);
+  }
+}

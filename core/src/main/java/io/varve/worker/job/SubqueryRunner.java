@@ -1,0 +1,60 @@
+package io.varve.worker.job;
+
+import io.varve.query.exec.CompiledSelect;
+import io.varve.query.exec.Limits;
+import io.varve.query.exec.Scan;
+import io.varve.query.function.Functions;
+import io.varve.query.sql.LocalStages;
+import io.varve.query.sql.PlanRunner;
+import io.varve.query.sql.PlannedQuery;
+import io.varve.query.sql.Source;
+import io.varve.schema.Slots;
+import io.varve.segment.column.RowBatch;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import io.varve.worker.env.Lane;
+import io.varve.worker.env.WorkerContext;
+import io.varve.worker.rewrite.Passes;
+import io.varve.worker.rewrite.Piece;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Runs the subqueries and joined tables of a job's statement, on the rows committed at its lock.
+ */
+record SubqueryRunner(WorkerContext context, Timeline tables, BooleanSupplier cancelled)
+    implements PlanRunner {
+  @Override
+  public Limits limits() {
+    return new Limits(
+        Limits.NO_DEADLINE,
+        context.capacity().queryBytes(),
+        Integer.MAX_VALUE,
+        Limits.DEFAULT_MAX_ROWS,
+        cancelled,
+        true);
+  }
+
+  /** One part at a time, as each may take all the memory that a job has for queries. */
+  @Override
+  public CompletableFuture<RowBatch> run(PlannedQuery plan, boolean lookup) {
+    if (!(plan.source() instanceof Source.Table(String name))) {
+      return CompletableFuture.completedFuture(LocalStages.runAll(plan, limits()));
+    }
+    TableView table = tables.requireTable(name);
+    CompiledSelect first =
+        CompiledSelect.compile(plan.stages().getFirst(), table.schema().types(), Functions.LIBRARY);
+    Scan scan = first.open(plan.params(), limits());
+    new Passes(context, context.jobs(), context.fetches(), -1, false)
+        .run(
+            new Piece(JobSource.committedIn(table, first.timeRange(plan.params())), Slots.ALL),
+            (pass, fetched, _) ->
+                Lane.inTurn(
+                    pass.entries(),
+                    entry ->
+                        CompletableFuture.runAsync(
+                            () -> scan.add(fetched.get(entry)), context.jobs().executor())))
+        .join();
+    return CompletableFuture.completedFuture(LocalStages.run(plan, 1, scan.finish(), limits()));
+  }
+}

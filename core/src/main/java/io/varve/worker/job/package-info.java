@@ -1,0 +1,2 @@
+/** Compactions, SQL jobs, and the parts of replaces from outside. */
+package io.varve.worker.job;

@@ -1,0 +1,2 @@
+/** Chooses background merges and carries them out. */
+package io.varve.worker.merge;

@@ -1,0 +1,145 @@
+package io.varve.worker.rewrite;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.segment.Segment;
+import io.varve.timeline.Entry;
+import io.varve.timeline.FileRef;
+import io.varve.worker.env.Lane;
+import io.varve.worker.env.WorkerContext;
+import io.varve.worker.env.Workspace;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Committed segments, fetched and verified. Neighbours in a pack come in one read. */
+public final class Inputs {
+  /** Reading through a gap this long costs less than another request. */
+  private static final long MAX_GAP_BYTES = 256 << 10;
+
+  private static final long LARGE_BYTES = 1 << 20;
+
+  /** Entries that are read together, with whatever lies between them. */
+  record Span(List<Entry> entries) {
+    FileRef range() {
+      FileRef first = fileOf(entries.getFirst());
+      long length = endOf(fileOf(entries.getLast())) - first.offset();
+      return new FileRef(first.key(), first.offset(), length);
+    }
+
+    boolean isLarge() {
+      return range().length() >= LARGE_BYTES;
+    }
+  }
+
+  private final Workspace workspace;
+  private final Map<Long, Segment> segments = new ConcurrentHashMap<>();
+  private final Map<Long, VarveException> damage = new ConcurrentHashMap<>();
+
+  private Inputs(Workspace workspace) {
+    this.workspace = workspace;
+  }
+
+  /**
+   * Fails only if storage does. A missing or damaged segment is the caller's to judge.
+   *
+   * @param lane for large spans, whose copying and checking keep a core busy
+   * @param fetches for the others
+   */
+  static CompletableFuture<Inputs> fetch(
+      List<Span> spans, Workspace workspace, Lane lane, Lane fetches) {
+    Inputs inputs = new Inputs(workspace);
+    return CompletableFuture.allOf(
+            lane.forEach(spans.stream().filter(Span::isLarge).toList(), inputs::read),
+            fetches.forEach(spans.stream().filter(span -> !span.isLarge()).toList(), inputs::read))
+        .thenApply(_ -> inputs);
+  }
+
+  /** Why an entry could not be read, or null if it was. */
+  public @Nullable VarveException damageOf(Entry entry) {
+    return damage.get(entry.origin());
+  }
+
+  /** The entry's segment, or {@code DAMAGED}. */
+  public Segment get(Entry entry) {
+    Segment segment = segments.get(entry.origin());
+    if (segment == null) {
+      throw Objects.requireNonNull(damageOf(entry));
+    }
+    return segment;
+  }
+
+  /** Reads through gaps only if the whole then takes no more than {@code mostBytes}. */
+  static List<Span> spans(List<Entry> entries, long mostBytes) {
+    List<Span> fewest = neighbours(entries, MAX_GAP_BYTES);
+    return bytesOf(fewest) <= mostBytes ? fewest : neighbours(entries, 0);
+  }
+
+  static long bytesOf(List<Span> spans) {
+    return spans.stream().mapToLong(span -> span.range().length()).sum();
+  }
+
+  private static List<Span> neighbours(List<Entry> entries, long maxGap) {
+    Comparator<FileRef> position =
+        Comparator.comparing(FileRef::key).thenComparingLong(FileRef::offset);
+    List<List<Entry>> spans = new ArrayList<>();
+    for (Entry entry :
+        entries.stream().sorted(Comparator.comparing(Inputs::fileOf, position)).toList()) {
+      if (spans.isEmpty() || !follows(fileOf(spans.getLast().getLast()), fileOf(entry), maxGap)) {
+        spans.add(new ArrayList<>());
+      }
+      spans.getLast().add(entry);
+    }
+    return spans.stream().map(Span::new).toList();
+  }
+
+  private static boolean follows(FileRef before, FileRef after, long maxGap) {
+    return before.key().equals(after.key()) && after.offset() - endOf(before) <= maxGap;
+  }
+
+  private void read(Span span) {
+    FileRef range = span.range();
+    try {
+      Workspace.Fetched bytes = workspace.fetch(range);
+      for (Entry entry : span.entries()) {
+        open(entry, bytes, fileOf(entry).offset() - range.offset());
+      }
+    } catch (VarveException failure) {
+      if (WorkerContext.isPassing(failure.code())) {
+        throw failure;
+      }
+      span.entries().forEach(entry -> blame(entry, failure));
+    }
+  }
+
+  private void open(Entry entry, Workspace.Fetched bytes, long offset) {
+    try {
+      segments.put(entry.origin(), bytes.open(offset, fileOf(entry).length()));
+    } catch (VarveException failure) {
+      if (WorkerContext.isPassing(failure.code())) {
+        throw failure;
+      }
+      blame(entry, failure);
+    }
+  }
+
+  private void blame(Entry entry, VarveException cause) {
+    String message =
+        "Origin %d in object %s is unreadable. %s"
+            .formatted(entry.origin(), fileOf(entry).key(), cause.getMessage());
+    damage.put(entry.origin(), new VarveException(ErrorCode.DAMAGED, message, cause));
+  }
+
+  private static FileRef fileOf(Entry entry) {
+    return entry.stored().file();
+  }
+
+  private static long endOf(FileRef file) {
+    return file.offset() + file.length();
+  }
+}

@@ -1,0 +1,89 @@
+package io.varve.worker.rewrite;
+
+import io.varve.schema.Slots;
+import io.varve.timeline.Entry;
+import io.varve.worker.env.Lane;
+import io.varve.worker.env.WorkerContext;
+import io.varve.worker.env.Workspace;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Fetches a piece in as many passes as this worker's disk and pages need, one after another. */
+public final class Passes {
+  /** What is done with each pass, before its files are deleted. */
+  public interface Step {
+    CompletableFuture<?> take(Piece pass, Inputs fetched, Workspace workspace);
+  }
+
+  private final WorkerContext context;
+  private final Lane lane;
+  private final Lane fetches;
+  private final int keyColumn;
+  private final boolean urgent;
+
+  /**
+   * @param keyColumn the column by which the step divides rows, or -1 if it reads entries whole
+   * @param urgent whether the piece is small, and must not wait for others' room
+   */
+  public Passes(WorkerContext context, Lane lane, Lane fetches, int keyColumn, boolean urgent) {
+    this.context = context;
+    this.lane = lane;
+    this.fetches = fetches;
+    this.keyColumn = keyColumn;
+    this.urgent = urgent;
+  }
+
+  public CompletableFuture<Void> run(Piece piece, Step step) {
+    long onHeap = context.capacity().heapBytes();
+    long disk = Math.max(onHeap, context.scratch().passBytes());
+    double scarcity =
+        Math.max(1, (double) disk / Math.max(onHeap, context.scratch().passPageBytes()));
+    Cutter cutter =
+        new Cutter(
+            keyColumn,
+            entry -> (long) ((double) bytesOf(entry) * (isScattered(entry) ? scarcity : 1)),
+            disk,
+            disk);
+    return Lane.inTurn(cutter.cut(piece), pass -> run(pass, disk, step));
+  }
+
+  private CompletableFuture<?> run(Piece pass, long mostBytes, Step step) {
+    long copies = pass.entries().stream().mapToLong(this::copyBytesOf).sum();
+    List<Inputs.Span> spans = Inputs.spans(pass.entries(), mostBytes - copies);
+    long bytes = Inputs.bytesOf(spans.stream().filter(this::needsDownload).toList()) + copies;
+    return context
+        .scratch()
+        .reserve(bytes <= context.capacity().heapBytes() ? 0 : bytes, urgent)
+        .thenCompose(room -> {
+          Workspace workspace = new Workspace(context);
+          return Inputs.fetch(spans, workspace, lane, fetches)
+              .thenCompose(fetched -> step.take(pass, fetched, workspace))
+              .whenComplete((_, _) -> {
+                workspace.close();
+                room.release();
+              });
+        });
+  }
+
+  private boolean needsDownload(Inputs.Span span) {
+    return context.objects().localFile(span.range().key()).isEmpty();
+  }
+
+  /**
+   * Whether every output takes rows from all over an entry. Such entries must fit the pages
+   * together, or each output would read them all from the disk again.
+   */
+  private boolean isScattered(Entry entry) {
+    return keyColumn >= 0 && Long.bitCount(Cutter.slotsOf(entry, keyColumn)) > Slots.COUNT / 2;
+  }
+
+  private long bytesOf(Entry entry) {
+    return entry.stored().file().length() + copyBytesOf(entry);
+  }
+
+  /** An entry with another key is first sorted into a copy. */
+  private long copyBytesOf(Entry entry) {
+    boolean resorted = keyColumn >= 0 && entry.stored().summary().keyColumn() != keyColumn;
+    return resorted ? entry.stored().file().length() : 0;
+  }
+}

@@ -1,0 +1,2 @@
+/** What merges and jobs share: fetching segments, dividing the work, and uploading the results. */
+package io.varve.worker.rewrite;

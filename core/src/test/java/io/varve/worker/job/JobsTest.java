@@ -1,0 +1,250 @@
+package io.varve.worker.job;
+
+import static io.varve.segment.SampleRows.HOUR;
+import static io.varve.segment.SampleRows.bag;
+import static io.varve.segment.SampleRows.cells;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.segment.column.RowBatch;
+import io.varve.timeline.Entry;
+import io.varve.timeline.Job;
+import io.varve.timeline.command.Command;
+import io.varve.worker.Rig;
+import io.varve.worker.env.Run;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JobsTest {
+  private static final int AMOUNT = 5;
+  private static final String FIRST_TWO_HOURS =
+      "__time >= TIMESTAMP '1970-01-01 00:00:00' AND __time < TIMESTAMP '1970-01-01 02:00:00'";
+
+  @TempDir Path scratch;
+  private Rig rig;
+
+  @BeforeEach
+  void setUp() {
+    rig = new Rig(scratch);
+    for (int i = 0; i < 3; i++) {
+      rig.append(2500, 0, 1, 2);
+    }
+  }
+
+  private Job replace(String select) {
+    rig.startWorker();
+    return rig.await(submit(select));
+  }
+
+  private long submit(String select) {
+    return rig.submit(
+        Rig.hours(0, 2), "REPLACE INTO t OVERWRITE WHERE " + FIRST_TWO_HOURS + " " + select);
+  }
+
+  private static String select(String time, String amount) {
+    return "SELECT %s AS __time, \"key\", \"text\", \"real\", flag, %s AS amount, wide, unset FROM t WHERE %s"
+        .formatted(time, amount, FIRST_TWO_HOURS);
+  }
+
+  private void assertAmountsRaisedOnce() {
+    List<List<Object>> expected = cells(RowBatch.concat(rig.appended));
+    for (List<Object> row : expected) {
+      if ((Long) row.getFirst() < 2 * HOUR && row.get(AMOUNT) instanceof Long amount) {
+        row.set(AMOUNT, amount + 1);
+      }
+    }
+    assertVisible(expected);
+  }
+
+  private void assertVisible(List<List<Object>> expected) {
+    assertThat(bag(rig.visible()))
+        .isEqualTo(expected.stream().map(List::toString).sorted().toList());
+  }
+
+  @Test
+  void aCompactionKeepsItsRowsCarriesLaterOnesAndReportsProgress() {
+    rig.heavyStep = Duration.ofMillis(500);
+    long job = rig.submit(Rig.hours(0, 2), null);
+    rig.startWorker();
+    rig.loop.run(1500);
+    rig.append(10, 0, 1);
+    Job finished = rig.await(job);
+    assertThat(finished.state()).isEqualTo(Job.State.SUCCEEDED);
+    assertThat(rig.bucket(0).version()).isEqualTo(finished.lock());
+    assertThat(rig.bucket(2).version()).isZero();
+    assertThat(rig.holdsExactlyWhatWasAppended()).isTrue();
+    assertThat(rig.logged(Command.ReportProgress.class))
+        .extracting(Command.ReportProgress::fraction)
+        .isSorted()
+        .anyMatch(share -> share > 0 && share < 1);
+  }
+
+  @Test
+  void scratchFilesThatGoBadFailAnAttemptAndReachNoOutput() throws IOException {
+    rig.append(20_000, 0);
+    rig.heavyStep = Duration.ofMillis(500);
+    long job = rig.submit(Rig.hours(0, 1), null);
+    rig.startWorker();
+    List<File> files;
+    do {
+      rig.loop.run(100);
+      files = rig.scratchFiles().stream().filter(file -> file.length() > 200_000).toList();
+    } while (files.isEmpty());
+
+    for (File file : files) {
+      Files.write(file.toPath(), new byte[(int) file.length()]);
+    }
+
+    Job finished = rig.await(job);
+    assertThat(finished.state()).isEqualTo(Job.State.SUCCEEDED);
+    assertThat(finished.attempts()).isEqualTo(2);
+    assertThat(rig.holdsExactlyWhatWasAppended()).isTrue();
+  }
+
+  @Test
+  void aJobsOutputNeedsNoFurtherCompaction() {
+    assertThat(replace(select("__time", "amount + 1")).state()).isEqualTo(Job.State.SUCCEEDED);
+    List<Entry> output = rig.bucket(0).committed();
+    rig.loop.run(600_000);
+    assertThat(rig.bucket(0).committed()).isEqualTo(output);
+    assertAmountsRaisedOnce();
+    assertThat(rig.scratchFiles()).isEmpty();
+  }
+
+  @Test
+  void withSeveralWorkersALargeBucketIsWrittenSlotBySlotAndLeftSo() {
+    rig.startWorker();
+    assertThat(replace(select("__time", "amount + 1")).state()).isEqualTo(Job.State.SUCCEEDED);
+    List<Entry> output = rig.bucket(0).committed();
+
+    rig.loop.run(600_000);
+
+    assertThat(output).allMatch(Run::hasOneSlot);
+    assertThat(rig.bucket(0).committed()).isEqualTo(output);
+    assertAmountsRaisedOnce();
+  }
+
+  @Test
+  void rowsMayMoveBetweenBuckets() {
+    Job job =
+        replace(select("MILLIS_TO_TIMESTAMP(7199999 - TIMESTAMP_TO_MILLIS(__time))", "amount"));
+    assertThat(job.error()).isNull();
+    List<List<Object>> expected = cells(RowBatch.concat(rig.appended));
+    expected.stream()
+        .filter(row -> (Long) row.getFirst() < 2 * HOUR)
+        .forEach(row -> row.set(0, 2 * HOUR - 1 - (Long) row.getFirst()));
+    assertVisible(expected);
+  }
+
+  @Test
+  void aRowOutsideTheIntervalFailsTheJobAtOnceAndChangesNothing() {
+    Job job =
+        replace(select("MILLIS_TO_TIMESTAMP(TIMESTAMP_TO_MILLIS(__time) + 600000)", "amount"));
+    assertThat(job.state()).isEqualTo(Job.State.FAILED);
+    assertThat(job.attempts()).isOne();
+    assertThat(job.error()).contains("outside the interval");
+    assertThat(rig.holdsExactlyWhatWasAppended()).isTrue();
+  }
+
+  @Test
+  void aQueryWithNoRowsEmptiesItsHours() {
+    assertThat(replace(select("__time", "amount") + " AND amount < -5000").state())
+        .isEqualTo(Job.State.SUCCEEDED);
+    assertThat(rig.visible().rows()).isEqualTo(7500);
+    assertThat(rig.visible().min(0)).isGreaterThanOrEqualTo(2 * HOUR);
+  }
+
+  @Test
+  void aQueryMayGroup() {
+    String nulls =
+        "0 AS \"key\", '' AS \"text\", 0e0 AS \"real\", TRUE AS flag, 0 AS wide, '' AS unset";
+    Job job =
+        replace(
+            "SELECT TIME_FLOOR(__time, 'PT1H') AS __time, COUNT(*) AS amount, "
+                + nulls
+                + " FROM t WHERE "
+                + FIRST_TWO_HOURS
+                + " GROUP BY 1");
+    assertThat(job.error()).isNull();
+    assertThat(cells(rig.open(rig.bucket(1).committed().getFirst()).toBatch()))
+        .singleElement()
+        .satisfies(row -> assertThat(row.get(AMOUNT)).isEqualTo(7500L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"key\", \"text\", \"real\"", "\"text\", \"real\", flag, amount"})
+  void groupsThatExceedMemoryGoThroughTheDiskAndComeOutTheSame(String keys) {
+    String select =
+        "SELECT TIME_FLOOR(__time, 'PT10M') AS __time, %s, COUNT(*) AS wide FROM t WHERE %s GROUP BY 1, %s"
+            .formatted(keys, FIRST_TWO_HOURS, keys);
+    rig.queryBytes = 1_000;
+    Job spilled = replace(select);
+    assertThat(spilled.error()).isNull();
+    assertThat(spilled.figures().after().rows()).isLessThan(15_000);
+    assertThat(spilled.figures().after().sums().getLast()).isEqualTo(15_000);
+    assertThat(rig.scratchFiles()).isEmpty();
+
+    rig.done(new Command.CloseSession(spilled.session()));
+    rig.queryBytes = Rig.CAPACITY.queryBytes();
+    assertThat(replace(select).figures().after().rows())
+        .as("grouping in memory finds no group that was written twice")
+        .isEqualTo(spilled.figures().after().rows());
+  }
+
+  @Test
+  void aMissingInputFailsTheJobRatherThanShortenIt() {
+    rig.objects.delete(rig.entries().getFirst().stored().file().key());
+    Job job = replace(select("__time", "amount"));
+    assertThat(job.state()).isEqualTo(Job.State.FAILED);
+    assertThat(job.error()).contains("unreadable");
+    assertThat(Run.rowsOf(rig.entries())).isEqualTo(22_500);
+  }
+
+  @Test
+  void aJobWhoseWorkerIsPresumedDeadIsAppliedOnceByAnother() {
+    rig.heavyStep = Duration.ofMillis(100);
+    long job = submit(select("__time", "amount + 1"));
+    Rig.Worker first = rig.startWorker();
+    for (int step = 0; step < 1000 && rig.logged(Command.StagePart.class).isEmpty(); step++) {
+      rig.loop.run(10);
+    }
+    rig.done(new Command.CloseSession(first.id()));
+    rig.startWorker();
+    assertThat(rig.await(job).attempts()).isEqualTo(2);
+    rig.loop.run(10_000);
+    assertAmountsRaisedOnce();
+  }
+
+  @Test
+  void everyLostReplyIsAskedForAgainAndTheJobAppliedOnce() {
+    Set<Command> seen = new HashSet<>();
+    rig.losesReply = seen::add;
+    Job job = replace(select("__time", "amount + 1"));
+    rig.loop.run(10_000);
+    assertThat(job.attempts()).isOne();
+    assertThat(rig.logged(Command.CommitReplace.class)).hasSize(2);
+    assertThat(rig.logged(Command.AbortReplace.class)).isEmpty();
+    assertAmountsRaisedOnce();
+  }
+
+  @Test
+  void aJobOutlastsABriefFailureOfStorage() {
+    long job = submit(select("__time", "amount + 1"));
+    rig.objects.setFailing(true);
+    rig.startWorker();
+    rig.loop.run(1500);
+    rig.objects.setFailing(false);
+    assertThat(rig.await(job).state()).isEqualTo(Job.State.SUCCEEDED);
+    assertAmountsRaisedOnce();
+  }
+}

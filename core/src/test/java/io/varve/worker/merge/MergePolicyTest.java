@@ -1,0 +1,96 @@
+package io.varve.worker.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.schema.Slots;
+import io.varve.schema.TableSchema;
+import io.varve.segment.SegmentSummary;
+import io.varve.segment.StorageBenchmark;
+import io.varve.timeline.Entry;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.StoredSegment;
+import io.varve.worker.env.Capacity;
+import io.varve.worker.env.Run;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The policy at full size, on segments that are only row counts. */
+class MergePolicyTest {
+  private static final TableSchema SCHEMA = StorageBenchmark.CLICKS;
+
+  private final MergePolicy policy = new MergePolicy(SCHEMA, Capacity.STANDARD);
+  private final List<Entry> bucket = new ArrayList<>();
+  private long nextId = 1;
+  private long written;
+
+  @ParameterizedTest
+  @CsvSource({"300000, 10, 7", "3000, 10, 11", "4, 4, 200"})
+  void anHourOfAppendsKeepsFewRunsAtABoundedCost(int rowsASecond, int maxRuns, int maxRewrites) {
+    int mostRuns = 0;
+    long runs = 0;
+    for (int second = 0; second < 3600; second++) {
+      int writers = Math.ceilDiv(rowsASecond, 6_250);
+      for (int writer = 0; writer < writers; writer++) {
+        bucket.add(entry(Entry.Source.STREAM, rowsASecond / writers));
+      }
+      policy.prompt(bucket).forEach(this::merge);
+      merge(policy.background(bucket, Duration.ZERO, false));
+      mostRuns = Math.max(mostRuns, bucket.size());
+      runs += bucket.size();
+    }
+    double rewrites = written / (3600.0 * rowsASecond);
+    System.out.printf(
+        "%d rows a second: %.1f runs, at most %d; a row is written %.1f times%n",
+        rowsASecond, runs / 3600.0, mostRuns, rewrites);
+    assertThat(mostRuns).isLessThanOrEqualTo(maxRuns);
+    assertThat(rewrites).isLessThanOrEqualTo(maxRewrites);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 500000, 3.1", "1, 300000, 4"})
+  void aBulkLoadIsRewrittenFewTimes(int batchesASecond, int batchRows, double maxRewrites) {
+    long rows = 0;
+    int mostRuns = 0;
+    while (rows < 1_080_000_000) {
+      for (int batch = 0; batch < batchesASecond; batch++) {
+        bucket.add(entry(Entry.Source.PUSH, batchRows));
+        rows += batchRows;
+      }
+      assertThat(policy.prompt(bucket)).isEmpty();
+      merge(policy.background(bucket, Duration.ZERO, true));
+      mostRuns = Math.max(mostRuns, bucket.size());
+    }
+    System.out.printf(
+        "%d batches a second: at most %d runs; a row is written %.1f times%n",
+        batchesASecond, mostRuns, (double) written / rows);
+    assertThat((double) written / rows).isLessThanOrEqualTo(maxRewrites);
+    assertThat(mostRuns).isLessThanOrEqualTo(36);
+  }
+
+  @Test
+  void aFewLateRowsAreNotWorthRewritingADenseHourUntilItHasLongBeenQuiet() {
+    bucket.addAll(List.of(entry(Entry.Source.MERGE, 200_000_000), entry(Entry.Source.MERGE, 2000)));
+    assertThat(policy.background(bucket, Duration.ofHours(1), false)).isEmpty();
+    assertThat(policy.background(bucket, Duration.ofDays(2), false)).hasSize(2);
+  }
+
+  private void merge(List<Entry> inputs) {
+    if (!inputs.isEmpty()) {
+      written += Run.rowsOf(inputs);
+      bucket.add(entry(Entry.Source.MERGE, Run.rowsOf(inputs)));
+      bucket.removeAll(inputs);
+    }
+  }
+
+  private Entry entry(Entry.Source source, long rows) {
+    SegmentSummary summary =
+        new SegmentSummary(
+            rows, 0, 0, 2, Slots.ALL, SegmentSummary.layoutOf(SCHEMA), new long[0], new long[0]);
+    long id = nextId++;
+    return new Entry(id, 0, source, 0, new StoredSegment(new FileRef("", 0, 0), summary), id, id);
+  }
+}

@@ -1,0 +1,258 @@
+package io.varve.worker.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.objects.ObjectStore.ObjectInfo;
+import io.varve.segment.SampleRows;
+import io.varve.segment.SegmentSummary;
+import io.varve.segment.column.RowBatchBuilder;
+import io.varve.timeline.Entry;
+import io.varve.timeline.Job;
+import io.varve.timeline.ObjectKeys;
+import io.varve.timeline.command.Command;
+import io.varve.worker.Rig;
+import io.varve.worker.env.Run;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MergesTest {
+  @TempDir Path scratch;
+  private Rig rig;
+
+  @BeforeEach
+  void setUp() {
+    rig = new Rig(scratch);
+  }
+
+  @Test
+  void manyWritersCommitsBecomeOneSegmentWithinASecondEvenIfStoresHang() {
+    rig.startWorker();
+    rig.storesAnswer = false;
+    for (int writer = 0; writer < 3; writer++) {
+      rig.append(20, 0);
+      rig.loop.run(50);
+    }
+    rig.loop.run(850);
+    assertThat(rig.entries())
+        .singleElement()
+        .matches(entry -> entry.source() == Entry.Source.MERGE);
+    assertThat(rig.holdsExactlyWhatWasAppended()).isTrue();
+  }
+
+  @Test
+  void severalBucketsShareACommandAnObjectAndOneReadOfTheirPack() {
+    rig.startWorker();
+    rig.append(1, 0, 1, 2);
+    rig.loop.run(1000);
+    assertThat(rig.logged(Command.Merge.class))
+        .singleElement()
+        .matches(merge -> merge.swaps().size() == 3);
+    assertThat(rig.entries().stream().map(entry -> entry.stored().file().key()).distinct())
+        .hasSize(1);
+    assertThat(rig.reads).hasSize(1);
+  }
+
+  @Test
+  void manyPacksAreReadSideBySideFromSlowStorage() {
+    rig.readTime = Duration.ofMillis(100);
+    rig.startWorker();
+    for (int writer = 0; writer < 96; writer++) {
+      rig.append(1, 0);
+    }
+    rig.loop.run(300);
+    assertThat(rig.reads).isEmpty();
+    rig.loop.run(300);
+    assertThat(rig.entries()).hasSize(1);
+    assertThat(rig.holdsExactlyWhatWasAppended()).isTrue();
+  }
+
+  @Test
+  void aSegmentThatIsDamagedFromTheStartIsLeftOutOfEveryPass() {
+    for (int batch = 0; batch < 40; batch++) {
+      rig.append(500, 0);
+    }
+    rig.heavyStep = Duration.ofHours(1);
+    Rig.Worker first = rig.startWorker();
+    rig.loop.run(2_000);
+    rig.done(new Command.CloseSession(first.id()));
+    Entry damaged = rig.entries().getLast();
+    byte[] intact = rig.objects.get(damaged.stored().file().key());
+    rig.objects.put(damaged.stored().file().key(), new byte[intact.length]);
+    rig.diskBytes = rig.storedBytes();
+    rig.heavyStep = Duration.ofMillis(5);
+    rig.startWorker();
+    rig.loop.run(50_000);
+
+    assertThat(rig.entries()).contains(damaged);
+    assertThat(Run.of(rig.entries())).hasSize(2);
+    rig.objects.put(damaged.stored().file().key(), intact);
+    assertThat(rig.holdsExactlyWhatWasAppended()).isTrue();
+  }
+
+  @Test
+  void aBusyBucketKeepsFewRunsAndAQuietOneEndsWithOne() {
+    rig.startWorker();
+    for (int second = 0; second < 120; second++) {
+      rig.append(300, 0);
+      rig.loop.run(1000);
+      assertThat(Run.of(rig.entries())).hasSizeLessThanOrEqualTo(8);
+    }
+    rig.loop.run(2 * MergePolicy.QUIET.toMillis());
+    assertThat(Run.of(rig.entries())).hasSize(1);
+    assertThat(rig.entries()).allMatch(entry -> Run.rowsOf(entry) <= Rig.OUTPUT_ROWS);
+    assertThat(rig.holdsExactlyWhatWasAppended()).isTrue();
+    int commands = rig.log.size();
+    rig.loop.run(3_600_000);
+    assertThat(rig.log).as("it has come to rest").hasSize(commands);
+    assertThat(rig.scratchFiles()).isEmpty();
+  }
+
+  @Test
+  void aSlowBigMergeHoldsUpNoNewSegment() {
+    rig.startWorker();
+    rig.heavyStep = Duration.ofMinutes(10);
+    for (int second = 0; second < 20; second++) {
+      rig.append(400, 0);
+      rig.loop.run(1000);
+      assertThat(rig.entries()).noneMatch(Entry::fresh);
+    }
+  }
+
+  @Test
+  void workersShareTheBucketsAndTakeOverFromADeadOne() {
+    int[] hours = IntStream.range(0, 40).toArray();
+    Rig.Worker first = rig.startWorker();
+    rig.startWorker();
+    rig.append(2, hours);
+    rig.loop.run(1000);
+    assertThat(rig.logged(Command.Merge.class).stream().flatMap(merge -> merge.swaps().stream()))
+        .hasSize(40);
+    assertThat(
+            rig.entries().stream()
+                .map(entry -> entry.stored().file().key().replaceAll("-.*", ""))
+                .distinct())
+        .hasSize(2);
+    rig.append(2, hours);
+    rig.done(new Command.CloseSession(first.id()));
+    rig.loop.run(5000);
+    assertThat(rig.entries()).hasSize(40).noneMatch(Entry::fresh);
+    assertThat(rig.holdsExactlyWhatWasAppended()).isTrue();
+  }
+
+  @Test
+  void newSegmentsAreMergedBesideALockAndItsInputAfterIt() {
+    rig.append(10, 0);
+    rig.append(10, 0);
+    List<Entry> frozen = rig.entries();
+    long lock =
+        rig.done(new Command.LockReplace(1, Rig.TABLE, Rig.hours(0, 1), null, Duration.ofHours(1)));
+    rig.startWorker();
+    rig.append(10, 0);
+    rig.append(10, 0);
+    rig.loop.run(5000);
+    assertThat(rig.entries()).hasSize(3).containsAll(frozen);
+    rig.done(new Command.AbortReplace(lock, "given up", false));
+    rig.loop.run(5000);
+    assertThat(rig.entries()).hasSize(1);
+  }
+
+  @Test
+  void aLostReplyIsAskedForAgainWithTheSameCommand() {
+    Set<Command> seen = new HashSet<>();
+    rig.losesReply = seen::add;
+    rig.startWorker();
+    rig.append(10, 0);
+    rig.loop.run(5000);
+    assertThat(rig.logged(Command.Merge.class))
+        .hasSize(2)
+        .containsOnly(rig.logged(Command.Merge.class).getFirst());
+    assertThat(rig.holdsExactlyWhatWasAppended()).isTrue();
+  }
+
+  @Test
+  void aDamagedSegmentIsLeftAloneAndTheOthersAreMerged() {
+    rig.append(10, 0);
+    Entry damaged = rig.entries().getFirst();
+    byte[] bytes = rig.objects.get(damaged.stored().file().key());
+    bytes[20] ^= 1;
+    rig.objects.put(damaged.stored().file().key(), bytes);
+    rig.append(10, 0);
+    rig.append(10, 0);
+    rig.startWorker();
+    rig.loop.run(5000);
+    assertThat(rig.entries()).hasSize(2).contains(damaged);
+  }
+
+  @Test
+  void mergesResumeAfterStorageHasFailed() {
+    rig.append(10, 0);
+    rig.append(10, 0);
+    rig.objects.setFailing(true);
+    rig.startWorker();
+    rig.loop.run(3000);
+    rig.objects.setFailing(false);
+    rig.loop.run(5000);
+    assertThat(rig.entries()).hasSize(1);
+  }
+
+  @Test
+  void longStringsMakeOutputsShorter() {
+    RowBatchBuilder rows = new RowBatchBuilder(SampleRows.schema(List.of()).types());
+    for (int row = 0; row < 1000; row++) {
+      rows.putLong(0, row);
+      rows.putString(2, row + "x".repeat(1000));
+      rows.endRow();
+    }
+    rig.append(List.of(rows.build()));
+    rig.startWorker();
+    rig.loop.run(5000);
+    assertThat(rig.entries())
+        .allMatch(entry -> entry.stored().file().length() < Rig.CAPACITY.outputCells() * 4);
+    assertThat(rig.holdsExactlyWhatWasAppended()).isTrue();
+  }
+
+  @Test
+  void aChangeOfKeyRewritesOldSegments() {
+    rig.append(9000, 0);
+    rig.append(100, 1);
+    rig.startWorker();
+    rig.loop.run(5000);
+    rig.define(SampleRows.schema(List.of("text")));
+    rig.loop.run(5000);
+    assertThat(rig.entries()).allMatch(entry -> rig.open(entry).raw().sortColumn(0) == 2);
+    assertThat(rig.holdsExactlyWhatWasAppended()).isTrue();
+  }
+
+  @Test
+  void aMergeThatOutlastsItsUploadsIsFinishedByAJob() {
+    rig.startWorker();
+    rig.append(20_000, 0);
+    rig.loop.run(60_000);
+    rig.heavyStep = Duration.ofMinutes(11);
+    var schema = SampleRows.schema(List.of());
+    rig.define(schema);
+    Set<String> old = Set.of();
+    for (int round = 0; round < 60; round++) {
+      rig.loop.run(Duration.ofMinutes(10).toMillis());
+      rig.done(new Command.CondemnOrphans(List.copyOf(old)));
+      old =
+          rig.objects.list(ObjectKeys.PREFIX).stream()
+              .map(ObjectInfo::key)
+              .collect(Collectors.toSet());
+    }
+    assertThat(rig.timeline().jobs())
+        .singleElement()
+        .matches(job -> job.state() == Job.State.SUCCEEDED);
+    assertThat(Run.of(rig.entries()))
+        .noneMatch(run -> run.isOutdated(SegmentSummary.layoutOf(schema)));
+    assertThat(rig.holdsExactlyWhatWasAppended()).isTrue();
+  }
+}
