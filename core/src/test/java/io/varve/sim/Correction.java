@@ -1,7 +1,7 @@
 package io.varve.sim;
 
 import io.varve.base.Interval;
-import io.varve.query.sql.SqlQuery;
+import io.varve.query.sql.parse.SqlQuery;
 import io.varve.timeline.JobSpec;
 import java.util.List;
 

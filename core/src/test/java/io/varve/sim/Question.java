@@ -1,10 +1,10 @@
 package io.varve.sim;
 
 import io.varve.base.Interval;
-import io.varve.query.sql.Lexed;
-import io.varve.query.sql.PlannedQuery;
 import io.varve.query.sql.SqlPlanner;
-import io.varve.query.sql.SqlQuery;
+import io.varve.query.sql.parse.Lexed;
+import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.router.scatter.TableScan;
 import java.util.List;
 

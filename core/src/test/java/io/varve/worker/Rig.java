@@ -13,7 +13,7 @@ import io.varve.cluster.metadata.Metadata;
 import io.varve.cluster.metadata.Session;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.objects.ObjectStore;
-import io.varve.query.sql.SqlQuery;
+import io.varve.query.sql.parse.SqlQuery;
 import io.varve.schema.TableSchema;
 import io.varve.segment.SampleRows;
 import io.varve.segment.Segment;

@@ -4,6 +4,23 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.query.function.Times;
 import io.varve.query.plan.Value;
+import io.varve.query.sql.bind.Binding;
+import io.varve.query.sql.bind.EditBinder;
+import io.varve.query.sql.bind.QueryBinder;
+import io.varve.query.sql.bind.ReplaceBinder;
+import io.varve.query.sql.parse.Lexed;
+import io.varve.query.sql.parse.Parser;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.parse.Statement;
+import io.varve.query.sql.relation.BoundQuery;
+import io.varve.query.sql.relation.PlanRunner;
+import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.ReplacePlan;
+import io.varve.query.sql.relation.Schemas;
+import io.varve.query.sql.relation.Source;
+import io.varve.query.sql.relation.Template;
+import io.varve.query.sql.relation.TimelineTables;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Timeline;
 import java.util.ArrayList;
@@ -104,10 +121,8 @@ public final class SqlPlanner {
   private static Template bind(Parsed parsed, Lexed query, Schemas schemas, Binding binding) {
     BoundQuery bound = new QueryBinder(binding, schemas).bind(parsed.statement.query());
     Long outerLimit = query.query.outerLimit();
-    return Template.of(
-        outerLimit == null ? bound : bound.limitedTo(outerLimit),
-        binding,
-        parsed.statement.explain());
+    return binding.template(
+        outerLimit == null ? bound : bound.limitedTo(outerLimit), parsed.statement.explain());
   }
 
   private static Parsed parse(Lexed query) {

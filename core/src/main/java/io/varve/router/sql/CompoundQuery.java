@@ -1,12 +1,12 @@
 package io.varve.router.sql;
 
 import io.varve.query.exec.Limits;
-import io.varve.query.sql.Lexed;
-import io.varve.query.sql.LocalStages;
-import io.varve.query.sql.PlanRunner;
-import io.varve.query.sql.PlannedQuery;
-import io.varve.query.sql.Source;
 import io.varve.query.sql.SqlPlanner;
+import io.varve.query.sql.parse.Lexed;
+import io.varve.query.sql.relation.LocalStages;
+import io.varve.query.sql.relation.PlanRunner;
+import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.Source;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.PinnedSnapshot;
 import io.varve.segment.column.RowBatch;

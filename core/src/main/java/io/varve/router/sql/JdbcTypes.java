@@ -3,7 +3,7 @@ package io.varve.router.sql;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.plan.Value;
-import io.varve.query.sql.SqlTypes;
+import io.varve.query.sql.expr.SqlTypes;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;

@@ -4,7 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.query.plan.Params;
 import io.varve.query.plan.Select;
-import io.varve.query.sql.PlannedQuery;
+import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.TableView;

@@ -2,7 +2,7 @@ package io.varve.router.sql;
 
 import io.varve.base.VarveException;
 import io.varve.query.function.Times;
-import io.varve.query.sql.SqlQuery;
+import io.varve.query.sql.parse.SqlQuery;
 import io.varve.router.scatter.QueryOptions;
 import java.time.Duration;
 import java.util.Locale;

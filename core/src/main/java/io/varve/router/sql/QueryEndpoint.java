@@ -7,7 +7,7 @@ import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.function.Times;
-import io.varve.query.sql.SqlQuery;
+import io.varve.query.sql.parse.SqlQuery;
 import io.varve.router.scatter.QueryOptions;
 import java.util.HashMap;
 import java.util.Map;

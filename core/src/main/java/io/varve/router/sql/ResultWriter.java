@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.varve.query.exec.QueryMemory;
-import io.varve.query.sql.SqlTypes;
+import io.varve.query.sql.expr.SqlTypes;
 import io.varve.schema.Column;
 import io.varve.schema.Decimal;
 import io.varve.segment.column.RowBatch;

@@ -1,7 +1,7 @@
 package io.varve.router.sql;
 
 import io.varve.base.Tenant;
-import io.varve.query.sql.Source;
+import io.varve.query.sql.relation.Source;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.segment.column.RowBatch;

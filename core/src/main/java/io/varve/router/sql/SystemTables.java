@@ -3,8 +3,8 @@ package io.varve.router.sql;
 import static java.util.stream.Collectors.toMap;
 
 import io.varve.base.Tenant;
-import io.varve.query.sql.Source;
-import io.varve.query.sql.SqlTypes;
+import io.varve.query.sql.expr.SqlTypes;
+import io.varve.query.sql.relation.Source;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.segment.column.RowBatch;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.query.sql.PlanRunner;
-import io.varve.query.sql.ReplacePlan;
 import io.varve.query.sql.SqlPlanner;
-import io.varve.query.sql.SqlQuery;
+import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.relation.PlanRunner;
+import io.varve.query.sql.relation.ReplacePlan;
 import io.varve.segment.Division;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;

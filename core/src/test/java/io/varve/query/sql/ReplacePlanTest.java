@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Interval;
 import io.varve.query.plan.Value;
+import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.relation.ReplacePlan;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

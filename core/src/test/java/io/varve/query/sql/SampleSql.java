@@ -2,6 +2,12 @@ package io.varve.query.sql;
 
 import io.varve.query.exec.Limits;
 import io.varve.query.plan.Value;
+import io.varve.query.sql.parse.Lexed;
+import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.relation.LocalStages;
+import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.Schemas;
+import io.varve.query.sql.relation.Source;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.query.sql.SqlQuery;
+import io.varve.query.sql.parse.SqlQuery;
 import io.varve.segment.column.RowBatch;
 import java.time.Duration;
 import java.util.List;

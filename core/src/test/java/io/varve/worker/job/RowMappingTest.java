@@ -4,9 +4,9 @@ import static io.varve.segment.SampleRows.bag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.query.exec.Limits;
-import io.varve.query.sql.LocalStages;
 import io.varve.query.sql.SqlPlanner;
-import io.varve.query.sql.SqlQuery;
+import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.relation.LocalStages;
 import io.varve.schema.TableSchema;
 import io.varve.segment.SampleRows;
 import io.varve.segment.column.RowBatch;

@@ -1,0 +1,38 @@
+package io.varve.query.sql.bind;
+
+import io.varve.query.sql.expr.Coercion;
+import io.varve.query.sql.expr.Literals;
+import io.varve.query.sql.parse.ExprSize;
+import io.varve.query.sql.parse.Lexed;
+import io.varve.query.sql.relation.BoundQuery;
+import io.varve.query.sql.relation.Evaluation;
+import io.varve.query.sql.relation.PlanRunner;
+import io.varve.query.sql.relation.Template;
+import org.jspecify.annotations.Nullable;
+
+/** What all the binders of one statement share. */
+public record Binding(
+    Literals literals,
+    Coercion coercion,
+    ExprSize size,
+    Evaluation evaluation,
+    RowFilters rowFilters) {
+  /** For checking a statement, and planning it if it has no parts. */
+  public static Binding of(Lexed lexed) {
+    return of(lexed, null);
+  }
+
+  public static Binding of(Lexed lexed, @Nullable PlanRunner runner) {
+    Literals literals = new Literals(lexed);
+    return new Binding(
+        literals,
+        new Coercion(lexed.query.zone(), literals),
+        new ExprSize(),
+        new Evaluation(lexed, literals, runner),
+        new RowFilters(lexed));
+  }
+
+  public Template template(BoundQuery query, boolean explain) {
+    return Template.of(evaluation.resolved(query), literals, explain);
+  }
+}

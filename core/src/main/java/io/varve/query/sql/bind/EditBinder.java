@@ -1,0 +1,172 @@
+package io.varve.query.sql.bind;
+
+import io.varve.base.Interval;
+import io.varve.query.exec.CompiledSelect;
+import io.varve.query.function.Functions;
+import io.varve.query.plan.Aggregate;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
+import io.varve.query.plan.Value;
+import io.varve.query.sql.expr.Assignment;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Scope;
+import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.expr.TimePredicates;
+import io.varve.query.sql.parse.Lexed;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.query.sql.parse.Statement;
+import io.varve.query.sql.relation.BoundQuery;
+import io.varve.query.sql.relation.BoundQuery.Relation;
+import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.ReplacePlan;
+import io.varve.query.sql.relation.Source;
+import io.varve.schema.Column;
+import io.varve.schema.Granularity;
+import io.varve.schema.TableSchema;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlDelete;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlUpdate;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a DELETE or an UPDATE as two queries: one counts its rows, and one rewrites a segment. */
+public final class EditBinder {
+  private static final Expr TRUE = new Expr.Literal(Value.ofBoolean(true));
+
+  /** No row is that far from 1970, and the end of a bucket cannot overflow within it. */
+  private static final long FARTHEST_TIME = 1L << 60;
+
+  private final Lexed lexed;
+  private final QueryBinder queries;
+  private final Binding binding;
+  private final Function<String, @Nullable TableSchema> tables;
+
+  public EditBinder(
+      Lexed lexed, QueryBinder queries, Function<String, @Nullable TableSchema> tables) {
+    this.lexed = lexed;
+    this.queries = queries;
+    this.binding = queries.binding();
+    this.tables = tables;
+  }
+
+  public ReplacePlan bind(Statement.Edit edit) {
+    if (edit.statement() instanceof SqlUpdate update) {
+      return bind(update.getTargetTable(), update.getAlias(), update.getCondition(), update);
+    }
+    SqlDelete delete = (SqlDelete) edit.statement();
+    return bind(delete.getTargetTable(), delete.getAlias(), delete.getCondition(), null);
+  }
+
+  private ReplacePlan bind(
+      SqlNode table,
+      @Nullable SqlIdentifier alias,
+      @Nullable SqlNode where,
+      @Nullable SqlUpdate update) {
+    if (!(table instanceof SqlIdentifier name)
+        || !(QueryBinder.sourceNamed(name) instanceof Source.Table target)) {
+      throw SqlErrors.invalid("A DELETE or an UPDATE must name a table");
+    }
+    TableSchema schema = tables.apply(target.name());
+    if (schema == null) {
+      throw SqlErrors.invalid("Table " + target + " not found");
+    }
+    Scope scope =
+        Scope.of(
+            alias == null ? List.of(Source.Table.SCHEMA, target.name()) : alias.names,
+            schema.columns());
+    Relation rows = new Relation(target, schema.columns(), List.of(), null, scope);
+    // The lock is taken before any subquery runs, so only the other terms may narrow it.
+    List<Expr> terms = new ArrayList<>();
+    List<Expr> certain = new ArrayList<>();
+    for (SqlNode term : termsOf(where)) {
+      int parts = binding.evaluation().parts();
+      terms.add(
+          TimePredicates.simplify(ExprBinder.ofRows(queries, "WHERE", scope).condition(term)));
+      if (binding.evaluation().parts() == parts) {
+        certain.add(terms.getLast());
+      }
+    }
+    Expr matches = terms.isEmpty() ? TRUE : Exprs.and(terms);
+    Select rewrite =
+        update == null
+            ? Stages.project(either(matches, Exprs.FALSE, TRUE), scope.exprs())
+            : Stages.project(null, updated(update, matches, scope, schema));
+    PlannedQuery counting = counting(rows, matches);
+    return new ReplacePlan(
+        target.name(),
+        bucketsOf(
+            certain.size() == terms.size() ? counting : counting(rows, Exprs.andIfAny(certain)),
+            schema),
+        plan(rows.then(List.of(rewrite), scope.names())),
+        new ReplacePlan.Edit(update == null, counting),
+        binding.evaluation().used(),
+        List.of());
+  }
+
+  private static List<SqlNode> termsOf(@Nullable SqlNode where) {
+    return where instanceof SqlCall and && and.getKind() == SqlKind.AND
+        ? OperatorBinder.terms(and)
+        : Stream.ofNullable(where).toList();
+  }
+
+  private PlannedQuery counting(Relation rows, @Nullable Expr filter) {
+    return plan(
+        rows.then(
+            List.of(Stages.group(filter, List.of(), List.of(Aggregate.countRows()))),
+            List.of("matches")));
+  }
+
+  private List<Expr> updated(SqlUpdate update, Expr matches, Scope scope, TableSchema schema) {
+    List<Expr> outputs = new ArrayList<>(scope.exprs());
+    Set<String> seen = new HashSet<>();
+    for (int i = 0; i < update.getTargetColumnList().size(); i++) {
+      String name = ((SqlIdentifier) update.getTargetColumnList().get(i)).names.getLast();
+      Expr old = scope.require(name);
+      if (name.equals(Column.TIME.name())) {
+        throw SqlErrors.invalid("An UPDATE cannot set __time: move rows with a REPLACE");
+      }
+      if (!seen.add(name)) {
+        throw SqlErrors.invalid("The UPDATE sets the column " + name + " twice");
+      }
+      int index = schema.indexOf(name);
+      Expr value =
+          ExprBinder.ofRows(queries, "SET", scope)
+              .bind(Objects.requireNonNull(update.getSourceExpressionList().get(i)));
+      outputs.set(
+          index,
+          either(
+              matches, Assignment.of(value, schema.columns().get(index), binding.coercion()), old));
+    }
+    return outputs;
+  }
+
+  /** A row for which the condition is null does not match. */
+  private static Expr either(Expr condition, Expr matched, Expr otherwise) {
+    return new Expr.Case(List.of(condition), List.of(matched), otherwise, otherwise.type());
+  }
+
+  private PlannedQuery plan(BoundQuery query) {
+    return binding.template(query, false).fill(lexed);
+  }
+
+  private static Interval bucketsOf(PlannedQuery counting, TableSchema schema) {
+    Interval times =
+        CompiledSelect.compile(counting.stages().getFirst(), schema.types(), Functions.LIBRARY)
+            .timeRange(counting.params());
+    Granularity granularity = schema.segmentGranularity();
+    long first = Math.min(times.start(), FARTHEST_TIME);
+    long last = Math.max(Math.max(first, -FARTHEST_TIME), times.end() - 1);
+    return new Interval(
+        first < -FARTHEST_TIME ? Long.MIN_VALUE : granularity.floor(first),
+        last > FARTHEST_TIME ? Long.MAX_VALUE : granularity.bucketOf(last).end());
+  }
+}

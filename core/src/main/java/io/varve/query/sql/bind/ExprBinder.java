@@ -1,0 +1,181 @@
+package io.varve.query.sql.bind;
+
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Value;
+import io.varve.query.sql.expr.Coercion;
+import io.varve.query.sql.expr.Decimals;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Labels;
+import io.varve.query.sql.expr.Literals;
+import io.varve.query.sql.expr.Scope;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.schema.ColumnType;
+import java.util.List;
+import java.util.Locale;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlCharStringLiteral;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlUnknownLiteral;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds the expressions of one clause: names and literals here, and calls in its helpers.
+ *
+ * @param clause the clause's name, for messages
+ * @param aliases names that hide the input's columns
+ * @param grouping where aggregates go, or null where none is allowed
+ * @param windowing where window functions go, or null where none is allowed
+ * @param sharing whether equal literals must give equal expressions, to match those of GROUP BY
+ */
+record ExprBinder(
+    QueryBinder queries,
+    String clause,
+    Scope input,
+    Scope aliases,
+    @Nullable Grouping grouping,
+    @Nullable Windowing windowing,
+    boolean sharing) {
+
+  /** For a clause that sees only the input's rows, such as WHERE. */
+  static ExprBinder ofRows(QueryBinder queries, String clause, Scope input) {
+    return new ExprBinder(queries, clause, input, Scope.EMPTY, null, null, false);
+  }
+
+  /** For a clause whose subqueries may name no table. */
+  static ExprBinder ofRows(Binding binding, String clause, Scope input) {
+    return ofRows(new QueryBinder(binding, _ -> null), clause, input);
+  }
+
+  Binding binding() {
+    return queries.binding();
+  }
+
+  ExprBinder insideWindow() {
+    return new ExprBinder(
+        queries, "another window function", input, Scope.EMPTY, grouping, null, sharing);
+  }
+
+  ExprBinder insideAggregate() {
+    return new ExprBinder(queries, "another aggregate", input, Scope.EMPTY, null, null, sharing);
+  }
+
+  Coercion coercion() {
+    return binding().coercion();
+  }
+
+  Expr bind(SqlNode node) {
+    binding().size().enter();
+    Expr bound =
+        switch (node) {
+          case SqlIdentifier name -> identifier(name);
+          case SqlLiteral literal -> literal(literal);
+          case SqlCall call when call.isA(SqlKind.QUERY) -> new SubqueryBinder(this).scalar(call);
+          case SqlCall call -> new OperatorBinder(this).bind(call);
+          default -> throw SqlErrors.unsupported("This expression in " + clause);
+        };
+    binding().size().leave();
+    return binding().size().checked(bound);
+  }
+
+  Expr bind(SqlNode node, ColumnType type) {
+    return coercion().cast(bind(node), type);
+  }
+
+  List<Expr> bindAll(List<SqlNode> nodes) {
+    return nodes.stream().map(this::bind).toList();
+  }
+
+  Expr condition(SqlNode node) {
+    return coercion().condition(bind(node), clause);
+  }
+
+  /** The value of a constant that shapes the plan, such as a period or a limit. */
+  Value constant(SqlNode node, ColumnType type, String use) {
+    Expr expr = ofRows(queries, use, input).bind(node, type);
+    if (!Exprs.isConstant(expr)) {
+      throw SqlErrors.invalid(use + " must be a constant");
+    }
+    return binding().literals().pin(expr);
+  }
+
+  String constantText(SqlNode node, String use) {
+    String text = constant(node, ColumnType.STRING, use).text();
+    if (text == null) {
+      throw SqlErrors.invalid(use + " cannot be null");
+    }
+    return text;
+  }
+
+  Expr slot(int slot) {
+    return sharing ? binding().literals().shared(slot) : binding().literals().separate(slot);
+  }
+
+  private Expr identifier(SqlIdentifier identifier) {
+    if (identifier.isStar()) {
+      throw SqlErrors.invalid("* can stand only in a select list, or in COUNT(*)");
+    }
+    List<String> parts = identifier.names;
+    String name = parts.getLast();
+    Scope table = input.qualified(parts.subList(0, parts.size() - 1));
+    Expr found = identifier.isSimple() ? aliases.find(name) : null;
+    if (found == null && table.find(name) == null && !identifier.isComponentQuoted(0)) {
+      found = niladic(name.toUpperCase(Locale.ROOT));
+    }
+    return found == null ? table.require(name) : found;
+  }
+
+  /** A function that is called without parentheses. */
+  @Nullable Expr niladic(String name) {
+    return switch (name) {
+      case "CURRENT_TIMESTAMP", "LOCALTIMESTAMP", "NOW" -> binding().literals().now();
+      case "CURRENT_DATE" -> new TimeBinder(this).day(binding().literals().now());
+      case "PI" -> new Expr.Literal(Value.ofDouble(Math.PI));
+      default -> null;
+    };
+  }
+
+  private Expr literal(SqlLiteral literal) {
+    int slot = Literals.slotOf(literal);
+    return switch (literal) {
+      case SqlNumericLiteral number when number.intValue(false) < 0 -> negate(slot(slot));
+      case SqlLiteral _ when slot >= 0 -> slot(slot);
+      case SqlCharStringLiteral text -> Exprs.of(text.getValueAs(String.class));
+      case SqlUnknownLiteral typed -> typedLiteral(typed);
+      default -> keywordLiteral(literal);
+    };
+  }
+
+  Expr negate(Expr number) {
+    if (Decimals.isWritten(number)) {
+      return Decimals.written(Exprs.call("$NEGATED", ColumnType.STRING, Decimals.valueOf(number)));
+    }
+    return coercion().arithmetic(Expr.Arithmetic.Op.MULTIPLY, number, Exprs.of(-1));
+  }
+
+  private Expr typedLiteral(SqlUnknownLiteral literal) {
+    if (!literal.tag.equals("TIMESTAMP") && !literal.tag.equals("DATE")) {
+      throw SqlErrors.unsupported("A literal of the type " + literal.tag);
+    }
+    Expr time = coercion().cast(slot(Literals.slotOf(literal.getValue())), ColumnType.TIMESTAMP);
+    return literal.tag.equals("DATE") ? Labels.date(time) : time;
+  }
+
+  private static Expr keywordLiteral(SqlLiteral literal) {
+    return switch (literal.getTypeName()) {
+      case NULL -> Exprs.NULL;
+      case BOOLEAN ->
+          new Expr.Literal(
+              literal.getValue() instanceof Boolean value
+                  ? Value.ofBoolean(value)
+                  : Value.nullOf(ColumnType.BOOLEAN));
+      default ->
+          throw IntervalBinder.isInterval(literal)
+              ? IntervalBinder.misplaced()
+              : SqlErrors.unsupported("A literal of the type " + literal.getTypeName());
+    };
+  }
+}

@@ -1,0 +1,245 @@
+package io.varve.query.sql.bind;
+
+import static io.varve.schema.ColumnType.LONG;
+
+import io.varve.query.function.ExactNumbers;
+import io.varve.query.function.Functions;
+import io.varve.query.function.Overload;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Expr.Arithmetic;
+import io.varve.query.plan.Expr.Compare;
+import io.varve.query.plan.Value;
+import io.varve.query.sql.expr.Coercion;
+import io.varve.query.sql.expr.Comparisons;
+import io.varve.query.sql.expr.Decimals;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Labels;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.schema.ColumnType;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.fun.SqlTrimFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Binds scalar functions: to the engine's own expressions where it has one, else to a call. */
+record FunctionBinder(ExprBinder exprs) {
+  private static final Map<String, String> SYNONYMS =
+      Map.of(
+          "||", "CONCAT",
+          "TEXTCAT", "CONCAT",
+          "CHAR_LENGTH", "LENGTH",
+          "CHARACTER_LENGTH", "LENGTH",
+          "STRLEN", "LENGTH",
+          "SUBSTR", "SUBSTRING",
+          "TRUNC", "TRUNCATE",
+          "CEILING", "CEIL",
+          "POW", "POWER");
+  private static final Map<String, RoundingMode> ROUNDINGS =
+      Map.of(
+          "ROUND",
+          RoundingMode.HALF_UP,
+          "TRUNCATE",
+          RoundingMode.DOWN,
+          "FLOOR",
+          RoundingMode.FLOOR,
+          "CEIL",
+          RoundingMode.CEILING);
+
+  Expr bind(String name, List<SqlNode> operands) {
+    Expr special =
+        operands.isEmpty() ? exprs.niladic(name) : new TimeBinder(exprs).bind(name, operands);
+    if (special != null) {
+      return special;
+    }
+    Coercion coercion = exprs.coercion();
+    return switch (name) {
+      case "COALESCE" -> coalesce(bindAll(name, operands, 1, Integer.MAX_VALUE), coercion);
+      case "NVL", "IFNULL" -> coalesce(bindAll(name, operands, 2, 2), coercion);
+      case "NULLIF" -> nullIf(bindAll(name, operands, 2, 2));
+      case "MOD", "%" -> arithmetic(Arithmetic.Op.MODULO, bindAll(name, operands, 2, 2));
+      case "DIV" ->
+          arithmetic(
+              Arithmetic.Op.DIVIDE,
+              Exprs.map(bindAll(name, operands, 2, 2), side -> coercion.cast(side, LONG)));
+      case "SAFE_DIVIDE" -> safeDivide(bindAll(name, operands, 2, 2));
+      case "GREATEST", "LEAST" -> extreme(name, bindAll(name, operands, 1, Integer.MAX_VALUE));
+      case "LOOKUP" -> new SubqueryBinder(exprs).lookup(operands);
+      case "GROUPING", "GROUPING_ID" -> grouping(bindAll(name, operands, 1, Long.SIZE - 1));
+      case "STRING_FORMAT" -> format(operands);
+      case "POSITION" -> position(bindAll(name, operands, 2, 3));
+      case "TRIM" -> trim(operands);
+      default -> {
+        String function = SYNONYMS.getOrDefault(name, name);
+        if (name.startsWith("$") || Functions.overloads(function).isEmpty()) {
+          throw SqlErrors.unsupported("The function " + name);
+        }
+        List<Expr> arguments = exprs.bindAll(operands);
+        Expr exact = arguments.isEmpty() ? null : ofDecimal(function, arguments);
+        yield exact != null ? exact : call(function, arguments);
+      }
+    };
+  }
+
+  static void checkArity(String name, List<?> arguments, int least, int most) {
+    if (arguments.size() < least || arguments.size() > most) {
+      String expected =
+          least == most
+              ? "" + least
+              : most == Integer.MAX_VALUE ? least + " or more" : least + " to " + most;
+      throw SqlErrors.invalid(
+          "%s was given %d arguments, but takes %s".formatted(name, arguments.size(), expected));
+    }
+  }
+
+  private List<Expr> bindAll(String name, List<SqlNode> operands, int least, int most) {
+    checkArity(name, operands, least, most);
+    return exprs.bindAll(operands);
+  }
+
+  /** Takes the overload whose first parameter fits as it is, or else the widest. */
+  private Expr call(String name, List<Expr> arguments) {
+    List<Overload> overloads = Functions.overloads(name);
+    Overload widest = overloads.getLast();
+    checkArity(
+        name,
+        arguments,
+        widest.required(),
+        widest.repeats() ? Integer.MAX_VALUE : widest.parameters().size());
+    Expr leading = arguments.getFirst();
+    ColumnType first =
+        Labels.isDecimal(leading)
+            ? ColumnType.DOUBLE
+            : leading.type() == ColumnType.BOOLEAN ? LONG : leading.type();
+    Overload chosen =
+        overloads.stream().filter(one -> one.parameter(0) == first).findFirst().orElse(widest);
+    List<Expr> coerced =
+        IntStream.range(0, arguments.size())
+            .mapToObj(i -> argument(name, arguments.get(i), chosen.parameter(i)))
+            .toList();
+    return new Expr.Call(name, coerced, chosen.result());
+  }
+
+  private Expr argument(String function, Expr argument, ColumnType type) {
+    boolean numeric = type == LONG || type == ColumnType.DOUBLE;
+    return exprs
+        .coercion()
+        .cast(numeric ? exprs.coercion().number(argument, function) : argument, type);
+  }
+
+  static Expr coalesce(List<Expr> arguments, Coercion coercion) {
+    List<Expr> choices = coercion.alternatives(arguments);
+    return Labels.like(choices.getFirst(), new Expr.Coalesce(choices, choices.getFirst().type()));
+  }
+
+  /** Text is ordered otherwise than numbers are, so the two may not meet. */
+  private Expr extreme(String name, List<Expr> arguments) {
+    List<Expr> choices = exprs.coercion().alternatives(arguments);
+    Expr first = choices.getFirst();
+    for (Expr argument : arguments) {
+      if (first.type() == ColumnType.STRING
+          && argument.type() != ColumnType.STRING
+          && !Exprs.isNull(argument)) {
+        throw Comparisons.textAgainst(argument);
+      }
+    }
+    ColumnType type = first.type() == ColumnType.BOOLEAN ? LONG : first.type();
+    return Labels.like(first, new Expr.Call(name, Exprs.map(choices, Labels::bare), type));
+  }
+
+  /** A function that keeps a decimal exact, or null. Any other takes it as a double. */
+  private @Nullable Expr ofDecimal(String name, List<Expr> arguments) {
+    Expr number = arguments.getFirst();
+    RoundingMode mode = ROUNDINGS.get(name);
+    boolean decimal = Labels.isDecimal(number);
+    if (mode != null && (decimal || Decimals.isQuotient(number))) {
+      checkArity(name, arguments, 1, 2);
+      Expr digits =
+          arguments.size() == 1 ? Exprs.of(0) : exprs.coercion().cast(arguments.getLast(), LONG);
+      if (!Exprs.isConstant(digits)) {
+        throw SqlErrors.invalid("The digits of a DECIMAL's " + name + " must be a constant");
+      }
+      Value count = exprs.binding().literals().pin(digits);
+      return count.missing()
+          ? exprs.coercion().cast(Exprs.NULL, LONG)
+          : Decimals.roundedTo(number, count.bits(), mode);
+    }
+    if (!decimal || !(name.equals("ABS") || name.equals("SIGN"))) {
+      return null;
+    }
+    Expr result = call(name, Exprs.map(arguments, Labels::bare));
+    return name.equals("ABS") ? Labels.like(number, result) : result;
+  }
+
+  private Expr grouping(List<Expr> keys) {
+    Grouping grouping = exprs.grouping();
+    if (grouping == null) {
+      throw SqlErrors.invalid("GROUPING cannot stand in " + exprs.clause());
+    }
+    return grouping.grouping(keys);
+  }
+
+  private Expr format(List<SqlNode> operands) {
+    checkArity("STRING_FORMAT", operands, 1, Integer.MAX_VALUE);
+    List<Expr> arguments =
+        new ArrayList<>(
+            List.of(
+                Exprs.of(exprs.constantText(operands.getFirst(), "The pattern of STRING_FORMAT"))));
+    for (Expr value : exprs.bindAll(operands.subList(1, operands.size()))) {
+      arguments.add(Labels.bare(value));
+      arguments.add(
+          Decimals.isWritten(value) ? Exprs.of(ExactNumbers.REAL) : Decimals.formOf(value));
+    }
+    return new Expr.Call("$FORMAT", List.copyOf(arguments), ColumnType.STRING);
+  }
+
+  private Expr nullIf(List<Expr> arguments) {
+    Expr value = arguments.getFirst();
+    return Labels.like(
+        value,
+        new Expr.Case(
+            List.of(exprs.coercion().compare(Compare.Op.EQ, value, arguments.getLast())),
+            List.of(exprs.coercion().cast(Exprs.NULL, value.type())),
+            value,
+            value.type()));
+  }
+
+  private Expr arithmetic(Arithmetic.Op op, List<Expr> sides) {
+    return exprs.coercion().arithmetic(op, sides.getFirst(), sides.getLast());
+  }
+
+  private Expr safeDivide(List<Expr> sides) {
+    Expr divisor =
+        nullIf(List.of(exprs.coercion().number(sides.getLast(), "SAFE_DIVIDE"), Exprs.of(0)));
+    return arithmetic(Arithmetic.Op.DIVIDE, List.of(sides.getFirst(), divisor));
+  }
+
+  private Expr position(List<Expr> arguments) {
+    List<Expr> haystackFirst = new ArrayList<>(arguments);
+    haystackFirst.add(1, haystackFirst.removeFirst());
+    return call("STRPOS", haystackFirst);
+  }
+
+  /** The parser gives TRIM its side, the characters and the text, filling in what was left out. */
+  private Expr trim(List<SqlNode> operands) {
+    if (operands.size() != 3
+        || !(operands.getFirst() instanceof SqlLiteral flag)
+        || !(flag.getValue() instanceof SqlTrimFunction.Flag side)) {
+      throw SqlErrors.invalid("Expected TRIM([BOTH | LEADING | TRAILING] [characters FROM] text)");
+    }
+    String function =
+        switch (side) {
+          case BOTH -> "BTRIM";
+          case LEADING -> "LTRIM";
+          case TRAILING -> "RTRIM";
+        };
+    Expr characters = exprs.bind(operands.get(1));
+    return Exprs.isNull(characters)
+        ? Exprs.NULL
+        : call(function, List.of(exprs.bind(operands.get(2)), characters));
+  }
+}

@@ -1,0 +1,162 @@
+package io.varve.query.sql.bind;
+
+import static io.varve.schema.ColumnType.LONG;
+import static io.varve.schema.ColumnType.TIMESTAMP;
+
+import io.varve.base.VarveException;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Expr.Arithmetic.Op;
+import io.varve.query.sql.expr.Coercion;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Labels;
+import io.varve.query.sql.expr.Literals;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.schema.ColumnType;
+import java.math.BigDecimal;
+import java.util.List;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIntervalLiteral;
+import org.apache.calcite.sql.SqlIntervalQualifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+
+/**
+ * Binds arithmetic on times. As in Druid, months follow the zone's calendar, and a day is always 24
+ * hours; TIME_SHIFT moves by calendar days.
+ */
+record IntervalBinder(ExprBinder exprs) {
+  private static final List<TimeUnits> FIELDS =
+      List.of(
+          TimeUnits.YEAR,
+          TimeUnits.MONTH,
+          TimeUnits.DAY,
+          TimeUnits.HOUR,
+          TimeUnits.MINUTE,
+          TimeUnits.SECOND);
+
+  /** A number of months if its finest unit has months, or else of milliseconds. */
+  private record Amount(Expr length, TimeUnits finest) {
+    boolean months() {
+      return finest.months > 0;
+    }
+  }
+
+  static boolean isInterval(SqlNode node) {
+    return switch (node.getKind()) {
+      case MINUS_PREFIX, TIMES ->
+          ((SqlCall) node).getOperandList().stream().anyMatch(IntervalBinder::isPlainInterval);
+      default -> isPlainInterval(node);
+    };
+  }
+
+  private static boolean isPlainInterval(SqlNode node) {
+    return node instanceof SqlIntervalLiteral || node.getKind() == SqlKind.INTERVAL;
+  }
+
+  static VarveException misplaced() {
+    return SqlErrors.unsupported("An INTERVAL that is not added to or taken from a time");
+  }
+
+  Expr add(SqlNode time, SqlNode interval, boolean backwards) {
+    Amount amount = amount(interval);
+    return shift(exprs.bind(time), backwards ? times(amount, Exprs.of(-1)) : amount);
+  }
+
+  /** An interval of a fixed length. */
+  Expr millis(SqlNode interval) {
+    Amount amount = amount(interval);
+    if (amount.months()) {
+      throw SqlErrors.unsupported("A window's offset in months or years");
+    }
+    return exprs.coercion().cast(amount.length(), LONG);
+  }
+
+  /** TIMESTAMPADD. */
+  Expr add(TimeUnits unit, SqlNode count, SqlNode time) {
+    return shift(exprs.bind(time), times(one(unit), exprs.bind(count)));
+  }
+
+  /** TIMESTAMPDIFF: the whole units from one time to another. */
+  Expr difference(TimeUnits unit, SqlNode fromNode, SqlNode toNode) {
+    Coercion coercion = exprs.coercion();
+    Expr from = exprs.bind(fromNode, TIMESTAMP);
+    Expr to = exprs.bind(toNode, TIMESTAMP);
+    Expr length =
+        unit.months > 0
+            ? Exprs.call("$MONTHS_BETWEEN", LONG, from, to, Exprs.of(coercion.zone()))
+            : coercion.arithmetic(Op.SUBTRACT, coercion.cast(to, LONG), coercion.cast(from, LONG));
+    return coercion.arithmetic(Op.DIVIDE, length, Exprs.of(unit.length()));
+  }
+
+  private Expr shift(Expr time, Amount amount) {
+    Expr shifted = shiftTime(exprs.coercion().cast(time, TIMESTAMP), amount);
+    return Labels.isDate(time) && amount.finest().compareTo(TimeUnits.DAY) >= 0
+        ? Labels.date(shifted)
+        : shifted;
+  }
+
+  private Expr shiftTime(Expr time, Amount amount) {
+    Coercion coercion = exprs.coercion();
+    Expr length = coercion.cast(amount.length(), LONG);
+    return amount.months()
+        ? Exprs.call(
+            "TIME_SHIFT", TIMESTAMP, time, Exprs.of("P1M"), length, Exprs.of(coercion.zone()))
+        : coercion.cast(coercion.arithmetic(Op.ADD, coercion.cast(time, LONG), length), TIMESTAMP);
+  }
+
+  private Amount amount(SqlNode node) {
+    if (node instanceof SqlIntervalLiteral literal) {
+      return literal(literal.getValueAs(SqlIntervalLiteral.IntervalValue.class));
+    }
+    SqlCall call = (SqlCall) node;
+    if (call.getKind() == SqlKind.MINUS_PREFIX) {
+      return times(amount(call.operand(0)), Exprs.of(-1));
+    }
+    if (call.getKind() == SqlKind.INTERVAL) {
+      return times(
+          one(TimeUnits.named(TimeUnits.nameOf(call.operand(1), exprs))),
+          exprs.bind(call.operand(0)));
+    }
+    int interval = isPlainInterval(call.operand(0)) ? 0 : 1;
+    return times(amount(call.operand(interval)), exprs.bind(call.operand(1 - interval)));
+  }
+
+  private Amount literal(SqlIntervalLiteral.IntervalValue value) {
+    SqlIntervalQualifier qualifier = value.getIntervalQualifier();
+    TimeUnits first = TimeUnits.named(TimeUnits.nameOf(qualifier, exprs));
+    List<TimeUnits> units =
+        qualifier.getEndUnit() == null
+            ? List.of(first)
+            : FIELDS.subList(
+                FIELDS.indexOf(first),
+                FIELDS.indexOf(TimeUnits.named(qualifier.getEndUnit().name())) + 1);
+    Expr text = exprs.binding().literals().separate(Literals.slotOf(value.getIntervalLiteral()));
+    String fields =
+        String.valueOf(
+            exprs.binding().literals().pin(exprs.coercion().cast(text, ColumnType.STRING)).text());
+    return new Amount(Exprs.of(value.getSign() * length(fields, units)), units.getLast());
+  }
+
+  /** Reads {@code 90}, {@code -1-6} or {@code 1 12:30}, with a field for each unit. */
+  private static long length(String text, List<TimeUnits> units) {
+    String[] fields = text.strip().replaceFirst("^[+-]", "").split("[ :-]", -1);
+    BigDecimal total = BigDecimal.ZERO;
+    for (int i = 0; i < fields.length; i++) {
+      if (fields.length != units.size() || !fields[i].matches("[0-9]{1,9}(\\.[0-9]{1,9})?")) {
+        throw SqlErrors.invalid("'" + text + "' is not an INTERVAL of " + units);
+      }
+      total =
+          total.add(new BigDecimal(fields[i]).multiply(BigDecimal.valueOf(units.get(i).length())));
+    }
+    return text.strip().startsWith("-") ? -total.longValue() : total.longValue();
+  }
+
+  private static Amount one(TimeUnits unit) {
+    return new Amount(Exprs.of(unit.length()), unit);
+  }
+
+  private Amount times(Amount amount, Expr factor) {
+    return new Amount(
+        exprs.coercion().arithmetic(Op.MULTIPLY, amount.length(), factor), amount.finest());
+  }
+}

@@ -1,0 +1,238 @@
+package io.varve.query.sql.bind;
+
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
+import io.varve.query.plan.Value;
+import io.varve.query.sql.expr.Coercion;
+import io.varve.query.sql.expr.Comparisons;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Labels;
+import io.varve.query.sql.expr.Lookup;
+import io.varve.query.sql.expr.Scope;
+import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.expr.TimePredicates;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.query.sql.relation.BoundQuery.Relation;
+import io.varve.query.sql.relation.JoinSource;
+import io.varve.query.sql.relation.Source;
+import io.varve.query.sql.relation.UnionSource;
+import io.varve.schema.ColumnType;
+import io.varve.segment.column.RowBatch;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.JoinType;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds one JOIN. The smaller side is read first. If no row of the larger side can match two of its
+ * rows, its columns become lookups, and the join costs stores no more than a function call does.
+ */
+final class JoinBinder {
+  /** While ON is bound, the smaller side's columns are numbered from here. */
+  private static final int SMALL = 1 << 20;
+
+  private final QueryBinder queries;
+  private final Coercion coercion;
+  private final SqlJoin join;
+  private final boolean swapped;
+  private final Relation large;
+  private final Relation small;
+  private final boolean keepsLarge;
+  private final boolean keepsSmall;
+
+  private final List<Expr> largeKeys = new ArrayList<>();
+  private final List<Expr> smallKeys = new ArrayList<>();
+  private final List<Expr> smallFilters = new ArrayList<>();
+  private final List<Expr> conditions = new ArrayList<>();
+
+  JoinBinder(QueryBinder queries, SqlJoin join, Relation left, Relation right) {
+    this.queries = queries;
+    this.coercion = queries.binding().coercion();
+    this.join = join;
+    JoinType type = join.getJoinType();
+    if (join.isNatural()
+        || !EnumSet.of(
+                JoinType.INNER,
+                JoinType.LEFT,
+                JoinType.RIGHT,
+                JoinType.FULL,
+                JoinType.CROSS,
+                JoinType.COMMA)
+            .contains(type)) {
+      throw SqlErrors.unsupported((join.isNatural() ? "NATURAL" : type.name()) + " JOIN");
+    }
+    swapped = size(right) > size(left);
+    large = swapped ? right : left;
+    small = swapped ? left : right;
+    keepsLarge = swapped ? type.generatesNullsOnLeft() : type.generatesNullsOnRight();
+    keepsSmall = swapped ? type.generatesNullsOnRight() : type.generatesNullsOnLeft();
+  }
+
+  /** A guess, which changes no answer. What has been grouped or limited counts as small. */
+  private long size(Relation side) {
+    if (!side.stages().isEmpty()) {
+      return -1;
+    }
+    return switch (side.source()) {
+      case UnionSource union -> union.branches().stream().mapToLong(this::size).max().orElse(0);
+      case JoinSource joined -> size(joined.large());
+      default -> queries.schemas().approximateRows(side.source());
+    };
+  }
+
+  Relation bind() {
+    List<Expr> smallColumns = numbered(small.scope().reachable(), SMALL);
+    // As a stage over the larger side's columns, which may be expressions over its input.
+    bindCondition(scope(numbered(large.scope().reachable(), 0), smallColumns));
+    List<Expr> outputs = new ArrayList<>(smallKeys);
+    outputs.addAll(smallColumns);
+    Select read =
+        Exprs.map(
+            Stages.project(Exprs.andIfAny(smallFilters), outputs),
+            expr ->
+                Exprs.substitute(
+                    expr,
+                    column ->
+                        Labels.bare(numbered(small.scope().reachable(), 0).get(column - SMALL))));
+    RowBatch rows = queries.binding().evaluation().lookup(small.running(read));
+    List<Expr> keys =
+        Exprs.map(largeKeys, key -> Exprs.substitute(key, large.scope().reachable()::get));
+    Lookup lookup = new Lookup(rows, keys);
+    return !keepsSmall && lookup.unique() && lookup.portable()
+        ? lookingUp(lookup)
+        : joining(keys, rows);
+  }
+
+  private static List<Expr> numbered(List<Expr> exprs, int first) {
+    return IntStream.range(0, exprs.size())
+        .mapToObj(
+            i -> Labels.like(exprs.get(i), new Expr.ColumnRef(first + i, exprs.get(i).type())))
+        .toList();
+  }
+
+  private void bindCondition(Scope both) {
+    SqlNode condition = join.getCondition();
+    if (condition instanceof SqlNodeList) {
+      for (String name : shared()) {
+        addEquality(both.tables().getFirst().require(name), both.tables().getLast().require(name));
+      }
+    } else if (condition != null) {
+      addTerm(condition, ExprBinder.ofRows(queries, "ON", both));
+    } else if (join.getJoinType() != JoinType.CROSS && join.getJoinType() != JoinType.COMMA) {
+      throw SqlErrors.invalid("A JOIN needs ON or USING");
+    }
+  }
+
+  private List<String> shared() {
+    return join.getCondition() instanceof SqlNodeList names
+        ? names.stream().map(name -> ((SqlIdentifier) name).names.getLast()).toList()
+        : List.of();
+  }
+
+  private void addTerm(SqlNode node, ExprBinder exprs) {
+    if (node.getKind() == SqlKind.AND) {
+      OperatorBinder.terms((SqlCall) node).forEach(term -> addTerm(term, exprs));
+    } else if (node.getKind() == SqlKind.EQUALS) {
+      addEquality(exprs.bind(((SqlCall) node).operand(0)), exprs.bind(((SqlCall) node).operand(1)));
+    } else {
+      addCondition(exprs.condition(node));
+    }
+  }
+
+  private void addEquality(Expr one, Expr other) {
+    boolean inOrder = readsOnlyLarge(one) && readsOnlySmall(other);
+    if (!inOrder && !(readsOnlySmall(one) && readsOnlyLarge(other))) {
+      addCondition(coercion.compare(Expr.Compare.Op.EQ, one, other));
+      return;
+    }
+    Expr key = inOrder ? one : other;
+    Expr smallKey = new Comparisons(coercion).asKeyFor(inOrder ? other : one, key);
+    largeKeys.add(Comparisons.operand(key, smallKey));
+    smallKeys.add(smallKey);
+  }
+
+  private void addCondition(Expr term) {
+    (readsOnlySmall(term) && !keepsSmall ? smallFilters : conditions).add(term);
+  }
+
+  private static boolean readsOnlyLarge(Expr expr) {
+    return !Exprs.isConstant(expr)
+        && !Exprs.contains(
+            expr, part -> part instanceof Expr.ColumnRef ref && ref.index() >= SMALL);
+  }
+
+  private static boolean readsOnlySmall(Expr expr) {
+    return !Exprs.isConstant(expr)
+        && !Exprs.contains(expr, part -> part instanceof Expr.ColumnRef ref && ref.index() < SMALL);
+  }
+
+  private Relation lookingUp(Lookup lookup) {
+    List<Expr> models = small.scope().reachable();
+    List<Expr> found =
+        IntStream.range(0, models.size())
+            .mapToObj(i -> lookup.value(largeKeys.size() + i))
+            .toList();
+    Expr condition = condition(large.scope().reachable(), found);
+    List<Expr> columns = new ArrayList<>();
+    for (Expr value : found) {
+      Expr absent = new Expr.Literal(Value.nullOf(value.type()));
+      Expr column =
+          keepsLarge && condition != null
+              ? new Expr.Case(List.of(condition), List.of(value), absent, value.type())
+              : value;
+      columns.add(Labels.like(models.get(columns.size()), column));
+    }
+    List<Expr> filters = new ArrayList<>(Stream.ofNullable(large.filter()).toList());
+    if (!keepsLarge) {
+      filters.add(lookup.matches());
+      Stream.ofNullable(condition).map(TimePredicates::simplify).forEach(filters::add);
+    }
+    return large.with(Exprs.andIfAny(filters), scope(large.scope().reachable(), columns));
+  }
+
+  private Relation joining(List<Expr> keys, RowBatch rows) {
+    List<Expr> largeColumns = numbered(large.scope().reachable(), 0);
+    List<Expr> smallColumns = numbered(small.scope().reachable(), largeColumns.size());
+    Source source =
+        new JoinSource(
+            large, keys, rows, condition(largeColumns, smallColumns), keepsLarge, keepsSmall);
+    List<ColumnType> types =
+        Stream.concat(largeColumns.stream(), smallColumns.stream()).map(Expr::type).toList();
+    return Relation.of(source, Stages.unnamed(types)).with(null, scope(largeColumns, smallColumns));
+  }
+
+  /** What ON asks besides equal keys. */
+  private @Nullable Expr condition(List<Expr> largeColumns, List<Expr> smallColumns) {
+    return Exprs.mapIfAny(
+        Exprs.andIfAny(conditions),
+        all ->
+            Exprs.substitute(
+                all,
+                column ->
+                    column < SMALL ? largeColumns.get(column) : smallColumns.get(column - SMALL)));
+  }
+
+  /** The columns in the order written. Those of USING come once, and first. */
+  private Scope scope(List<Expr> largeColumns, List<Expr> smallColumns) {
+    Scope left = swapped ? small.scope().with(smallColumns) : large.scope().with(largeColumns);
+    Scope right = swapped ? large.scope().with(largeColumns) : small.scope().with(smallColumns);
+    List<Expr> merged = new ArrayList<>();
+    for (String name : shared()) {
+      List<Expr> both = List.of(left.require(name), right.require(name));
+      merged.add(
+          keepsLarge && keepsSmall
+              ? FunctionBinder.coalesce(both, coercion)
+              : swapped != keepsSmall ? both.getLast() : both.getFirst());
+    }
+    return Scope.joined(left, right, shared(), merged);
+  }
+}

@@ -1,0 +1,91 @@
+package io.varve.query.sql.bind;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.query.function.Lookups;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Value;
+import io.varve.query.rows.LookupTable;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Lookup;
+import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.relation.Step;
+import io.varve.segment.column.RowBatch;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * Turns a filter on looked-up values into one on their key: {@code a.name = 'Acme'} becomes {@code
+ * advertiser_id IN (42)}. Stores can then skip rows by it, and need no lookup table.
+ */
+record LookupFilters(Binding binding) {
+  Expr reversed(Expr filter) {
+    return Exprs.and(Exprs.map(Exprs.conjuncts(filter), this::reversedIfPossible));
+  }
+
+  /**
+   * The term is tried on every row of the table, so it may fail on one that the query never meets.
+   */
+  private Expr reversedIfPossible(Expr term) {
+    try {
+      return reversedTerm(term);
+    } catch (VarveException failure) {
+      if (failure.code() != ErrorCode.ARITHMETIC) {
+        throw failure;
+      }
+      return term;
+    }
+  }
+
+  private Expr reversedTerm(Expr term) {
+    List<Expr> calls = Lookup.callsIn(term).distinct().toList();
+    List<Expr> keys =
+        calls.stream().flatMap(call -> Lookup.keysOf(call).stream()).distinct().toList();
+    if (keys.size() != 1 || calls.stream().anyMatch(call -> call.children().size() != 2)) {
+      return term;
+    }
+    Expr column = new Expr.ColumnRef(0, keys.getFirst().type());
+    // A lookup by itself says only which keys there are.
+    if (calls.contains(term) || !Exprs.isConstant(withKey(term, Exprs.NULL))) {
+      return term;
+    }
+    // Null stands for every key that has no row.
+    Value forAbsent =
+        binding.literals().pin(withKey(term, new Expr.Literal(Value.nullOf(column.type()))));
+    if (forAbsent.bits() != 0) {
+      return term;
+    }
+    RowBatch found = binding.evaluation().rows(passing(term, calls, column).query());
+    return new Lookup(found, keys).matches();
+  }
+
+  /**
+   * A term on one table's values is a filter on its rows, which is far cheaper than looking up
+   * each.
+   */
+  private static Step passing(Expr term, List<Expr> calls, Expr key) {
+    Expr call = calls.getFirst();
+    LookupTable table = Lookup.tableOf(call);
+    if (calls.size() == 1 && table.values() != null) {
+      Expr filter = replaced(term, _ -> new Expr.ColumnRef(1, call.type()));
+      return Step.over(
+          table.rows(),
+          Stages.project(
+              Exprs.and(List.of(filter, new Expr.Not(new Expr.IsNull(key)))), List.of(key)));
+    }
+    RowBatch candidates =
+        RowBatch.concat(calls.stream().map(each -> Lookup.tableOf(each).keys()).toList());
+    return Step.over(candidates, Stages.group(withKey(term, key), List.of(key), List.of()));
+  }
+
+  private static Expr withKey(Expr expr, Expr key) {
+    return replaced(
+        expr, call -> Exprs.call(Lookups.NAME, call.type(), call.children().getFirst(), key));
+  }
+
+  private static Expr replaced(Expr expr, UnaryOperator<Expr> ofCall) {
+    return Lookup.isCall(expr)
+        ? ofCall.apply(expr)
+        : Exprs.mapChildren(expr, child -> replaced(child, ofCall));
+  }
+}

@@ -1,0 +1,259 @@
+package io.varve.query.sql.bind;
+
+import static io.varve.schema.ColumnType.BOOLEAN;
+import static io.varve.schema.ColumnType.STRING;
+
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Expr.Arithmetic;
+import io.varve.query.plan.Expr.Compare;
+import io.varve.query.sql.expr.Comparisons;
+import io.varve.query.sql.expr.Decimals;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Labels;
+import io.varve.query.sql.expr.Literals;
+import io.varve.query.sql.expr.SqlTypes;
+import io.varve.query.sql.parse.Lexer;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
+import java.math.RoundingMode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import org.apache.calcite.sql.SqlBasicTypeNameSpec;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlCollectionTypeNameSpec;
+import org.apache.calcite.sql.SqlDataTypeSpec;
+import org.apache.calcite.sql.SqlFunction;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.fun.SqlBetweenOperator;
+import org.apache.calcite.sql.fun.SqlCase;
+import org.apache.calcite.sql.fun.SqlLikeOperator;
+
+/** Binds SQL's operators and special forms. */
+record OperatorBinder(ExprBinder exprs) {
+  private static final int MAX_DECLARED_PRECISION = 38;
+
+  Expr bind(SqlCall call) {
+    return switch (call.getKind()) {
+      case AND -> Exprs.and(chain(call));
+      case OR -> new Expr.Or(chain(call));
+      case NOT -> new Expr.Not(truth(call));
+      case EQUALS -> compare(Compare.Op.EQ, call);
+      case NOT_EQUALS -> compare(Compare.Op.NE, call);
+      case LESS_THAN -> compare(Compare.Op.LT, call);
+      case LESS_THAN_OR_EQUAL -> compare(Compare.Op.LE, call);
+      case GREATER_THAN -> compare(Compare.Op.GT, call);
+      case GREATER_THAN_OR_EQUAL -> compare(Compare.Op.GE, call);
+      case IS_NULL -> new Expr.IsNull(operand(call, 0));
+      case IS_NOT_NULL -> new Expr.Not(new Expr.IsNull(operand(call, 0)));
+      case IS_TRUE -> isTrue(truth(call));
+      case IS_NOT_TRUE -> new Expr.Not(isTrue(truth(call)));
+      case IS_FALSE -> isTrue(new Expr.Not(truth(call)));
+      case IS_NOT_FALSE -> new Expr.Not(isTrue(new Expr.Not(truth(call))));
+      case IS_NOT_DISTINCT_FROM -> same(call);
+      case IS_DISTINCT_FROM -> new Expr.Not(same(call));
+      case BETWEEN -> between(call);
+      case IN -> in(call);
+      case NOT_IN -> new Expr.Not(in(call));
+      case LIKE -> like(call);
+      case CASE -> choice((SqlCase) call);
+      case CAST -> cast(call);
+      case PLUS -> sum(Arithmetic.Op.ADD, call);
+      case MINUS -> sum(Arithmetic.Op.SUBTRACT, call);
+      case TIMES -> arithmetic(Arithmetic.Op.MULTIPLY, call);
+      case DIVIDE -> arithmetic(Arithmetic.Op.DIVIDE, call);
+      case MINUS_PREFIX -> exprs.negate(operand(call, 0));
+      case PLUS_PREFIX -> exprs.coercion().number(operand(call, 0), "A sign");
+      case FILTER -> new AggregateBinder(exprs).bind(call.operand(0), call.operand(1));
+      case OVER -> WindowBinder.bind(call, exprs);
+      case SCALAR_QUERY -> new SubqueryBinder(exprs).scalar(call.operand(0));
+      case EXISTS -> new SubqueryBinder(exprs).exists(call.operand(0));
+      case INTERVAL -> throw IntervalBinder.misplaced();
+      default -> other(call);
+    };
+  }
+
+  static String nameOf(SqlCall call) {
+    return call.getOperator().getName().toUpperCase(Locale.ROOT);
+  }
+
+  private Expr other(SqlCall call) {
+    String name = nameOf(call);
+    if (AggregateBinder.isAggregate(call)) {
+      return new AggregateBinder(exprs).bind(call, null);
+    }
+    if (!(call.getOperator() instanceof SqlFunction) && !name.equals("||") && !name.equals("%")) {
+      throw SqlErrors.unsupported("The operator " + name);
+    }
+    if (call.getFunctionQuantifier() != null) {
+      throw SqlErrors.unsupported("The aggregate " + name);
+    }
+    return new FunctionBinder(exprs).bind(name, call.getOperandList());
+  }
+
+  private Expr operand(SqlCall call, int index) {
+    return exprs.bind(call.operand(index));
+  }
+
+  private Expr truth(SqlCall call) {
+    return exprs.coercion().condition(operand(call, 0), nameOf(call));
+  }
+
+  private List<Expr> chain(SqlCall call) {
+    return terms(call).stream()
+        .map(term -> exprs.coercion().condition(exprs.bind(term), nameOf(call)))
+        .toList();
+  }
+
+  /** The terms of a run of one operator, found without recursion as there may be thousands. */
+  static List<SqlNode> terms(SqlCall call) {
+    List<SqlNode> terms = new ArrayList<>();
+    Deque<SqlNode> pending = new ArrayDeque<>(List.of(call));
+    while (!pending.isEmpty()) {
+      SqlNode node = pending.pop();
+      if (node instanceof SqlCall inner && inner.getOperator().equals(call.getOperator())) {
+        inner.getOperandList().reversed().forEach(pending::push);
+      } else {
+        terms.add(node);
+      }
+    }
+    return terms;
+  }
+
+  private Expr compare(Compare.Op op, SqlCall call) {
+    return exprs.coercion().compare(op, operand(call, 0), operand(call, 1));
+  }
+
+  private static Expr isTrue(Expr condition) {
+    return new Expr.Coalesce(List.of(condition, Exprs.FALSE), BOOLEAN);
+  }
+
+  private Expr same(SqlCall call) {
+    Expr left = operand(call, 0);
+    Expr right = operand(call, 1);
+    return new Expr.Or(
+        List.of(
+            isTrue(exprs.coercion().compare(Compare.Op.EQ, left, right)),
+            new Expr.And(List.of(new Expr.IsNull(left), new Expr.IsNull(right)))));
+  }
+
+  private Expr between(SqlCall call) {
+    SqlBetweenOperator operator = (SqlBetweenOperator) call.getOperator();
+    if (operator.flag == SqlBetweenOperator.Flag.SYMMETRIC) {
+      throw SqlErrors.unsupported("BETWEEN SYMMETRIC");
+    }
+    Expr value = operand(call, 0);
+    Expr inside =
+        new Expr.And(
+            List.of(
+                exprs.coercion().compare(Compare.Op.GE, value, operand(call, 1)),
+                exprs.coercion().compare(Compare.Op.LE, value, operand(call, 2))));
+    return operator.isNegated() ? new Expr.Not(inside) : inside;
+  }
+
+  private Expr in(SqlCall call) {
+    if (!(call.operand(1) instanceof SqlNodeList candidates)) {
+      return new SubqueryBinder(exprs).in(operand(call, 0), call.operand(1));
+    }
+    return new Comparisons(exprs.coercion()).in(operand(call, 0), exprs.bindAll(candidates));
+  }
+
+  private Expr like(SqlCall call) {
+    SqlLikeOperator operator = (SqlLikeOperator) call.getOperator();
+    if (!operator.isCaseSensitive()) {
+      throw SqlErrors.unsupported("ILIKE");
+    }
+    String escape = call.operandCount() > 2 ? exprs.constantText(call.operand(2), "ESCAPE") : null;
+    if (escape != null && escape.length() != 1) {
+      throw SqlErrors.invalid("ESCAPE takes one character, not '" + escape + "'");
+    }
+    Expr match =
+        new Expr.Like(
+            exprs.bind(call.operand(0), STRING), exprs.bind(call.operand(1), STRING), escape);
+    return operator.isNegated() ? new Expr.Not(match) : match;
+  }
+
+  /** The parser has already turned {@code CASE x WHEN y} into {@code CASE WHEN x = y}. */
+  private Expr choice(SqlCase call) {
+    List<Expr> conditions =
+        Exprs.map(
+            exprs.bindAll(call.getWhenOperands()),
+            when -> exprs.coercion().condition(when, "WHEN"));
+    List<Expr> values = new ArrayList<>(exprs.bindAll(call.getThenOperands()));
+    SqlNode otherwise = call.getElseOperand();
+    values.add(otherwise == null ? Exprs.NULL : exprs.bind(otherwise));
+    List<Expr> results = exprs.coercion().alternatives(values);
+    return Labels.like(
+        results.getLast(),
+        new Expr.Case(
+            conditions,
+            List.copyOf(results.subList(0, conditions.size())),
+            results.getLast(),
+            results.getLast().type()));
+  }
+
+  private Expr cast(SqlCall call) {
+    if (call.operandCount() != 2
+        || !(call.operand(1) instanceof SqlDataTypeSpec spec)
+        || spec.getTypeNameSpec() instanceof SqlCollectionTypeNameSpec) {
+      throw SqlErrors.unsupported("This form of CAST");
+    }
+    String name = String.join(".", spec.getTypeName().names).toUpperCase(Locale.ROOT);
+    if (name.equals("DECIMAL")
+        && spec.getTypeNameSpec() instanceof SqlBasicTypeNameSpec digits
+        && digits.getPrecision() >= 0) {
+      Expr value = operand(call, 0);
+      return Decimals.rounded(
+          value.type() == STRING ? value : exprs.coercion().number(value, "DECIMAL"),
+          decimal(digits),
+          RoundingMode.HALF_UP);
+    }
+    ColumnType type = SqlTypes.named(name);
+    Expr value = exprs.bind(call.operand(0), type);
+    return name.equals("DATE") ? new TimeBinder(exprs).day(value) : value;
+  }
+
+  /** Other databases allow 38 digits, so that many may be declared, though a long holds fewer. */
+  private Decimal decimal(SqlBasicTypeNameSpec spec) {
+    long precision = digits(spec.getPrecision());
+    long scale = spec.getScale() < 0 ? 0 : digits(spec.getScale());
+    if (precision < 1
+        || precision > MAX_DECLARED_PRECISION
+        || scale > Math.min(precision, Decimal.MAX_PRECISION)) {
+      throw SqlErrors.invalid(
+          "DECIMAL(%d, %d) needs a precision from 1 to %d, and a scale up to that and to %d"
+              .formatted(precision, scale, MAX_DECLARED_PRECISION, Decimal.MAX_PRECISION));
+    }
+    return precision > Decimal.MAX_PRECISION
+        ? Decimal.ofScale((int) scale)
+        : new Decimal((int) precision, (int) scale);
+  }
+
+  private long digits(int placeholder) {
+    Literals literals = exprs.binding().literals();
+    return literals
+        .pin(
+            exprs
+                .coercion()
+                .cast(literals.separate(placeholder - Lexer.FIRST_SLOT), ColumnType.LONG))
+        .bits();
+  }
+
+  private Expr sum(Arithmetic.Op op, SqlCall call) {
+    boolean adds = op == Arithmetic.Op.ADD;
+    if (IntervalBinder.isInterval(call.operand(1))) {
+      return new IntervalBinder(exprs).add(call.operand(0), call.operand(1), !adds);
+    }
+    return adds && IntervalBinder.isInterval(call.operand(0))
+        ? new IntervalBinder(exprs).add(call.operand(1), call.operand(0), false)
+        : arithmetic(op, call);
+  }
+
+  private Expr arithmetic(Arithmetic.Op op, SqlCall call) {
+    return exprs.coercion().arithmetic(op, operand(call, 0), operand(call, 1));
+  }
+}

@@ -1,0 +1,215 @@
+package io.varve.query.sql.bind;
+
+import io.varve.query.plan.Aggregate;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
+import io.varve.query.plan.SortKey;
+import io.varve.query.sql.expr.Labels;
+import io.varve.query.sql.expr.Scope;
+import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.query.sql.relation.BoundQuery;
+import io.varve.query.sql.relation.BoundQuery.Relation;
+import io.varve.query.sql.relation.Schemas;
+import io.varve.query.sql.relation.Source;
+import io.varve.query.sql.relation.UnionSource;
+import io.varve.schema.Column;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlOrderBy;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlSetOperator;
+import org.apache.calcite.sql.SqlWith;
+import org.apache.calcite.sql.SqlWithItem;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds a query's structure: WITH, UNION and FROM.
+ *
+ * @param named the WITH queries in sight, each bound where it is used
+ */
+public record QueryBinder(
+    Binding binding, Schemas schemas, Map<String, Supplier<BoundQuery>> named) {
+  static final int MAX_STAGES = 32;
+
+  private static final String LOOKUP_SCHEMA = "lookup";
+  private static final List<String> LOOKUP_COLUMNS = List.of("k", "v");
+
+  public QueryBinder(Binding binding, Schemas schemas) {
+    this(binding, schemas, Map.of());
+  }
+
+  public BoundQuery bind(SqlNode query) {
+    return bind(query, null);
+  }
+
+  /** The parser wraps ORDER BY and LIMIT around the query that they belong to. */
+  private BoundQuery bind(SqlNode query, @Nullable SqlOrderBy ending) {
+    binding.size().enter();
+    BoundQuery bound =
+        switch (query) {
+          case SqlSelect select ->
+              new SelectBinder(this, from(select.getFrom()), select.getWindowList())
+                  .bind(select, ending);
+          case SqlWith with -> with(with).bind(with.body, ending);
+          case SqlOrderBy ordered when ending == null -> bind(ordered.query, ordered);
+          case SqlOrderBy ordered ->
+              new SelectBinder(this, bind(ordered).asRelation(List.of()), List.of())
+                  .bindAll(false, ending);
+          case SqlCall union when union.getKind() == SqlKind.UNION -> union(union, ending);
+          default -> throw SqlErrors.unsupported(describe(query));
+        };
+    binding.size().leave();
+    if (bound.stages().size() > MAX_STAGES) {
+      throw SqlErrors.pastLimit("number of nested queries", MAX_STAGES);
+    }
+    return bound;
+  }
+
+  private BoundQuery union(SqlCall union, @Nullable SqlOrderBy ending) {
+    Relation all =
+        UnionSource.of(
+            OperatorBinder.terms(union).stream().map(this::bind).toList(), binding.coercion());
+    return new SelectBinder(this, all, List.of())
+        .bindAll(!((SqlSetOperator) union.getOperator()).isAll(), ending);
+  }
+
+  private static String describe(SqlNode node) {
+    return switch (node.getKind()) {
+      case COLLECTION_TABLE -> "A table function";
+      default -> node instanceof SqlCall call ? OperatorBinder.nameOf(call) : "This statement";
+    };
+  }
+
+  private QueryBinder with(SqlWith with) {
+    if (named.size() + with.withList.size() > MAX_STAGES) {
+      throw SqlErrors.pastLimit("number of nested queries", MAX_STAGES);
+    }
+    QueryBinder binder = this;
+    for (SqlNode item : with.withList) {
+      binder = binder.naming((SqlWithItem) item);
+    }
+    return binder;
+  }
+
+  private QueryBinder naming(SqlWithItem item) {
+    if (item.recursive.booleanValue()) {
+      throw SqlErrors.unsupported("WITH RECURSIVE");
+    }
+    Map<String, Supplier<BoundQuery>> more = new HashMap<>(named);
+    more.put(
+        item.name.getSimple(),
+        () -> {
+          BoundQuery query = bind(item.query);
+          List<String> names =
+              renamed(query.names(), item.columnList == null ? List.of() : item.columnList);
+          return new BoundQuery(query.source(), query.input(), query.stages(), names);
+        });
+    return new QueryBinder(binding, schemas, more);
+  }
+
+  private Relation from(@Nullable SqlNode from) {
+    if (from == null) {
+      return new Relation(new Source.Nothing(), List.of(), List.of(), null, Scope.EMPTY);
+    }
+    return switch (from.getKind()) {
+      case IDENTIFIER -> table((SqlIdentifier) from);
+      case AS -> aliased(((SqlCall) from).getOperandList());
+      case JOIN -> join((SqlJoin) from);
+      default -> bind(from).asRelation(List.of());
+    };
+  }
+
+  private Relation join(SqlJoin join) {
+    binding.size().enter();
+    Relation joined =
+        new JoinBinder(this, join, from(join.getLeft()), from(join.getRight())).bind();
+    binding.size().leave();
+    return joined;
+  }
+
+  /**
+   * A table as Druid's lookups look: the columns k and v, with one row for each key. They are the
+   * table's own of those names, or else its first two. Of a key's values, the latest counts.
+   */
+  Relation lookupTable(String name) {
+    Relation table = relation(new Source.Table(name), List.of(name));
+    Scope columns = table.scope();
+    boolean named = columns.names().containsAll(LOOKUP_COLUMNS);
+    if (columns.names().size() < 3) {
+      throw SqlErrors.invalid(
+          "The table " + name + " needs a key column and a value column to be a lookup");
+    }
+    Expr key = named ? columns.require("k") : columns.exprs().get(1);
+    Expr value = named ? columns.require("v") : columns.exprs().get(2);
+    Aggregate latest =
+        Aggregate.of(Aggregate.Kind.LATEST, value)
+            .orderedBy(SortKey.of(columns.exprs().getFirst(), false));
+    Select stage = Stages.group(table.filter(), List.of(key), List.of(latest));
+    List<Expr> outputs =
+        List.of(stage.outputs().getFirst(), Labels.like(value, stage.outputs().getLast()));
+    return table
+        .then(List.of(Stages.withOutputs(stage, outputs)), LOOKUP_COLUMNS)
+        .asRelation(List.of(LOOKUP_SCHEMA, name));
+  }
+
+  private Relation aliased(List<SqlNode> operands) {
+    Relation inner = from(operands.getFirst());
+    Scope scope =
+        new Scope(
+            ((SqlIdentifier) operands.get(1)).names,
+            renamed(inner.scope().names(), operands.subList(2, operands.size())),
+            inner.scope().exprs());
+    return new Relation(inner.source(), inner.input(), inner.stages(), inner.filter(), scope);
+  }
+
+  private static List<String> renamed(List<String> names, List<SqlNode> newNames) {
+    if (!newNames.isEmpty() && newNames.size() != names.size()) {
+      throw SqlErrors.invalid(
+          newNames.size() + " names were given for " + names.size() + " columns");
+    }
+    return newNames.isEmpty()
+        ? names
+        : newNames.stream().map(name -> ((SqlIdentifier) name).getSimple()).toList();
+  }
+
+  private Relation table(SqlIdentifier name) {
+    Supplier<BoundQuery> query = name.isSimple() ? named.get(name.getSimple()) : null;
+    if (query != null) {
+      return query.get().asRelation(name.names);
+    }
+    if (name.names.size() == 2 && name.names.getFirst().equals(LOOKUP_SCHEMA)) {
+      return lookupTable(name.names.getLast());
+    }
+    return relation(
+        sourceNamed(name),
+        name.isSimple() ? List.of(Source.Table.SCHEMA, name.getSimple()) : name.names);
+  }
+
+  /** Every table that a statement reads is named here first. */
+  private Relation relation(Source source, List<String> qualifier) {
+    List<Column> columns = binding.rowFilters().hides(source) ? null : schemas.columns(source);
+    if (columns == null) {
+      throw SqlErrors.invalid("Table " + source + " not found");
+    }
+    Expr filter = binding.rowFilters().of(source, Scope.of(List.of(), columns), binding);
+    return new Relation(source, columns, List.of(), filter, Scope.of(qualifier, columns));
+  }
+
+  /** JDBC tools may put the catalog, which is also called druid, before the schema. */
+  static Source sourceNamed(SqlIdentifier name) {
+    List<String> parts = name.names;
+    int skipped = parts.size() == 3 && parts.getFirst().equals(Source.Table.SCHEMA) ? 1 : 0;
+    String schema = String.join(".", parts.subList(skipped, parts.size() - 1));
+    return schema.isEmpty() || schema.equals(Source.Table.SCHEMA)
+        ? new Source.Table(parts.getLast())
+        : new Source.SystemTable(schema, parts.getLast());
+  }
+}

@@ -1,0 +1,151 @@
+package io.varve.query.sql.bind;
+
+import io.varve.base.Interval;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
+import io.varve.query.plan.Value;
+import io.varve.query.sql.expr.Assignment;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Scope;
+import io.varve.query.sql.expr.TimePredicates;
+import io.varve.query.sql.parse.Lexed;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.query.sql.parse.Statement;
+import io.varve.query.sql.relation.BoundQuery;
+import io.varve.query.sql.relation.BoundQuery.Relation;
+import io.varve.query.sql.relation.ReplacePlan;
+import io.varve.query.sql.relation.Source;
+import io.varve.query.sql.relation.Template;
+import io.varve.schema.Column;
+import io.varve.schema.Granularity;
+import io.varve.schema.TableSchema;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a REPLACE: its interval, and its query's outputs to the target's columns by name. */
+public final class ReplaceBinder {
+  private final Lexed lexed;
+  private final QueryBinder queries;
+  private final Binding binding;
+  private final Function<String, @Nullable TableSchema> tables;
+
+  public ReplaceBinder(
+      Lexed lexed, QueryBinder queries, Function<String, @Nullable TableSchema> tables) {
+    this.lexed = lexed;
+    this.queries = queries;
+    this.binding = queries.binding();
+    this.tables = tables;
+  }
+
+  public ReplacePlan bind(Statement.Replace statement) {
+    if (!(statement.target() instanceof SqlIdentifier name)
+        || !(QueryBinder.sourceNamed(name) instanceof Source.Table target)) {
+      throw SqlErrors.invalid("REPLACE INTO must name a table");
+    }
+    TableSchema schema = tables.apply(target.name());
+    if (schema == null) {
+      throw SqlErrors.invalid("Table " + target + " not found: create it before a REPLACE");
+    }
+    SqlNode overwrite = statement.overwrite();
+    Interval interval =
+        overwrite == null ? Interval.ALL : interval(overwrite, schema.segmentGranularity());
+    BoundQuery query = queries.bind(statement.query());
+    if (query.source() instanceof Source.Nothing) {
+      throw SqlErrors.unsupported("A REPLACE that reads no table");
+    }
+    Template template = binding.template(shapedAs(schema.columns(), query), false);
+    List<String> leftOut =
+        schema.columns().stream()
+            .map(Column::name)
+            .filter(column -> !query.names().contains(column))
+            .toList();
+    return new ReplacePlan(
+        target.name(), interval, template.fill(lexed), null, binding.evaluation().used(), leftOut);
+  }
+
+  private BoundQuery shapedAs(List<Column> columns, BoundQuery query) {
+    List<String> names = columns.stream().map(Column::name).toList();
+    checkNames(query.names(), names);
+    Relation rows = query.asRelation(List.of());
+    List<Expr> outputs =
+        columns.stream()
+            .map(column -> Assignment.of(valueOf(column, query, rows), column, binding.coercion()))
+            .toList();
+    Select last =
+        new Select(
+            rows.filter(), List.of(), List.of(), null, outputs, List.of(), 0, Select.NO_LIMIT);
+    return rows.then(List.of(last), names);
+  }
+
+  /** A bare NULL is taken as it is written, since a grouping would give it a type. */
+  private static Expr valueOf(Column column, BoundQuery query, Relation rows) {
+    int output = query.names().indexOf(column.name());
+    return output < 0 || Exprs.isNull(query.stages().getLast().outputs().get(output))
+        ? Exprs.NULL
+        : Objects.requireNonNull(rows.scope().find(column.name()));
+  }
+
+  private static void checkNames(List<String> given, List<String> known) {
+    Set<String> seen = new HashSet<>();
+    for (String name : given) {
+      if (!known.contains(name)) {
+        throw SqlErrors.invalid(
+            "The target has no column " + name + ": name each output with AS, from " + known);
+      }
+      if (!seen.add(name)) {
+        throw SqlErrors.invalid("The query gives the column " + name + " twice");
+      }
+    }
+    if (!seen.contains(Column.TIME.name())) {
+      throw SqlErrors.invalid("The query of a REPLACE must give the column __time");
+    }
+  }
+
+  private Interval interval(SqlNode overwrite, Granularity granularity) {
+    Scope time = Scope.of(List.of(), List.of(Column.TIME));
+    Expr condition = ExprBinder.ofRows(binding, "OVERWRITE WHERE", time).condition(overwrite);
+    long start = Long.MIN_VALUE;
+    long end = Long.MAX_VALUE;
+    for (Expr term : Exprs.conjuncts(TimePredicates.simplify(condition))) {
+      Interval part = range(term);
+      start = Math.max(start, part.start());
+      end = Math.min(end, part.end());
+    }
+    if (start == Long.MIN_VALUE || end == Long.MAX_VALUE || start >= end) {
+      throw SqlErrors.invalid("OVERWRITE WHERE must give __time a start and a later end");
+    }
+    Interval interval = new Interval(start, end);
+    if (granularity.floor(start) != start || granularity.floor(end) != end) {
+      throw SqlErrors.invalid(
+          "OVERWRITE WHERE covers %s, which is not whole segment buckets of one %s"
+              .formatted(interval, granularity.name().toLowerCase(Locale.ROOT)));
+    }
+    return interval;
+  }
+
+  private Interval range(Expr term) {
+    if (!(term instanceof Expr.Compare(var op, Expr.ColumnRef _, Expr bound))
+        || !Exprs.isConstant(bound)) {
+      throw SqlErrors.unsupported("An OVERWRITE WHERE other than one range of __time");
+    }
+    Value value = binding.literals().pin(bound);
+    if (value.missing()) {
+      throw SqlErrors.invalid("A bound of OVERWRITE WHERE is null");
+    }
+    long time = Math.min(value.bits(), Long.MAX_VALUE - 1);
+    return switch (op) {
+      case GE -> new Interval(time, Long.MAX_VALUE);
+      case GT -> new Interval(time + 1, Long.MAX_VALUE);
+      case LT -> new Interval(Long.MIN_VALUE, time);
+      case LE -> new Interval(Long.MIN_VALUE, time + 1);
+      case EQ, NE -> throw SqlErrors.unsupported("An OVERWRITE WHERE with = or <> on __time");
+    };
+  }
+}

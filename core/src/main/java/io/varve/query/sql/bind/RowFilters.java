@@ -1,0 +1,93 @@
+package io.varve.query.sql.bind;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.varve.base.VarveException;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Value;
+import io.varve.query.sql.expr.Coercion;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Labels;
+import io.varve.query.sql.expr.Literals;
+import io.varve.query.sql.expr.Scope;
+import io.varve.query.sql.expr.TimePredicates;
+import io.varve.query.sql.parse.ExprSize;
+import io.varve.query.sql.parse.Lexed;
+import io.varve.query.sql.parse.Parser;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.relation.Evaluation;
+import io.varve.query.sql.relation.Source;
+import io.varve.schema.ColumnType;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds a tenant's filters. Their values are slots of the query, so tenants whose filters differ
+ * only in values share plans, on routers and on stores.
+ */
+record RowFilters(Lexed lexed) {
+  private static final int MAX_CACHED_CHARACTERS = 1 << 20;
+  private static final Expr TRUE = new Expr.Literal(Value.ofBoolean(true));
+
+  /** A query with several parts is bound each time that it runs. */
+  private static final Cache<String, SqlNode> PARSED =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_CHARACTERS)
+          .<String, SqlNode>weigher((text, _) -> text.length())
+          .executor(Runnable::run)
+          .build();
+
+  boolean hides(Source source) {
+    return lexed.tenant() != null
+        && source instanceof Source.Table(String name)
+        && !lexed.filters.containsKey(name);
+  }
+
+  /** What a table's rows must meet before anything else reads them, or null for all rows. */
+  @Nullable Expr of(Source source, Scope columns, Binding query) {
+    Lexed filter = source instanceof Source.Table(String name) ? lexed.filters.get(name) : null;
+    if (filter == null) {
+      return null;
+    }
+    try {
+      Expr condition = bind(filter, columns, query.literals());
+      return condition.equals(TRUE) ? null : condition;
+    } catch (VarveException misfit) {
+      throw SqlErrors.unusableFilter(source.toString(), misfit);
+    }
+  }
+
+  /** The caller chooses a query's zone and its current time, so neither may bear on a filter. */
+  private Expr bind(Lexed filter, Scope columns, Literals literals) {
+    Binding own =
+        new Binding(
+            literals,
+            new Coercion(SqlQuery.DEFAULT_ZONE, literals),
+            new ExprSize(),
+            new Evaluation(lexed, literals, null),
+            this);
+    SqlNode parsed = PARSED.get(filter.shape.text(), _ -> Parser.condition(filter));
+    Expr condition =
+        TimePredicates.simplify(ExprBinder.ofRows(own, "a filter", columns).condition(parsed));
+    Expr now = literals.now();
+    if (own.evaluation().used()
+        || Exprs.contains(Labels.stripped(condition), part -> part.equals(now) || mayFail(part))) {
+      throw SqlErrors.invalid(
+          "It may only compare columns and constants: no subquery, function of a column or current time");
+    }
+    return condition;
+  }
+
+  /** A filter runs on everyone's rows, so its errors could quote anyone's values. */
+  private static boolean mayFail(Expr part) {
+    return !Exprs.isConstant(part)
+        && switch (part) {
+          case Expr.Call _, Expr.Arithmetic _ -> true;
+          case Expr.Like like -> !Exprs.isConstant(like.pattern());
+          case Expr.Cast(Expr operand, _) ->
+              operand.type() == ColumnType.STRING || operand.type() == ColumnType.DOUBLE;
+          default -> false;
+        };
+  }
+}

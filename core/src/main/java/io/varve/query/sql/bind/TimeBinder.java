@@ -1,0 +1,205 @@
+package io.varve.query.sql.bind;
+
+import static io.varve.schema.ColumnType.LONG;
+import static io.varve.schema.ColumnType.STRING;
+import static io.varve.schema.ColumnType.TIMESTAMP;
+
+import io.varve.query.function.Times;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Expr.Compare;
+import io.varve.query.plan.TimeBuckets;
+import io.varve.query.plan.Value;
+import io.varve.query.sql.expr.Constants;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Labels;
+import io.varve.query.sql.expr.TimePredicates;
+import io.varve.schema.ColumnType;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the time functions. Periods, zones, units and patterns must be constants. */
+record TimeBinder(ExprBinder exprs) {
+  private static final String ISO_PATTERN = "yyyy-MM-dd'T'HH:mm:ss.SSSZZ";
+  private static final Map<String, String> FIELD_FUNCTIONS =
+      Map.of(
+          "YEAR",
+          "YEAR",
+          "QUARTER",
+          "QUARTER",
+          "MONTH",
+          "MONTH",
+          "WEEK",
+          "WEEK",
+          "HOUR",
+          "HOUR",
+          "MINUTE",
+          "MINUTE",
+          "SECOND",
+          "SECOND",
+          "DAYOFMONTH",
+          "DAY",
+          "DAYOFWEEK",
+          "DOW",
+          "DAYOFYEAR",
+          "DOY");
+
+  /** Null if this is not a time function. */
+  @Nullable Expr bind(String name, List<SqlNode> operands) {
+    Operands in = new Operands(exprs, name, operands);
+    IntervalBinder intervals = new IntervalBinder(exprs);
+    return switch (name) {
+      case "MILLIS_TO_TIMESTAMP" -> exprs.coercion().cast(in.count(1, 1).as(0, LONG), TIMESTAMP);
+      case "TIMESTAMP_TO_MILLIS" -> exprs.coercion().cast(in.count(1, 1).time(0), LONG);
+      case "TIME_FLOOR" -> floor(in);
+      case "TIME_CEIL" -> ceil(floor(in));
+      case "DATE_TRUNC" -> floor(in.count(2, 2).time(1), in.unit(0));
+      case "FLOOR" -> operands.size() == 2 ? toUnit(in, false) : null;
+      case "CEIL", "CEILING" -> operands.size() == 2 ? toUnit(in, true) : null;
+      case "TIME_SHIFT" ->
+          checked(
+              name,
+              TIMESTAMP,
+              in.count(3, 4).time(0),
+              Exprs.of(in.text(1, "period")),
+              in.as(2, LONG),
+              Exprs.of(in.zone(3)));
+      case "TIME_EXTRACT" -> extract(in.count(2, 3).time(0), in.text(1, "unit"), in.zone(2));
+      case "EXTRACT" ->
+          extract(in.count(2, 2).time(1), TimeUnits.nameOf(operands.getFirst(), exprs), zone());
+      case "TIME_PARSE" -> parse(in.count(1, 3));
+      case "TIME_FORMAT" -> format(in.count(1, 3));
+      case "TIME_IN_INTERVAL" -> inInterval(in.count(2, 2).time(0), in.as(1, STRING));
+      case "TIMESTAMPADD" ->
+          intervals.add(in.count(3, 3).unit(0), operands.get(1), operands.get(2));
+      case "TIMESTAMPDIFF" ->
+          intervals.difference(in.count(3, 3).unit(0), operands.get(1), operands.get(2));
+      default ->
+          FIELD_FUNCTIONS.containsKey(name)
+              ? extract(
+                  in.count(1, 1).time(0), Objects.requireNonNull(FIELD_FUNCTIONS.get(name)), zone())
+              : null;
+    };
+  }
+
+  Expr day(Expr time) {
+    return Labels.date(floor(time, TimeUnits.DAY));
+  }
+
+  /** FLOOR or CEIL, which leave a DATE a DATE. */
+  private Expr toUnit(Operands in, boolean up) {
+    Expr time = exprs.bind(in.nodes().getFirst());
+    Expr.TimeFloor floor = floor(exprs.coercion().cast(time, TIMESTAMP), in.unit(1));
+    Expr result = up ? ceil(floor) : floor;
+    return Labels.isDate(time) ? Labels.date(result) : result;
+  }
+
+  private String zone() {
+    return exprs.coercion().zone();
+  }
+
+  private Expr.TimeFloor floor(Operands in) {
+    Expr time = in.count(2, 4).time(0);
+    Value origin = in.optional(2, TIMESTAMP, "origin");
+    Expr.TimeFloor floor =
+        new Expr.TimeFloor(
+            time, in.text(1, "period"), origin.missing() ? null : origin.bits(), in.zone(3));
+    TimeBuckets.of(floor.period(), floor.origin(), floor.zone()); // Refuses a bad period now.
+    return floor;
+  }
+
+  private Expr.TimeFloor floor(Expr time, TimeUnits unit) {
+    // Decades and longer count from the year 2000, not from 1970.
+    Long origin = unit.months > 12 ? Times.parseOrFail("2000", Times.zone(zone())) : null;
+    return new Expr.TimeFloor(time, unit.period, origin, zone());
+  }
+
+  private static Expr ceil(Expr.TimeFloor floor) {
+    return TimePredicates.boundary("$TIME_CEIL", floor.time(), floor);
+  }
+
+  private static Expr extract(Expr time, String unit, String zone) {
+    return checked("TIME_EXTRACT", LONG, time, Exprs.of(unit), Exprs.of(zone));
+  }
+
+  private static Expr parse(Operands in) {
+    String pattern = in.optional(1, STRING, "pattern").text();
+    return pattern == null
+        ? Exprs.call("$PARSE_TIME", TIMESTAMP, in.as(0, STRING), Exprs.of(in.zone(2)))
+        : checked(
+            "TIME_PARSE", TIMESTAMP, in.as(0, STRING), Exprs.of(pattern), Exprs.of(in.zone(2)));
+  }
+
+  private static Expr format(Operands in) {
+    String zone = in.zone(2);
+
+    String pattern =
+        Objects.requireNonNullElse(in.optional(1, STRING, "pattern").text(), ISO_PATTERN);
+    return checked("TIME_FORMAT", STRING, in.time(0), Exprs.of(pattern), Exprs.of(zone));
+  }
+
+  private Expr inInterval(Expr time, Expr interval) {
+    return new Expr.And(
+        List.of(
+            new Compare(Compare.Op.GE, time, edge(interval, 0)),
+            new Compare(Compare.Op.LT, time, edge(interval, 1))));
+  }
+
+  private Expr edge(Expr interval, int which) {
+    return Exprs.call("$INTERVAL_EDGE", TIMESTAMP, interval, Exprs.of(which), Exprs.of(zone()));
+  }
+
+  /** A call that was tried once, so that a bad unit or pattern is refused even without rows. */
+  private static Expr checked(String name, ColumnType type, Expr... arguments) {
+    Expr call = Exprs.call(name, type, arguments);
+    Expr trial =
+        Exprs.mapChildren(
+            call,
+            argument ->
+                argument instanceof Expr.Literal
+                    ? argument
+                    : argument.type() == STRING ? Exprs.of("") : Exprs.of(0));
+    Value _ = Constants.compile(trial).apply(List.of());
+    return call;
+  }
+
+  /** A call's operands, each bound when it is known what it should be. */
+  private record Operands(ExprBinder exprs, String function, List<SqlNode> nodes) {
+    Operands count(int least, int most) {
+      FunctionBinder.checkArity(function, nodes, least, most);
+      return this;
+    }
+
+    Expr as(int index, ColumnType type) {
+      return exprs.bind(nodes.get(index), type);
+    }
+
+    Expr time(int index) {
+      return as(index, TIMESTAMP);
+    }
+
+    TimeUnits unit(int index) {
+      return TimeUnits.named(TimeUnits.nameOf(nodes.get(index), exprs));
+    }
+
+    String text(int index, String role) {
+      return exprs.constantText(nodes.get(index), "The " + role + " of " + function);
+    }
+
+    Value optional(int index, ColumnType type, String role) {
+      return index < nodes.size()
+          ? exprs.constant(nodes.get(index), type, "The " + role + " of " + function)
+          : Value.nullOf(type);
+    }
+
+    String zone(int index) {
+      String zone =
+          Objects.requireNonNullElse(
+              optional(index, STRING, "zone").text(), exprs.coercion().zone());
+      Times.zone(zone); // Refuses an unknown zone now.
+      return zone;
+    }
+  }
+}

@@ -1,0 +1,226 @@
+package io.varve.query.sql.bind;
+
+import static io.varve.schema.ColumnType.DOUBLE;
+import static io.varve.schema.ColumnType.LONG;
+
+import io.varve.query.plan.Aggregate;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.SortKey;
+import io.varve.query.plan.Value;
+import io.varve.query.rows.Window;
+import io.varve.query.rows.Window.Function;
+import io.varve.query.sql.expr.Comparisons;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Labels;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.schema.ColumnType;
+import java.util.List;
+import java.util.Set;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlWindow;
+import org.jspecify.annotations.Nullable;
+
+/** Binds one call with OVER. */
+final class WindowBinder {
+  private static final Value ZERO = Value.ofLong(0);
+
+  private final ExprBinder exprs;
+  private final Windowing windowing;
+  private final List<SortKey> order;
+  private final Window.Ordering ordering;
+  private final Window.Frame frame;
+
+  private WindowBinder(ExprBinder exprs, Windowing windowing, SqlNode over) {
+    this.exprs = exprs;
+    this.windowing = windowing;
+    SqlWindow own = over instanceof SqlIdentifier name ? windowing.named(name) : (SqlWindow) over;
+    SqlWindow base = own.getRefName() == null ? own : windowing.named(own.getRefName());
+    if (base.getRefName() != null) {
+      throw SqlErrors.unsupported("A window that builds on one that builds on a third");
+    }
+    SqlNodeList partition =
+        own.getPartitionList().isEmpty() ? base.getPartitionList() : own.getPartitionList();
+    order =
+        (own.getOrderList().isEmpty() ? base : own)
+            .getOrderList().stream().map(key -> SelectBinder.sortKey(key, exprs::bind)).toList();
+    ordering =
+        new Window.Ordering(
+            exprs.bindAll(partition).stream().map(windowing::input).toList(),
+            order.stream()
+                .map(key ->
+                    new Window.Key(windowing.input(key.expr()), key.descending(), key.nullsFirst()))
+                .toList());
+    frame = frame(own.getLowerBound() == null ? base : own);
+  }
+
+  static Expr bind(SqlCall over, ExprBinder exprs) {
+    Windowing windowing = exprs.windowing();
+    if (windowing == null) {
+      throw SqlErrors.invalid("A window function cannot stand in " + exprs.clause());
+    }
+    return new WindowBinder(exprs.insideWindow(), windowing, over.operand(1))
+        .function(over.operand(0));
+  }
+
+  private Expr function(SqlCall call) {
+    if (call.getKind() == SqlKind.FILTER) {
+      return aggregate(call.operand(0), exprs.condition(call.operand(1)));
+    }
+    String name = OperatorBinder.nameOf(call);
+    List<SqlNode> operands = call.getOperandList();
+    return switch (name) {
+      case "ROW_NUMBER", "RANK", "DENSE_RANK", "PERCENT_RANK", "CUME_DIST" -> {
+        FunctionBinder.checkArity(name, operands, 0, 0);
+        yield add(
+            Function.valueOf(name),
+            -1,
+            0,
+            name.equals("PERCENT_RANK") || name.equals("CUME_DIST") ? DOUBLE : LONG);
+      }
+      case "NTILE" ->
+          add(Function.NTILE, -1, count(checked(name, operands, 1).getFirst(), name, 1), LONG);
+      case "LAG", "LEAD" -> shift(name, operands);
+      case "FIRST_VALUE" ->
+          pick(Function.NTH_VALUE, exprs.bind(checked(name, operands, 1).getFirst()), 1);
+      case "LAST_VALUE" ->
+          pick(Function.LAST_VALUE, exprs.bind(checked(name, operands, 1).getFirst()), 0);
+      case "NTH_VALUE" ->
+          pick(
+              Function.NTH_VALUE,
+              exprs.bind(checked(name, operands, 2).getFirst()),
+              count(operands.getLast(), name, 1));
+      default -> aggregate(call, null);
+    };
+  }
+
+  private static List<SqlNode> checked(String name, List<SqlNode> operands, int count) {
+    FunctionBinder.checkArity(name, operands, count, count);
+    return operands;
+  }
+
+  private Expr shift(String name, List<SqlNode> operands) {
+    FunctionBinder.checkArity(name, operands, 1, 3);
+    long steps =
+        (name.equals("LAG") ? -1 : 1) * (operands.size() > 1 ? count(operands.get(1), name, 0) : 1);
+    Expr value = pick(Function.SHIFT, exprs.bind(operands.getFirst()), steps);
+    if (operands.size() < 3) {
+      return value;
+    }
+    Expr exists = pick(Function.SHIFT, new Expr.Literal(Value.ofBoolean(true)), steps);
+    List<Expr> both = exprs.coercion().alternatives(List.of(value, exprs.bind(operands.get(2))));
+    return Labels.like(
+        both.getLast(),
+        new Expr.Case(List.of(exists), both.subList(0, 1), both.getLast(), both.getLast().type()));
+  }
+
+  private Expr aggregate(SqlCall call, @Nullable Expr filter) {
+    String name = OperatorBinder.nameOf(call);
+    if (!Set.of("COUNT", "SUM", "AVG", "MIN", "MAX").contains(name)
+        || AggregateBinder.isDistinct(call)) {
+      throw SqlErrors.unsupported(
+          name + (AggregateBinder.isDistinct(call) ? " with DISTINCT" : "") + " over a window");
+    }
+    Aggregate.Kind kind = Aggregate.Kind.valueOf(name);
+    SqlNode operand = checked(name, call.getOperandList(), 1).getFirst();
+    Expr given =
+        kind == Aggregate.Kind.COUNT && operand instanceof SqlIdentifier star && star.isStar()
+            ? Exprs.of(1)
+            : exprs.bind(operand);
+    Expr value =
+        kind == Aggregate.Kind.SUM || kind == Aggregate.Kind.AVG
+            ? exprs.coercion().number(given, name)
+            : given;
+    Expr absent = exprs.coercion().cast(Exprs.NULL, value.type());
+    Expr taken =
+        filter == null
+            ? value
+            : Labels.like(
+                value, new Expr.Case(List.of(filter), List.of(value), absent, value.type()));
+    return AggregateBinder.typed(
+        Aggregate.of(kind, taken), aggregate -> place(aggregate, windowing.input(taken)));
+  }
+
+  private Expr place(Aggregate aggregate, int argument) {
+    if (aggregate.kind() != Aggregate.Kind.AVG) {
+      return add(Function.valueOf(aggregate.kind().name()), argument, 0, aggregate.type());
+    }
+    Expr sum = exprs.coercion().cast(place(aggregate.as(Aggregate.Kind.SUM), argument), DOUBLE);
+    return exprs
+        .coercion()
+        .arithmetic(
+            Expr.Arithmetic.Op.DIVIDE, sum, place(aggregate.as(Aggregate.Kind.COUNT), argument));
+  }
+
+  private Expr pick(Function function, Expr value, long count) {
+    return Labels.like(value, add(function, windowing.input(value), count, value.type()));
+  }
+
+  private Expr add(Function function, int argument, long count, ColumnType type) {
+    return windowing.add(new Window(function, argument, count, ordering, frame), type);
+  }
+
+  private long count(SqlNode node, String use, long least) {
+    Value count = exprs.constant(node, LONG, "The count of " + use);
+    if (count.missing() || count.bits() < least) {
+      throw SqlErrors.invalid(
+          "The count of " + use + " must be a whole number from " + least + " up");
+    }
+    return count.bits();
+  }
+
+  private Window.Frame frame(SqlWindow window) {
+    if (!SqlWindow.isExcludeNoOthers(window.getExclude())) {
+      throw SqlErrors.unsupported("EXCLUDE in a window");
+    }
+    SqlNode lower = window.getLowerBound();
+    SqlNode upper = window.getUpperBound();
+    if (lower == null) {
+      return new Window.Frame(false, null, ZERO);
+    }
+    if (SqlWindow.isUnboundedFollowing(lower)
+        || (upper != null && SqlWindow.isUnboundedPreceding(upper))) {
+      throw SqlErrors.invalid("A window's frame cannot start after all rows, or end before them");
+    }
+    return new Window.Frame(
+        window.isRows(),
+        edge(lower, window.isRows()),
+        upper == null ? ZERO : edge(upper, window.isRows()));
+  }
+
+  private @Nullable Value edge(SqlNode bound, boolean rows) {
+    if (!(bound instanceof SqlCall offset)) {
+      return SqlWindow.isCurrentRow(bound) ? ZERO : null;
+    }
+    int sign = offset.getKind() == SqlKind.PRECEDING ? -1 : 1;
+    Value length =
+        rows ? Value.ofLong(count(offset.operand(0), "ROWS", 0)) : distance(offset.operand(0));
+    return length.type() == DOUBLE
+        ? Value.ofDouble(sign * length.asDouble())
+        : Value.ofLong(sign * length.bits());
+  }
+
+  /** An offset of RANGE, in the form of the sort key. */
+  private Value distance(SqlNode node) {
+    Expr key = order.size() == 1 ? order.getFirst().expr() : Exprs.NULL;
+    boolean time = key.type() == ColumnType.TIMESTAMP;
+    if (key.type() == ColumnType.STRING || time != IntervalBinder.isInterval(node)) {
+      throw SqlErrors.invalid(
+          "An offset of RANGE needs one sort key: a number with a number, or a time with an INTERVAL");
+    }
+    Expr offset =
+        time
+            ? new IntervalBinder(exprs).millis(node)
+            : new Comparisons(exprs.coercion()).asKeyFor(exprs.bind(node), key);
+    Value length =
+        Exprs.isConstant(offset) ? exprs.binding().literals().pin(offset) : Value.nullOf(LONG);
+    if (length.missing() || !(length.asDouble() >= 0)) {
+      throw SqlErrors.invalid(
+          "An offset of RANGE must be a constant from 0 up, of the sort key's type");
+    }
+    return length;
+  }
+}

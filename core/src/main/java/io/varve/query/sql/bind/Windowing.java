@@ -1,0 +1,114 @@
+package io.varve.query.sql.bind;
+
+import io.varve.query.exec.Limits;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
+import io.varve.query.rows.Window;
+import io.varve.query.rows.Windows;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Labels;
+import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.query.sql.relation.Step;
+import io.varve.schema.ColumnType;
+import io.varve.segment.column.RowBatch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlWindow;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The window functions of one SELECT. Its clauses are bound with window i standing as a column of a
+ * number that no input reaches. The stage is then cut in two, around the windows.
+ */
+final class Windowing {
+  private static final int FIRST_COLUMN = 1 << 21;
+
+  private final Map<String, SqlWindow> named = new HashMap<>();
+  private final List<Window> windows = new ArrayList<>();
+
+  /** What the first stage computes: at first, what the windows read. */
+  private final List<Expr> inputs = new ArrayList<>();
+
+  Windowing(List<SqlNode> declared) {
+    for (SqlNode node : declared) {
+      SqlWindow window = (SqlWindow) node;
+      named.put(Objects.requireNonNull(window.getDeclName()).getSimple(), window);
+    }
+  }
+
+  SqlWindow named(SqlIdentifier name) {
+    SqlWindow window = named.get(name.getSimple());
+    if (window == null) {
+      throw SqlErrors.invalid("The window " + name + " is not declared");
+    }
+    return window;
+  }
+
+  static boolean isIn(Expr expr) {
+    return Exprs.contains(expr, Windowing::isWindow);
+  }
+
+  static boolean isWindow(Expr expr) {
+    return expr instanceof Expr.ColumnRef column && column.index() >= FIRST_COLUMN;
+  }
+
+  boolean isEmpty() {
+    return windows.isEmpty();
+  }
+
+  /** The column in which windows will find an expression. */
+  int input(Expr expr) {
+    Expr bare = Labels.bare(expr);
+    if (!inputs.contains(bare)) {
+      inputs.add(bare);
+    }
+    return inputs.indexOf(bare);
+  }
+
+  Expr add(Window window, ColumnType type) {
+    if (!windows.contains(window)) {
+      windows.add(window);
+    }
+    return new Expr.ColumnRef(FIRST_COLUMN + windows.indexOf(window), type);
+  }
+
+  void regroup(UnaryOperator<Expr> regroup) {
+    inputs.replaceAll(regroup);
+  }
+
+  /**
+   * Runs a stage up to its windows, and gives what is left of it.
+   *
+   * @param qualify a condition on the rows, with their windows
+   * @param run gives the rows of the first part
+   */
+  Step apply(Select stage, @Nullable Expr qualify, Function<Select, RowBatch> run, Limits limits) {
+    Select rest = Stages.ending(stage, Exprs.mapIfAny(qualify, this::overInputs), this::overInputs);
+    input(Exprs.of(0)); // A stage needs an output.
+    RowBatch rows = Windows.append(run.apply(Stages.withOutputs(stage, inputs)), windows, limits);
+    return Step.over(rows, Exprs.map(rest, this::placed));
+  }
+
+  private Expr overInputs(Expr expr) {
+    if (isWindow(expr) || Exprs.isConstant(expr)) {
+      return expr;
+    }
+    return isIn(expr) || Labels.isLabelled(expr)
+        ? Exprs.mapChildren(expr, this::overInputs)
+        : new Expr.ColumnRef(input(expr), expr.type());
+  }
+
+  private Expr placed(Expr expr) {
+    return expr instanceof Expr.ColumnRef(int index, ColumnType type) && index >= FIRST_COLUMN
+        ? new Expr.ColumnRef(index - FIRST_COLUMN + inputs.size(), type)
+        : Exprs.mapChildren(expr, this::placed);
+  }
+}

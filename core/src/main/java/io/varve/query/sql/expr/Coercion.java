@@ -1,0 +1,149 @@
+package io.varve.query.sql.expr;
+
+import static io.varve.schema.ColumnType.BOOLEAN;
+import static io.varve.schema.ColumnType.DOUBLE;
+import static io.varve.schema.ColumnType.LONG;
+import static io.varve.schema.ColumnType.STRING;
+import static io.varve.schema.ColumnType.TIMESTAMP;
+
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Value;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
+import java.math.RoundingMode;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/** Adds the casts that SQL leaves implicit. Text and times convert in the query's zone. */
+public record Coercion(String zone, Literals literals) {
+  /** The result has no label. */
+  public Expr cast(Expr labelled, ColumnType type) {
+    if (Exprs.isNull(labelled)) {
+      return new Expr.Literal(Value.nullOf(type));
+    }
+    if (Labels.isDecimal(labelled) || (Decimals.isWritten(labelled) && type == LONG)) {
+      return fromDecimal(labelled, type);
+    }
+    Expr expr = Labels.bare(labelled);
+    Expr operand =
+        expr.type() != type && Exprs.isLongLike(type) ? Exprs.withoutRelabelling(expr) : expr;
+    ColumnType from = operand.type();
+    if (from == type) {
+      return operand;
+    }
+    if (from == STRING && type == TIMESTAMP) {
+      String function = Exprs.isConstant(operand) ? "$TIMESTAMP" : "$PARSE_TIME";
+      return Exprs.call(function, TIMESTAMP, operand, Exprs.of(zone));
+    }
+    if (from == TIMESTAMP && type == STRING) {
+      String pattern = Labels.isDate(labelled) ? "yyyy-MM-dd" : "yyyy-MM-dd HH:mm:ss";
+      return Exprs.call("TIME_FORMAT", STRING, operand, Exprs.of(pattern), Exprs.of(zone));
+    }
+    return new Expr.Cast(operand, type);
+  }
+
+  private Expr fromDecimal(Expr decimal, ColumnType type) {
+    return switch (type) {
+      case DOUBLE -> Decimals.toDouble(decimal);
+      case STRING ->
+          Exprs.call("$DECIMAL_TEXT", STRING, Labels.bare(decimal), Decimals.formOf(decimal));
+      case BOOLEAN -> cast(Labels.bare(decimal), type);
+      case LONG, TIMESTAMP ->
+          cast(Labels.bare(Decimals.rounded(decimal, Decimal.ofScale(0), RoundingMode.DOWN)), type);
+    };
+  }
+
+  /**
+   * A conversion that the user did not ask for fails the query rather than round a whole number.
+   */
+  Expr losslessDouble(Expr expr) {
+    return expr.type() == DOUBLE || Exprs.isNull(expr) || Labels.isDecimal(expr)
+        ? cast(expr, DOUBLE)
+        : Exprs.call("$EXACT_DOUBLE", DOUBLE, Decimals.valueOf(expr), Decimals.formOf(expr));
+  }
+
+  /** Brings the values that one expression may yield to one type, and one label. */
+  public List<Expr> alternatives(List<Expr> given) {
+    Set<ColumnType> types = typesOf(given);
+    if (types.contains(STRING) && (!types.contains(TIMESTAMP) || hasStringColumn(given))) {
+      return Exprs.map(given, value -> cast(value, STRING));
+    }
+    List<Expr> values = exactBesideDecimal(given);
+    ColumnType type = widest(typesOf(values));
+    if (type == DOUBLE) {
+      return Exprs.map(values, this::losslessDouble);
+    }
+    if (type == LONG && values.stream().anyMatch(Labels::isDecimal)) {
+      Decimal common = Decimal.ofScale(values.stream().mapToInt(Decimals::scaleOf).max().orElse(0));
+      return Exprs.map(
+          values,
+          value -> Decimals.rounded(number(value, "A choice"), common, RoundingMode.UNNECESSARY));
+    }
+    boolean dates =
+        type == TIMESTAMP
+            && values.stream().allMatch(value -> Labels.isDate(value) || Exprs.isNull(value))
+            && values.stream().anyMatch(Labels::isDate);
+    return Exprs.map(values, value -> dates ? Labels.date(cast(value, type)) : cast(value, type));
+  }
+
+  private List<Expr> exactBesideDecimal(List<Expr> values) {
+    return values.stream().anyMatch(Labels::isDecimal)
+        ? Exprs.map(values, value -> Decimals.exactIfWritten(value, literals))
+        : values;
+  }
+
+  /** A number for arithmetic: text is read as a double, and a boolean as 0 or 1. */
+  public Expr number(Expr expr, String use) {
+    if (Exprs.isNull(expr)) {
+      return cast(expr, expr.type() == DOUBLE ? DOUBLE : LONG);
+    }
+    return switch (expr.type()) {
+      case LONG, DOUBLE -> expr;
+      case BOOLEAN -> cast(expr, LONG);
+      case STRING -> losslessDouble(expr);
+      case TIMESTAMP ->
+          throw SqlErrors.invalid(
+              use
+                  + " needs a number, not a TIMESTAMP: use an INTERVAL, TIMESTAMPDIFF or TIMESTAMP_TO_MILLIS");
+    };
+  }
+
+  public Expr arithmetic(Expr.Arithmetic.Op op, Expr left, Expr right) {
+    List<Expr> sides =
+        exactBesideDecimal(List.of(number(left, "Arithmetic"), number(right, "Arithmetic")));
+    ColumnType type = widest(typesOf(sides)) == DOUBLE ? DOUBLE : LONG;
+    return type == LONG && sides.stream().anyMatch(Labels::isDecimal)
+        ? Decimals.arithmetic(op, sides.getFirst(), sides.getLast())
+        : new Expr.Arithmetic(op, cast(sides.getFirst(), type), cast(sides.getLast(), type), type);
+  }
+
+  public Expr compare(Expr.Compare.Op op, Expr left, Expr right) {
+    return new Comparisons(this).compare(op, left, right);
+  }
+
+  public Expr condition(Expr expr, String use) {
+    if (expr.type() != BOOLEAN && !Exprs.isNull(expr)) {
+      throw SqlErrors.invalid(use + " needs a condition, not a " + Labels.typeName(expr));
+    }
+    return cast(expr, BOOLEAN);
+  }
+
+  static Set<ColumnType> typesOf(List<Expr> exprs) {
+    Set<ColumnType> types = EnumSet.noneOf(ColumnType.class);
+    exprs.stream().filter(expr -> !Exprs.isNull(expr)).forEach(expr -> types.add(expr.type()));
+    return types.isEmpty() ? EnumSet.of(exprs.getFirst().type()) : types;
+  }
+
+  private static boolean hasStringColumn(List<Expr> exprs) {
+    return exprs.stream().anyMatch(expr -> expr.type() == STRING && !Exprs.isConstant(expr));
+  }
+
+  private static ColumnType widest(Set<ColumnType> types) {
+    return List.of(DOUBLE, TIMESTAMP, LONG, BOOLEAN).stream()
+        .filter(types::contains)
+        .findFirst()
+        .orElse(STRING);
+  }
+}

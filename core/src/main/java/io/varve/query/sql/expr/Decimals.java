@@ -1,0 +1,181 @@
+package io.varve.query.sql.expr;
+
+import static io.varve.schema.ColumnType.DOUBLE;
+import static io.varve.schema.ColumnType.LONG;
+import static io.varve.schema.ColumnType.STRING;
+
+import io.varve.query.function.ExactNumbers;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Expr.Arithmetic;
+import io.varve.query.plan.Value;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.schema.Decimal;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exact arithmetic on decimals, as checked arithmetic on their longs.
+ *
+ * <p>A literal with a point is a DOUBLE that keeps its digits, so it is exact wherever it meets an
+ * exact number. A quotient is a DOUBLE that keeps its operands, so it is exact once it is rounded.
+ */
+public final class Decimals {
+  private static final String WRITTEN = "$NUMBER";
+
+  private Decimals() {}
+
+  public static Expr written(Expr digits) {
+    return Exprs.call(WRITTEN, DOUBLE, digits);
+  }
+
+  public static boolean isWritten(Expr expr) {
+    return expr instanceof Expr.Call call && call.name().equals(WRITTEN);
+  }
+
+  /** A literal as the decimal that it spells, if a long holds that. Anything else is unchanged. */
+  static Expr exactIfWritten(Expr expr, Literals literals) {
+    BigDecimal value =
+        isWritten(expr)
+            ? ExactNumbers.parse(String.valueOf(literals.pin(valueOf(expr)).text()))
+            : null;
+    if (value == null) {
+      return expr;
+    }
+    BigDecimal whole = value.setScale(Math.max(0, value.scale()));
+    return whole.scale() > Decimal.MAX_PRECISION || whole.precision() > Decimal.MAX_PRECISION
+        ? expr
+        : Labels.decimal(
+            Exprs.of(whole.unscaledValue().longValue()), Decimal.ofScale(whole.scale()));
+  }
+
+  static boolean isExact(Expr expr) {
+    return expr.type() != DOUBLE && expr.type() != STRING;
+  }
+
+  public static int scaleOf(Expr exact) {
+    Decimal type = Labels.decimalOf(exact);
+    return type == null ? 0 : type.scale();
+  }
+
+  /** The first of the two arguments that stand for a number in {@link ExactNumbers}. */
+  public static Expr valueOf(Expr number) {
+    return isWritten(number) ? number.children().getFirst() : Labels.bare(number);
+  }
+
+  /** The second of them. */
+  public static Expr formOf(Expr number) {
+    return Exprs.of(
+        switch (valueOf(number).type()) {
+          case STRING -> ExactNumbers.TEXT;
+          case DOUBLE -> ExactNumbers.REAL;
+          default -> scaleOf(number);
+        });
+  }
+
+  /** Both sides must be longs or decimals. */
+  public static Expr arithmetic(Arithmetic.Op op, Expr left, Expr right) {
+    if (op == Arithmetic.Op.DIVIDE) {
+      return new Arithmetic(op, toDouble(left), toDouble(right), DOUBLE);
+    }
+    if (op != Arithmetic.Op.MULTIPLY) {
+      int scale = Math.max(scaleOf(left), scaleOf(right));
+      return Labels.decimal(
+          new Arithmetic(op, units(left, scale), units(right, scale), LONG),
+          Decimal.ofScale(scale));
+    }
+    int scale = scaleOf(left) + scaleOf(right);
+    if (scale > Decimal.MAX_PRECISION) {
+      throw SqlErrors.invalid(
+          "A product would have "
+              + scale
+              + " digits after the point, and "
+              + Decimal.MAX_PRECISION
+              + " is the limit: ROUND a factor");
+    }
+    return Labels.decimal(new Arithmetic(op, left, right, LONG), Decimal.ofScale(scale));
+  }
+
+  /** An exact number's long, at a scale no smaller than its own. */
+  static Expr units(Expr exact, int scale) {
+    int more = scale - scaleOf(exact);
+    return more == 0
+        ? Labels.bare(exact)
+        : new Arithmetic(
+            Arithmetic.Op.MULTIPLY, Labels.bare(exact), Exprs.of(Math.powExact(10L, more)), LONG);
+  }
+
+  /** The label stays inside, for {@link #exactBehind}. */
+  public static Expr toDouble(Expr exact) {
+    Expr units = new Expr.Cast(exact, DOUBLE);
+    Expr unit = new Expr.Literal(Value.ofDouble((double) Math.powExact(10L, scaleOf(exact))));
+    return scaleOf(exact) == 0 ? units : new Arithmetic(Arithmetic.Op.DIVIDE, units, unit, DOUBLE);
+  }
+
+  /** Undoes {@link #toDouble}, or gives null. */
+  private static @Nullable Expr exactBehind(Expr real) {
+    Expr cast = real instanceof Arithmetic quotient ? quotient.left() : real;
+    return cast instanceof Expr.Cast(Expr exact, _)
+            && exact.type() == LONG
+            && toDouble(exact).equals(real)
+        ? exact
+        : null;
+  }
+
+  /** The dividend and divisor of a quotient of decimals, or none. */
+  private static List<Expr> quotientOf(Expr expr) {
+    if (expr instanceof Arithmetic(var op, Expr left, Expr right, _)
+        && op == Arithmetic.Op.DIVIDE) {
+      Expr dividend = exactBehind(left);
+      Expr divisor = exactBehind(right);
+      if (dividend != null
+          && divisor != null
+          && (Labels.isDecimal(dividend) || Labels.isDecimal(divisor))) {
+        return List.of(dividend, divisor);
+      }
+    }
+    return List.of();
+  }
+
+  public static boolean isQuotient(Expr expr) {
+    return !quotientOf(expr).isEmpty();
+  }
+
+  /** Any number or text as a decimal. One that doesn't fit fails the query. */
+  public static Expr rounded(Expr number, Decimal type, RoundingMode mode) {
+    Decimal from = Labels.decimalOf(number);
+    boolean roomy =
+        type.precision() > Decimal.MAX_PRECISION
+            || (from != null && from.precision() - from.scale() <= type.precision() - type.scale());
+    if (number.type() == LONG && roomy && scaleOf(number) <= type.scale()) {
+      return Labels.decimal(units(number, type.scale()), type);
+    }
+    String function = "$RESCALE";
+    List<Expr> operands = List.of(number);
+    if (isQuotient(number)) {
+      function = "$ROUNDED_QUOTIENT";
+      operands = quotientOf(number);
+    } else if (Labels.bare(number) instanceof Arithmetic(var op, Expr left, Expr right, _)
+        && from != null
+        && op == Arithmetic.Op.MULTIPLY
+        && scaleOf(left) + scaleOf(right) == from.scale()) {
+      function = "$ROUNDED_PRODUCT";
+      operands = List.of(left, right);
+    }
+    List<Expr> arguments = new ArrayList<>();
+    operands.forEach(operand -> arguments.addAll(List.of(valueOf(operand), formOf(operand))));
+    arguments.addAll(
+        List.of(Exprs.of(type.precision()), Exprs.of(type.scale()), Exprs.of(mode.ordinal())));
+    return Labels.decimal(new Expr.Call(function, List.copyOf(arguments), LONG), type);
+  }
+
+  /** ROUND and its kin, for a decimal or a quotient. The digits may be negative. */
+  public static Expr roundedTo(Expr number, long digits, RoundingMode mode) {
+    int most = Labels.isDecimal(number) ? scaleOf(number) : Decimal.MAX_PRECISION;
+    Expr rounded =
+        rounded(number, Decimal.ofScale(Math.clamp(digits, -Decimal.MAX_PRECISION, most)), mode);
+    return digits >= 0 ? rounded : Labels.decimal(units(rounded, 0), Decimal.ofScale(0));
+  }
+}

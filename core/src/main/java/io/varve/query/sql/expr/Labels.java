@@ -1,0 +1,79 @@
+package io.varve.query.sql.expr;
+
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Value;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The SQL types that the engine lacks. A DECIMAL is a long and a DATE is a timestamp, wrapped in a
+ * call that only the binder sees. A label counts only at the top of an expression.
+ */
+public final class Labels {
+  private static final String DECIMAL = "$DECIMAL";
+  private static final String DATE = "$DATE";
+
+  private Labels() {}
+
+  public static Expr decimal(Expr units, Decimal type) {
+    return Exprs.call(
+        DECIMAL, ColumnType.LONG, bare(units), Exprs.of(type.precision()), Exprs.of(type.scale()));
+  }
+
+  public static Expr date(Expr midnight) {
+    return Exprs.call(DATE, ColumnType.TIMESTAMP, bare(midnight));
+  }
+
+  static @Nullable Decimal decimalOf(Expr expr) {
+    return expr instanceof Expr.Call(String name, List<Expr> parts, _)
+            && name.equals(DECIMAL)
+            && parts.get(1) instanceof Expr.Literal(Value precision)
+            && parts.get(2) instanceof Expr.Literal(Value scale)
+        ? new Decimal((int) precision.bits(), (int) scale.bits())
+        : null;
+  }
+
+  public static boolean isDecimal(Expr expr) {
+    return expr instanceof Expr.Call call && call.name().equals(DECIMAL);
+  }
+
+  public static boolean isDate(Expr expr) {
+    return expr instanceof Expr.Call call && call.name().equals(DATE);
+  }
+
+  public static boolean isLabelled(Expr expr) {
+    return isDecimal(expr) || isDate(expr);
+  }
+
+  public static Expr bare(Expr expr) {
+    return isLabelled(expr) ? expr.children().getFirst() : expr;
+  }
+
+  /** Gives a value the label of another, from whose values it is chosen. */
+  public static Expr like(Expr model, Expr value) {
+    Decimal decimal = decimalOf(model);
+    return decimal != null ? decimal(value, decimal) : isDate(model) ? date(value) : value;
+  }
+
+  /** Without a label anywhere, as the engine needs it. */
+  public static Expr stripped(Expr expr) {
+    return Exprs.mapChildren(bare(expr), Labels::stripped);
+  }
+
+  static Expr reference(int index, Column column) {
+    Expr reference = new Expr.ColumnRef(index, column.type());
+    Decimal decimal = column.decimal();
+    return decimal == null ? reference : decimal(reference, decimal);
+  }
+
+  public static Column column(String name, Expr output) {
+    return new Column(name, output.type(), decimalOf(output));
+  }
+
+  public static String typeName(Expr expr) {
+    return isDate(expr) ? "DATE" : SqlTypes.name(column("", expr));
+  }
+}

@@ -1,0 +1,138 @@
+package io.varve.query.sql.expr;
+
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Value;
+import io.varve.query.sql.parse.Lexed;
+import io.varve.query.sql.parse.Lexer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.calcite.sql.SqlCharStringLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNumericLiteral;
+
+/**
+ * The binder's only way to a statement's values, which records whatever it learns about them.
+ *
+ * <p>While binding, {@code Param(i)} means slot i. The binder learns either a slot's value, by
+ * {@link #pin}, or that two slots are equal, by {@link #shared}, or whether a constant is null, by
+ * {@link #isNull}. All become {@link Assumptions}, so a plan is reused only where binding again
+ * could not prove it wrong.
+ */
+public final class Literals {
+  private final Lexed lexed;
+  private final Map<Integer, Value> pinned = new TreeMap<>();
+  private final Map<Integer, Integer> twins = new LinkedHashMap<>();
+  private final Map<Spelling, Integer> firstShared = new HashMap<>();
+  private final List<Nullness> nullness = new ArrayList<>();
+
+  private record Spelling(Value value, boolean number) {}
+
+  private record Nullness(Constants.Recipe constant, boolean missing) {}
+
+  /**
+   * What must hold of a query's slots for a plan to be right for it.
+   *
+   * @param pinned slots that must have these values
+   * @param twins slots that must equal these other slots
+   */
+  public record Assumptions(
+      Map<Integer, Value> pinned, Map<Integer, Integer> twins, List<Nullness> nullness) {
+    public static final Assumptions NONE = new Assumptions(Map.of(), Map.of(), List.of());
+
+    public boolean holdFor(List<Value> slots) {
+      for (Map.Entry<Integer, Value> pin : pinned.entrySet()) {
+        if (!slots.get(pin.getKey()).equals(pin.getValue())) {
+          return false;
+        }
+      }
+      for (Map.Entry<Integer, Integer> pair : twins.entrySet()) {
+        if (!slots.get(pair.getKey()).equals(slots.get(pair.getValue()))) {
+          return false;
+        }
+      }
+      for (Nullness known : nullness) {
+        if (known.constant().apply(slots).missing() != known.missing()) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
+
+  public Literals(Lexed lexed) {
+    this.lexed = lexed;
+  }
+
+  /** The slot that a literal of the shape stands for, or a negative number for any other node. */
+  public static int slotOf(SqlNode node) {
+    return switch (node) {
+      case SqlNumericLiteral number -> Math.abs(number.intValue(false)) - Lexer.FIRST_SLOT;
+      case SqlCharStringLiteral text -> slotOf(text.getValueAs(String.class));
+      default -> -1;
+    };
+  }
+
+  public static int slotOf(String text) {
+    return text.isBlank() ? -1 : Integer.parseInt(text) - Lexer.FIRST_SLOT;
+  }
+
+  public boolean isWrittenInteger(SqlNode node) {
+    int slot = slotOf(node);
+    return slot >= 0 && lexed.shape.kinds().charAt(slot) == Lexer.WRITTEN_INTEGER;
+  }
+
+  public Expr now() {
+    return separate(lexed.slots.size() - 1);
+  }
+
+  /** A slot by itself. Its type, and whether it is null, are part of the shape. */
+  public Expr separate(int slot) {
+    Value value = lexed.slots.get(slot);
+    Expr param = value.missing() ? Exprs.NULL : new Expr.Param(slot, value.type());
+    return isDigits(slot) ? Decimals.written(param) : param;
+  }
+
+  private boolean isDigits(int slot) {
+    String kinds = lexed.shape.kinds();
+    return slot < kinds.length() && kinds.charAt(slot) == Lexer.DIGITS;
+  }
+
+  /** The first slot with this one's value, so that SELECT's {@code x + 1} equals GROUP BY's. */
+  public Expr shared(int slot) {
+    int first =
+        firstShared.computeIfAbsent(new Spelling(lexed.slots.get(slot), isDigits(slot)), _ -> slot);
+    if (first != slot) {
+      twins.put(slot, first);
+    }
+    return separate(first);
+  }
+
+  /** The value of a constant expression that the plan's structure depends on. */
+  public Value pin(Expr constant) {
+    pinSlotsOf(constant);
+    return Constants.compile(Labels.stripped(constant)).apply(lexed.slots);
+  }
+
+  /** Whether a constant is null. The plan then serves all values for which that is the same. */
+  boolean isNull(Expr constant) {
+    Constants.Recipe recipe = Constants.compile(Labels.stripped(constant));
+    boolean missing = recipe.apply(lexed.slots).missing();
+    nullness.add(new Nullness(recipe, missing));
+    return missing;
+  }
+
+  private void pinSlotsOf(Expr expr) {
+    if (expr instanceof Expr.Param param) {
+      pinned.put(param.index(), lexed.slots.get(param.index()));
+    }
+    expr.children().forEach(this::pinSlotsOf);
+  }
+
+  public Assumptions assumptions() {
+    return new Assumptions(pinned, twins, nullness);
+  }
+}

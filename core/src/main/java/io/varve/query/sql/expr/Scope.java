@@ -1,0 +1,117 @@
+package io.varve.query.sql.expr;
+
+import io.varve.query.plan.Expr;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.schema.Column;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Named expressions: the columns of a FROM clause, or the items of a select list.
+ *
+ * @param qualifier what may stand before a column's name: an alias, or a schema and a table
+ * @param tables the two sides of a join, or none
+ */
+public record Scope(
+    List<String> qualifier, List<String> names, List<Expr> exprs, List<Scope> tables) {
+  public static final Scope EMPTY = new Scope(List.of(), List.of(), List.of());
+
+  public Scope(List<String> qualifier, List<String> names, List<Expr> exprs) {
+    this(qualifier, names, exprs, List.of());
+  }
+
+  /** The columns that USING shares come once, and first. */
+  public static Scope joined(Scope left, Scope right, List<String> shared, List<Expr> merged) {
+    List<String> names = new ArrayList<>(shared);
+    List<Expr> exprs = new ArrayList<>(merged);
+    for (Scope side : List.of(left, right)) {
+      for (int i = 0; i < side.names.size(); i++) {
+        if (!shared.contains(side.names.get(i))) {
+          names.add(side.names.get(i));
+          exprs.add(side.exprs.get(i));
+        }
+      }
+    }
+    return new Scope(List.of(), names, exprs, List.of(left, right));
+  }
+
+  /** Every expression that a name can reach: its own, and then those of its tables. */
+  public List<Expr> reachable() {
+    List<Expr> all = new ArrayList<>(exprs);
+    tables.forEach(table -> all.addAll(table.reachable()));
+    return all;
+  }
+
+  /** The same names, with others in place of the {@link #reachable} expressions. */
+  public Scope with(List<Expr> others) {
+    List<Scope> restated = new ArrayList<>();
+    int used = exprs.size();
+    for (Scope table : tables) {
+      int count = table.reachable().size();
+      restated.add(table.with(others.subList(used, used + count)));
+      used += count;
+    }
+    return new Scope(qualifier, names, List.copyOf(others.subList(0, exprs.size())), restated);
+  }
+
+  public static Scope of(List<String> qualifier, List<Column> columns) {
+    List<Expr> references = new ArrayList<>();
+    columns.forEach(column -> references.add(Labels.reference(references.size(), column)));
+    return new Scope(qualifier, columns.stream().map(Column::name).toList(), references);
+  }
+
+  public @Nullable Expr find(String name) {
+    int first = names.indexOf(name);
+    for (int i = first + 1; first >= 0 && i < names.size(); i++) {
+      if (names.get(i).equals(name) && !exprs.get(i).equals(exprs.get(first))) {
+        throw SqlErrors.invalid(
+            "The name "
+                + name
+                + " is ambiguous: qualify it with its table, use its position, or choose another alias");
+      }
+    }
+    return first < 0 ? null : exprs.get(first);
+  }
+
+  public boolean isUnique(String name) {
+    return names.indexOf(name) == names.lastIndexOf(name);
+  }
+
+  /** The table that the parts of a compound name before the column stand for. */
+  public Scope qualified(List<String> parts) {
+    List<Scope> found = parts.isEmpty() ? List.of(this) : tablesNamed(parts).toList();
+    if (found.size() != 1) {
+      throw SqlErrors.invalid(
+          "Table "
+              + String.join(".", parts)
+              + (found.isEmpty()
+                  ? " is not in the FROM clause"
+                  : " is in the FROM clause twice: give it an alias"));
+    }
+    return found.getFirst();
+  }
+
+  private Stream<Scope> tablesNamed(List<String> parts) {
+    int skipped = qualifier.size() - parts.size();
+    return skipped >= 0 && qualifier.subList(skipped, qualifier.size()).equals(parts)
+        ? Stream.of(this)
+        : tables.stream().flatMap(table -> table.tablesNamed(parts));
+  }
+
+  public Expr require(String name) {
+    Expr found = find(name);
+    if (found == null) {
+      String hint =
+          names.stream()
+              .filter(name::equalsIgnoreCase)
+              .map(other -> ". Names are case-sensitive: did you mean " + other + "?")
+              .findFirst()
+              .orElse("");
+      String table = qualifier.isEmpty() ? "" : " in " + qualifier.getLast();
+      throw SqlErrors.invalid("Column " + name + " not found" + table + hint);
+    }
+    return found;
+  }
+}

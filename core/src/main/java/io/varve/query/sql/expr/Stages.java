@@ -1,0 +1,119 @@
+package io.varve.query.sql.expr;
+
+import io.varve.query.plan.Aggregate;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Builds and rewrites whole stages. */
+public final class Stages {
+  private Stages() {}
+
+  public static Select project(@Nullable Expr filter, List<Expr> outputs) {
+    return new Select(
+        filter, List.of(), List.of(), null, List.copyOf(outputs), List.of(), 0, Select.NO_LIMIT);
+  }
+
+  /** A stage that gives each group's keys and aggregates. */
+  public static Select group(@Nullable Expr filter, List<Expr> keys, List<Aggregate> given) {
+    // With neither, a stage would not group at all.
+    List<Aggregate> aggregates =
+        keys.isEmpty() && given.isEmpty() ? List.of(Aggregate.countRows()) : List.copyOf(given);
+    List<Expr> row = new ArrayList<>(Exprs.references(keys));
+    aggregates.forEach(aggregate -> row.add(new Expr.ColumnRef(row.size(), aggregate.type())));
+    return new Select(
+        filter, List.copyOf(keys), aggregates, null, row, List.of(), 0, Select.NO_LIMIT);
+  }
+
+  public static Select withFilter(Select stage, @Nullable Expr filter) {
+    return new Select(
+        filter,
+        stage.groupBy(),
+        stage.aggregates(),
+        stage.having(),
+        stage.outputs(),
+        stage.order(),
+        stage.offset(),
+        stage.limit());
+  }
+
+  /** The same rows or groups, with other outputs, and all of them in any order. */
+  public static Select withOutputs(Select stage, List<Expr> outputs) {
+    return new Select(
+        stage.filter(),
+        stage.groupBy(),
+        stage.aggregates(),
+        stage.having(),
+        List.copyOf(outputs),
+        List.of(),
+        0,
+        Select.NO_LIMIT);
+  }
+
+  /** A stage that does only another's outputs, order and limit, rewritten. */
+  public static Select ending(Select stage, @Nullable Expr filter, UnaryOperator<Expr> f) {
+    return new Select(
+        filter,
+        List.of(),
+        List.of(),
+        null,
+        Exprs.map(stage.outputs(), f),
+        Exprs.mapOrder(stage.order(), f),
+        stage.offset(),
+        stage.limit());
+  }
+
+  /** Rewrites the expressions that read a stage's input. */
+  public static Select mapInput(Select stage, UnaryOperator<Expr> f) {
+    Select all = stage.grouped() ? Exprs.map(withoutEnding(stage), f) : Exprs.map(stage, f);
+    return stage.grouped()
+        ? new Select(
+            all.filter(),
+            all.groupBy(),
+            all.aggregates(),
+            stage.having(),
+            stage.outputs(),
+            stage.order(),
+            stage.offset(),
+            stage.limit())
+        : all;
+  }
+
+  private static Select withoutEnding(Select stage) {
+    return new Select(
+        stage.filter(),
+        stage.groupBy(),
+        stage.aggregates(),
+        null,
+        List.of(),
+        List.of(),
+        0,
+        Select.NO_LIMIT);
+  }
+
+  /** The input's columns that a stage reads. */
+  public static BitSet columnsRead(Select stage) {
+    BitSet columns = new BitSet();
+    Select _ =
+        mapInput(
+            stage,
+            expr -> {
+              columns.or(Exprs.columnsOf(expr));
+              return expr;
+            });
+    return columns;
+  }
+
+  public static List<Column> unnamed(List<ColumnType> types) {
+    return IntStream.range(0, types.size())
+        .mapToObj(i -> new Column("#" + (i + 1), types.get(i)))
+        .toList();
+  }
+}

@@ -1,0 +1,63 @@
+package io.varve.query.sql.expr;
+
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Expr.Compare;
+import io.varve.query.plan.Expr.Compare.Op;
+import io.varve.schema.ColumnType;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Rewrites a filter's comparisons with constants so that the bare column stands on the left, which
+ * is the form that prunes hours and rows. {@code FLOOR(t TO DAY) = c} becomes a range of {@code t}.
+ */
+public final class TimePredicates {
+  private TimePredicates() {}
+
+  public static Expr simplify(Expr filter) {
+    return switch (filter) {
+      case Expr.And _, Expr.Or _, Expr.Not _ -> Exprs.mapChildren(filter, TimePredicates::simplify);
+      case Compare(Op op, Expr left, Expr right)
+          when Exprs.isConstant(left) != Exprs.isConstant(right) ->
+          Exprs.isConstant(right) ? bare(op, left, right) : bare(op.mirrored(), right, left);
+      default -> filter;
+    };
+  }
+
+  private static Expr bare(Op op, Expr side, Expr constant) {
+    Expr value = Exprs.withoutRelabelling(side);
+    Expr bound = value.type() == constant.type() ? constant : new Expr.Cast(constant, value.type());
+    if (!(value instanceof Expr.TimeFloor floor)) {
+      return new Compare(op, value, bound);
+    }
+    Expr from = firstBoundaryFrom(bound, floor);
+    Expr after = firstBoundaryAfter(bound, floor);
+    return switch (op) {
+      case GE -> bare(Op.GE, floor.time(), from);
+      case LT -> bare(Op.LT, floor.time(), from);
+      case GT -> bare(Op.GE, floor.time(), after);
+      case LE -> bare(Op.LT, floor.time(), after);
+      case EQ ->
+          Exprs.and(List.of(bare(Op.GE, floor.time(), from), bare(Op.LT, floor.time(), after)));
+      case NE -> new Compare(op, value, bound);
+    };
+  }
+
+  /** The earliest start of one of a floor's periods that is not before a time. */
+  private static Expr firstBoundaryFrom(Expr time, Expr.TimeFloor periods) {
+    return boundary("$BOUND_FROM", time, periods);
+  }
+
+  private static Expr firstBoundaryAfter(Expr time, Expr.TimeFloor periods) {
+    return boundary("$BOUND_AFTER", time, periods);
+  }
+
+  public static Expr boundary(String function, Expr time, Expr.TimeFloor periods) {
+    List<Expr> arguments =
+        new ArrayList<>(List.of(time, Exprs.of(periods.period()), Exprs.of(periods.zone())));
+    if (periods.origin() != null) {
+      arguments.add(Exprs.of(periods.origin()));
+    }
+    return new Expr.Call(function, List.copyOf(arguments), ColumnType.TIMESTAMP);
+  }
+}

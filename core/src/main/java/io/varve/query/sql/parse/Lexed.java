@@ -1,0 +1,111 @@
+package io.varve.query.sql.parse;
+
+import io.varve.base.Tenant;
+import io.varve.base.VarveException;
+import io.varve.query.plan.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A statement split into its shape and its slots, which is all that a cached plan needs. */
+public final class Lexed {
+  /**
+   * A statement without its values.
+   *
+   * @param text the SQL with each literal and parameter replaced by the number of its slot
+   * @param kinds a letter for each slot: see {@link Lexer}
+   * @param filters for a tenant, the text of its filter on each of its tables
+   */
+  public record Shape(String text, String kinds, @Nullable Map<String, String> filters) {
+    public int length() {
+      return text.length()
+          + (filters == null ? 0 : filters.values().stream().mapToInt(String::length).sum());
+    }
+  }
+
+  public final SqlQuery query;
+  public final Shape shape;
+
+  /**
+   * The literals and parameters in the order written, then those of filters, and last the current
+   * time.
+   */
+  public final List<Value> slots;
+
+  /** By table. */
+  public final Map<String, Lexed> filters;
+
+  private final @Nullable Tenant tenant;
+
+  Lexed(
+      SqlQuery query,
+      Shape shape,
+      List<Value> slots,
+      @Nullable Tenant tenant,
+      Map<String, Lexed> filters) {
+    this.tenant = tenant;
+    this.filters = filters;
+    this.query = query;
+    this.shape = shape;
+    this.slots = slots;
+  }
+
+  public static Lexed of(SqlQuery query) {
+    Lexer.requireShort(query.sql());
+    return new Lexer(query).lex();
+  }
+
+  /** A query that can read only a tenant's tables and rows, if there is a tenant. */
+  public static Lexed of(SqlQuery query, @Nullable Tenant tenant) {
+    return tenant == null ? of(query) : of(query).limitedTo(tenant);
+  }
+
+  private Lexed limitedTo(Tenant limits) {
+    List<Value> all = new ArrayList<>(slots);
+    Value now = all.removeLast();
+    StringBuilder kinds = new StringBuilder(shape.kinds);
+    Map<String, Lexed> lexed = new HashMap<>();
+    Map<String, String> texts = new HashMap<>();
+    new TreeMap<>(limits.tables())
+        .forEach((table, condition) -> {
+          Lexed filter = filter(table, condition, all.size());
+          all.addAll(filter.slots.subList(0, filter.slots.size() - 1));
+          kinds.append(filter.shape.kinds);
+          lexed.put(table, filter);
+          texts.put(table, filter.shape.text);
+        });
+    all.add(now);
+    return new Lexed(query, new Shape(shape.text, kinds.toString(), texts), all, limits, lexed);
+  }
+
+  private static Lexed filter(String table, String condition, int slotsBefore) {
+    try {
+      SqlQuery text = new SqlQuery(condition, List.of(), SqlQuery.DEFAULT_ZONE, 0);
+      return new Lexer(text, slotsBefore).lex();
+    } catch (VarveException malformed) {
+      throw SqlErrors.unusableFilter(table, malformed);
+    }
+  }
+
+  public @Nullable Tenant tenant() {
+    return tenant;
+  }
+
+  /** A job's statement may list many ids, so only the size of a request bounds its length. */
+  public static Lexed ofJob(SqlQuery query) {
+    return new Lexer(query).lex();
+  }
+
+  /** A statement with a question mark for each of its values. */
+  public static String withoutValues(SqlQuery query) {
+    return ofJob(query).shape.text().replaceAll("\\b[0-9]{4,}\\b", "?");
+  }
+
+  /** How many question marks a statement holds. */
+  public static int countParameters(String sql) {
+    return Lexer.countParameters(sql);
+  }
+}

@@ -1,0 +1,306 @@
+package io.varve.query.sql.parse;
+
+import io.varve.query.function.ExactNumbers;
+import io.varve.query.plan.Value;
+import io.varve.schema.ColumnType;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Takes the values out of a statement in one pass, and drops its comments and spare white space.
+ *
+ * <p>Number 42 becomes, say, {@code 1003}, and {@code 'x'} becomes {@code '1004'}: slots 3 and 4.
+ * The parser sees only that text, so nothing that it builds can depend on a value.
+ */
+public final class Lexer {
+  public static final int MAX_LENGTH = 256 * 1024;
+  static final int MAX_PARENTHESES = 64;
+
+  /** The bound on words and operators. Calcite's time grows with the square of a run of them. */
+  static final int MAX_WORDS = 20_000;
+
+  /** The number of slot 0, which sets slots apart from any literal that the parser makes up. */
+  public static final int FIRST_SLOT = 1000;
+
+  /** The kind of a whole number written out. Only that can be an ordinal. */
+  public static final char WRITTEN_INTEGER = '#';
+
+  /** The kind of a number with a point or an exponent. Its slot holds its text. */
+  public static final char DIGITS = '.';
+
+  private static final char NULL = '-';
+  private static final String SMALLEST_LONG_DIGITS = "9223372036854775808";
+
+  private final SqlQuery query;
+  private final int slotsBefore;
+  private final String sql;
+  private final StringBuilder text;
+  private final StringBuilder kinds = new StringBuilder();
+  private final List<Value> slots = new ArrayList<>();
+  private int at;
+  private int depth;
+  private int words;
+  private int parameters;
+
+  Lexer(SqlQuery query) {
+    this(query, 0);
+  }
+
+  /** For text whose slots will follow so many others. */
+  Lexer(SqlQuery query, int slotsBefore) {
+    this.slotsBefore = slotsBefore;
+    this.query = query;
+    this.sql = query.sql();
+    this.text = new StringBuilder(sql.length() + 32);
+  }
+
+  Lexed lex() {
+    while (at < sql.length()) {
+      token();
+    }
+    if (parameters != query.parameters().size()) {
+      throw SqlErrors.invalid(
+          "The query has %d question marks, but %d parameters were given"
+              .formatted(parameters, query.parameters().size()));
+    }
+    while (endsWith(' ') || endsWith(';')) {
+      text.setLength(text.length() - 1);
+    }
+    slots.add(Value.ofTimestamp(query.now()));
+    return new Lexed(
+        query, new Lexed.Shape(text.toString(), kinds.toString(), null), slots, null, Map.of());
+  }
+
+  static void requireShort(String sql) {
+    if (sql.length() > MAX_LENGTH) {
+      throw SqlErrors.pastLimit("length in characters", MAX_LENGTH);
+    }
+  }
+
+  static int countParameters(String sql) {
+    requireShort(sql);
+    Lexer lexer = new Lexer(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0));
+    while (lexer.at < sql.length()) {
+      lexer.token();
+    }
+    return lexer.parameters;
+  }
+
+  /** Where in the original the token at an offset of the shape starts. */
+  int originalOffset(int shapeOffset) {
+    while (at < sql.length()) {
+      int start = at;
+      token();
+      if (text.length() > shapeOffset) {
+        return start;
+      }
+    }
+    return at;
+  }
+
+  private void token() {
+    char c = sql.charAt(at);
+    if (isDigit(c) || (c == '.' && isDigit(peek(1)))) {
+      number();
+    } else if (c == '\'') {
+      addString(quoted('\''));
+    } else if (c == '"') {
+      int start = at;
+      quoted('"');
+      text.append(sql, start, at);
+    } else if ((c == 'U' || c == 'u') && peek(1) == '&' && peek(2) == '\'') {
+      unicodeString();
+    } else if (isWordPart(c)) {
+      word();
+    } else {
+      symbol(c);
+    }
+  }
+
+  private void symbol(char c) {
+    if (c == '-' && peek(1) == '-') {
+      int end = sql.indexOf('\n', at);
+      skipTo(end < 0 ? sql.length() : end);
+    } else if (c == '/' && peek(1) == '*') {
+      int end = sql.indexOf("*/", at + 2);
+      if (end < 0) {
+        throw SqlErrors.syntax(sql, at, "the comment never ends");
+      }
+      skipTo(end + 2);
+    } else if (Character.isWhitespace(c)) {
+      skipTo(at + 1);
+    } else if (c == '?') {
+      parameter();
+    } else if (c == '`' || (c == '/' && peek(1) == '/')) {
+      throw SqlErrors.syntax(sql, at, "quote names with \" and start comments with --");
+    } else {
+      depth += c == '(' ? 1 : c == ')' ? -1 : 0;
+      if (depth > MAX_PARENTHESES) {
+        throw SqlErrors.pastLimit("nesting of parentheses", MAX_PARENTHESES);
+      }
+      if (c != ',' && c != '(' && c != ')') {
+        countWord();
+      }
+      text.append(c);
+      at++;
+    }
+  }
+
+  private void skipTo(int end) {
+    at = end;
+    space();
+  }
+
+  private void space() {
+    if (!text.isEmpty() && !endsWith(' ')) {
+      text.append(' ');
+    }
+  }
+
+  private void countWord() {
+    if (++words > MAX_WORDS) {
+      throw SqlErrors.pastLimit("number of words and operators", MAX_WORDS);
+    }
+  }
+
+  private void word() {
+    countWord();
+    int start = at;
+    while (isWordPart(peek(0))) {
+      at++;
+    }
+    text.append(sql, start, at);
+  }
+
+  private void number() {
+    int start = at;
+    digits();
+    int wholeEnd = at;
+    if (peek(0) == '.') {
+      at++;
+      digits();
+    }
+    int sign = peek(1) == '+' || peek(1) == '-' ? 1 : 0;
+    if ((peek(0) == 'e' || peek(0) == 'E') && isDigit(peek(1 + sign))) {
+      at += 1 + sign;
+      digits();
+    }
+    if (isWordPart(peek(0))) {
+      throw SqlErrors.syntax(sql, start, "a number runs into a name");
+    }
+    if (at == wholeEnd) {
+      wholeNumber(start);
+    } else {
+      addNumber(Value.ofDigits(sql.substring(start, at)));
+    }
+  }
+
+  private void wholeNumber(int start) {
+    try {
+      addSlot(Value.ofLong(Long.parseLong(sql, start, at, 10)), WRITTEN_INTEGER, "");
+    } catch (NumberFormatException pastLong) {
+      String digits = sql.substring(start, at);
+      if (!endsWith('-') || !digits.equals(SMALLEST_LONG_DIGITS)) {
+        throw SqlErrors.syntax(sql, start, "too big for a BIGINT; end it with .0 for a DOUBLE");
+      }
+      // Only the negative number exists, so it takes the sign: x -N is x +(-N).
+      text.setCharAt(text.length() - 1, '+');
+      addNumber(Value.ofLong(Long.MIN_VALUE));
+    }
+  }
+
+  private void digits() {
+    while (isDigit(peek(0))) {
+      at++;
+    }
+  }
+
+  /** Reads up to the closing quote. A doubled quote stands for one. */
+  private String quoted(char quote) {
+    int start = at;
+    boolean doubled = false;
+    while (true) {
+      int end = sql.indexOf(quote, at + 1);
+      if (end < 0) {
+        throw SqlErrors.syntax(sql, start, "the closing " + quote + " is missing");
+      }
+      at = end + 1;
+      if (peek(0) != quote) {
+        String body = sql.substring(start + 1, end);
+        return doubled ? body.replace("" + quote + quote, "" + quote) : body;
+      }
+      doubled = true;
+    }
+  }
+
+  /** Reads {@code U&'caf\00e9'}. */
+  private void unicodeString() {
+    int start = at;
+    at += 2;
+    String body = quoted('\'');
+    StringBuilder decoded = new StringBuilder();
+    try {
+      for (int i = 0; i < body.length(); ) {
+        if (body.charAt(i) != '\\') {
+          decoded.append(body.charAt(i++));
+        } else if (body.startsWith("\\", i + 1)) {
+          decoded.append('\\');
+          i += 2;
+        } else {
+          decoded.append((char) HexFormat.fromHexDigits(body, i + 1, i + 5));
+          i += 5;
+        }
+      }
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw SqlErrors.syntax(sql, start, "a backslash needs four hexadecimal digits");
+    }
+    addString(decoded.toString());
+  }
+
+  private void parameter() {
+    at++;
+    List<Value> given = query.parameters();
+    addNumber(parameters < given.size() ? given.get(parameters) : Value.nullOf(ColumnType.STRING));
+    parameters++;
+  }
+
+  private void addNumber(Value value) {
+    if (value.type() == ColumnType.DOUBLE && value.text() != null) {
+      if (ExactNumbers.parse(value.text()) == null) {
+        throw SqlErrors.syntax(sql, at, "a number has too many digits");
+      }
+      addSlot(Value.ofString(value.text()), DIGITS, "");
+      return;
+    }
+    addSlot(value, value.missing() ? NULL : value.type().name().charAt(0), "");
+  }
+
+  private void addString(String value) {
+    addSlot(Value.ofString(value), 'S', "'");
+  }
+
+  private void addSlot(Value value, char kind, String quote) {
+    space();
+    text.append(quote).append(FIRST_SLOT + slotsBefore + slots.size()).append(quote).append(' ');
+    kinds.append(kind);
+    slots.add(value);
+  }
+
+  private boolean endsWith(char c) {
+    return !text.isEmpty() && text.charAt(text.length() - 1) == c;
+  }
+
+  private char peek(int ahead) {
+    return at + ahead < sql.length() ? sql.charAt(at + ahead) : ' ';
+  }
+
+  private static boolean isDigit(char c) {
+    return c >= '0' && c <= '9';
+  }
+
+  private static boolean isWordPart(char c) {
+    return Character.isLetterOrDigit(c) || c == '_' || c == '$';
+  }
+}

@@ -1,0 +1,158 @@
+package io.varve.query.sql.parse;
+
+import static java.util.regex.Pattern.CASE_INSENSITIVE;
+import static java.util.regex.Pattern.DOTALL;
+
+import io.varve.base.VarveException;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.calcite.avatica.util.Casing;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.parser.SqlParseException;
+import org.apache.calcite.sql.parser.SqlParser;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.validate.SqlConformanceEnum;
+import org.apache.calcite.sql.validate.SqlDelegatingConformance;
+
+/** Parses a shape with Calcite, after cutting off what Druid adds to Calcite's grammar. */
+public final class Parser {
+  private static final SqlParser.Config CONFIG =
+      SqlParser.config()
+          .withUnquotedCasing(Casing.UNCHANGED)
+          .withIdentifierMaxLength(1024)
+          .withConformance(new DruidConformance());
+
+  private static final Pattern EXPLAIN =
+      Pattern.compile("EXPLAIN\\b(?: PLAN FOR\\b)?", CASE_INSENSITIVE);
+  private static final Pattern REPLACE =
+      Pattern.compile(
+          "REPLACE INTO ?(?<target>[^ ]+?) ?OVERWRITE (?:ALL|WHERE(?<range>.+?))"
+              + "(?<query>[( ]*+\\b(?:SELECT|WITH)\\b.*?)"
+              + "(?:\\b(?:PARTITIONED|CLUSTERED) BY\\b.+)?",
+          CASE_INSENSITIVE | DOTALL);
+  private static final Pattern EDIT = Pattern.compile("(DELETE|UPDATE)\\b", CASE_INSENSITIVE);
+  private static final Pattern OTHER_STATEMENT =
+      Pattern.compile(
+          "(INSERT|UPSERT|MERGE|CREATE|ALTER|DROP|TRUNCATE|SET|SHOW|DESCRIBE|CALL)\\b",
+          CASE_INSENSITIVE);
+  private static final Pattern QUOTED_NAME = Pattern.compile("\"[^\"]*+\"");
+  private static final Pattern WORD = Pattern.compile("[A-Za-z_]++");
+
+  private final Lexed lexed;
+  private final String text;
+
+  private Parser(Lexed lexed) {
+    this.lexed = lexed;
+    this.text = lexed.shape.text();
+  }
+
+  public static Statement parse(Lexed lexed) {
+    return new Parser(lexed).statement();
+  }
+
+  public static SqlNode condition(Lexed lexed) {
+    return new Parser(lexed).part(0, lexed.shape.text().length(), SqlParser::parseExpression);
+  }
+
+  private Statement statement() {
+    Matcher other = OTHER_STATEMENT.matcher(text);
+    if (other.lookingAt()) {
+      throw SqlErrors.unsupported("The statement " + other.group().toUpperCase(Locale.ROOT));
+    }
+    if (text.regionMatches(true, 0, "REPLACE ", 0, "REPLACE ".length())) {
+      return replace();
+    }
+    if (EDIT.matcher(text).lookingAt()) {
+      return new Statement.Edit(part(0, text.length(), SqlParser::parseStmt));
+    }
+    Matcher explain = EXPLAIN.matcher(text);
+    int start = explain.lookingAt() ? explain.end() : 0;
+    return new Statement.Query(part(start, text.length(), SqlParser::parseQuery), start > 0);
+  }
+
+  /** The table's own settings lay out its segments, so the last two clauses are only skipped. */
+  private Statement replace() {
+    String masked = QUOTED_NAME.matcher(text).replaceAll(name -> "#".repeat(name.group().length()));
+    Matcher parts = REPLACE.matcher(masked);
+    if (!parts.matches()) {
+      throw syntax(0, "expected REPLACE INTO table OVERWRITE (ALL | WHERE range) SELECT ...");
+    }
+    return new Statement.Replace(
+        part(parts.start("target"), parts.end("target"), SqlParser::parseExpression),
+        parts.group("range") == null
+            ? null
+            : part(parts.start("range"), parts.end("range"), SqlParser::parseExpression),
+        part(parts.start("query"), parts.end("query"), SqlParser::parseQuery));
+  }
+
+  private interface Rule {
+    SqlNode parse(SqlParser parser) throws SqlParseException;
+  }
+
+  private SqlNode part(int start, int end, Rule rule) {
+    if (text.substring(start, end).isBlank()) {
+      throw syntax(start, "expected a query");
+    }
+    try {
+      return rule.parse(SqlParser.create(text.substring(start, end), CONFIG));
+    } catch (SqlParseException e) {
+      throw describe(e, start, end);
+    } catch (StackOverflowError e) {
+      throw SqlErrors.pastLimit("nesting of expressions", ExprSize.MAX_DEPTH);
+    }
+  }
+
+  private VarveException describe(SqlParseException failure, int start, int end) {
+    if (failure.getCause() instanceof StackOverflowError) {
+      return SqlErrors.pastLimit("nesting of expressions", ExprSize.MAX_DEPTH);
+    }
+    String message = String.valueOf(failure.getMessage());
+    SqlParserPos position = failure.getPos();
+    if (message.startsWith("Encountered \"<EOF>\"")) {
+      return syntax(end, "the statement ends too soon");
+    }
+    int offset = start + (position == null ? 0 : Math.max(0, position.getColumnNum() - 1));
+    boolean unexpected = message.startsWith("Encountered") || message.startsWith("Incorrect");
+    return syntax(
+        offset,
+        unexpected
+            ? "unexpected here" + quotingHint(offset)
+            : message.lines().findFirst().orElse(""));
+  }
+
+  /** The commonest slip is a reserved word used as a name, as in {@code AS count}. */
+  private String quotingHint(int offset) {
+    Matcher word = WORD.matcher(text).region(Math.min(offset, text.length()), text.length());
+    if (!word.find() || (word.group().equalsIgnoreCase("AS") && !word.find())) {
+      return "";
+    }
+    String upper = word.group().toUpperCase(Locale.ROOT);
+    boolean near = word.start() <= offset + "AS ".length();
+    return near && SqlParser.create("", CONFIG).getMetadata().isReservedWord(upper)
+        ? ". %s is a reserved word: if it is meant as a name, write \"%s\""
+            .formatted(upper, word.group())
+        : "";
+  }
+
+  private VarveException syntax(int shapeOffset, String problem) {
+    int offset = new Lexer(lexed.query).originalOffset(shapeOffset);
+    return SqlErrors.syntax(lexed.query.sql(), offset, problem);
+  }
+
+  private static final class DruidConformance extends SqlDelegatingConformance {
+    DruidConformance() {
+      super(SqlConformanceEnum.DEFAULT);
+    }
+
+    @Override
+    public boolean isBangEqualAllowed() {
+      return true;
+    }
+
+    @Override
+    public boolean isPercentRemainderAllowed() {
+      return true;
+    }
+  }
+}

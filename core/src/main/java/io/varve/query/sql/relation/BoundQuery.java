@@ -1,0 +1,92 @@
+package io.varve.query.sql.relation;
+
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Scope;
+import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.expr.TimePredicates;
+import io.varve.schema.Column;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A query's stages while its literals are still slots, and the names of its outputs. */
+public record BoundQuery(
+    Source source, List<Column> input, List<Select> stages, List<String> names) {
+  /**
+   * What a FROM clause gives the SELECT around it.
+   *
+   * @param stages those that must run before that SELECT
+   * @param filter a condition that it must add to its own
+   */
+  public record Relation(
+      Source source, List<Column> input, List<Select> stages, @Nullable Expr filter, Scope scope) {
+    public static Relation of(Source source, List<Column> columns) {
+      return new Relation(source, columns, List.of(), null, Scope.of(List.of(), columns));
+    }
+
+    public Relation with(@Nullable Expr otherFilter, Scope otherScope) {
+      return new Relation(source, input, stages, otherFilter, otherScope);
+    }
+
+    /** A stage over the scope's reachable columns, as one over what the scope itself reads. */
+    Select over(Select stage) {
+      List<Expr> columns = scope.reachable();
+      Select own = Stages.mapInput(stage, expr -> Exprs.substitute(expr, columns::get));
+      List<Expr> filters = Stream.of(filter, own.filter()).filter(Objects::nonNull).toList();
+      return Stages.withFilter(
+          own, Exprs.mapIfAny(Exprs.andIfAny(filters), TimePredicates::simplify));
+    }
+
+    public BoundQuery running(Select stage) {
+      return new Step(this, over(stage)).query();
+    }
+
+    public BoundQuery then(List<Select> more, List<String> names) {
+      List<Select> all = new ArrayList<>(stages);
+      all.addAll(more);
+      return new BoundQuery(source, input, all, names);
+    }
+  }
+
+  public BoundQuery limitedTo(long rows) {
+    List<Select> all = new ArrayList<>(stages);
+    Select last = all.removeLast();
+    all.add(
+        new Select(
+            last.filter(),
+            last.groupBy(),
+            last.aggregates(),
+            last.having(),
+            last.outputs(),
+            last.order(),
+            last.offset(),
+            Math.min(last.limit(), rows)));
+    return new BoundQuery(source, input, all, names);
+  }
+
+  /**
+   * This query as a subquery. One that only filters and computes columns dissolves into the outer
+   * one, so that stores aggregate its rows instead of sending them all to the router.
+   */
+  public Relation asRelation(List<String> qualifier) {
+    Select last = stages.getLast();
+    if (last.grouped() || last.offset() > 0 || last.limit() != Select.NO_LIMIT) {
+      return new Relation(
+          source,
+          input,
+          stages,
+          null,
+          new Scope(qualifier, names, Exprs.references(last.outputs())));
+    }
+    return new Relation(
+        source,
+        input,
+        stages.subList(0, stages.size() - 1),
+        last.filter(),
+        new Scope(qualifier, names, last.outputs()));
+  }
+}

@@ -1,0 +1,111 @@
+package io.varve.query.sql.relation;
+
+import io.varve.base.VarveException;
+import io.varve.query.exec.Limits;
+import io.varve.query.plan.Select;
+import io.varve.query.rows.Batches;
+import io.varve.query.sql.expr.Literals;
+import io.varve.query.sql.parse.Lexed;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.schema.Column;
+import io.varve.segment.column.RowBatch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the parts of a query while it is being bound, and waits for them. So the plan of what
+ * remains may depend on their rows: a subquery becomes constants, and a join on unique keys a
+ * lookup.
+ *
+ * <p>Without a runner every part has no rows, which is enough to check a query and learn its types.
+ */
+public final class Evaluation {
+  static final int MAX_PARTS = 128;
+
+  private final Lexed lexed;
+  private final Literals literals;
+  private final @Nullable PlanRunner runner;
+  private final Map<BoundQuery, CompletableFuture<RowBatch>> started = new HashMap<>();
+  private int parts;
+
+  public Evaluation(Lexed lexed, Literals literals, @Nullable PlanRunner runner) {
+    this.lexed = lexed;
+    this.literals = literals;
+    this.runner = runner;
+  }
+
+  /** Whether anything bound so far rests on a part's rows. */
+  public boolean used() {
+    return parts > 0;
+  }
+
+  public int parts() {
+    return parts;
+  }
+
+  public Limits limits() {
+    return runner == null ? Limits.NONE : runner.limits();
+  }
+
+  public RowBatch rows(BoundQuery query) {
+    return await(start(query, false));
+  }
+
+  /** The rows of a query that others are matched with. */
+  public RowBatch lookup(BoundQuery query) {
+    return await(start(query, true));
+  }
+
+  /** Runs queries of the same types side by side, and gives all their rows. */
+  public RowBatch union(List<BoundQuery> queries) {
+    List<CompletableFuture<RowBatch>> running =
+        queries.stream().map(query -> start(query, false)).toList();
+    List<RowBatch> results = running.stream().map(Evaluation::await).toList();
+    Batches.checkSize(
+        results.stream().mapToLong(RowBatch::rows).sum(), results.getFirst().width(), limits());
+    RowBatch all = RowBatch.concat(results);
+    limits().memory().hold(all.heapBytes());
+    return all;
+  }
+
+  /** The same query, over a table or over rows that are at hand. */
+  public BoundQuery resolved(BoundQuery query) {
+    if (!(query.source() instanceof DerivedSource derived)) {
+      return query;
+    }
+    Step first = derived.resolve(query.stages().getFirst(), this);
+    List<Select> stages = new ArrayList<>(query.stages());
+    stages.set(0, first.stage());
+    return first.from().then(stages, query.names());
+  }
+
+  private CompletableFuture<RowBatch> start(BoundQuery query, boolean lookup) {
+    if (++parts > MAX_PARTS) {
+      throw SqlErrors.pastLimit("number of subqueries, joins and unions", MAX_PARTS);
+    }
+    CompletableFuture<RowBatch> rows = started.get(query);
+    if (rows == null) {
+      PlannedQuery plan = Template.of(resolved(query), literals, false).fill(lexed);
+      rows =
+          runner == null
+              ? CompletableFuture.completedFuture(
+                  RowBatch.empty(plan.columns().stream().map(Column::type).toList()))
+              : runner.run(plan, lookup);
+      started.put(query, rows);
+    }
+    return rows;
+  }
+
+  private static RowBatch await(CompletableFuture<RowBatch> rows) {
+    try {
+      return rows.join();
+    } catch (CompletionException e) {
+      throw VarveException.of(e);
+    }
+  }
+}

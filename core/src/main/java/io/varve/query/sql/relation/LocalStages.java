@@ -1,0 +1,34 @@
+package io.varve.query.sql.relation;
+
+import io.varve.query.exec.CompiledSelect;
+import io.varve.query.exec.Limits;
+import io.varve.query.function.Functions;
+import io.varve.query.plan.Select;
+import io.varve.segment.column.RowBatch;
+import java.util.List;
+
+/** Runs the stages of a plan that read rows already in memory. */
+public final class LocalStages {
+  private LocalStages() {}
+
+  /** Runs a plan that reads no table. */
+  public static RowBatch runAll(PlannedQuery plan, Limits limits) {
+    return run(
+        plan,
+        0,
+        plan.source() instanceof Source.Rows(RowBatch rows) ? rows : RowBatch.of(1, List.of()),
+        limits);
+  }
+
+  /** Runs the stages from {@code first} on, given the rows that it reads. */
+  public static RowBatch run(PlannedQuery plan, int first, RowBatch input, Limits limits) {
+    RowBatch rows = input;
+    for (Select stage : plan.stages().subList(first, plan.stages().size())) {
+      rows =
+          CompiledSelect.compile(stage, rows.types(), Functions.LIBRARY)
+              .run(plan.params(), limits, rows);
+      limits.memory().hold(rows.heapBytes());
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,42 @@
+package io.varve.query.sql.relation;
+
+import io.varve.segment.column.RowBatch;
+
+/** Where a query's first stage gets its rows. */
+public sealed interface Source
+    permits Source.Table,
+        Source.SystemTable,
+        Source.Nothing,
+        Source.Rows,
+        Source.Compound,
+        DerivedSource {
+  /** A table of the timeline. SQL sees these in the schema {@code druid}. */
+  record Table(String name) implements Source {
+    public static final String SCHEMA = "druid";
+
+    @Override
+    public String toString() {
+      return name;
+    }
+  }
+
+  /** A table that the router makes up, such as {@code sys.segments}. */
+  record SystemTable(String schema, String name) implements Source {
+    @Override
+    public String toString() {
+      return schema + "." + name;
+    }
+  }
+
+  /** The one row of a SELECT without FROM. */
+  record Nothing() implements Source {}
+
+  /** Rows that earlier parts of the query gave. */
+  record Rows(RowBatch rows) implements Source {}
+
+  /**
+   * Stands for a query that can be planned only by running its parts: see {@link
+   * SqlPlanner#resolve}.
+   */
+  record Compound() implements Source {}
+}

@@ -1,0 +1,63 @@
+package io.varve.query.sql.relation;
+
+import io.varve.query.exec.Limits;
+import io.varve.schema.Column;
+import io.varve.schema.TableSchema;
+import io.varve.timeline.Bucket;
+import io.varve.timeline.Entry;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables of one snapshot.
+ *
+ * @param others any tables beside them
+ */
+public record TimelineTables(Timeline timeline, Schemas others) implements Schemas {
+  /** No result holds that many rows, so there is no need to count on. */
+  private static final long ENOUGH_ROWS = 10L * Limits.DEFAULT_MAX_ROWS;
+
+  public @Nullable TableSchema schema(String name) {
+    TableView table = timeline.table(name);
+    return table == null ? null : table.schema();
+  }
+
+  @Override
+  public @Nullable List<Column> columns(Source source) {
+    if (source instanceof Source.Table(String name)) {
+      TableSchema schema = schema(name);
+      return schema == null ? null : schema.columns();
+    }
+    return others.columns(source);
+  }
+
+  @Override
+  public boolean isDimension(Source source, int column) {
+    TableSchema schema = source instanceof Source.Table(String name) ? schema(name) : null;
+    if (schema == null) {
+      return false;
+    }
+    String name = schema.columns().get(column).name();
+    return schema.clusterBy().contains(name)
+        || schema.projections().stream()
+            .anyMatch(projection -> projection.dimensions().contains(name));
+  }
+
+  @Override
+  public long approximateRows(Source source) {
+    long rows = 0;
+    if (source instanceof Source.Table(String name)) {
+      for (Bucket bucket : timeline.requireTable(name).buckets().reversed()) {
+        for (Entry entry : bucket.committed()) {
+          rows += entry.stored().summary().rows();
+          if (rows >= ENOUGH_ROWS) {
+            return ENOUGH_ROWS;
+          }
+        }
+      }
+    }
+    return rows;
+  }
+}
