@@ -68,29 +68,29 @@ public final class Segment implements RowSet {
   public static Segment open(SegmentBytes file) {
     long trailer = file.byteSize() - TRAILER_BYTES;
     if (trailer < HEAD_BYTES || file.getInt(0) != MAGIC) {
-      throw damaged("it does not start as a segment does");
+      throw SegmentBytes.damaged("it does not start as a segment does");
     }
     int version = file.getInt(Integer.BYTES);
     if (version != VERSION) {
-      throw damaged("its format is " + version + ", and this release reads " + VERSION);
+      throw SegmentBytes.damaged("its format is " + version + ", and this release reads " + VERSION);
     }
     int contents = file.getInt(trailer);
     if (contents < HEAD_BYTES
         || contents > trailer
         || !file.matchesChecksum(contents, trailer + Integer.BYTES)) {
-      throw damaged("it is cut short, or its table of contents fails its checksum");
+      throw SegmentBytes.damaged("it is cut short, or its table of contents fails its checksum");
     }
     try {
       return new Segment(new Cursor(file, contents));
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
-      throw damaged("its table of contents makes no sense: " + e.getMessage());
+      throw SegmentBytes.damaged("its table of contents makes no sense: " + e.getMessage());
     }
   }
 
   /** Checks every byte against the checksum, or throws {@code DAMAGED}. */
   public void verify() {
     if (!raw.file.whole()) {
-      throw damaged("its data fails its checksum");
+      throw SegmentBytes.damaged("its data fails its checksum");
     }
   }
 
@@ -103,9 +103,7 @@ public final class Segment implements RowSet {
     reader.accept(own == null ? this : open(own));
   }
 
-  public static VarveException damaged(String why) {
-    return new VarveException(ErrorCode.DAMAGED, "A segment cannot be read: " + why);
-  }
+  
 
   public int rows() {
     return rows;

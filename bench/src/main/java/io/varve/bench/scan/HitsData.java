@@ -116,7 +116,7 @@ final class HitsData {
       if (!Files.exists(file)) {
         write(day, file);
       }
-      segments.add(pages.open(new Unchanging(file), Files.size(file)));
+      segments.add(Segment.open(pages.open(new Unchanging(file), Files.size(file))));
     }
   }
 

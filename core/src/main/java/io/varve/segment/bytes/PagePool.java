@@ -26,11 +26,8 @@ public final class PagePool {
     this.capacityBytes = capacityBytes;
   }
 
-  /**
-   * Verifies a segment, or throws {@code DAMAGED}. No later damage to the source reaches a reader.
-   */
-  public Segment open(PageSource source, long length) throws IOException {
-    return Segment.open(new SegmentBytes(new PagedFile(this, source, length)));
+  /** Verifies a file, or throws {@code DAMAGED}. No later damage to the source reaches a reader. */
+ public SegmentBytes open(PageSource source, long length) throws IOException { return new SegmentBytes(new PagedFile(this, source, length));
   }
 
   public long residentBytes() {

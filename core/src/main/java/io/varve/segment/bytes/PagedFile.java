@@ -84,7 +84,7 @@ final class PagedFile {
       stored.put(buffer.slice(covered, size - covered));
     }
     if (stored.hasRemaining() || stored.getInt(0) != (int) whole.getValue()) {
-      throw Segment.damaged("its data fails its checksum");
+      throw SegmentBytes.damaged("its data fails its checksum");
     }
     return checksums;
   }
@@ -132,7 +132,7 @@ final class PagedFile {
         stamp = fill(first, last);
       }
       if (stamp == Presence.ABSENT) {
-        throw Segment.damaged("even a fresh copy from " + source + " fails its checksum");
+        throw SegmentBytes.damaged("even a fresh copy from " + source + " fails its checksum");
       }
       return stamp;
     }

@@ -1,4 +1,6 @@
 package io.varve.segment.bytes;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 
 import static io.varve.segment.column.Block.ZONE_ROWS;
 
@@ -195,4 +197,6 @@ public final class SegmentBytes {
   private boolean evictedSince(long stamp) {
     return presence != null && Presence.evictedSince(presence, stamp);
   }
+
+  public static VarveException damaged(String why) { return new VarveException(ErrorCode.DAMAGED, "A segment cannot be read: " + why); }
 }

@@ -12,7 +12,7 @@ import io.varve.segment.bytes.Matches;
  */
 public interface Block {
   /** The rows that share one {@link #zoneMin} and {@link #zoneMax}. */
-  int ZONE_ROWS = 1024;
+  int ZONE_ROWS = Matches.MAX_ROWS;
 
   int rows();
 

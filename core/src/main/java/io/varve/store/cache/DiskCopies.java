@@ -115,7 +115,7 @@ public final class DiskCopies implements LocalCopies {
   private Segment paged(StoredSegment stored, DiskCopy copy) throws IOException {
     Segment segment;
     try {
-      segment = pages.open(copy, stored.file().length());
+      segment = Segment.open(pages.open(copy, stored.file().length()));
     } catch (VarveException e) {
       throw e.code() == ErrorCode.DAMAGED ? Identity.damaged(stored.file(), e) : e;
     }
