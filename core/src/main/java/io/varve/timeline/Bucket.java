@@ -1,4 +1,5 @@
 package io.varve.timeline;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 
 import io.varve.timeline.index.Index;
 import io.varve.timeline.index.Order;
@@ -187,7 +188,7 @@ public record Bucket(
     return kept.size() == pending.size() ? this : withEntries(committed, kept);
   }
 
-  public boolean isEmpty() {
+  @JsonIgnore public boolean isEmpty() {
     return committed.isEmpty() && pending.isEmpty();
   }
 
