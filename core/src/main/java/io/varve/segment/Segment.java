@@ -1,7 +1,5 @@
 package io.varve.segment;
 
-import io.varve.base.ErrorCode;
-import io.varve.base.VarveException;
 import io.varve.segment.bytes.Cursor;
 import io.varve.segment.bytes.SegmentBytes;
 import io.varve.segment.column.Block;
@@ -72,7 +70,8 @@ public final class Segment implements RowSet {
     }
     int version = file.getInt(Integer.BYTES);
     if (version != VERSION) {
-      throw SegmentBytes.damaged("its format is " + version + ", and this release reads " + VERSION);
+      throw SegmentBytes.damaged(
+          "its format is " + version + ", and this release reads " + VERSION);
     }
     int contents = file.getInt(trailer);
     if (contents < HEAD_BYTES
@@ -102,8 +101,6 @@ public final class Segment implements RowSet {
     SegmentBytes own = raw.file.apart();
     reader.accept(own == null ? this : open(own));
   }
-
-  
 
   public int rows() {
     return rows;

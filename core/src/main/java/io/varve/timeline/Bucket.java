@@ -1,6 +1,6 @@
 package io.varve.timeline;
-import com.fasterxml.jackson.annotation.JsonIgnore;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.varve.timeline.index.Index;
 import io.varve.timeline.index.Order;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -188,7 +188,8 @@ public record Bucket(
     return kept.size() == pending.size() ? this : withEntries(committed, kept);
   }
 
-  @JsonIgnore public boolean isEmpty() {
+  @JsonIgnore
+  public boolean isEmpty() {
     return committed.isEmpty() && pending.isEmpty();
   }
 

@@ -72,7 +72,7 @@ final class PagePoolTest {
   @Test
   void aPageThatComesBackWrongAfterEvictionIsNeverRead() throws IOException {
     PagePool pool = new PagePool(Long.MAX_VALUE);
-    Segment segment = pool.open(disk, INTACT.length);
+    Segment segment = Segment.open(pool.open(disk, INTACT.length));
     disk.retired = true;
     int pages = 0;
 
@@ -89,7 +89,7 @@ final class PagePoolTest {
   @Test
   void readersGetTheRightValuesWhileTheirPagesAreEvicted() throws IOException {
     PagePool pool = new PagePool(8 * Presence.PAGE_BYTES);
-    Segment segment = pool.open(disk, INTACT.length);
+    Segment segment = Segment.open(pool.open(disk, INTACT.length));
     disk.retired = true;
 
     CompletableFuture<?> readers =
@@ -111,7 +111,7 @@ final class PagePoolTest {
     PagePool pool = new PagePool(2L * INTACT.length);
     List<Segment> segments = new ArrayList<>();
     for (int i = 0; i < 8; i++) {
-      segments.add(pool.open(disk, INTACT.length));
+      segments.add(Segment.open(pool.open(disk, INTACT.length)));
     }
     assertThat(pool.residentBytes()).isLessThanOrEqualTo(8 * 3 * Presence.PAGE_BYTES);
 
@@ -124,12 +124,13 @@ final class PagePoolTest {
   @Test
   void damageAnywhereIsFoundAtOpeningAndByVerifying() throws IOException {
     PagePool pool = new PagePool(Long.MAX_VALUE);
-    Segment opened = pool.open(disk, INTACT.length);
+    Segment opened = Segment.open(pool.open(disk, INTACT.length));
     opened.verify();
 
     for (int at : List.of(0, Presence.PAGE_BYTES, INTACT.length - 5, INTACT.length - 1)) {
       disk.flip(at);
-      assertThatThrownBy(() -> pool.open(disk, INTACT.length)).isInstanceOf(VarveException.class);
+      assertThatThrownBy(() -> Segment.open(pool.open(disk, INTACT.length)))
+          .isInstanceOf(VarveException.class);
       assertThatThrownBy(opened::verify).isInstanceOf(VarveException.class);
     }
   }

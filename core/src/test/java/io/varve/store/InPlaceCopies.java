@@ -38,7 +38,7 @@ record InPlaceCopies(Path objects, PagePool pages) implements LocalCopies {
   public Segment open(StoredSegment stored) {
     FileRef file = stored.file();
     try {
-      return pages.open(new Source(objects.resolve(file.key())), file.length());
+      return Segment.open(pages.open(new Source(objects.resolve(file.key())), file.length()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

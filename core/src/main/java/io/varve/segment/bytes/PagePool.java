@@ -1,6 +1,5 @@
 package io.varve.segment.bytes;
 
-import io.varve.segment.Segment;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,7 +26,8 @@ public final class PagePool {
   }
 
   /** Verifies a file, or throws {@code DAMAGED}. No later damage to the source reaches a reader. */
- public SegmentBytes open(PageSource source, long length) throws IOException { return new SegmentBytes(new PagedFile(this, source, length));
+  public SegmentBytes open(PageSource source, long length) throws IOException {
+    return new SegmentBytes(new PagedFile(this, source, length));
   }
 
   public long residentBytes() {

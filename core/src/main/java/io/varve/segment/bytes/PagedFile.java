@@ -4,7 +4,6 @@ import static io.varve.segment.bytes.Presence.PAGE_BYTES;
 
 import io.varve.base.SparseMemory;
 import io.varve.base.VarveException;
-import io.varve.segment.Segment;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;

@@ -1,9 +1,9 @@
 package io.varve.segment.bytes;
-import io.varve.base.ErrorCode;
-import io.varve.base.VarveException;
 
 import static io.varve.segment.column.Block.ZONE_ROWS;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
@@ -198,5 +198,7 @@ public final class SegmentBytes {
     return presence != null && Presence.evictedSince(presence, stamp);
   }
 
-  public static VarveException damaged(String why) { return new VarveException(ErrorCode.DAMAGED, "A segment cannot be read: " + why); }
+  public static VarveException damaged(String why) {
+    return new VarveException(ErrorCode.DAMAGED, "A segment cannot be read: " + why);
+  }
 }

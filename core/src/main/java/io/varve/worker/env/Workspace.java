@@ -68,7 +68,7 @@ public final class Workspace implements AutoCloseable {
   private Fetched paged(Path file, long start) {
     return (offset, length) -> {
       try {
-        return pages.open(new Source(file, start + offset), length);
+        return Segment.open(pages.open(new Source(file, start + offset), length));
       } catch (IOException failure) {
         throw unusable(file, failure.toString());
       }
@@ -82,7 +82,7 @@ public final class Workspace implements AutoCloseable {
     }
     Path file = newFile();
     try {
-      return pages.open(new Source(Files.write(file, bytes), 0), bytes.length);
+      return Segment.open(pages.open(new Source(Files.write(file, bytes), 0), bytes.length));
     } catch (IOException | VarveException failure) {
       throw unusable(file, failure.toString());
     }

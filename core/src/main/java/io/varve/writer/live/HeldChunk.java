@@ -42,7 +42,7 @@ public final class HeldChunk {
     return seq;
   }
 
-  long madeAtNanos() {
+  public long madeAtNanos() {
     return madeAtNanos;
   }
 
