@@ -2,7 +2,7 @@ package io.varve.meta;
 
 import io.varve.base.Mappers;
 import io.varve.cluster.metadata.StoredImages;
-import io.varve.meta.log.Machine;
+import io.varve.meta.log.LogStateMachine;
 import io.varve.timeline.catalog.Catalog;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
@@ -12,7 +12,7 @@ import java.io.InputStream;
 import java.util.List;
 
 /** Runs the catalog on the log. What it decides goes to the feed first, and then to the askers. */
-final class CatalogMachine implements Machine {
+final class CatalogMachine implements LogStateMachine {
   private final StoredImages beginnings;
   private final Feed feed;
   private final Proposer proposer;

@@ -96,7 +96,7 @@ public final class MetaNode implements RoleNode {
             proposer::submit,
             new SplittableRandom())
         .start();
-    backing.execute(Rehearsal::run);
+    backing.execute(CatalogWarmUp::run);
     backups.start();
     reaper.start();
   }

@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
  * thread is sent, answered and timed out on that thread.
  */
 public final class NettyRpc implements Rpc {
-  private record Lane(EventLoop loop, String address) {}
+  private record ConnectionKey(EventLoop loop, String address) {}
 
   private final Transport transport;
   private final @Nullable ClusterKey key;
   private final Supplier<@Nullable UUID> cluster;
 
   /** An entry is read and written only on its own loop. */
-  private final Map<Lane, ClientConnection> connections = new ConcurrentHashMap<>();
+  private final Map<ConnectionKey, ClientConnection> connections = new ConcurrentHashMap<>();
 
   public NettyRpc(Transport transport, @Nullable ClusterKey key) {
     this(transport, key, () -> null);
@@ -55,7 +55,8 @@ public final class NettyRpc implements Rpc {
     EventLoop loop = method.bulk() ? transport.bulkLoop(address) : transport.quickLoop(address);
     Runnable start =
         () ->
-            connection(new Lane(loop, address), method.bulk()).call(method, frame, timeout, result);
+            connection(new ConnectionKey(loop, address), method.bulk())
+                .call(method, frame, timeout, result);
     try {
       if (loop.inEventLoop()) {
         start.run();
@@ -69,7 +70,7 @@ public final class NettyRpc implements Rpc {
     return result;
   }
 
-  private ClientConnection connection(Lane lane, boolean bulk) {
+  private ClientConnection connection(ConnectionKey lane, boolean bulk) {
     ClientConnection connection = connections.get(lane);
     if (connection == null) {
       connection =

@@ -33,7 +33,7 @@ public final class Packing {
   private Packing() {}
 
   /** One binary value, of varints in the order of the records' components. */
-  static final class SegmentWriter extends ValueSerializer<StoredSegment> {
+  static final class SegmentSerializer extends ValueSerializer<StoredSegment> {
     @Override
     public void serialize(StoredSegment segment, JsonGenerator to, SerializationContext context) {
       ByteBuf out = Unpooled.buffer(TYPICAL_SEGMENT_BYTES);
@@ -52,7 +52,7 @@ public final class Packing {
     }
   }
 
-  static final class SegmentReader extends ValueDeserializer<StoredSegment> {
+  static final class SegmentDeserializer extends ValueDeserializer<StoredSegment> {
     @Override
     public StoredSegment deserialize(JsonParser from, DeserializationContext context) {
       return readSegment(from);

@@ -23,33 +23,34 @@ public final class WorkerNode implements RoleNode {
 
   private final NodeContext node;
   private final MetaClient meta;
-  private final Workshop workshop;
+  private final WorkerResources resources;
   private final Loop loop;
 
   private WorkerNode(NodeContext node) {
     this.node = node;
     meta = MetaClient.connect(node);
-    workshop = new Workshop(node, meta, Runtime.getRuntime().maxMemory(), Pools.CORES);
-    loop = workshop.loop;
+    resources = new WorkerResources(node, meta, Runtime.getRuntime().maxMemory(), Pools.CORES);
+    loop = resources.loop;
   }
 
   public static RoleNode start(NodeContext node) {
     WorkerNode worker = new WorkerNode(node);
-    worker.wire(worker.workshop.context());
+    worker.wire(worker.resources.context());
     return worker;
   }
 
-  /** Adds a {@link StandIn} to a store's process, and gives what stops it. */
+  /** Adds a {@link FallbackMerger} to a store's process, and gives what stops it. */
   public static Runnable standIn(NodeContext store, MetaClient meta) {
     long heap = Runtime.getRuntime().maxMemory() / STAND_IN_HEAP_FRACTION;
-    Workshop workshop = new Workshop(store, meta, heap, Math.ceilDiv(Pools.CORES, 4));
-    StandIn standIn = new StandIn(workshop.loop, workshop::context);
-    meta.feed().subscribe(timeline -> workshop.loop.execute(() -> standIn.onTimeline(timeline)));
-    return workshop::close;
+    WorkerResources resources =
+        new WorkerResources(store, meta, heap, Math.ceilDiv(Pools.CORES, 4));
+    FallbackMerger standIn = new FallbackMerger(resources.loop, resources::context);
+    meta.feed().subscribe(timeline -> resources.loop.execute(() -> standIn.onTimeline(timeline)));
+    return resources::close;
   }
 
   private void wire(WorkerContext context) {
-    PartStager parts = new PartStager(context, workshop.shares.partBytes());
+    PartStager parts = new PartStager(context, resources.shares.partBytes());
     node.rpcServer()
         .serve(
             WorkerApi.PART,
@@ -82,7 +83,7 @@ public final class WorkerNode implements RoleNode {
 
   @Override
   public void close() {
-    workshop.close();
+    resources.close();
     meta.close();
   }
 }

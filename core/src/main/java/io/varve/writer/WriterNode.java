@@ -16,7 +16,7 @@ import io.varve.rpc.Empty;
 import io.varve.writer.env.WriterEnv;
 import io.varve.writer.kafka.KafkaSource;
 import io.varve.writer.push.Appender;
-import io.varve.writer.push.Gatherer;
+import io.varve.writer.push.ScatteredPushForwarder;
 import io.varve.writer.stream.RejectService;
 import io.varve.writer.stream.TaskRunner;
 import io.varve.writer.stream.TopicProbes;
@@ -55,7 +55,7 @@ public final class WriterNode implements RoleNode {
         new Appender(
             appendLoop,
             node.rpc(),
-            new Gatherer(node.rpc(), meta.feed(), meta.session()::id),
+            new ScatteredPushForwarder(node.rpc(), meta.feed(), meta.session()::id),
             env,
             meta::latest,
             decoders,
@@ -82,7 +82,7 @@ public final class WriterNode implements RoleNode {
     node.rpcServer().serve(WriterApi.REPLAY, rejects::replay);
     node.rpcServer().serve(WriterApi.PROGRESS, tasks::progress);
     node.rpcServer().serve(WriterApi.APPEND, appender::append);
-    node.rpcServer().serve(Gatherer.GATHER, appender::gather);
+    node.rpcServer().serve(ScatteredPushForwarder.GATHER, appender::gather);
     node.rpcServer().serve(WriterApi.PING, _ -> CompletableFuture.completedFuture(Empty.INSTANCE));
     node.routes()
         .add(

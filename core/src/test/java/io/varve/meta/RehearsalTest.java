@@ -7,6 +7,6 @@ import org.junit.jupiter.api.Test;
 class RehearsalTest {
   @Test
   void theCatalogAcceptsEveryStep() {
-    assertThatNoException().isThrownBy(Rehearsal::run);
+    assertThatNoException().isThrownBy(CatalogWarmUp::run);
   }
 }

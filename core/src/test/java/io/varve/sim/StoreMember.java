@@ -9,7 +9,7 @@ import io.varve.store.env.Surroundings;
 import io.varve.store.layout.Layouts;
 import io.varve.store.scheduler.RunQueue;
 import io.varve.timeline.Node;
-import io.varve.worker.StandIn;
+import io.varve.worker.FallbackMerger;
 import java.util.List;
 import java.util.concurrent.Executor;
 
@@ -54,6 +54,7 @@ final class StoreMember extends Member {
     var room = new Layouts.Bounds(cramped ? 20_000 : ROOMY_BYTES, ROOMY_BYTES, 2);
     store = new Store(name, around, new Layouts(host, host, room, () -> {}), host);
     feed.subscribe(store::accept);
-    feed.subscribe(new StandIn(host, () -> WorkerMember.contextOf(this, cluster))::onTimeline);
+    feed.subscribe(
+        new FallbackMerger(host, () -> WorkerMember.contextOf(this, cluster))::onTimeline);
   }
 }

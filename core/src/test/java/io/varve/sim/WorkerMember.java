@@ -5,10 +5,10 @@ import io.varve.cluster.api.WorkerApi;
 import io.varve.timeline.Node;
 import io.varve.timeline.Timeline;
 import io.varve.worker.env.Capacity;
-import io.varve.worker.env.Lane;
-import io.varve.worker.env.Scratch;
+import io.varve.worker.env.ScratchFolder;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.env.WorkerMetrics;
+import io.varve.worker.env.WorkerPool;
 import io.varve.worker.job.JobScheduler;
 import io.varve.worker.job.PartStager;
 import io.varve.worker.merge.MergeScheduler;
@@ -54,11 +54,11 @@ final class WorkerMember extends Member {
         member.session,
         cluster.objects,
         stores,
-        new Lane(host.blockingPool(), 2),
-        new Lane(host.blockingPool(), 2),
-        new Lane(host.blockingPool(), 2),
-        new Lane(host.blockingPool(), 2),
-        new Scratch(SCRATCH, () -> 0, 0),
+        new WorkerPool(host.blockingPool(), 2),
+        new WorkerPool(host.blockingPool(), 2),
+        new WorkerPool(host.blockingPool(), 2),
+        new WorkerPool(host.blockingPool(), 2),
+        new ScratchFolder(SCRATCH, () -> 0, 0),
         new Capacity(cluster.outputCells, 200, ROOMY_BYTES, ROOMY_BYTES),
         WorkerMetrics.in(member.metrics));
   }

@@ -13,7 +13,7 @@ import io.varve.timeline.Task;
 import io.varve.timeline.Timeline;
 import io.varve.writer.env.WriterEnv;
 import io.varve.writer.push.Appender;
-import io.varve.writer.push.Gatherer;
+import io.varve.writer.push.ScatteredPushForwarder;
 import io.varve.writer.source.RecordSource;
 import io.varve.writer.stream.StreamTask;
 import io.varve.writer.stream.TaskLimits;
@@ -46,7 +46,7 @@ final class WriterMember extends Member {
         new Appender(
             host,
             host,
-            new Gatherer(host, feed, session::id),
+            new ScatteredPushForwarder(host, feed, session::id),
             env,
             metadata::latest,
             host.quickPool(),
@@ -57,7 +57,7 @@ final class WriterMember extends Member {
                 MIN_WINDOW_BYTES,
                 cluster.shape.partitions() > 1 ? 2 : Table.HOURS + 1));
     host.serve(WriterApi.APPEND, appender::append);
-    host.serve(Gatherer.GATHER, appender::gather);
+    host.serve(ScatteredPushForwarder.GATHER, appender::gather);
     host.serve(WriterApi.PING, _ -> CompletableFuture.completedFuture(Empty.INSTANCE));
     host.serve(LiveApi.READ_PACK, appender::read);
     host.serve(LiveApi.POLL, this::poll);

@@ -34,10 +34,10 @@ import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.worker.env.Capacity;
-import io.varve.worker.env.Lane;
-import io.varve.worker.env.Scratch;
+import io.varve.worker.env.ScratchFolder;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.env.WorkerMetrics;
+import io.varve.worker.env.WorkerPool;
 import io.varve.worker.job.JobScheduler;
 import io.varve.worker.merge.MergeScheduler;
 import io.varve.worker.rewrite.Packer;
@@ -120,7 +120,7 @@ public final class Rig {
   /** Workers that do the pieces they are given, but whose answers never arrive. */
   public Predicate<Node> mute = _ -> false;
 
-  public final List<WorkerApi.Piece> sharedPieces = new ArrayList<>();
+  public final List<WorkerApi.Split> sharedPieces = new ArrayList<>();
 
   private final MemoryMetadata metadata = new MemoryMetadata(loop);
   private final List<Worker> workers = new ArrayList<>();
@@ -147,7 +147,7 @@ public final class Rig {
     return worker;
   }
 
-  private CompletableFuture<List<StoredSegment>> askForHelp(Node node, WorkerApi.Piece piece) {
+  private CompletableFuture<List<StoredSegment>> askForHelp(Node node, WorkerApi.Split piece) {
     sharedPieces.add(piece);
     Worker helper =
         workers.stream().filter(each -> each.id == node.session()).findAny().orElseThrow();
@@ -277,7 +277,7 @@ public final class Rig {
           _ -> storesAnswer ? CompletableFuture.completedFuture(null) : new CompletableFuture<>();
       Path own = scratch.resolve(name);
       assertThat(own.toFile().mkdirs() || Files.isDirectory(own)).isTrue();
-      Lane heavy = new Lane(task -> loop.schedule(heavyStep, task), 3);
+      WorkerPool heavy = new WorkerPool(task -> loop.schedule(heavyStep, task), 3);
       context =
           new WorkerContext(
               loop,
@@ -286,11 +286,11 @@ public final class Rig {
               this,
               objects,
               stores,
-              new Lane(loop, 2),
+              new WorkerPool(loop, 2),
               heavy,
               heavy,
-              new Lane(task -> loop.schedule(readTime, task), 32),
-              new Scratch(own, () -> diskBytes - bytesIn(own), pageBytes),
+              new WorkerPool(task -> loop.schedule(readTime, task), 32),
+              new ScratchFolder(own, () -> diskBytes - bytesIn(own), pageBytes),
               CAPACITY.within(Long.MAX_VALUE, Long.MAX_VALUE, queryBytes),
               WorkerMetrics.in(new SimpleMeterRegistry()));
       merges = new MergeScheduler(context);

@@ -19,11 +19,11 @@ public final class WorkerApi {
       Method.bulk("worker.part", Codec.of(Part::write, Part::read), Codec.of(Outcome.Staged.class));
 
   /** Rewrites and uploads a piece of a job. It stages nothing, so a repeat is harmless. */
-  public static final Method<Piece, Uploaded> PIECE =
-      Method.bulk("worker.piece", Codec.of(Piece.class), Codec.of(Uploaded.class));
+  public static final Method<Split, Uploaded> PIECE =
+      Method.bulk("worker.piece", Codec.of(Split.class), Codec.of(Uploaded.class));
 
   /** Of the input pinned by a lock, the rows that some origins have in some slots. */
-  public record Piece(long lock, JobSpec job, List<Long> origins, long slots) {}
+  public record Split(long lock, JobSpec job, List<Long> origins, long slots) {}
 
   /** A piece's output. */
   public record Uploaded(List<StoredSegment> segments) {}

@@ -87,7 +87,7 @@ public final class MetaClient implements Metadata, AutoCloseable {
         .register(node.metrics());
     client.feedLoop.execute(client.follower::poll);
     client.timers.execute(
-        () -> new Admission(node, client.link, client.timers).seek(client.session::open));
+        () -> new StorageCheck(node, client.link, client.timers).seek(client.session::open));
     return client;
   }
 

@@ -45,7 +45,7 @@ public record StoredImages(ObjectStore objects, String prefix) {
     // Some kinds of bucket list only by a prefix that ends in a slash.
     long size =
         list().stream().filter(each -> each.number() == number).mapToLong(Stored::bytes).sum();
-    try (InputStream in = new PieceStream(n -> piece(key, size, (long) n * PIECE_BYTES))) {
+    try (InputStream in = new FragmentStream(n -> piece(key, size, (long) n * PIECE_BYTES))) {
       return CatalogImage.readFrom(in);
     } catch (IOException | RuntimeException e) {
       VarveException cause = VarveException.of(e);

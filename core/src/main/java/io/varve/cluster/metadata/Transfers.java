@@ -31,13 +31,13 @@ public final class Transfers {
   private static final Duration KEEP_UNREAD = Duration.ofSeconds(15);
 
   /** An empty piece ends the transfer. */
-  private static final Method<Piece, byte[]> PIECE =
-      Method.bulk("meta.piece", Codec.of(Piece.class), MetaApi.BYTES);
+  private static final Method<Fragment, byte[]> PIECE =
+      Method.bulk("meta.piece", Codec.of(Fragment.class), MetaApi.BYTES);
 
   /** Names an offered timeline. */
   public record Ticket(long id, long commit) {}
 
-  record Piece(long ticket, int number) {}
+  record Fragment(long ticket, int number) {}
 
   private final Cache<Long, Offer> offers =
       Caffeine.newBuilder()
@@ -63,7 +63,7 @@ public final class Transfers {
     return offers.getIfPresent(ticket.id()) != null;
   }
 
-  private CompletableFuture<byte[]> piece(Piece piece) {
+  private CompletableFuture<byte[]> piece(Fragment piece) {
     Offer offer = offers.getIfPresent(piece.ticket());
     if (offer == null) {
       throw new VarveException(ErrorCode.UNAVAILABLE, "That timeline is no longer on offer");
@@ -74,8 +74,8 @@ public final class Transfers {
   /** Blocks until the whole timeline has come from the node that gave the ticket. */
   public static Timeline take(Rpc rpc, String address, Ticket ticket) {
     try (InputStream in =
-        new PieceStream(
-            n -> rpc.call(address, PIECE, new Piece(ticket.id(), n), PIECE_TIMEOUT).join())) {
+        new FragmentStream(
+            n -> rpc.call(address, PIECE, new Fragment(ticket.id(), n), PIECE_TIMEOUT).join())) {
       return Timelines.read(in);
     } catch (IOException | RuntimeException e) {
       throw new VarveException(

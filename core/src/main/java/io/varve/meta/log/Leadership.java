@@ -33,7 +33,7 @@ final class Leadership implements AutoCloseable {
 
   private final Witness witness;
   private final long incarnation;
-  private final Curtain curtain;
+  private final WitnessGate gate;
   private final Dependency storage;
   private final Runnable onDeposed;
   private final Unwitnessed unwitnessed = new Unwitnessed();
@@ -52,10 +52,10 @@ final class Leadership implements AutoCloseable {
    * @param onDeposed hears that a term of ours is over
    */
   Leadership(
-      Witness witness, long incarnation, Curtain curtain, Dependency storage, Runnable onDeposed) {
+      Witness witness, long incarnation, WitnessGate gate, Dependency storage, Runnable onDeposed) {
     this.witness = witness;
     this.incarnation = incarnation;
-    this.curtain = curtain;
+    this.gate = gate;
     this.storage = storage;
     this.onDeposed = onDeposed;
     sweeper.schedule(SWEEP_EVERY, this::sweep);
@@ -131,7 +131,7 @@ final class Leadership implements AutoCloseable {
 
   /** Records an entry, if it is of our term. Entries applied meanwhile share the next mark. */
   void applied(Position position, long commit, byte[] entry) {
-    unwitnessed.add(position, commit, entry, curtain.witnessed());
+    unwitnessed.add(position, commit, entry, gate.witnessed());
     applied = new Progress(position, commit);
     if (holds(position.term())) {
       recorder.execute(this::record);
@@ -145,7 +145,7 @@ final class Leadership implements AutoCloseable {
     if (retrying
         || held == null
         || held.term() != position.term()
-        || !curtain.witnessed().isBehind(position)) {
+        || !gate.witnessed().isBehind(position)) {
       return;
     }
     Wait earlier = waiting;
@@ -154,12 +154,12 @@ final class Leadership implements AutoCloseable {
     }
     try {
       boolean recorded =
-          held.advance(position, next.commit(), unwitnessed.between(curtain.witnessed(), position));
+          held.advance(position, next.commit(), unwitnessed.between(gate.witnessed(), position));
       waiting = null;
       lastFailure = null;
       if (recorded) {
         found = null;
-        curtain.raiseTo(position);
+        gate.raiseTo(position);
       } else {
         giveUp(held, "another replica or a restore has taken the witness");
       }
@@ -207,7 +207,7 @@ final class Leadership implements AutoCloseable {
 
   /** A follower needs no storage until an election, which is too late to learn that it has none. */
   private void inspect() {
-    Position heardOf = curtain.witnessed();
+    Position heardOf = gate.witnessed();
     try {
       if (!holds(heardOf.term())) {
         Mark last = witness.read();

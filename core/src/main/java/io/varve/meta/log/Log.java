@@ -16,8 +16,8 @@ public interface Log {
   OptionalLong confirmedAtNanos();
 
   /**
-   * Proposes an entry, which the {@link Machine} will meet if it commits. A failure leaves that
-   * unknown.
+   * Proposes an entry, which the {@link LogStateMachine} will meet if it commits. A failure leaves
+   * that unknown.
    */
   CompletableFuture<?> append(byte[] entry);
 }

@@ -1,6 +1,6 @@
 package io.varve.meta.log;
 
-import io.varve.meta.log.Machine.Change;
+import io.varve.meta.log.LogStateMachine.Change;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -25,8 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a {@link Machine} under Ratis. It takes its own snapshots in the background, because Ratis
- * would take them on the thread that applies entries.
+ * Runs a {@link LogStateMachine} under Ratis. It takes its own snapshots in the background, because
+ * Ratis would take them on the thread that applies entries.
  */
 final class RaftMachine extends BaseStateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftMachine.class);
@@ -51,7 +51,7 @@ final class RaftMachine extends BaseStateMachine {
 
   private final LogSettings settings;
   private final long incarnation;
-  private final Machine machine;
+  private final LogStateMachine machine;
   private final Events events;
   private final Executor background;
   private final SnapshotFiles files;
@@ -67,7 +67,7 @@ final class RaftMachine extends BaseStateMachine {
       LogSettings settings,
       long incarnation,
       Path folder,
-      Machine machine,
+      LogStateMachine machine,
       Events events,
       Executor background) {
     this.settings = settings;
@@ -143,14 +143,14 @@ final class RaftMachine extends BaseStateMachine {
       bytesSinceSnapshot = 0;
       snapshotting = true;
       Position position = applied;
-      Machine.Image image = machine.image();
+      LogStateMachine.Image image = machine.image();
       background.execute(() -> snapshot(position, image));
     }
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Ratis logs a failed purge; the next one retries.
-  private void snapshot(Position position, Machine.Image image) {
+  private void snapshot(Position position, LogStateMachine.Image image) {
     try {
       Position previous = snapshotPosition();
       if (publish(position, files.draft(image))) {

@@ -77,19 +77,19 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
   private final Peers peers;
   private final Leadership leadership;
   private final Candidacy candidacy;
-  private final Curtain curtain;
+  private final WitnessGate gate;
   private final DiskWatch disk;
   private final AtomicLong voteRequests = new AtomicLong();
   private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
   private final Map<String, Contact> contacts = new ConcurrentHashMap<>();
 
   RaftTransport(
-      Peers peers, Leadership leadership, Candidacy candidacy, Curtain curtain, DiskWatch disk) {
+      Peers peers, Leadership leadership, Candidacy candidacy, WitnessGate gate, DiskWatch disk) {
     this.candidacy = candidacy;
     this.disk = disk;
     this.peers = peers;
     this.leadership = leadership;
-    this.curtain = curtain;
+    this.gate = gate;
   }
 
   Parameters asParameters() {
@@ -161,7 +161,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     Contact contact = new Contact(request.getLeaderTerm(), Clock.SYSTEM.nanos());
     String follower = nameOf(request.getServerRequest());
     return peers
-        .call(follower, RaftApi.APPEND, new RaftApi.Append(request, curtain.witnessed()), TIMEOUT)
+        .call(follower, RaftApi.APPEND, new RaftApi.Append(request, gate.witnessed()), TIMEOUT)
         .thenApply(reply -> {
           if (reply.getResult() != AppendResult.NOT_LEADER) {
             contacts.merge(follower, contact, Contact::later);

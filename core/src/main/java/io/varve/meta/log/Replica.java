@@ -45,7 +45,7 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
   private final LogSettings settings;
   private final long incarnation;
   private final Runnable onChange;
-  private final Curtain curtain = new Curtain();
+  private final WitnessGate gate = new WitnessGate();
   private final DiskWatch disk = new DiskWatch();
   private final ThreadLoop snapshots = new ThreadLoop("meta-snapshot");
   private final ClientId client = ClientId.randomId();
@@ -72,7 +72,7 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
       LogSettings settings,
       long incarnation,
       Path folder,
-      Machine state,
+      LogStateMachine state,
       Witness witness,
       Peers peers,
       Runnable onChange)
@@ -82,10 +82,10 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
     this.onChange = onChange;
     leadership =
         new Leadership(
-            witness, incarnation, curtain, new WitnessStorage(witness, settings, peers), onChange);
+            witness, incarnation, gate, new WitnessStorage(witness, settings, peers), onChange);
     transport =
         new RaftTransport(
-            peers, leadership, new Candidacy(witness, leadership, settings), curtain, disk);
+            peers, leadership, new Candidacy(witness, leadership, settings), gate, disk);
     machine = new RaftMachine(settings, incarnation, folder, state, this, snapshots);
     RaftGroupId group = RaftGroupId.valueOf(new UUID(GROUP_TAG, incarnation));
     List<RaftPeer> members =
@@ -138,7 +138,7 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
 
   /** Whether an entry of that term, and so all before it, has been revealed. */
   boolean hasRevealed(long term) {
-    return curtain.witnessed().term() == term;
+    return gate.witnessed().term() == term;
   }
 
   /** The last moment at which a majority is known to have followed us in that term. */
@@ -177,7 +177,7 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
     if (index >= 0 && witnessed.vouchesFor(Position.of(log.getTermIndex(index)))) {
       log.updateCommitIndex(index, witnessed.term(), false);
     }
-    curtain.raiseTo(witnessed);
+    gate.raiseTo(witnessed);
   }
 
   boolean hasAppliedAllCommitted() {
@@ -212,7 +212,7 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
       refuseIfDiverged(request);
       heardLeaderNanos = Clock.SYSTEM.nanos();
       heardLeader = true;
-      curtain.raiseTo(append.witnessed());
+      gate.raiseTo(append.witnessed());
     }
     return server.appendEntries(request);
   }
@@ -275,8 +275,8 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
   }
 
   @Override
-  public void applied(Position position, Machine.Change change, byte[] entry) {
-    curtain.hold(position, change.reveal());
+  public void applied(Position position, LogStateMachine.Change change, byte[] entry) {
+    gate.hold(position, change.reveal());
     leadership.applied(position, change.commit(), entry);
   }
 

@@ -59,7 +59,7 @@ public final class ReplicatedLog implements Log, AutoCloseable {
   }
 
   /** Returns at once, and loads the log in the background. */
-  public void start(Machine machine, RpcServer server) {
+  public void start(LogStateMachine machine, RpcServer server) {
     serve(server, RaftApi.APPEND, Replica::receive);
     serve(server, RaftApi.VOTE, (open, vote) -> open.server().requestVote(vote));
     serve(server, RaftApi.SNAPSHOT, (open, chunk) -> open.server().installSnapshot(chunk));
@@ -159,12 +159,12 @@ public final class ReplicatedLog implements Log, AutoCloseable {
     }
   }
 
-  private void tick(Machine machine) {
+  private void tick(LogStateMachine machine) {
     attend(machine);
     loop.schedule(TICK, () -> tick(machine));
   }
 
-  private synchronized void attend(Machine machine) {
+  private synchronized void attend(LogStateMachine machine) {
     try {
       if (closed) {
         return;
@@ -193,7 +193,7 @@ public final class ReplicatedLog implements Log, AutoCloseable {
     problem = found;
   }
 
-  private @Nullable String open(Machine machine) throws IOException {
+  private @Nullable String open(LogStateMachine machine) throws IOException {
     Mark mark = witness.read();
     long incarnation = mark.incarnation();
     for (long local : folders.incarnations()) {

@@ -59,7 +59,7 @@ final class SnapshotFiles extends SimpleStateMachineStorage {
   }
 
   /** Writes an image to the draft file, and returns its checksum. */
-  MD5Hash draft(Machine.Image image) throws IOException {
+  MD5Hash draft(LogStateMachine.Image image) throws IOException {
     MessageDigest digest = MD5FileUtil.newMD5();
     try (FileChannel channel =
         FileChannel.open(

@@ -7,7 +7,7 @@ import io.varve.query.exec.group.Grouper;
 import io.varve.query.exec.kernel.Bindings;
 import io.varve.query.exec.kernel.KeyStrings;
 import io.varve.query.exec.kernel.Vocabulary;
-import io.varve.query.exec.read.Exprs;
+import io.varve.query.exec.read.ExprShapes;
 import io.varve.query.exec.read.Pushdown;
 import io.varve.query.exec.read.ReadPlan;
 import io.varve.query.exec.read.RollupNeed;
@@ -53,7 +53,8 @@ public final class CompiledSelect {
     if (select.having() != null) {
       results.add(select.having());
     }
-    groupColumns = Exprs.columns(results).keySet().stream().mapToInt(Integer::intValue).toArray();
+    groupColumns =
+        ExprShapes.columns(results).keySet().stream().mapToInt(Integer::intValue).toArray();
     paramsBesidesWindow = paramsBesidesWindow(select);
   }
 
@@ -63,7 +64,7 @@ public final class CompiledSelect {
     for (Aggregate aggregate : select.aggregates()) {
       exprs.addAll(aggregate.exprs());
     }
-    return exprs.stream().flatMapToInt(Exprs::params).distinct().toArray();
+    return exprs.stream().flatMapToInt(ExprShapes::params).distinct().toArray();
   }
 
   /** Compiles a stage over rows of the {@code input} types. */
@@ -129,7 +130,7 @@ public final class CompiledSelect {
    */
   public boolean groupsBy(int column) {
     for (Expr key : select.groupBy()) {
-      Expr.ColumnRef plainKey = Exprs.asColumn(key);
+      Expr.ColumnRef plainKey = ExprShapes.asColumn(key);
       // The two zeros of a double are one group, but lie in different slots.
       if (plainKey != null && plainKey.index() == column && key.type() != ColumnType.DOUBLE) {
         return true;
@@ -146,7 +147,7 @@ public final class CompiledSelect {
   boolean ordersRowsByTime() {
     return !select.grouped()
         && !select.order().isEmpty()
-        && Exprs.isTime(select.order().getFirst().expr());
+        && ExprShapes.isTime(select.order().getFirst().expr());
   }
 
   public Scan open(Params params, Limits limits) {
@@ -208,7 +209,7 @@ public final class CompiledSelect {
     if (select.having() != null) {
       deciding.add(select.having());
     }
-    return Exprs.columns(deciding).containsValue(ColumnType.STRING);
+    return ExprShapes.columns(deciding).containsValue(ColumnType.STRING);
   }
 
   /** The keys and aggregates that HAVING, the outputs and ORDER BY read, in ascending order. */

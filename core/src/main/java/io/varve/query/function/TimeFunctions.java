@@ -105,7 +105,7 @@ final class TimeFunctions {
     int edge = (int) in.getLong(1);
     out.setLong(
         sides[edge].regionMatches(true, 0, "P", 0, 1)
-            ? Span.parse(sides[edge])
+            ? IsoPeriod.parse(sides[edge])
                 .shift(Times.parseOrFail(sides[1 - edge], zone), edge == 0 ? -1 : 1, zone)
             : Times.parseOrFail(sides[edge], zone));
   }
@@ -136,7 +136,7 @@ final class TimeFunctions {
   }
 
   private static ScalarFunction shift() {
-    Last<Span> span = new Last<>(Span::parse);
+    Last<IsoPeriod> span = new Last<>(IsoPeriod::parse);
     return zoned((in, zone, out) ->
         out.setLong(span.of(in.getString(1)).shift(in.getLong(0), in.getLong(2), zone)));
   }

@@ -19,12 +19,12 @@ public final class Windows {
   private static final int WORKING_COLUMNS = 10;
 
   private final RowBatch batch;
-  private final SortedRows sorted;
+  private final WindowOrder sorted;
   private final int[] rows;
 
   private Windows(RowBatch batch, Window.Ordering ordering) {
     this.batch = batch;
-    this.sorted = new SortedRows(batch, ordering);
+    this.sorted = new WindowOrder(batch, ordering);
     this.rows = sorted.rows;
   }
 
@@ -47,7 +47,7 @@ public final class Windows {
   }
 
   private Vector compute(Window window) {
-    SortedRows.Runs peers = sorted.peers;
+    WindowOrder.Runs peers = sorted.peers;
     return switch (window.function()) {
       case ROW_NUMBER -> longs(at -> at - first(at) + 1L);
       case RANK -> longs(at -> peers.from()[at] - first(at) + 1L);
@@ -62,7 +62,7 @@ public final class Windows {
     };
   }
 
-  private Vector overFrames(Window window, SortedRows.Runs frames) {
+  private Vector overFrames(Window window, WindowOrder.Runs frames) {
     return switch (window.function()) {
       case NTH_VALUE ->
           picked(window, at -> within(frames.from()[at], window.count() - 1, frames, at));
@@ -82,7 +82,7 @@ public final class Windows {
   }
 
   /** The position some steps from another, if it lies in the run of {@code at}. Otherwise -1. */
-  private int within(int origin, long steps, SortedRows.Runs runs, int at) {
+  private int within(int origin, long steps, WindowOrder.Runs runs, int at) {
     long position = origin + Math.clamp(steps, -rows.length - 1L, rows.length + 1L);
     return position >= runs.from()[at] && position < runs.to()[at] ? (int) position : -1;
   }
@@ -102,7 +102,7 @@ public final class Windows {
     return longs(at -> ranks[at]);
   }
 
-  private IntToLongFunction counts(Vector column, SortedRows.Runs frames) {
+  private IntToLongFunction counts(Vector column, WindowOrder.Runs frames) {
     int[] before = new int[rows.length + 1];
     for (int at = 0; at < rows.length; at++) {
       before[at + 1] = before[at] + (column.isNull(rows[at]) ? 0 : 1);
@@ -110,7 +110,7 @@ public final class Windows {
     return at -> Math.max(0, before[frames.to()[at]] - before[frames.from()[at]]);
   }
 
-  private Vector sums(Vector column, SortedRows.Runs frames) {
+  private Vector sums(Vector column, WindowOrder.Runs frames) {
     LongBinaryOperator add =
         column.type() == ColumnType.DOUBLE
             ? (a, b) ->
@@ -130,7 +130,7 @@ public final class Windows {
     return new Vector(column.type(), byRow(at -> sums[at]), nulls, Dictionary.EMPTY);
   }
 
-  private Vector extremes(Window window, SortedRows.Runs frames) {
+  private Vector extremes(Window window, WindowOrder.Runs frames) {
     Vector column = batch.column(window.argument());
     long[] ordinals = Batches.ordinals(column);
     boolean max = window.function() == Window.Function.MAX;
@@ -146,7 +146,7 @@ public final class Windows {
    * Any other asks a tree, since taking a double back out of a sum would lose digits.
    */
   private long[] folded(
-      IntToLongFunction value, long empty, LongBinaryOperator combine, SortedRows.Runs frames) {
+      IntToLongFunction value, long empty, LongBinaryOperator combine, WindowOrder.Runs frames) {
     long[] results = new long[rows.length];
     SegmentTree tree = null;
     for (int at = 0; at < rows.length; at++) {

@@ -25,7 +25,7 @@ final class Painter {
   private final RecentReplaces replaces;
 
   /** Weak keys compare by identity, and an unchanged bucket is the same object in each timeline. */
-  private final LoadingCache<Bucket, Picture.Summary> summaries =
+  private final LoadingCache<Bucket, TimelineFrame.Summary> summaries =
       Caffeine.newBuilder()
           .weakKeys()
           .maximumSize(MAX_SUMMARIES)
@@ -42,7 +42,7 @@ final class Painter {
    * @param until a time in the window's last bucket; by default the latest rows up to {@code now}
    * @param focus a time in the last column; by default the window's end
    */
-  Picture paint(
+  TimelineFrame paint(
       Timeline timeline, String name, long now, @Nullable Long until, @Nullable Long focus) {
     TableView table = timeline.requireTable(name);
     Granularity grain = table.schema().segmentGranularity();
@@ -58,7 +58,7 @@ final class Painter {
     List<Bucket> later = table.buckets(new Interval(window.end(), Long.MAX_VALUE));
     List<ReplaceLock> locks =
         timeline.locks().stream().filter(lock -> lock.table().equals(name)).toList();
-    return new Picture(
+    return new TimelineFrame(
         timeline.commit(),
         grain.millis(),
         window,
@@ -97,9 +97,9 @@ final class Painter {
         .toList();
   }
 
-  private static Picture.Summary summarize(Bucket bucket) {
+  private static TimelineFrame.Summary summarize(Bucket bucket) {
     Tally all = Tally.of(bucket.committed());
-    return new Picture.Summary(
+    return new TimelineFrame.Summary(
         bucket.start(),
         bucket.version(),
         all.segments(),
@@ -108,15 +108,16 @@ final class Painter {
         bucket.pending().size());
   }
 
-  private static Picture.Column column(Bucket bucket) {
-    return new Picture.Column(
+  private static TimelineFrame.Column column(Bucket bucket) {
+    return new TimelineFrame.Column(
         bucket.start(),
         bucket.parentVersion(),
         Layer.latest(bucket.committed(), MAX_LAYERS),
         Layer.latest(bucket.pending(), MAX_LAYERS));
   }
 
-  private static Picture.Lock lock(ReplaceLock lock) {
-    return new Picture.Lock(lock.id(), lock.interval().start(), lock.interval().end(), lock.cut());
+  private static TimelineFrame.Lock lock(ReplaceLock lock) {
+    return new TimelineFrame.Lock(
+        lock.id(), lock.interval().start(), lock.interval().end(), lock.cut());
   }
 }

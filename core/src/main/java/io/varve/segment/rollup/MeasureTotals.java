@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** One measure's count, sum, min and max in each group of a {@link Grouping}. */
+/** One measure's count, sum, min and max in each group of a {@link RollupAggregator}. */
 final class MeasureTotals {
   private static final int SUM = 0;
   private static final int MIN = 1;
@@ -178,14 +178,16 @@ final class MeasureTotals {
   /** The count, sum, min and max of the finished groups. It may be asked once. */
   List<Vector> lanes(Vector rowCounts) {
     Vector counts =
-        nullable ? Vector.of(ColumnType.LONG, Grouping.join(finished.get(COUNT))) : rowCounts;
+        nullable
+            ? Vector.of(ColumnType.LONG, RollupAggregator.join(finished.get(COUNT)))
+            : rowCounts;
     boolean[] empty = new boolean[nullable ? counts.values().length : 0];
     for (int group = 0; group < empty.length; group++) {
       empty[group] = counts.values()[group] == 0;
     }
     List<Vector> lanes = new ArrayList<>(List.of(counts));
     for (int figure = SUM; figure <= MAX; figure++) {
-      long[] values = Grouping.join(finished.get(figure));
+      long[] values = RollupAggregator.join(finished.get(figure));
       for (int group = 0; group < empty.length; group++) {
         values[group] = empty[group] ? 0 : values[group];
       }

@@ -96,7 +96,8 @@ public final class RollupChooser {
   private @Nullable RollupRows rollup(
       Groups groups, List<Integer> measures, double maxShare, HeapBudget scope) {
     Block block = rows.get();
-    Grouping grouping = new Grouping(block, groups.grain(), groups.groupedBy(), measures, scope);
+    RollupAggregator grouping =
+        new RollupAggregator(block, groups.grain(), groups.groupedBy(), measures, scope);
     try {
       boolean pays =
           grouping.addUp((long) (maxShare * block.rows()))

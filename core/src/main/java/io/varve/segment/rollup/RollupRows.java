@@ -21,10 +21,10 @@ public record RollupRows(RollupShape shape, List<Vector> lanes) {
     List<Integer> aggregates = shape.columns().subList(groups, shape.lanes());
     // A rollup's aggregates are measures in their turn.
     List<Integer> measures = source instanceof Rollup ? aggregates : shape.measures();
-    Grouping.Lanes all;
+    RollupAggregator.Lanes all;
     try {
-      Grouping grouping =
-          new Grouping(
+      RollupAggregator grouping =
+          new RollupAggregator(
               source, shape.grainMillis(), shape.groupedBy(), measures, new HeapBudget(maxBytes));
       if (!grouping.addUp(ranges, maxRows)) {
         return null;
@@ -46,7 +46,7 @@ public record RollupRows(RollupShape shape, List<Vector> lanes) {
 
   /** Which of a measure's count, sum, min and max an aggregate's column is, from 0. */
   private static int figureOf(int column) {
-    return (column - Rollup.countOf(0)) % Grouping.Lanes.FIGURES;
+    return (column - Rollup.countOf(0)) % RollupAggregator.Lanes.FIGURES;
   }
 
   /** Counts combine by their sum, and every other figure by itself. */
@@ -54,10 +54,10 @@ public record RollupRows(RollupShape shape, List<Vector> lanes) {
     return Math.max(1, figureOf(column));
   }
 
-  private static Vector fromRaw(Grouping.Lanes all, int column) {
+  private static Vector fromRaw(RollupAggregator.Lanes all, int column) {
     return column == Rollup.ROW_COUNT
         ? all.vectors().get(all.groups())
-        : all.of((column - Rollup.countOf(0)) / Grouping.Lanes.FIGURES, figureOf(column));
+        : all.of((column - Rollup.countOf(0)) / RollupAggregator.Lanes.FIGURES, figureOf(column));
   }
 
   public int rows() {

@@ -72,7 +72,7 @@ public final class DiskCopies implements LocalCopies {
       return openSmall(List.of(stored)).getFirst();
     }
     Path path = pathOf(file);
-    DiskCopy copy = new DiskCopy(objects, file, Identity.labelOf(stored), path);
+    DiskCopy copy = new DiskCopy(objects, file, SegmentCheck.labelOf(stored), path);
     try {
       Segment segment = leftovers.remove(path) ? openLeftover(stored, copy) : null;
       if (segment == null) {
@@ -96,7 +96,7 @@ public final class DiskCopies implements LocalCopies {
     // Each gets memory of its own, since they will not all go at once.
     List<MemorySegment> bytes = PackReader.bytesOf(objects, segments, MemorySegment::ofArray);
     return IntStream.range(0, bytes.size())
-        .mapToObj(i -> Identity.open(segments.get(i), offHeap(bytes.get(i))))
+        .mapToObj(i -> SegmentCheck.open(segments.get(i), offHeap(bytes.get(i))))
         .toList();
   }
 
@@ -117,9 +117,9 @@ public final class DiskCopies implements LocalCopies {
     try {
       segment = Segment.open(pages.open(copy, stored.file().length()));
     } catch (VarveException e) {
-      throw e.code() == ErrorCode.DAMAGED ? Identity.damaged(stored.file(), e) : e;
+      throw e.code() == ErrorCode.DAMAGED ? SegmentCheck.damaged(stored.file(), e) : e;
     }
-    return Identity.matching(stored, segment);
+    return SegmentCheck.matching(stored, segment);
   }
 
   @Override

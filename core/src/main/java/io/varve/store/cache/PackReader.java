@@ -18,7 +18,7 @@ public final class PackReader {
     List<MemorySegment> bytes =
         bytesOf(objects, segments, pack -> DiskCopies.offHeap(MemorySegment.ofArray(pack)));
     return IntStream.range(0, bytes.size())
-        .mapToObj(i -> Identity.open(segments.get(i), bytes.get(i)))
+        .mapToObj(i -> SegmentCheck.open(segments.get(i), bytes.get(i)))
         .toList();
   }
 

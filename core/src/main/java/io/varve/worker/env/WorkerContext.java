@@ -28,11 +28,11 @@ public record WorkerContext(
     Session session,
     ObjectStore objects,
     Stores stores,
-    Lane prompt,
-    Lane tiers,
-    Lane jobs,
-    Lane fetches,
-    Scratch scratch,
+    WorkerPool prompt,
+    WorkerPool tiers,
+    WorkerPool jobs,
+    WorkerPool fetches,
+    ScratchFolder scratch,
     Capacity capacity,
     WorkerMetrics metrics) {
   private static final Duration RESUBMIT_AFTER = Duration.ofMillis(200);

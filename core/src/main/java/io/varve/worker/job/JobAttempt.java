@@ -16,8 +16,8 @@ import io.varve.timeline.command.Outcome;
 import io.varve.worker.env.Run;
 import io.varve.worker.env.Team;
 import io.varve.worker.env.WorkerContext;
-import io.varve.worker.rewrite.Cutter;
-import io.varve.worker.rewrite.Piece;
+import io.varve.worker.rewrite.InputSplit;
+import io.varve.worker.rewrite.InputSplitter;
 import io.varve.worker.rewrite.Rewriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -59,14 +59,14 @@ final class JobAttempt {
   private final JobScheduler.Peers peers;
 
   /** A job that cannot be divided holds its result on the heap, which has room for one such. */
-  private final Turns largeQueries;
+  private final SerialQueue largeQueries;
 
   private final Job job;
   private final long lock;
   private final JobWork work;
 
   // Touched on the loop alone.
-  private final Deque<Piece> waiting = new ArrayDeque<>();
+  private final Deque<InputSplit> waiting = new ArrayDeque<>();
   private final List<CompletableFuture<?>> calls = new ArrayList<>();
   private final List<CompletableFuture<?>> warming = new ArrayList<>();
   private boolean idle;
@@ -80,7 +80,7 @@ final class JobAttempt {
       WorkerContext context,
       JobScheduler.Peers peers,
       Team team,
-      Turns largeQueries,
+      SerialQueue largeQueries,
       Job job,
       long lock) {
     this.context = context;
@@ -174,11 +174,11 @@ final class JobAttempt {
   }
 
   private CompletableFuture<Void> rewrite(JobSource source, List<Node> helpers) {
-    inputRows = new Piece(source.input(), Slots.ALL).rowsRead();
+    inputRows = new InputSplit(source.input(), Slots.ALL).rowsRead();
     for (boolean early : List.of(true, false)) {
       List<List<Entry>> side =
           source.input().stream().filter(entries -> source.isEarly(entries) == early).toList();
-      waiting.addAll(cut(new Piece(side, Slots.ALL), source.keyColumn(), helpers.size() + 1));
+      waiting.addAll(cut(new InputSplit(side, Slots.ALL), source.keyColumn(), helpers.size() + 1));
     }
     long start = context.loop().nanos();
     CompletableFuture<?> own =
@@ -202,19 +202,21 @@ final class JobAttempt {
   }
 
   /** Pieces for so many workers, the largest first if they are several. */
-  private List<Piece> cut(Piece all, int keyColumn, int workers) {
+  private List<InputSplit> cut(InputSplit all, int keyColumn, int workers) {
     long most = context.capacity().waveRows();
     if (workers == 1) {
-      return new Cutter(keyColumn, Run::rowsOf, most, most).cut(all);
+      return new InputSplitter(keyColumn, Run::rowsOf, most, most).cut(all);
     }
     long even = all.rowsRead() / ((long) workers * PIECES_PER_WORKER);
     long wanted = Math.clamp(even, Math.ceilDiv(most, SMALLEST_PIECES_PER_WAVE), most);
-    return new Cutter(keyColumn, Run::rowsOf, wanted, most)
-        .cut(all).stream().sorted(Comparator.comparingLong(Piece::rowsRead).reversed()).toList();
+    return new InputSplitter(keyColumn, Run::rowsOf, wanted, most)
+        .cut(all).stream()
+            .sorted(Comparator.comparingLong(InputSplit::rowsRead).reversed())
+            .toList();
   }
 
   private CompletableFuture<Void> workHere(JobSource source) {
-    Piece piece = waiting.poll();
+    InputSplit piece = waiting.poll();
     if (piece == null) {
       return CompletableFuture.completedFuture(null);
     }
@@ -225,12 +227,12 @@ final class JobAttempt {
 
   /** A helper that fails is asked no more. If the fault is the job's own, it recurs here. */
   private CompletableFuture<Void> workAt(JobSource source, Node helper) {
-    Piece piece = idle ? null : waiting.poll();
+    InputSplit piece = idle ? null : waiting.poll();
     if (piece == null) {
       return CompletableFuture.completedFuture(null);
     }
     List<Long> origins = piece.entries().stream().map(Entry::origin).toList();
-    var request = new WorkerApi.Piece(lock, job.spec(), origins, piece.slots());
+    var request = new WorkerApi.Split(lock, job.spec(), origins, piece.slots());
     CompletableFuture<List<StoredSegment>> call = peers.rewrite(helper, request).copy();
     calls.add(call);
     return call.thenCompose(sink(source.isEarly(piece.buckets().getFirst()))::take)

@@ -36,7 +36,7 @@ public final class JobScheduler {
 
   /** Reaches other workers' {@link #help}. */
   public interface Peers {
-    CompletableFuture<List<StoredSegment>> rewrite(Node worker, WorkerApi.Piece piece);
+    CompletableFuture<List<StoredSegment>> rewrite(Node worker, WorkerApi.Split piece);
 
     static Peers over(Rpc rpc) {
       return (worker, piece) ->
@@ -50,7 +50,7 @@ public final class JobScheduler {
   private final Map<Long, JobWork> helpByLock = new TreeMap<>();
   private final Set<Long> takenJobs = new HashSet<>();
   private final Map<Long, JobAttempt> attemptsByLock = new TreeMap<>();
-  private final Turns largeQueries = new Turns();
+  private final SerialQueue largeQueries = new SerialQueue();
   private Timeline timeline = Timeline.EMPTY;
 
   public JobScheduler(WorkerContext context, Peers peers) {
@@ -82,7 +82,7 @@ public final class JobScheduler {
   }
 
   /** Rewrites a piece of another worker's job. Any thread may call it. */
-  public CompletableFuture<WorkerApi.Uploaded> help(WorkerApi.Piece piece) {
+  public CompletableFuture<WorkerApi.Uploaded> help(WorkerApi.Split piece) {
     return CompletableFuture.completedFuture(piece.lock())
         .thenComposeAsync(
             lock ->

@@ -6,7 +6,7 @@ import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.TableView;
 import io.varve.worker.env.Run;
-import io.varve.worker.env.Workspace;
+import io.varve.worker.env.TaskBuffers;
 import io.varve.worker.rewrite.Rewriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +45,7 @@ interface JobSource {
 
   /** Takes some buckets of the input, and uploads the rows that come of them. */
   CompletableFuture<?> process(
-      List<Rewriter.Input> buckets, Workspace workspace, Rewriter.Sink sink);
+      List<Rewriter.Input> buckets, TaskBuffers workspace, Rewriter.Sink sink);
 
   /** Uploads the rows that could only be known once all input was seen. */
   default CompletableFuture<?> finish(Rewriter.Sink sink) {
@@ -83,7 +83,7 @@ interface JobSource {
 
     @Override
     public CompletableFuture<?> process(
-        List<Rewriter.Input> buckets, Workspace workspace, Rewriter.Sink sink) {
+        List<Rewriter.Input> buckets, TaskBuffers workspace, Rewriter.Sink sink) {
       return rewriter.rewrite(buckets, workspace, sink);
     }
   }

@@ -18,8 +18,8 @@ import io.varve.timeline.Timeline;
 import io.varve.worker.env.Run;
 import io.varve.worker.env.Team;
 import io.varve.worker.env.WorkerContext;
+import io.varve.worker.rewrite.InputSplit;
 import io.varve.worker.rewrite.Passes;
-import io.varve.worker.rewrite.Piece;
 import io.varve.worker.rewrite.Rewriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,7 +87,7 @@ final class JobWork {
                 },
                 context.loop());
     return source()
-        .thenCompose(from -> rewrite(from, new Piece(bucketsOf(from, origins), slots), sink))
+        .thenCompose(from -> rewrite(from, new InputSplit(bucketsOf(from, origins), slots), sink))
         .thenApply(_ -> output);
   }
 
@@ -98,7 +98,7 @@ final class JobWork {
         .toList();
   }
 
-  CompletableFuture<?> rewrite(JobSource from, Piece piece, Rewriter.Sink sink) {
+  CompletableFuture<?> rewrite(JobSource from, InputSplit piece, Rewriter.Sink sink) {
     checkLock();
     Set<Long> bySlot = keptBySlot(from);
     return new Passes(context, context.jobs(), context.fetches(), from.keyColumn(), false)

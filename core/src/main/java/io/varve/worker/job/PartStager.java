@@ -12,7 +12,7 @@ import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.rewrite.Packer;
-import io.varve.worker.rewrite.ResultWriter;
+import io.varve.worker.rewrite.ReplaceWriter;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -61,8 +61,8 @@ public final class PartStager {
 
   private Command.StagePart upload(WorkerApi.Part part, ReplaceLock lock) {
     Packer packer = new Packer(context);
-    ResultWriter result =
-        new ResultWriter(lock.schema(), lock.interval(), context.capacity().heldBytes(), packer);
+    ReplaceWriter result =
+        new ReplaceWriter(lock.schema(), lock.interval(), context.capacity().heldBytes(), packer);
     AtomicLong parsed = new AtomicLong();
     long hash =
         BatchReader.stream(

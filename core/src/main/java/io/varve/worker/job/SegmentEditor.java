@@ -20,13 +20,13 @@ import io.varve.timeline.FileRef;
 import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
-import io.varve.worker.env.Lane;
 import io.varve.worker.env.WorkerContext;
-import io.varve.worker.rewrite.Cutter;
+import io.varve.worker.env.WorkerPool;
+import io.varve.worker.rewrite.InputSplit;
+import io.varve.worker.rewrite.InputSplitter;
 import io.varve.worker.rewrite.Packer;
 import io.varve.worker.rewrite.Passes;
-import io.varve.worker.rewrite.Piece;
-import io.varve.worker.rewrite.ResultWriter;
+import io.varve.worker.rewrite.ReplaceWriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +88,7 @@ final class SegmentEditor {
         : edited;
   }
 
-  private Piece candidates() {
+  private InputSplit candidates() {
     Interval times = matches.timeRange(params);
     int key = schema.keyColumn();
     long slots = key < 0 ? Slots.ALL : matches.slots(params, key);
@@ -98,13 +98,13 @@ final class SegmentEditor {
           SegmentSummary summary = entry.stored().summary();
           return summary.maxTime() >= times.start()
               && summary.minTime() < times.end()
-              && (Cutter.slotsOf(entry, key) & slots) != 0;
+              && (InputSplitter.slotsOf(entry, key) & slots) != 0;
         });
   }
 
   /** Whatever else is in their objects may be an earlier copy of the erased rows. */
-  private Piece besideHiddenRows() {
-    Piece kept = select(Interval.ALL, entry -> !rewritten.contains(entry.origin()));
+  private InputSplit besideHiddenRows() {
+    InputSplit kept = select(Interval.ALL, entry -> !rewritten.contains(entry.origin()));
     Map<String, Long> otherBytes = new HashMap<>();
     context
         .objects()
@@ -121,8 +121,8 @@ final class SegmentEditor {
                 && otherBytes.getOrDefault(entry.stored().file().key(), 0L) != 0);
   }
 
-  private Piece select(Interval times, Predicate<Entry> wanted) {
-    return new Piece(
+  private InputSplit select(Interval times, Predicate<Entry> wanted) {
+    return new InputSplit(
         JobSource.committedIn(table, times).stream()
             .map(bucket -> bucket.stream().filter(wanted).toList())
             .filter(bucket -> !bucket.isEmpty())
@@ -130,8 +130,8 @@ final class SegmentEditor {
         Slots.ALL);
   }
 
-  private CompletableFuture<Void> rewrite(Piece piece, Predicate<Segment> changes, Sink sink) {
-    Lane lane = context.jobs();
+  private CompletableFuture<Void> rewrite(InputSplit piece, Predicate<Segment> changes, Sink sink) {
+    WorkerPool lane = context.jobs();
     return new Passes(context, lane, context.fetches(), -1, false)
         .run(
             piece,
@@ -157,7 +157,8 @@ final class SegmentEditor {
   private Command.Edit rewrite(Entry entry, Segment segment) {
     Interval bucket = schema.segmentGranularity().bucketOf(segment.minTime());
     Packer packer = new Packer(context);
-    ResultWriter result = new ResultWriter(schema, bucket, context.capacity().heldBytes(), packer);
+    ReplaceWriter result =
+        new ReplaceWriter(schema, bucket, context.capacity().heldBytes(), packer);
     mapping.run(List.of(BlockView.of(segment.raw(), schema.types())), limits, result::add);
     result.flush();
     rewritten.add(entry.origin());

@@ -12,9 +12,9 @@ import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.Utf8List;
 import io.varve.segment.column.Vector;
 import io.varve.worker.env.Capacity;
+import io.varve.worker.env.TaskBuffers;
 import io.varve.worker.env.WorkerContext;
-import io.varve.worker.env.Workspace;
-import io.varve.worker.rewrite.Batches;
+import io.varve.worker.rewrite.BinPacking;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +42,7 @@ final class Spill {
   }
 
   private final Capacity capacity;
-  private final Workspace workspace;
+  private final TaskBuffers workspace;
   private final TableSchema schema;
   private final int width;
   private final int slotColumn;
@@ -55,7 +55,7 @@ final class Spill {
   Spill(WorkerContext context, TableSchema source, int slotColumn) {
     this.slotColumn = slotColumn;
     capacity = context.capacity();
-    workspace = new Workspace(context);
+    workspace = new TaskBuffers(context);
     width = source.columns().size();
     List<Column> columns = new ArrayList<>(source.columns());
     columns.add(PARTITION);
@@ -152,7 +152,7 @@ final class Spill {
 
   /** All partitions, in ranges of at most so many rows unless one partition has more. */
   List<Range> ranges(long rows) {
-    return Batches.of(IntStream.range(0, PARTITIONS).boxed().toList(), sizes::get, rows).stream()
+    return BinPacking.of(IntStream.range(0, PARTITIONS).boxed().toList(), sizes::get, rows).stream()
         .map(each -> new Range(each.getFirst(), each.getLast() + 1))
         .toList();
   }

@@ -15,11 +15,11 @@ import io.varve.segment.column.BlockView;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Entry;
 import io.varve.timeline.StoredSegment;
-import io.varve.worker.env.Lane;
+import io.varve.worker.env.TaskBuffers;
 import io.varve.worker.env.WorkerContext;
-import io.varve.worker.env.Workspace;
+import io.varve.worker.env.WorkerPool;
 import io.varve.worker.rewrite.Packer;
-import io.varve.worker.rewrite.ResultWriter;
+import io.varve.worker.rewrite.ReplaceWriter;
 import io.varve.worker.rewrite.Rewriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +40,7 @@ final class SpillingSource implements JobSource {
   private final List<List<Entry>> input;
   private final PlannedQuery query;
   private final CompiledSelect grouping;
-  private final Function<Packer, ResultWriter> results;
+  private final Function<Packer, ReplaceWriter> results;
   private final Limits limits;
   private final RowMapping withKeys;
   private final Spill spill;
@@ -52,7 +52,7 @@ final class SpillingSource implements JobSource {
       PlannedQuery query,
       CompiledSelect grouping,
       BooleanSupplier cancelled,
-      Function<Packer, ResultWriter> results) {
+      Function<Packer, ReplaceWriter> results) {
     this.context = context;
     this.source = source;
     this.input = input;
@@ -98,7 +98,7 @@ final class SpillingSource implements JobSource {
 
   @Override
   public CompletableFuture<?> process(
-      List<Rewriter.Input> buckets, Workspace workspace, Rewriter.Sink sink) {
+      List<Rewriter.Input> buckets, TaskBuffers workspace, Rewriter.Sink sink) {
     List<Segment> segments =
         buckets.stream().flatMap(bucket -> bucket.segments().stream()).toList();
     return context.jobs().forEach(segments, this::spill);
@@ -114,7 +114,7 @@ final class SpillingSource implements JobSource {
   public CompletableFuture<?> finish(Rewriter.Sink sink) {
     Select select = grouping.select();
     long columns = 2L + select.groupBy().size() + select.aggregates().size();
-    Lane lane = context.jobs();
+    WorkerPool lane = context.jobs();
     return lane.forEachAsync(
         spill.ranges(limits.maxBytes() / (columns * BYTES_PER_GROUP_COLUMN)),
         range -> lane.supply(() -> write(range)).thenCompose(sink::take));
@@ -122,13 +122,13 @@ final class SpillingSource implements JobSource {
 
   private List<StoredSegment> write(Spill.Range range) {
     Packer packer = new Packer(context);
-    ResultWriter result = results.apply(packer);
+    ReplaceWriter result = results.apply(packer);
     group(range, result);
     result.flush();
     return packer.finish();
   }
 
-  private void group(Spill.Range range, ResultWriter result) {
+  private void group(Spill.Range range, ReplaceWriter result) {
     RowBatch rows;
     try {
       rows = LocalStages.run(query, 1, groupsOf(range), limits);

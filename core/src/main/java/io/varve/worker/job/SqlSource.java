@@ -19,11 +19,11 @@ import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.worker.env.Capacity;
-import io.varve.worker.env.Lane;
+import io.varve.worker.env.TaskBuffers;
 import io.varve.worker.env.WorkerContext;
-import io.varve.worker.env.Workspace;
+import io.varve.worker.env.WorkerPool;
 import io.varve.worker.rewrite.Packer;
-import io.varve.worker.rewrite.ResultWriter;
+import io.varve.worker.rewrite.ReplaceWriter;
 import io.varve.worker.rewrite.Rewriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -124,12 +124,12 @@ final class SqlSource implements JobSource {
 
   @Override
   public CompletableFuture<?> process(
-      List<Rewriter.Input> buckets, Workspace workspace, Rewriter.Sink sink) {
+      List<Rewriter.Input> buckets, TaskBuffers workspace, Rewriter.Sink sink) {
     Scan scan = gathered;
     if (scan != null) {
       List<Segment> segments =
           buckets.stream().flatMap(bucket -> bucket.segments().stream()).toList();
-      return Lane.inTurn(
+      return WorkerPool.inTurn(
           segments,
           segment ->
               CompletableFuture.runAsync(() -> scan.add(segment), context.jobs().executor()));
@@ -150,7 +150,7 @@ final class SqlSource implements JobSource {
   }
 
   private void stream(RowMapping mapping, List<BlockView> parts, Packer packer) {
-    ResultWriter result = resultWriter(packer);
+    ReplaceWriter result = resultWriter(packer);
     mapping.run(parts, limits, result::add);
     result.flush();
   }
@@ -162,7 +162,7 @@ final class SqlSource implements JobSource {
 
   private List<StoredSegment> writeRemainder() {
     Packer packer = new Packer(context);
-    ResultWriter result = resultWriter(packer);
+    ReplaceWriter result = resultWriter(packer);
     Scan scan = gathered;
     if (!(query.source() instanceof Source.Table)) {
       result.add(LocalStages.runAll(query, limits));
@@ -173,7 +173,7 @@ final class SqlSource implements JobSource {
     return packer.finish();
   }
 
-  private ResultWriter resultWriter(Packer packer) {
-    return new ResultWriter(target, interval, context.capacity().heldBytes(), packer);
+  private ReplaceWriter resultWriter(Packer packer) {
+    return new ReplaceWriter(target, interval, context.capacity().heldBytes(), packer);
   }
 }

@@ -12,10 +12,10 @@ import io.varve.schema.Slots;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
-import io.varve.worker.env.Lane;
 import io.varve.worker.env.WorkerContext;
+import io.varve.worker.env.WorkerPool;
+import io.varve.worker.rewrite.InputSplit;
 import io.varve.worker.rewrite.Passes;
-import io.varve.worker.rewrite.Piece;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -47,9 +47,9 @@ record SubqueryRunner(WorkerContext context, Timeline tables, BooleanSupplier ca
     Scan scan = first.open(plan.params(), limits());
     new Passes(context, context.jobs(), context.fetches(), -1, false)
         .run(
-            new Piece(JobSource.committedIn(table, first.timeRange(plan.params())), Slots.ALL),
+            new InputSplit(JobSource.committedIn(table, first.timeRange(plan.params())), Slots.ALL),
             (pass, fetched, _) ->
-                Lane.inTurn(
+                WorkerPool.inTurn(
                     pass.entries(),
                     entry ->
                         CompletableFuture.runAsync(

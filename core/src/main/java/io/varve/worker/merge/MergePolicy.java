@@ -5,7 +5,7 @@ import io.varve.segment.SegmentSummary;
 import io.varve.timeline.Entry;
 import io.varve.worker.env.Capacity;
 import io.varve.worker.env.Run;
-import io.varve.worker.rewrite.Batches;
+import io.varve.worker.rewrite.BinPacking;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +68,7 @@ final class MergePolicy {
   /** The merges that take in all new entries, each small enough to be quick. */
   List<List<Entry>> prompt(List<Entry> free) {
     List<List<Entry>> merges =
-        Batches.of(
+        BinPacking.of(
             free.stream().filter(Entry::fresh).toList(),
             entry -> capacity.weight(Run.rowsOf(entry), 1),
             quickRows);

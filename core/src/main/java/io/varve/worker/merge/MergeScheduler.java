@@ -5,11 +5,11 @@ import io.varve.base.Loop;
 import io.varve.timeline.Entry;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
-import io.varve.worker.env.Lane;
 import io.varve.worker.env.Run;
 import io.varve.worker.env.Team;
 import io.varve.worker.env.WorkerContext;
-import io.varve.worker.rewrite.Batches;
+import io.varve.worker.env.WorkerPool;
+import io.varve.worker.rewrite.BinPacking;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
@@ -187,17 +187,17 @@ public final class MergeScheduler {
   private final class Queue {
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private final List<MergeTask> running = new ArrayList<>();
-    private final Lane lane;
+    private final WorkerPool lane;
     private final Duration warmWait;
 
-    Queue(Lane lane, Duration warmWait) {
+    Queue(WorkerPool lane, Duration warmWait) {
       this.lane = lane;
       this.warmWait = warmWait;
     }
 
     void add(TableView table, List<MergeTask.Plan> plans) {
       int weight = 2 * context.capacity().packRows(table.schema());
-      Batches.of(plans, plan -> plan.weight(context.capacity()), weight)
+      BinPacking.of(plans, plan -> plan.weight(context.capacity()), weight)
           .forEach(batch -> waiting.add(new Waiting(table, batch)));
     }
 

@@ -16,13 +16,13 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.worker.env.Capacity;
-import io.varve.worker.env.Lane;
 import io.varve.worker.env.Run;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.env.WorkerMetrics;
+import io.varve.worker.env.WorkerPool;
+import io.varve.worker.rewrite.InputSplit;
 import io.varve.worker.rewrite.Inputs;
 import io.varve.worker.rewrite.Passes;
-import io.varve.worker.rewrite.Piece;
 import io.varve.worker.rewrite.Rewriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,7 +60,7 @@ final class MergeTask {
   record Result(long commit, List<Entry> faulty) {}
 
   private final WorkerContext context;
-  private final Lane lane;
+  private final WorkerPool lane;
   private final Duration warmWait;
   private final String table;
   private final TableSchema schema;
@@ -74,7 +74,11 @@ final class MergeTask {
 
   /** Takes plans for different buckets. */
   MergeTask(
-      WorkerContext context, Lane lane, Duration warmWait, TableView table, List<Plan> plans) {
+      WorkerContext context,
+      WorkerPool lane,
+      Duration warmWait,
+      TableView table,
+      List<Plan> plans) {
     this.context = context;
     this.lane = lane;
     this.warmWait = warmWait;
@@ -87,10 +91,10 @@ final class MergeTask {
 
   CompletableFuture<Result> run() {
     Rewriter rewriter = Rewriter.merging(context, lane, schema);
-    Lane fetches = context.fetches().charging(context.metrics().mergeCpu());
+    WorkerPool fetches = context.fetches().charging(context.metrics().mergeCpu());
     return new Passes(context, lane, fetches, schema.keyColumn(), takesNewRows())
         .run(
-            new Piece(List.copyOf(inputs.values()), Slots.ALL),
+            new InputSplit(List.copyOf(inputs.values()), Slots.ALL),
             (pass, fetched, workspace) ->
                 rewriter.rewrite(readable(pass, fetched), workspace, this::collect))
         .thenCompose(_ -> context.warm(new StoreApi.Warm(table, outputs, takesNewRows()), warmWait))
@@ -102,7 +106,7 @@ final class MergeTask {
   }
 
   /** Drops damaged inputs, so that one bad file does not stop a bucket's merges. */
-  private List<Rewriter.Input> readable(Piece pass, Inputs fetched) {
+  private List<Rewriter.Input> readable(InputSplit pass, Inputs fetched) {
     checkWanted();
     List<Rewriter.Input> readable = new ArrayList<>();
     for (List<Entry> entries : pass.buckets()) {

@@ -5,9 +5,9 @@ import io.varve.base.VarveException;
 import io.varve.segment.Segment;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
-import io.varve.worker.env.Lane;
+import io.varve.worker.env.TaskBuffers;
 import io.varve.worker.env.WorkerContext;
-import io.varve.worker.env.Workspace;
+import io.varve.worker.env.WorkerPool;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -37,11 +37,11 @@ public final class Inputs {
     }
   }
 
-  private final Workspace workspace;
+  private final TaskBuffers workspace;
   private final Map<Long, Segment> segments = new ConcurrentHashMap<>();
   private final Map<Long, VarveException> damage = new ConcurrentHashMap<>();
 
-  private Inputs(Workspace workspace) {
+  private Inputs(TaskBuffers workspace) {
     this.workspace = workspace;
   }
 
@@ -52,7 +52,7 @@ public final class Inputs {
    * @param fetches for the others
    */
   static CompletableFuture<Inputs> fetch(
-      List<Span> spans, Workspace workspace, Lane lane, Lane fetches) {
+      List<Span> spans, TaskBuffers workspace, WorkerPool lane, WorkerPool fetches) {
     Inputs inputs = new Inputs(workspace);
     return CompletableFuture.allOf(
             lane.forEach(spans.stream().filter(Span::isLarge).toList(), inputs::read),
@@ -105,7 +105,7 @@ public final class Inputs {
   private void read(Span span) {
     FileRef range = span.range();
     try {
-      Workspace.Fetched bytes = workspace.fetch(range);
+      TaskBuffers.Fetched bytes = workspace.fetch(range);
       for (Entry entry : span.entries()) {
         open(entry, bytes, fileOf(entry).offset() - range.offset());
       }
@@ -117,7 +117,7 @@ public final class Inputs {
     }
   }
 
-  private void open(Entry entry, Workspace.Fetched bytes, long offset) {
+  private void open(Entry entry, TaskBuffers.Fetched bytes, long offset) {
     try {
       segments.put(entry.origin(), bytes.open(offset, fileOf(entry).length()));
     } catch (VarveException failure) {

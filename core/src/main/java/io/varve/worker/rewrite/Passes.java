@@ -2,9 +2,9 @@ package io.varve.worker.rewrite;
 
 import io.varve.schema.Slots;
 import io.varve.timeline.Entry;
-import io.varve.worker.env.Lane;
+import io.varve.worker.env.TaskBuffers;
 import io.varve.worker.env.WorkerContext;
-import io.varve.worker.env.Workspace;
+import io.varve.worker.env.WorkerPool;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -12,12 +12,12 @@ import java.util.concurrent.CompletableFuture;
 public final class Passes {
   /** What is done with each pass, before its files are deleted. */
   public interface Step {
-    CompletableFuture<?> take(Piece pass, Inputs fetched, Workspace workspace);
+    CompletableFuture<?> take(InputSplit pass, Inputs fetched, TaskBuffers workspace);
   }
 
   private final WorkerContext context;
-  private final Lane lane;
-  private final Lane fetches;
+  private final WorkerPool lane;
+  private final WorkerPool fetches;
   private final int keyColumn;
   private final boolean urgent;
 
@@ -25,7 +25,8 @@ public final class Passes {
    * @param keyColumn the column by which the step divides rows, or -1 if it reads entries whole
    * @param urgent whether the piece is small, and must not wait for others' room
    */
-  public Passes(WorkerContext context, Lane lane, Lane fetches, int keyColumn, boolean urgent) {
+  public Passes(
+      WorkerContext context, WorkerPool lane, WorkerPool fetches, int keyColumn, boolean urgent) {
     this.context = context;
     this.lane = lane;
     this.fetches = fetches;
@@ -33,21 +34,21 @@ public final class Passes {
     this.urgent = urgent;
   }
 
-  public CompletableFuture<Void> run(Piece piece, Step step) {
+  public CompletableFuture<Void> run(InputSplit piece, Step step) {
     long onHeap = context.capacity().heapBytes();
     long disk = Math.max(onHeap, context.scratch().passBytes());
     double scarcity =
         Math.max(1, (double) disk / Math.max(onHeap, context.scratch().passPageBytes()));
-    Cutter cutter =
-        new Cutter(
+    InputSplitter cutter =
+        new InputSplitter(
             keyColumn,
             entry -> (long) ((double) bytesOf(entry) * (isScattered(entry) ? scarcity : 1)),
             disk,
             disk);
-    return Lane.inTurn(cutter.cut(piece), pass -> run(pass, disk, step));
+    return WorkerPool.inTurn(cutter.cut(piece), pass -> run(pass, disk, step));
   }
 
-  private CompletableFuture<?> run(Piece pass, long mostBytes, Step step) {
+  private CompletableFuture<?> run(InputSplit pass, long mostBytes, Step step) {
     long copies = pass.entries().stream().mapToLong(this::copyBytesOf).sum();
     List<Inputs.Span> spans = Inputs.spans(pass.entries(), mostBytes - copies);
     long bytes = Inputs.bytesOf(spans.stream().filter(this::needsDownload).toList()) + copies;
@@ -55,7 +56,7 @@ public final class Passes {
         .scratch()
         .reserve(bytes <= context.capacity().heapBytes() ? 0 : bytes, urgent)
         .thenCompose(room -> {
-          Workspace workspace = new Workspace(context);
+          TaskBuffers workspace = new TaskBuffers(context);
           return Inputs.fetch(spans, workspace, lane, fetches)
               .thenCompose(fetched -> step.take(pass, fetched, workspace))
               .whenComplete((_, _) -> {
@@ -74,7 +75,8 @@ public final class Passes {
    * together, or each output would read them all from the disk again.
    */
   private boolean isScattered(Entry entry) {
-    return keyColumn >= 0 && Long.bitCount(Cutter.slotsOf(entry, keyColumn)) > Slots.COUNT / 2;
+    return keyColumn >= 0
+        && Long.bitCount(InputSplitter.slotsOf(entry, keyColumn)) > Slots.COUNT / 2;
   }
 
   private long bytesOf(Entry entry) {

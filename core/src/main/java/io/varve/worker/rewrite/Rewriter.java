@@ -8,9 +8,9 @@ import io.varve.segment.SegmentWriter;
 import io.varve.segment.column.BlockView;
 import io.varve.timeline.StoredSegment;
 import io.varve.worker.env.Capacity;
-import io.varve.worker.env.Lane;
+import io.varve.worker.env.TaskBuffers;
 import io.varve.worker.env.WorkerContext;
-import io.varve.worker.env.Workspace;
+import io.varve.worker.env.WorkerPool;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -32,16 +32,17 @@ public final class Rewriter {
   /** One bucket's segments, and what is to be made of them. */
   public record Input(List<Segment> segments, Division division) {}
 
-  private record Piece(SegmentMerger merger, int output, long weight) {}
+  private record MergerOutput(SegmentMerger merger, int output, long weight) {}
 
   private final WorkerContext context;
-  private final Lane lane;
+  private final WorkerPool lane;
   private final TableSchema schema;
   private final int maxRows;
   private final Step step;
 
   /** A rewriter of inputs with this schema, in pieces of at most {@code maxRows} ordinary rows. */
-  public Rewriter(WorkerContext context, Lane lane, TableSchema schema, int maxRows, Step step) {
+  public Rewriter(
+      WorkerContext context, WorkerPool lane, TableSchema schema, int maxRows, Step step) {
     this.context = context;
     this.lane = lane;
     this.schema = schema;
@@ -50,12 +51,12 @@ public final class Rewriter {
   }
 
   /** A rewriter that keeps the rows as they are. */
-  public static Rewriter merging(WorkerContext context, Lane lane, TableSchema schema) {
+  public static Rewriter merging(WorkerContext context, WorkerPool lane, TableSchema schema) {
     Step merge = (rows, packer) -> packer.write(schema, rows, 0);
     return new Rewriter(context, lane, schema, context.capacity().outputRows(schema), merge);
   }
 
-  public CompletableFuture<Void> rewrite(List<Input> buckets, Workspace workspace, Sink sink) {
+  public CompletableFuture<Void> rewrite(List<Input> buckets, TaskBuffers workspace, Sink sink) {
     List<Input> inputs =
         buckets.stream()
             .map(each ->
@@ -63,7 +64,7 @@ public final class Rewriter {
                     Collections.synchronizedList(new ArrayList<>(each.segments())),
                     each.division()))
             .toList();
-    return Lane.inTurn(inputs, bucket -> resort(bucket, workspace))
+    return WorkerPool.inTurn(inputs, bucket -> resort(bucket, workspace))
         .thenCompose(_ -> lane.supply(() -> sharesOf(inputs)))
         .thenCompose(shares ->
             lane.forEachAsync(
@@ -71,7 +72,7 @@ public final class Rewriter {
   }
 
   /** Sorts inputs that have another key, or each piece would have to search all their rows. */
-  private CompletableFuture<Void> resort(Input bucket, Workspace workspace) {
+  private CompletableFuture<Void> resort(Input bucket, TaskBuffers workspace) {
     List<Segment> inputs = bucket.segments();
     int key = schema.keyColumn();
     boolean split =
@@ -92,9 +93,9 @@ public final class Rewriter {
   }
 
   /** The pieces, with small ones grouped to share a thread and an object. */
-  private List<List<Piece>> sharesOf(List<Input> buckets) {
+  private List<List<MergerOutput>> sharesOf(List<Input> buckets) {
     Capacity capacity = context.capacity();
-    List<Piece> pieces = new ArrayList<>();
+    List<MergerOutput> pieces = new ArrayList<>();
     for (Input bucket : buckets) {
       List<Segment> segments = bucket.segments();
       double bulk = capacity.bulk(schema, segments);
@@ -107,13 +108,14 @@ public final class Rewriter {
               capacity.heapBytes() / buckets.size());
       for (int output = 0; output < merger.outputs(); output++) {
         pieces.add(
-            new Piece(merger, output, capacity.weight((long) (merger.rowsOf(output) * bulk), 1)));
+            new MergerOutput(
+                merger, output, capacity.weight((long) (merger.rowsOf(output) * bulk), 1)));
       }
     }
-    return Batches.of(pieces, Piece::weight, capacity.packRows(schema));
+    return BinPacking.of(pieces, MergerOutput::weight, capacity.packRows(schema));
   }
 
-  private List<StoredSegment> write(List<Piece> share) {
+  private List<StoredSegment> write(List<MergerOutput> share) {
     Packer packer = new Packer(context);
     share.forEach(piece -> step.write(piece.merger().partsOf(piece.output()), packer));
     return packer.finish();

@@ -46,7 +46,7 @@ final class Fetcher implements AutoCloseable {
   record Pace(int holdMillis, int bytes) {}
 
   private record Request(
-      Map<Integer, Lane> lanes,
+      Map<Integer, PartitionCursor> lanes,
       long sentAtNanos,
       Pace pace,
       CompletableFuture<ClientResponse> answer) {
@@ -62,20 +62,21 @@ final class Fetcher implements AutoCloseable {
   private final Map<Integer, Request> open = new HashMap<>();
 
   /** In the order of their turns, since a full reply or chunk leaves the last ones out. */
-  private final List<Lane> lanes = new ArrayList<>();
+  private final List<PartitionCursor> lanes = new ArrayList<>();
 
   Fetcher(KafkaLink link, Map<Integer, LogPosition> from) {
     this.link = link;
     topicId = link.topicId();
-    from.forEach((partition, position) -> lanes.add(new Lane(partition, position, link, buffers)));
+    from.forEach((partition, position) ->
+        lanes.add(new PartitionCursor(partition, position, link, buffers)));
   }
 
-  List<Lane> lanes() {
+  List<PartitionCursor> lanes() {
     return lanes;
   }
 
   boolean standsAt(Map<Integer, LogPosition> from) {
-    for (Lane lane : lanes) {
+    for (PartitionCursor lane : lanes) {
       if (!lane.position().equals(from.get(lane.partition()))) {
         return false;
       }
@@ -106,22 +107,22 @@ final class Fetcher implements AutoCloseable {
   /** Whether, as of the last exchange, a broker is slow to answer or out of reach. */
   boolean struggles() {
     return open.values().stream().anyMatch(request -> request.patience().isNegative())
-        || lanes.stream().anyMatch(Lane::lacksBroker);
+        || lanes.stream().anyMatch(PartitionCursor::lacksBroker);
   }
 
   /** A broker that has frozen would keep its partitions until a timeout, if only as a follower. */
   private void dropIfDeposed(int broker, Request request) {
     if (System.nanoTime() - request.sentAtNanos() > SLOW_ANSWER.toNanos()
         && (link.broker(broker) == null
-            || request.lanes().values().stream().anyMatch(Lane::hasNewLeader))) {
+            || request.lanes().values().stream().anyMatch(PartitionCursor::hasNewLeader))) {
       link.hangUp(broker);
     }
   }
 
   private boolean ask(Pace pace) {
     boolean allAsked = true;
-    Map<Node, List<Lane>> byBroker = new HashMap<>();
-    for (Lane lane : lanes) {
+    Map<Node, List<PartitionCursor>> byBroker = new HashMap<>();
+    for (PartitionCursor lane : lanes) {
       if (!isAsked(lane)) {
         Node broker = lane.broker();
         if (broker == null || open.containsKey(broker.id()) || !link.isReady(broker)) {
@@ -135,7 +136,7 @@ final class Fetcher implements AutoCloseable {
     return allAsked;
   }
 
-  private boolean isAsked(Lane lane) {
+  private boolean isAsked(PartitionCursor lane) {
     for (Request request : open.values()) {
       if (request.lanes().containsKey(lane.partition())) {
         return true;
@@ -145,10 +146,10 @@ final class Fetcher implements AutoCloseable {
   }
 
   /** A broker is not asked while its last answer is being read, which bounds memory. */
-  private void send(Node broker, List<Lane> served, Pace pace) {
-    Map<Integer, Lane> asked = new HashMap<>();
+  private void send(Node broker, List<PartitionCursor> served, Pace pace) {
+    Map<Integer, PartitionCursor> asked = new HashMap<>();
     boolean check = false;
-    for (Lane lane : served) {
+    for (PartitionCursor lane : served) {
       if (lane.hasRecords() || lane.loss() != null) {
         return;
       }
@@ -166,9 +167,9 @@ final class Fetcher implements AutoCloseable {
     lanes.add(served.getFirst());
   }
 
-  private AbstractRequest.Builder<?> checkOf(List<Lane> served) {
+  private AbstractRequest.Builder<?> checkOf(List<PartitionCursor> served) {
     OffsetForLeaderTopic topic = new OffsetForLeaderTopic().setTopic(link.topic());
-    for (Lane lane : served) {
+    for (PartitionCursor lane : served) {
       if (lane.needsCheck()) {
         topic
             .partitions()
@@ -184,10 +185,10 @@ final class Fetcher implements AutoCloseable {
     return OffsetsForLeaderEpochRequest.Builder.forConsumer(topics);
   }
 
-  private AbstractRequest.Builder<?> fetchOf(List<Lane> served, Pace pace) {
+  private AbstractRequest.Builder<?> fetchOf(List<PartitionCursor> served, Pace pace) {
     ConsumerConfig config = link.config();
     FetchTopic topic = new FetchTopic().setTopic(link.topic()).setTopicId(topicId);
-    for (Lane lane : served) {
+    for (PartitionCursor lane : served) {
       topic
           .partitions()
           .add(
@@ -219,7 +220,7 @@ final class Fetcher implements AutoCloseable {
   }
 
   private static void receive(Request request, @Nullable AbstractResponse answer) {
-    Map<Integer, Lane> asked = request.lanes();
+    Map<Integer, PartitionCursor> asked = request.lanes();
     switch (answer) {
       case FetchResponse fetch when fetch.error() != Errors.NONE ->
           asked.values().forEach(lane -> lane.onError(fetch.error()));
@@ -239,13 +240,13 @@ final class Fetcher implements AutoCloseable {
     }
   }
 
-  private static Lane laneOf(Map<Integer, Lane> asked, int partition) {
+  private static PartitionCursor laneOf(Map<Integer, PartitionCursor> asked, int partition) {
     return Objects.requireNonNull(asked.get(partition), "a broker answered for another partition");
   }
 
   @Override
   public void close() {
-    lanes.forEach(Lane::close);
+    lanes.forEach(PartitionCursor::close);
     buffers.close();
   }
 }

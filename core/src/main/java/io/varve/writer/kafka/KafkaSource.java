@@ -168,7 +168,7 @@ public final class KafkaSource implements RecordSource {
 
   /** What has arrived, or null if nothing has. */
   private @Nullable Fetch collect(KafkaLink brokers, Topic topic, Fetcher open) {
-    for (Lane lane : open.lanes()) {
+    for (PartitionCursor lane : open.lanes()) {
       if (lane.loss() != null) {
         return explain(brokers, topic, lane);
       }
@@ -187,11 +187,11 @@ public final class KafkaSource implements RecordSource {
   }
 
   /** A damaged batch fails the next read, so that what came before it, or beside it, is kept. */
-  private Records harvest(List<Lane> lanes) {
+  private Records harvest(List<PartitionCursor> lanes) {
     Harvest harvest = new Harvest();
     Map<Integer, LogPosition> next = new TreeMap<>();
     Map<Integer, Long> ends = new TreeMap<>();
-    for (Lane lane : lanes) {
+    for (PartitionCursor lane : lanes) {
       LogPosition before = lane.position();
       try {
         lane.readInto(harvest);
@@ -207,10 +207,10 @@ public final class KafkaSource implements RecordSource {
   }
 
   /** Epochs and ranges are asked for by the topic's name, so its id is confirmed afterwards. */
-  private Fetch explain(KafkaLink brokers, Topic topic, Lane lane) {
+  private Fetch explain(KafkaLink brokers, Topic topic, PartitionCursor lane) {
     TopicWatch watch = new TopicWatch(brokers);
     Fetch loss =
-        lane.loss() instanceof Lane.CutBack cut
+        lane.loss() instanceof PartitionCursor.CutBack cut
             ? new Diverged(Map.of(lane.partition(), cut.offset()))
             : new OutOfRange(watch.ranges(List.of(lane.partition())));
     brokers.awaitRefresh();
@@ -221,7 +221,10 @@ public final class KafkaSource implements RecordSource {
 
   private @Nullable String whyUnserved(KafkaLink brokers, Fetcher open) {
     OptionalInt first =
-        open.lanes().stream().filter(Lane::isUnserved).mapToInt(Lane::partition).min();
+        open.lanes().stream()
+            .filter(PartitionCursor::isUnserved)
+            .mapToInt(PartitionCursor::partition)
+            .min();
     return first.isEmpty() ? null : complaint(brokers.whyUnserved(first.getAsInt()));
   }
 

@@ -61,16 +61,16 @@ final class LogEnds implements AutoCloseable {
    *
    * @param busy whether more fetches will be answered soon
    */
-  void hear(List<Lane> lanes, boolean busy) {
+  void hear(List<PartitionCursor> lanes, boolean busy) {
     for (Question question :
-        takeAnswerable(lanes, busy && lanes.stream().allMatch(Lane::readsLeader))) {
+        takeAnswerable(lanes, busy && lanes.stream().allMatch(PartitionCursor::readsLeader))) {
       Map<Integer, Long> ends = new HashMap<>();
       lanes.forEach(lane -> ends.put(lane.partition(), lane.end()));
       question.answer().complete(ends);
     }
   }
 
-  private synchronized List<Question> takeAnswerable(List<Lane> lanes, boolean busy) {
+  private synchronized List<Question> takeAnswerable(List<PartitionCursor> lanes, boolean busy) {
     long now = System.nanoTime();
     busyUntilNanos = busy ? now + busyFor.toNanos() : now;
     busyPartitions = lanes.size();

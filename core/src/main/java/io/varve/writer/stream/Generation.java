@@ -27,8 +27,8 @@ final class Generation {
   private long heapBytes;
   private long rows;
 
-  /** {@code chunkBytes} is the chunk's own {@link Chunk#heapBytes}. */
-  void add(Chunk chunk, long chunkBytes) {
+  /** {@code chunkBytes} is the chunk's own {@link DecodedRecords#heapBytes}. */
+  void add(DecodedRecords chunk, long chunkBytes) {
     if (chunk.rows().rows().rows() > 0) {
       batches.add(chunk.rows());
     }

@@ -53,7 +53,7 @@ final class OriginPool {
    */
   record Cut(List<Long> filled, List<Long> unused, List<Long> successors) {}
 
-  private static final class Lane {
+  private static final class BucketOrigins {
     final Queue<Long> spares = new PriorityQueue<>();
     long open = NONE;
     long lastFilled = NONE;
@@ -62,7 +62,7 @@ final class OriginPool {
     boolean recurring;
   }
 
-  private final SortedMap<Long, Lane> lanes = new TreeMap<>();
+  private final SortedMap<Long, BucketOrigins> lanes = new TreeMap<>();
   private final List<Long> unused = new ArrayList<>();
   private int openCount;
   private long allocatedThrough;
@@ -83,7 +83,7 @@ final class OriginPool {
   }
 
   private boolean hasNoSpare(long bucket) {
-    Lane lane = lanes.get(bucket);
+    BucketOrigins lane = lanes.get(bucket);
     return lane == null || lane.spares.isEmpty();
   }
 
@@ -100,14 +100,14 @@ final class OriginPool {
   }
 
   private boolean canFill(long bucket) {
-    Lane lane = lanes.get(bucket);
+    BucketOrigins lane = lanes.get(bucket);
     return lane != null && (lane.open != NONE || !lane.spares.isEmpty());
   }
 
   void add(List<Long> buckets, Allocated allocated, long nowNanos) {
     allocatedThrough = Math.max(allocatedThrough, allocated.commit());
     for (int i = 0; i < buckets.size(); i++) {
-      Lane lane = lane(buckets.get(i));
+      BucketOrigins lane = lane(buckets.get(i));
       lane.busyAtNanos = nowNanos;
       long origin = allocated.origin(i);
       // A commit's reply can be overtaken by that of a later allocation.
@@ -115,8 +115,8 @@ final class OriginPool {
     }
   }
 
-  private Lane lane(long bucket) {
-    return lanes.computeIfAbsent(bucket, _ -> new Lane());
+  private BucketOrigins lane(long bucket) {
+    return lanes.computeIfAbsent(bucket, _ -> new BucketOrigins());
   }
 
   /** The origin of each run. No bucket may be {@link #lacking}. */
@@ -124,7 +124,7 @@ final class OriginPool {
     filledAtNanos = nowNanos;
     long[] origins = new long[rows.buckets().length];
     for (int run = 0; run < origins.length; run++) {
-      Lane lane = lane(rows.buckets()[run]);
+      BucketOrigins lane = lane(rows.buckets()[run]);
       if (lane.open == NONE) {
         lane.recurring = lane.lastFilled != NONE;
         lane.open = lane.spares.remove();
@@ -153,7 +153,7 @@ final class OriginPool {
     dropIdleLanes(nowNanos);
     List<Long> successors = successors();
     List<Long> filled = new ArrayList<>();
-    for (Lane lane : lanes.values()) {
+    for (BucketOrigins lane : lanes.values()) {
       if (lane.open != NONE) {
         filled.add(lane.open);
         lane.open = NONE;
@@ -169,7 +169,7 @@ final class OriginPool {
   private void dropIdleLanes(long nowNanos) {
     Duration idle = wary && nowNanos - filledAtNanos < IDLE.toNanos() ? WARY_IDLE : IDLE;
     for (var each = lanes.values().iterator(); each.hasNext(); ) {
-      Lane lane = each.next();
+      BucketOrigins lane = each.next();
       if (lane.open == NONE && nowNanos - lane.busyAtNanos >= idle.toNanos()) {
         lane.spares.stream().sorted().forEach(unused::add);
         each.remove();
@@ -185,9 +185,11 @@ final class OriginPool {
     List<Long> buckets = new ArrayList<>();
     lanes.entrySet().stream()
         .filter(each -> each.getValue().open != NONE)
-        .sorted(Comparator.comparingLong((Map.Entry<Long, Lane> each) -> -each.getValue().rows))
+        .sorted(
+            Comparator.comparingLong(
+                (Map.Entry<Long, BucketOrigins> each) -> -each.getValue().rows))
         .forEachOrdered(each -> {
-          Lane lane = each.getValue();
+          BucketOrigins lane = each.getValue();
           int wanted = wary || lane.rows >= BUSY_ROWS ? BUSY_SPARES : lane.recurring ? 1 : 0;
           int missing = Math.max(0, wanted - lane.spares.size());
           buckets.addAll(Collections.nCopies(missing, each.getKey()));

@@ -92,8 +92,8 @@ final class RejectRewriter {
       List<RejectedRecord> some =
           records.subList(
               done, Math.min(records.size(), done + StreamTask.MAX_CHUNK_CELLS / width));
-      Chunk chunk =
-          Chunk.decode(
+      DecodedRecords chunk =
+          DecodedRecords.decode(
               resolver.apply(some.stream().map(RejectRewriter::asRead).toList()),
               reader,
               schema,

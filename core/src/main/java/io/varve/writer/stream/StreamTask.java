@@ -195,10 +195,10 @@ public final class StreamTask {
       return;
     }
     long cells = (long) records.records().size() * schema.columns().size();
-    Chunk chunk =
+    DecodedRecords chunk =
         cells > MAX_CHUNK_CELLS
             ? null
-            : Chunk.decode(records.records(), decoder, schema, retentionClock.millis());
+            : DecodedRecords.decode(records.records(), decoder, schema, retentionClock.millis());
     if (chunk != null && chunk.rows().buckets().length <= MAX_BUCKETS) {
       allocateAndPublish(chunk, records);
     } else {
@@ -217,7 +217,7 @@ public final class StreamTask {
     unpublished.addFirst(new Records(first, afterFirst, records.ends()));
   }
 
-  private void allocateAndPublish(Chunk chunk, Records records) {
+  private void allocateAndPublish(DecodedRecords chunk, Records records) {
     List<Long> lacking = origins.lacking(chunk.rows().buckets());
     if (lacking.isEmpty()) {
       publish(chunk);
@@ -235,7 +235,7 @@ public final class StreamTask {
         });
   }
 
-  private void publish(Chunk chunk) {
+  private void publish(DecodedRecords chunk) {
     if (chunk.rows().buckets().length > 0) {
       live.publish(origins.fill(chunk.rows(), loop.nanos()), chunk.rows());
       followers.published(live.seq());

@@ -97,7 +97,7 @@ class StuckDiskTest {
   }
 
   /** A replica whose state is the number of its entries. */
-  private static final class Member implements Machine, RpcServer {
+  private static final class Member implements LogStateMachine, RpcServer {
     final ReplicatedLog log;
     final Map<String, Function<?, ?>> handlers = new ConcurrentHashMap<>();
     final AtomicLong revealed = new AtomicLong();

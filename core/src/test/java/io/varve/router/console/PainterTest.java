@@ -53,7 +53,7 @@ class PainterTest {
 
   @Test
   void aMillionSegmentsMakeASmallPictureWithRightTotals() {
-    Picture picture =
+    TimelineFrame picture =
         painter.paint(hours(LongStream.range(0, 2000), 500), "t", 2000 * HOUR, null, null);
     assertThat(picture.buckets())
         .hasSize(Painter.MAX_BUCKETS)
@@ -68,11 +68,11 @@ class PainterTest {
   @Test
   void aStrayHourInTheFutureIsOneStepAway() {
     Timeline timeline = hours(LongStream.of(100, 101, 90_000), 1);
-    Picture today = painter.paint(timeline, "t", 102 * HOUR, null, 0L);
+    TimelineFrame today = painter.paint(timeline, "t", 102 * HOUR, null, 0L);
     assertThat(today.buckets()).hasSize(2);
     assertThat(today.focus().start()).isEqualTo(today.window().start());
     assertThat(painter.paint(timeline, "t", 102 * HOUR, today.later(), null).columns())
-        .extracting(Picture.Column::start)
+        .extracting(TimelineFrame.Column::start)
         .containsExactly(90_000 * HOUR);
   }
 

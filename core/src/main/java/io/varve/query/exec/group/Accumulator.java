@@ -8,7 +8,7 @@ interface Accumulator {
   /** Makes room for the groups below {@code capacity}. */
   void grow(int capacity);
 
-  void add(Assignment groups, Operands operands);
+  void add(GroupsOfRows groups, Operands operands);
 
   /** Writes the state of the first {@code groups} groups. */
   void write(int groups, ByteBuf out);

@@ -12,7 +12,7 @@ record Average(Sum sum, Count count) implements Accumulator {
   }
 
   @Override
-  public void add(Assignment groups, Operands operands) {
+  public void add(GroupsOfRows groups, Operands operands) {
     sum.add(groups, operands);
     count.add(groups, operands);
   }

@@ -15,7 +15,7 @@ final class Count implements Accumulator {
   }
 
   @Override
-  public void add(Assignment groups, Operands operands) {
+  public void add(GroupsOfRows groups, Operands operands) {
     long[] weights = operands.counts();
     if (operands.skip() == null && addRuns(groups, weights)) {
       return;
@@ -28,7 +28,7 @@ final class Count implements Accumulator {
     }
   }
 
-  private boolean addRuns(Assignment groups, long @Nullable [] weights) {
+  private boolean addRuns(GroupsOfRows groups, long @Nullable [] weights) {
     int[] groupOfRun = groups.groupOfRun();
     if (weights == null) {
       int[] starts = groups.starts();

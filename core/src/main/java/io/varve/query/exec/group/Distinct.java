@@ -15,7 +15,7 @@ final class Distinct implements Accumulator {
   private final long[] pairGroups;
   private final long[] pairValues;
   private final int[] numbers;
-  private final Assignment fresh;
+  private final GroupsOfRows fresh;
 
   /** {@code strings} keeps the values if they are strings. */
   Distinct(Accumulator inner, @Nullable KeptStrings<KeyIds> strings, Scratch scratch) {
@@ -24,7 +24,7 @@ final class Distinct implements Accumulator {
     pairGroups = scratch.cells().values;
     pairValues = scratch.cells().values;
     numbers = scratch.ints();
-    fresh = new Assignment(scratch, null);
+    fresh = new GroupsOfRows(scratch, null);
   }
 
   @Override
@@ -33,7 +33,7 @@ final class Distinct implements Accumulator {
   }
 
   @Override
-  public void add(Assignment groups, Operands operands) {
+  public void add(GroupsOfRows groups, Operands operands) {
     int count = listPairs(groups, operands);
     if (strings != null) {
       strings.keep(pairValues, null, count, pairValues, 0);
@@ -42,11 +42,11 @@ final class Distinct implements Accumulator {
   }
 
   /** The same for strings that come as kept ids already. */
-  void addKept(Assignment groups, Operands operands) {
+  void addKept(GroupsOfRows groups, Operands operands) {
     addPairs(listPairs(groups, operands));
   }
 
-  private int listPairs(Assignment groups, Operands operands) {
+  private int listPairs(GroupsOfRows groups, Operands operands) {
     int[] groupOfRow = groups.groupOfRow();
     int count = 0;
     for (int row = 0; row < groups.rows(); row++) {
@@ -60,7 +60,7 @@ final class Distinct implements Accumulator {
 
   private void addPairs(int count) {
     int first = pairs.size();
-    pairs.number(new long[][] {pairGroups, pairValues}, Assignment.EVERY_ROW, count, numbers);
+    pairs.number(new long[][] {pairGroups, pairValues}, GroupsOfRows.EVERY_ROW, count, numbers);
     int[] groupOfRow = fresh.assignByHand(pairs.size() - first);
     for (int i = 0; i < fresh.rows(); i++) {
       groupOfRow[i] = (int) pairs.word(first + i, 0);

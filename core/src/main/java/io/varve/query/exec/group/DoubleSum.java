@@ -16,7 +16,7 @@ final class DoubleSum implements Sum {
   }
 
   @Override
-  public void add(Assignment groups, Operands operands) {
+  public void add(GroupsOfRows groups, Operands operands) {
     int[] groupOfRow = groups.groupOfRow();
     long[] values = operands.values();
     long[] factors = operands.factors();

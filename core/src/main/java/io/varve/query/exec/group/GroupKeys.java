@@ -56,7 +56,7 @@ final class GroupKeys {
     return keys.get(key).type() == ColumnType.STRING;
   }
 
-  void assign(List<Kernel> kernels, long keptKeys, int rows, Assignment assignment) {
+  void assign(List<Kernel> kernels, long keptKeys, int rows, GroupsOfRows assignment) {
     if (keys.isEmpty()) {
       assignment.assignAll(rows);
       return;
@@ -154,7 +154,7 @@ final class GroupKeys {
    *
    * @param stringIds ours for each of its strings' ids, or none if they are the same
    */
-  int[] merge(ByteBuf in, int[] stringIds, Assignment assignment) {
+  int[] merge(ByteBuf in, int[] stringIds, GroupsOfRows assignment) {
     int[] groups = new int[in.readIntLE()];
     for (int from = 0; from < groups.length; from += Cells.CAPACITY) {
       int count = Math.min(groups.length - from, Cells.CAPACITY);

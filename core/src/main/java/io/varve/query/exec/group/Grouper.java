@@ -27,7 +27,7 @@ public final class Grouper {
   private final Workspace workspace;
   private final KeptStrings<KeyIds> kept;
   private final GroupKeys keys;
-  private final Assignment assignment;
+  private final GroupsOfRows assignment;
   private final List<Accumulator> accumulators = new ArrayList<>();
   private int capacity;
 
@@ -38,7 +38,7 @@ public final class Grouper {
     keys = new GroupKeys(select.groupBy(), workspace, kept);
     Scratch scratch = workspace.scratch();
     assignment =
-        new Assignment(
+        new GroupsOfRows(
             scratch, shortcuts ? new DirectIndex(select.groupBy().size() + 1, scratch) : null);
     for (Aggregate aggregate : select.aggregates()) {
       accumulators.add(accumulatorOf(aggregate));

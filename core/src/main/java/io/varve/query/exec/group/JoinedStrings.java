@@ -49,7 +49,7 @@ final class JoinedStrings implements Accumulator {
   }
 
   @Override
-  public void add(Assignment groups, Operands operands) {
+  public void add(GroupsOfRows groups, Operands operands) {
     int[] groupOfRow = groups.groupOfRow();
     long[] keys = operands.factors();
     for (int row = 0; row < groups.rows(); row++) {

@@ -24,7 +24,7 @@ final class LongSum implements Sum {
   }
 
   @Override
-  public void add(Assignment groups, Operands operands) {
+  public void add(GroupsOfRows groups, Operands operands) {
     long[] values = operands.values();
     long[] factors = operands.factors();
     if (factors != null || operands.skip() != null) {

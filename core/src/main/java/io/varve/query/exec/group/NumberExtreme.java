@@ -26,7 +26,7 @@ final class NumberExtreme implements Accumulator {
   }
 
   @Override
-  public void add(Assignment groups, Operands operands) {
+  public void add(GroupsOfRows groups, Operands operands) {
     long[] values = operands.values();
     if (groups.runs() == 1 && operands.skip() == null && !doubles) {
       long least = Long.MAX_VALUE;

@@ -50,7 +50,7 @@ abstract sealed class Sketches<S> implements Accumulator {
   }
 
   @Override
-  public void add(Assignment groups, Operands operands) {
+  public void add(GroupsOfRows groups, Operands operands) {
     int[] groupOfRow = groups.groupOfRow();
     for (int row = 0; row < groups.rows(); row++) {
       if (operands.takes(row)) {

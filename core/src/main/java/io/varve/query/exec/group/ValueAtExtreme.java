@@ -40,7 +40,7 @@ final class ValueAtExtreme implements Accumulator {
   }
 
   @Override
-  public void add(Assignment groups, Operands operands) {
+  public void add(GroupsOfRows groups, Operands operands) {
     int[] groupOfRow = groups.groupOfRow();
     long[] order = Objects.requireNonNull(operands.factors());
     for (int row = 0; row < groups.rows(); row++) {

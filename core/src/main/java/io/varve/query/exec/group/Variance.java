@@ -29,7 +29,7 @@ final class Variance implements Accumulator {
   }
 
   @Override
-  public void add(Assignment groups, Operands operands) {
+  public void add(GroupsOfRows groups, Operands operands) {
     int[] groupOfRow = groups.groupOfRow();
     for (int row = 0; row < groups.rows(); row++) {
       if (operands.takes(row)) {

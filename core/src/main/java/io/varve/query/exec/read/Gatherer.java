@@ -33,7 +33,7 @@ final class Gatherer {
   /** The rows that were looked at, whether or not they passed. */
   long rowsRead;
 
-  private record Input(int source, Cells cells, @Nullable Recoder strings) {}
+  private record Input(int source, Cells cells, @Nullable ScanRecoder strings) {}
 
   Gatherer(Reading reading, Workspace workspace, RowSink sink) {
     batch = new Batch(workspace, reading.indexes(), reading.residual());
@@ -43,7 +43,8 @@ final class Gatherer {
       Cells cells = batch.column(reading.indexes()[i]);
       int source = reading.sources()[i];
       StringIds ids = reading.isKept(i) ? workspace.keyStrings() : workspace.strings();
-      Recoder strings = reading.strings()[i] ? Recoder.of(source, ids, workspace.scratch()) : null;
+      ScanRecoder strings =
+          reading.strings()[i] ? ScanRecoder.of(source, ids, workspace.scratch()) : null;
       inputs[i] = new Input(source, cells, strings);
     }
     work = workspace.scratch().cells().values;
@@ -66,7 +67,7 @@ final class Gatherer {
       flush();
     }
     for (Input input : inputs) {
-      boolean time = input.source == Exprs.TIME && earliest != Long.MIN_VALUE;
+      boolean time = input.source == ExprShapes.TIME && earliest != Long.MIN_VALUE;
       if (time && timeless) {
         Arrays.fill(input.cells.values, size, size + count, earliest);
       } else {

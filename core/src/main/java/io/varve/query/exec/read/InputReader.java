@@ -32,7 +32,7 @@ public final class InputReader {
   private final Workspace workspace;
   private final RowSink sink;
   private final @Nullable Span window;
-  private final NumberFilter timeFilter = new NumberFilter(Exprs.TIME, Span.ALL);
+  private final NumberFilter timeFilter = new NumberFilter(ExprShapes.TIME, Span.ALL);
   private final List<ValueFilter> valueFilters;
   private final Prefetcher prefetcher = new Prefetcher();
   private final long slots;
@@ -265,7 +265,7 @@ public final class InputReader {
       return;
     }
     // A row's slot may depend on its exact time, which projections lack.
-    if (plan.usesProjections() && slotColumn != Exprs.TIME) {
+    if (plan.usesProjections() && slotColumn != ExprShapes.TIME) {
       cover.cover(segment, first, last, spans);
     } else {
       spans.accept(segment, null, first, last);

@@ -8,7 +8,7 @@ import io.varve.segment.column.Dictionary;
 import org.jspecify.annotations.Nullable;
 
 /** Looks each code up once in a scan. */
-final class MemoRecoder implements Recoder {
+final class MemoRecoder implements ScanRecoder {
   /** In the memo: a code that this call has already listed as new. */
   private static final int LISTED = -2;
 

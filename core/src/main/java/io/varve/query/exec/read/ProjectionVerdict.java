@@ -37,7 +37,8 @@ public final class ProjectionVerdict {
     }
     long grain = projection.granularity().millis();
     List<Integer> dimensions =
-        Stream.concat(Stream.of(Exprs.TIME), projection.dimensions().stream().map(table::indexOf))
+        Stream.concat(
+                Stream.of(ExprShapes.TIME), projection.dimensions().stream().map(table::indexOf))
             .toList();
     List<Integer> measures = projection.measures().stream().map(table::indexOf).toList();
     if (plan.of(RollupShape.of(grain, dimensions, measures, true, Slots.ALL)) == null) {

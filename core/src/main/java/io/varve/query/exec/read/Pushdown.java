@@ -43,24 +43,24 @@ public final class Pushdown {
   }
 
   public static Pushdown of(@Nullable Expr filter) {
-    return new Pushdown(Exprs.conjuncts(filter), true);
+    return new Pushdown(ExprShapes.conjuncts(filter), true);
   }
 
   /** Leaves the whole filter to the kernels. */
   public static Pushdown none(@Nullable Expr filter) {
-    return new Pushdown(Exprs.conjuncts(filter), false);
+    return new Pushdown(ExprShapes.conjuncts(filter), false);
   }
 
   /** The terms of a filter that its {@link #window} does not fully stand for. */
   public static List<Expr> besidesWindow(@Nullable Expr filter) {
-    return Exprs.conjuncts(filter).stream()
+    return ExprShapes.conjuncts(filter).stream()
         .filter(term -> !isEndOfWindow(normalized(term)))
         .toList();
   }
 
   private static boolean isEndOfWindow(Expr term) {
     Expr.ColumnRef column = testedColumn(term);
-    return column != null && Exprs.isTime(column) && term instanceof Expr.Compare;
+    return column != null && ExprShapes.isTime(column) && term instanceof Expr.Compare;
   }
 
   /** Uses a term as far as possible, and returns whether that settles it. */
@@ -73,7 +73,7 @@ public final class Pushdown {
       return true;
     }
     Expr.ColumnRef column = testedColumn(term);
-    if (column == null || Exprs.isTime(column)) {
+    if (column == null || ExprShapes.isTime(column)) {
       if (boundsTime(term)) {
         timeTerms.add(term);
       }
@@ -91,11 +91,11 @@ public final class Pushdown {
     boolean suits =
         condition instanceof Expr.Like
             || (condition instanceof Expr.Compare compare && compare.op() == Expr.Compare.Op.NE);
-    if (!suits || !Exprs.isConstant(condition.children().getLast())) {
+    if (!suits || !ExprShapes.isConstant(condition.children().getLast())) {
       return null;
     }
-    Expr.ColumnRef column = Exprs.asColumn(condition.children().getFirst());
-    return column == null || column.type() == ColumnType.DOUBLE || Exprs.isTime(column)
+    Expr.ColumnRef column = ExprShapes.asColumn(condition.children().getFirst());
+    return column == null || column.type() == ColumnType.DOUBLE || ExprShapes.isTime(column)
         ? null
         : new Test(column.index(), condition, !(term instanceof Expr.Not));
   }
@@ -108,7 +108,7 @@ public final class Pushdown {
       case Expr.And and -> new Expr.And(and.terms().stream().map(Pushdown::normalized).toList());
       case Expr.Or or -> new Expr.Or(or.terms().stream().map(Pushdown::normalized).toList());
       default -> {
-        Expr.Compare compare = Exprs.againstConstant(term);
+        Expr.Compare compare = ExprShapes.againstConstant(term);
         yield compare != null ? compare : term;
       }
     };
@@ -122,10 +122,11 @@ public final class Pushdown {
   private static Expr.@Nullable ColumnRef testedColumn(Expr term) {
     Expr.ColumnRef column =
         switch (term) {
-          case Expr.Compare e when e.op() != Expr.Compare.Op.NE && Exprs.isConstant(e.right()) ->
-              Exprs.asColumn(e.left());
-          case Expr.In e when e.candidates().stream().allMatch(Exprs::isConstant) ->
-              Exprs.asColumn(e.operand());
+          case Expr.Compare e
+              when e.op() != Expr.Compare.Op.NE && ExprShapes.isConstant(e.right()) ->
+              ExprShapes.asColumn(e.left());
+          case Expr.In e when e.candidates().stream().allMatch(ExprShapes::isConstant) ->
+              ExprShapes.asColumn(e.operand());
           default -> null;
         };
     return column == null || column.type() == ColumnType.DOUBLE ? null : column;
@@ -137,8 +138,9 @@ public final class Pushdown {
       case Expr.Or or -> or.terms().stream().allMatch(Pushdown::boundsTime);
       case Expr.Compare e ->
           e.op() != Expr.Compare.Op.NE
-              && Exprs.isConstant(e.right())
-              && Exprs.isTime(e.left() instanceof Expr.TimeFloor floor ? floor.time() : e.left());
+              && ExprShapes.isConstant(e.right())
+              && ExprShapes.isTime(
+                  e.left() instanceof Expr.TimeFloor floor ? floor.time() : e.left());
       default -> false;
     };
   }

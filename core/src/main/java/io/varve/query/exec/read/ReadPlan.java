@@ -95,7 +95,7 @@ public final class ReadPlan {
         || select.limit() >= Integer.MAX_VALUE) {
       return -1;
     }
-    Expr.ColumnRef column = Exprs.asColumn(select.order().getFirst().expr());
+    Expr.ColumnRef column = ExprShapes.asColumn(select.order().getFirst().expr());
     return column == null
             || column.type() == ColumnType.STRING
             || column.type() == ColumnType.DOUBLE

@@ -34,7 +34,7 @@ public record Reading(
       IntUnaryOperator sourceOf,
       @Nullable Expr residual,
       List<AggregateInput> aggregates) {
-    SortedMap<Integer, ColumnType> columns = Exprs.columns(exprs);
+    SortedMap<Integer, ColumnType> columns = ExprShapes.columns(exprs);
     int[] indexes = columns.keySet().stream().mapToInt(Integer::intValue).toArray();
     int[] sources = new int[indexes.length];
     boolean[] strings = new boolean[indexes.length];
@@ -53,7 +53,7 @@ public record Reading(
       if (keys.get(key) instanceof Expr.ColumnRef column && column.type() == ColumnType.STRING) {
         List<Expr> others = new ArrayList<>(exprs);
         others.remove(column);
-        sole |= Exprs.columns(others).containsKey(column.index()) ? 0 : 1L << key;
+        sole |= ExprShapes.columns(others).containsKey(column.index()) ? 0 : 1L << key;
       }
     }
     return sole;

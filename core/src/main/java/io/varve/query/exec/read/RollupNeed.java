@@ -45,7 +45,7 @@ public record RollupNeed(
         extremes |= extreme;
       }
     }
-    SortedMap<Integer, ColumnType> dimensions = Exprs.columns(onDimensions);
+    SortedMap<Integer, ColumnType> dimensions = ExprShapes.columns(onDimensions);
     // Grouping would make one of a double's two zeros.
     if (dimensions.containsValue(ColumnType.DOUBLE)) {
       return null;
@@ -53,7 +53,7 @@ public record RollupNeed(
     Set<Integer> others = new TreeSet<>(dimensions.keySet());
     others.addAll(pushdown.columns());
     measures.removeAll(others);
-    others.remove(Exprs.TIME);
+    others.remove(ExprShapes.TIME);
     List<Integer> sought = pushdown.listedColumns();
     sought.forEach(others::remove);
     return new RollupNeed(
@@ -83,7 +83,7 @@ public record RollupNeed(
     if (order.removeIf(column -> column == keyColumn)) {
       order.addFirst(keyColumn);
     }
-    order.add(Exprs.TIME);
+    order.add(ExprShapes.TIME);
     order.addAll(others);
     return RollupShape.of(grainMillis, order, measures, extremes, slots);
   }

@@ -37,7 +37,7 @@ final class RollupRewriter {
   }
 
   boolean readsOnlyDimensions(Expr expr) {
-    return Exprs.columns(List.of(expr)).keySet().stream().allMatch(shape::has);
+    return ExprShapes.columns(List.of(expr)).keySet().stream().allMatch(shape::has);
   }
 
   /** Null if the projection can't answer the aggregate exactly. */

@@ -131,7 +131,7 @@ final class RowFinder {
 
   /** Which of the pending filters passes one range of time, or -1. */
   int timeRangeAmong(int pending) {
-    int index = valueFilterOf(Exprs.TIME, pending);
+    int index = valueFilterOf(ExprShapes.TIME, pending);
     return index >= 0 && ((ValueFilter) filters[index]).members == null ? index : -1;
   }
 

@@ -35,12 +35,14 @@ final class TimeCuts {
     }
 
     private void visit(Expr expr) {
-      Expr.Compare compare = Exprs.againstConstant(expr);
-      if (expr instanceof Expr.TimeFloor floor && Exprs.isTime(floor.time())) {
+      Expr.Compare compare = ExprShapes.againstConstant(expr);
+      if (expr instanceof Expr.TimeFloor floor && ExprShapes.isTime(floor.time())) {
         floors.add(floor);
-      } else if (compare != null && Exprs.isTime(compare.left()) && cannotFail(compare.right())) {
+      } else if (compare != null
+          && ExprShapes.isTime(compare.left())
+          && cannotFail(compare.right())) {
         comparisons.add(compare);
-      } else if (Exprs.isTime(expr)) {
+      } else if (ExprShapes.isTime(expr)) {
         exact = true;
       } else {
         expr.children().forEach(this::visit);

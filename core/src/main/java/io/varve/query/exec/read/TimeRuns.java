@@ -16,7 +16,7 @@ final class TimeRuns {
   private TimeRuns() {}
 
   static boolean suits(Block block) {
-    return block.sortColumn(1) == Exprs.TIME;
+    return block.sortColumn(1) == ExprShapes.TIME;
   }
 
   /** Where the key of row {@code from} ends, or {@code limit}. */
@@ -30,8 +30,8 @@ final class TimeRuns {
 
   /** The rows with times from {@code low} to {@code high}, among some of one key's. */
   static long within(Block block, int from, int to, long low, long high) {
-    long first = block.get(Exprs.TIME, from);
-    long last = block.get(Exprs.TIME, to - 1);
+    long first = block.get(ExprShapes.TIME, from);
+    long last = block.get(ExprShapes.TIME, to - 1);
     if (last < low || first > high) {
       return RowRange.EMPTY;
     }
@@ -49,7 +49,7 @@ final class TimeRuns {
     int high = to;
     int probe = from + (int) guess;
     for (int step = FIRST_STEP; low <= probe && probe < high; step *= 2) {
-      if (block.get(Exprs.TIME, probe) < time) {
+      if (block.get(ExprShapes.TIME, probe) < time) {
         low = probe + 1;
         probe += step;
       } else {
@@ -57,6 +57,6 @@ final class TimeRuns {
         probe -= step;
       }
     }
-    return RowRange.firstAtLeast(block, Exprs.TIME, RowRange.of(low, high), time);
+    return RowRange.firstAtLeast(block, ExprShapes.TIME, RowRange.of(low, high), time);
   }
 }

@@ -7,7 +7,7 @@ import io.varve.segment.column.Dictionary;
 import org.jspecify.annotations.Nullable;
 
 /** Looks each code up once for all the scans that share a vocabulary. */
-final class VocabularyRecoder implements Recoder {
+final class VocabularyRecoder implements ScanRecoder {
   /** A translation is worth its memory once a scan has read a row for this many of its codes. */
   private static final int CODES_PER_ROW = 64;
 

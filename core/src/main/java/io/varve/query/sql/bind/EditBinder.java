@@ -7,7 +7,7 @@ import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.plan.Value;
-import io.varve.query.sql.expr.Assignment;
+import io.varve.query.sql.expr.AssignmentCast;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Scope;
 import io.varve.query.sql.expr.Stages;
@@ -144,7 +144,9 @@ public final class EditBinder {
       outputs.set(
           index,
           either(
-              matches, Assignment.of(value, schema.columns().get(index), binding.coercion()), old));
+              matches,
+              AssignmentCast.of(value, schema.columns().get(index), binding.coercion()),
+              old));
     }
     return outputs;
   }

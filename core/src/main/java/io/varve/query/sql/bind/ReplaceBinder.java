@@ -4,7 +4,7 @@ import io.varve.base.Interval;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.plan.Value;
-import io.varve.query.sql.expr.Assignment;
+import io.varve.query.sql.expr.AssignmentCast;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Scope;
 import io.varve.query.sql.expr.TimePredicates;
@@ -76,7 +76,8 @@ public final class ReplaceBinder {
     Relation rows = query.asRelation(List.of());
     List<Expr> outputs =
         columns.stream()
-            .map(column -> Assignment.of(valueOf(column, query, rows), column, binding.coercion()))
+            .map(column ->
+                AssignmentCast.of(valueOf(column, query, rows), column, binding.coercion()))
             .toList();
     Select last =
         new Select(

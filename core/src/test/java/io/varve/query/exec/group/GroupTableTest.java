@@ -32,7 +32,7 @@ class GroupTableTest {
       }
 
       int[] found = new int[expected.length];
-      table.number(words, Assignment.EVERY_ROW, found.length, found);
+      table.number(words, GroupsOfRows.EVERY_ROW, found.length, found);
 
       assertThat(found).isEqualTo(expected);
     }

@@ -13,11 +13,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decoded records: each one is either a row or a reject. */
-record Chunk(BucketedRows rows, List<RejectedRecord> rejects) {
+record DecodedRecords(BucketedRows rows, List<RejectedRecord> rejects) {
   private static final int REJECT_OVERHEAD_BYTES = 400;
 
   /** {@code reader} is one for this schema. */
-  static Chunk decode(
+  static DecodedRecords decode(
       List<SourceRecord> records, RecordReader reader, TableSchema schema, long nowMillis) {
     reader.setWindow(TimeWindow.retained(schema, nowMillis));
     List<RejectedRecord> rejects = new ArrayList<>();
@@ -33,7 +33,8 @@ record Chunk(BucketedRows rows, List<RejectedRecord> rejects) {
             new RejectedRecord(record.partition(), record.offset(), problem, kept, record.size()));
       }
     }
-    return new Chunk(BucketedRows.of(reader.finish(), schema.segmentGranularity()), rejects);
+    return new DecodedRecords(
+        BucketedRows.of(reader.finish(), schema.segmentGranularity()), rejects);
   }
 
   /** Returns null, or why the record is not a row. */

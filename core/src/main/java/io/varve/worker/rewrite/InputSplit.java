@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param buckets the entries, one list for each bucket
  */
-public record Piece(List<List<Entry>> buckets, long slots) {
+public record InputSplit(List<List<Entry>> buckets, long slots) {
   public List<Entry> entries() {
     return buckets.stream().flatMap(List::stream).toList();
   }

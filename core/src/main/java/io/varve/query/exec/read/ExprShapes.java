@@ -12,11 +12,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Questions about the shape of expressions. */
-public final class Exprs {
+public final class ExprShapes {
   /** The index of a table's time column. */
   static final int TIME = 0;
 
-  private Exprs() {}
+  private ExprShapes() {}
 
   /** The type of each column that the expressions read, by index. */
   public static SortedMap<Integer, ColumnType> columns(Collection<Expr> exprs) {
@@ -40,12 +40,12 @@ public final class Exprs {
   public static IntStream params(Expr expr) {
     return expr instanceof Expr.Param param
         ? IntStream.of(param.index())
-        : expr.children().stream().flatMapToInt(Exprs::params);
+        : expr.children().stream().flatMapToInt(ExprShapes::params);
   }
 
   static boolean isConstant(Expr expr) {
     return !(expr instanceof Expr.ColumnRef)
-        && expr.children().stream().allMatch(Exprs::isConstant);
+        && expr.children().stream().allMatch(ExprShapes::isConstant);
   }
 
   /** The column that an expression is, looking through casts between longs and timestamps. */

@@ -13,17 +13,17 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Threads for work that computes or blocks, and how many there are. */
-public record Lane(Executor executor, int width) {
+public record WorkerPool(Executor executor, int width) {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /** The same threads, with the CPU time of all that is run through it added to a counter. */
-  public Lane charging(Counter seconds) {
-    return new Lane(task -> executor.execute(() -> runCharged(task, seconds)), width);
+  public WorkerPool charging(Counter seconds) {
+    return new WorkerPool(task -> executor.execute(() -> runCharged(task, seconds)), width);
   }
 
   /** The same threads, which each wait for a permit before they run anything. */
-  public Lane within(Semaphore permits) {
-    return new Lane(task -> executor.execute(() -> runPermitted(task, permits)), width);
+  public WorkerPool within(Semaphore permits) {
+    return new WorkerPool(task -> executor.execute(() -> runPermitted(task, permits)), width);
   }
 
   private static void runPermitted(Runnable task, Semaphore permits) {

@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
 /** Sends a table's scattered batches to one writer, so that they can share their segments. */
-public final class Gatherer implements Appender.Elsewhere {
+public final class ScatteredPushForwarder implements Appender.Elsewhere {
   /** Like an append, but the batch goes no further. */
   public static final Method<Append, Appended> GATHER =
       Method.bulk("writer.gather", WriterApi.APPEND.request(), WriterApi.APPEND.reply());
@@ -31,7 +31,7 @@ public final class Gatherer implements Appender.Elsewhere {
   private final RoleCalls calls;
   private final LongSupplier session;
 
-  public Gatherer(Rpc rpc, TimelineFeed feed, LongSupplier session) {
+  public ScatteredPushForwarder(Rpc rpc, TimelineFeed feed, LongSupplier session) {
     calls = new RoleCalls(Node.WRITER, feed, rpc);
     this.session = session;
   }

@@ -7,13 +7,13 @@ import java.time.ZoneId;
 import java.util.Locale;
 
 /** An ISO 8601 period: a part that follows the calendar, and a part of elapsed time. */
-public record Span(Period date, Duration time) {
+public record IsoPeriod(Period date, Duration time) {
   /** Reads a period such as {@code P1M}, {@code PT15M} or {@code P1DT12H}, or gives a 400. */
-  public static Span parse(String period) {
+  public static IsoPeriod parse(String period) {
     String text = period.toUpperCase(Locale.ROOT);
     int split = text.indexOf('T');
     try {
-      return new Span(
+      return new IsoPeriod(
           text.startsWith("PT")
               ? Period.ZERO
               : Period.parse(split < 0 ? text : text.substring(0, split)),

@@ -6,10 +6,10 @@ import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.link.MetaClient;
 import io.varve.cluster.node.NodeContext;
 import io.varve.timeline.Timeline;
-import io.varve.worker.env.Lane;
-import io.varve.worker.env.Scratch;
+import io.varve.worker.env.ScratchFolder;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.env.WorkerMetrics;
+import io.varve.worker.env.WorkerPool;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
@@ -25,7 +25,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 
 /** The real threads, memory and scratch folder behind a {@link WorkerContext}. */
-final class Workshop {
+final class WorkerResources {
   private static final int HEAP_TO_PAGES = 2;
 
   /** A worker reads from each task's pack once a second. At 25 ms a read, this serves 1,280. */
@@ -39,7 +39,7 @@ final class Workshop {
   private final long heap;
   private final int cores;
 
-  Workshop(NodeContext node, MetaClient meta, long heap, int cores) {
+  WorkerResources(NodeContext node, MetaClient meta, long heap, int cores) {
     this.node = node;
     this.meta = meta;
     this.heap = heap;
@@ -65,7 +65,7 @@ final class Workshop {
         lane(Pools::fixed, "tier", tiers).within(room),
         lane(Pools::patient, "job", jobs).within(room),
         lane(Pools::fixed, "fetch", FETCH_THREADS),
-        new Scratch(scratch, scratch.toFile()::getUsableSpace, heap / HEAP_TO_PAGES),
+        new ScratchFolder(scratch, scratch.toFile()::getUsableSpace, heap / HEAP_TO_PAGES),
         shares.capacity(),
         WorkerMetrics.in(node.metrics()));
   }
@@ -80,10 +80,11 @@ final class Workshop {
     return StoreApi.warm(node.rpc(), timeline, segments);
   }
 
-  private Lane lane(BiFunction<String, Integer, ExecutorService> kind, String name, int threads) {
+  private WorkerPool lane(
+      BiFunction<String, Integer, ExecutorService> kind, String name, int threads) {
     ExecutorService pool = kind.apply(name, threads);
     pools.add(pool);
-    return new Lane(pool, threads);
+    return new WorkerPool(pool, threads);
   }
 
   /** Removes the downloads that a crash cut short. */

@@ -25,7 +25,7 @@ import java.util.stream.LongStream;
  * Runs rare and large commands on a catalog that is then thrown away. Every commit waits while one
  * is applied, and most of that time would go to loading, linking and interpreting its code.
  */
-final class Rehearsal {
+final class CatalogWarmUp {
   private static final int ROUNDS = 12;
   private static final int BUCKETS = 256;
   private static final int ALLOCATIONS = 8 * BUCKETS;
@@ -35,11 +35,11 @@ final class Rehearsal {
   private final Catalog catalog = new Catalog();
   private long counter;
 
-  private Rehearsal() {}
+  private CatalogWarmUp() {}
 
   /** Fails if the catalog refuses a step. */
   static void run() {
-    Rehearsal rehearsal = new Rehearsal();
+    CatalogWarmUp rehearsal = new CatalogWarmUp();
     long writer = rehearsal.createStream();
     for (int round = 0; round < ROUNDS; round++) {
       rehearsal.allocate();

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * and sums are added once for the run. No step branches on the data, since runs are too uneven for
  * the processor to predict.
  */
-final class Assignment {
+final class GroupsOfRows {
   static final int[] EVERY_ROW = IntStream.rangeClosed(0, Cells.CAPACITY).toArray();
 
   /** After a batch without runs, this many batches are not searched for any. */
@@ -36,7 +36,7 @@ final class Assignment {
   private int pause;
 
   /** Without {@code direct}, it takes no shortcut: each row is looked up in the table. */
-  Assignment(Scratch scratch, @Nullable DirectIndex direct) {
+  GroupsOfRows(Scratch scratch, @Nullable DirectIndex direct) {
     this.direct = direct;
     starts = scratch.ints();
     groupOfRun = scratch.ints();

@@ -7,8 +7,8 @@ import io.varve.query.exec.kernel.Vocabulary;
 import io.varve.segment.column.Dictionary;
 
 /** Turns one column's dictionary codes into a scan's string ids. */
-sealed interface Recoder permits MemoRecoder, VocabularyRecoder {
-  static Recoder of(int column, StringIds strings, Scratch scratch) {
+sealed interface ScanRecoder permits MemoRecoder, VocabularyRecoder {
+  static ScanRecoder of(int column, StringIds strings, Scratch scratch) {
     return strings instanceof Vocabulary vocabulary
         ? new VocabularyRecoder(vocabulary, scratch)
         : new MemoRecoder(column, strings, scratch);

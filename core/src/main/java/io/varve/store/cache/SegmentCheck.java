@@ -14,8 +14,8 @@ import java.util.List;
  * Checks that a segment is the one that the timeline means. Its own checksum shows only that it is
  * some segment, and whole.
  */
-public final class Identity {
-  private Identity() {}
+public final class SegmentCheck {
+  private SegmentCheck() {}
 
   /** Opens a segment's bytes, or fails with the name of the object that they came from. */
   public static Segment open(StoredSegment stored, MemorySegment bytes) {

@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
  * @param wanted the weight that pieces should have, where that comes cheaply
  * @param most the weight that only a piece of one entry may exceed
  */
-public record Cutter(int keyColumn, ToLongFunction<Entry> weight, long wanted, long most) {
+public record InputSplitter(int keyColumn, ToLongFunction<Entry> weight, long wanted, long most) {
   /** Cuts that are only wanted may multiply the reading by this much. */
   private static final double MAX_READS = 3;
 
@@ -34,11 +34,11 @@ public record Cutter(int keyColumn, ToLongFunction<Entry> weight, long wanted, l
     return keyColumn >= 0 && summary.keyColumn() == keyColumn ? summary.slots() : Slots.ALL;
   }
 
-  public List<Piece> cut(Piece whole) {
-    List<Piece> pieces = new ArrayList<>();
-    for (List<List<Entry>> buckets : Batches.of(whole.buckets(), this::weigh, wanted)) {
+  public List<InputSplit> cut(InputSplit whole) {
+    List<InputSplit> pieces = new ArrayList<>();
+    for (List<List<Entry>> buckets : BinPacking.of(whole.buckets(), this::weigh, wanted)) {
       if (buckets.size() > 1) {
-        pieces.add(new Piece(buckets, whole.slots()));
+        pieces.add(new InputSplit(buckets, whole.slots()));
       } else {
         cut(buckets.getFirst(), whole.slots(), 1, pieces);
       }
@@ -47,7 +47,7 @@ public record Cutter(int keyColumn, ToLongFunction<Entry> weight, long wanted, l
   }
 
   /** Cuts one bucket's entries, whose reading earlier cuts have multiplied by {@code reads}. */
-  private void cut(List<Entry> entries, long slots, double reads, List<Piece> pieces) {
+  private void cut(List<Entry> entries, long slots, double reads, List<InputSplit> pieces) {
     long size = weigh(entries);
     if (size <= wanted || keyColumn < 0 || Long.bitCount(slots) == 1) {
       cutBetweenEntries(entries, slots, pieces);
@@ -77,10 +77,11 @@ public record Cutter(int keyColumn, ToLongFunction<Entry> weight, long wanted, l
   }
 
   /** In order of time, so that a query on a short window can skip most of the outputs. */
-  private void cutBetweenEntries(List<Entry> entries, long slots, List<Piece> pieces) {
+  private void cutBetweenEntries(List<Entry> entries, long slots, List<InputSplit> pieces) {
     Comparator<Entry> oldest = Comparator.comparingLong(each -> each.stored().summary().minTime());
-    for (List<Entry> batch : Batches.of(entries.stream().sorted(oldest).toList(), weight, most)) {
-      pieces.add(new Piece(List.of(batch), slots));
+    for (List<Entry> batch :
+        BinPacking.of(entries.stream().sorted(oldest).toList(), weight, most)) {
+      pieces.add(new InputSplit(List.of(batch), slots));
     }
   }
 

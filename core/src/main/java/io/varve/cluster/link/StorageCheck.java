@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * an object under a name that the node draws, and the node must find it. A copy of the storage has
  * the cluster's id too, so comparing ids would not do.
  */
-final class Admission {
-  private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+final class StorageCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(StorageCheck.class);
   private static final Duration RETRY = Duration.ofMillis(400);
 
   private final NodeContext node;
@@ -31,7 +31,7 @@ final class Admission {
   private final Outage outage;
   private boolean warned;
 
-  Admission(NodeContext node, LeaderLink link, Loop loop) {
+  StorageCheck(NodeContext node, LeaderLink link, Loop loop) {
     this.node = node;
     this.link = link;
     this.loop = loop;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * read. Tasks reserve room in turn, and together get at most half of what is free, since other
  * nodes may share the disk. Any thread may call it.
  */
-public final class Scratch {
+public final class ScratchFolder {
   private static final int FREE_TO_RESERVED = 2;
 
   /** Lets about three passes run at once. */
@@ -42,7 +42,7 @@ public final class Scratch {
   private long reserved;
 
   /** Takes an empty folder, and a way to ask how much of its disk is free just now. */
-  public Scratch(Path folder, LongSupplier freeBytes, long pageBytes) {
+  public ScratchFolder(Path folder, LongSupplier freeBytes, long pageBytes) {
     this.folder = folder;
     this.freeBytes = freeBytes;
     this.pageBytes = pageBytes;

@@ -14,7 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Writes a replace's rows, which may come in any order, as a segment for each bucket. */
-public final class ResultWriter {
+public final class ReplaceWriter {
   private static final int VIEW_BYTES_PER_COLUMN = 48;
 
   private final TableSchema schema;
@@ -25,7 +25,7 @@ public final class ResultWriter {
   private long heldBytes;
 
   /** Writes early whenever it holds more than {@code maxHeldBytes}. */
-  public ResultWriter(TableSchema schema, Interval interval, long maxHeldBytes, Packer packer) {
+  public ReplaceWriter(TableSchema schema, Interval interval, long maxHeldBytes, Packer packer) {
     this.schema = schema;
     this.interval = interval;
     this.maxHeldBytes = maxHeldBytes;

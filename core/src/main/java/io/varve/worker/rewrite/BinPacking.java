@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 
 /** Groups small pieces of work, so that they share a thread, an object or a command. */
-public final class Batches {
-  private Batches() {}
+public final class BinPacking {
+  private BinPacking() {}
 
   /** Groups neighbours up to a total weight. A heavier item stands alone. */
   public static <T> List<List<T>> of(List<T> items, ToLongFunction<T> weight, long limit) {

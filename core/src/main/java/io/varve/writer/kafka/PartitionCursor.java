@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Each new leader is first asked whether its log still leads to the position. Fetches then name
  * that leader's epoch, so none can pass a change of leader unchecked.
  */
-final class Lane implements AutoCloseable {
+final class PartitionCursor implements AutoCloseable {
   /** After this long the leader is asked again which replica is nearest. */
   private static final Duration REPLICA_LEASE = Duration.ofMinutes(5);
 
@@ -54,7 +54,7 @@ final class Lane implements AutoCloseable {
   private long end = UNKNOWN;
   private long endAskedAtNanos;
 
-  Lane(int partition, LogPosition position, KafkaLink link, BufferSupplier buffers) {
+  PartitionCursor(int partition, LogPosition position, KafkaLink link, BufferSupplier buffers) {
     this.partition = partition;
     this.position = position;
     this.link = link;

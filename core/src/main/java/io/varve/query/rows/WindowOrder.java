@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A batch's rows in a window's order. A position is an index into that order. */
-final class SortedRows {
+final class WindowOrder {
   /** The row at each position. */
   final int[] rows;
 
@@ -41,7 +41,7 @@ final class SortedRows {
     }
   }
 
-  SortedRows(RowBatch batch, Window.Ordering ordering) {
+  WindowOrder(RowBatch batch, Window.Ordering ordering) {
     this.batch = batch;
     this.ordering = ordering;
     List<long[]> words = new ArrayList<>();

@@ -23,7 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * pages are checked as they are read. Those are object storage's own if it is a directory, and else
  * scratch copies, which closing deletes.
  */
-public final class Workspace implements AutoCloseable {
+public final class TaskBuffers implements AutoCloseable {
   /** A range of an object, with one or more segments in it. */
   public interface Fetched {
     /** Verifies the segment at an offset within the range, or throws {@code DAMAGED}. */
@@ -31,13 +31,13 @@ public final class Workspace implements AutoCloseable {
   }
 
   private final ObjectStore objects;
-  private final Scratch scratch;
+  private final ScratchFolder scratch;
   private final PagePool pages;
   private final AtomicLong heapLeft;
   private final List<Path> files = new ArrayList<>();
   private volatile boolean closed;
 
-  public Workspace(WorkerContext context) {
+  public TaskBuffers(WorkerContext context) {
     objects = context.objects();
     scratch = context.scratch();
     pages = scratch.pages();

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param later likewise after it
  * @param replaces the running ones, then the latest that have committed
  */
-record Picture(
+record TimelineFrame(
     long commit,
     long step,
     Interval window,

@@ -5,7 +5,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 
 /** The state that the log drives. Its methods are called by one thread at a time. */
-public interface Machine {
+public interface LogStateMachine {
   /**
    * A change that nobody may hear of yet.
    *

@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
  * Lets a store merge while the cluster has no worker. Otherwise every append would stay a segment
  * of its own, and within minutes queries would drown in them. Jobs still wait for a worker.
  */
-public final class StandIn {
-  private static final Logger LOG = LoggerFactory.getLogger(StandIn.class);
+public final class FallbackMerger {
+  private static final Logger LOG = LoggerFactory.getLogger(FallbackMerger.class);
 
   /** A worker that is only restarting is back by then. */
   private static final Duration AFTER = Duration.ofSeconds(5);
@@ -28,7 +28,7 @@ public final class StandIn {
   private boolean checkDue;
 
   /** {@code context}, which must have this loop, is made only when it is first needed. */
-  public StandIn(Loop loop, Supplier<WorkerContext> context) {
+  public FallbackMerger(Loop loop, Supplier<WorkerContext> context) {
     this.loop = loop;
     this.context = context;
   }

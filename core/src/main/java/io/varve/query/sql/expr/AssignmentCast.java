@@ -9,8 +9,8 @@ import io.varve.schema.Decimal;
 import java.math.RoundingMode;
 
 /** Fits a query's output to the column that stores it. Only what loses nothing is implicit. */
-public final class Assignment {
-  private Assignment() {}
+public final class AssignmentCast {
+  private AssignmentCast() {}
 
   public static Expr of(Expr value, Column column, Coercion coercion) {
     ColumnType to = column.type();

@@ -5,13 +5,13 @@ import java.io.InputStream;
 import java.util.function.IntFunction;
 
 /** Reads pieces 0, 1, 2 and so on as one stream, until one is empty. */
-final class PieceStream extends InputStream {
+final class FragmentStream extends InputStream {
   private final IntFunction<byte[]> pieces;
   private ByteArrayInputStream current = new ByteArrayInputStream(new byte[0]);
   private int next;
   private boolean ended;
 
-  PieceStream(IntFunction<byte[]> pieces) {
+  FragmentStream(IntFunction<byte[]> pieces) {
     this.pieces = pieces;
   }
 

@@ -6,12 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class CurtainTest {
-  private final Curtain curtain = new Curtain();
+class WitnessGateTest {
+  private final WitnessGate gate = new WitnessGate();
   private final List<Long> revealed = new ArrayList<>();
 
   private void hold(long term, long index) {
-    curtain.hold(new Position(term, index), () -> revealed.add(index));
+    gate.hold(new Position(term, index), () -> revealed.add(index));
   }
 
   @Test
@@ -21,14 +21,14 @@ class CurtainTest {
     hold(1, 3);
     assertThat(revealed).isEmpty();
 
-    curtain.raiseTo(new Position(1, 2));
+    gate.raiseTo(new Position(1, 2));
     assertThat(revealed).containsExactly(1L, 2L);
   }
 
   @Test
   void anEarlierTermsEntryWaitsUntilOurLogIsShownToBeTheWitnessedOne() {
     hold(1, 5);
-    curtain.raiseTo(new Position(2, 9)); // That leader may have overwritten index 5.
+    gate.raiseTo(new Position(2, 9)); // That leader may have overwritten index 5.
     assertThat(revealed).isEmpty();
 
     hold(2, 7);

@@ -7,7 +7,7 @@ import java.util.Deque;
  * Holds back applied changes until the witness covers them. Raft's word is not enough: an entry on
  * two disks, one of which is then rolled back, can still be overwritten.
  */
-final class Curtain {
+final class WitnessGate {
   private record Held(Position position, Runnable reveal) {}
 
   private final Deque<Held> held = new ArrayDeque<>();

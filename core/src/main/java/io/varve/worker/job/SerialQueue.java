@@ -5,7 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** Runs pieces of work one after another, however each ends. For one thread. */
-final class Turns {
+final class SerialQueue {
   private CompletableFuture<?> last = CompletableFuture.completedFuture(null);
 
   <T> CompletableFuture<T> take(Executor starter, Supplier<CompletableFuture<T>> work) {

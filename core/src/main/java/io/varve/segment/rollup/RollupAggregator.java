@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * pass. If the block's key leads the groups, they are finished every few keys, so that the open
  * ones stay in the processor's cache.
  */
-final class Grouping {
+final class RollupAggregator {
   private static final int STEP_ROWS = 2 * Block.ZONE_ROWS;
   private static final int FINISH_FROM_GROUPS = 1024;
 
@@ -46,7 +46,7 @@ final class Grouping {
   private @Nullable Vector firstKey;
 
   /** Nothing is read before {@link #addUp}. It takes over a scope of a budget. */
-  Grouping(
+  RollupAggregator(
       Block block, long grain, List<Integer> groupedBy, List<Integer> measures, HeapBudget budget) {
     this.block = block;
     this.grain = grain;
