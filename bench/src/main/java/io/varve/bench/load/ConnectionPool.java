@@ -1,5 +1,6 @@
 package io.varve.bench.load;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -16,12 +17,14 @@ import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** One I/O thread's connections to one node, each with at most one request in flight. */
@@ -29,6 +32,14 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionPool<T> {
   /** Calls beyond this wait here, and the wait counts in their latency. */
   private static final int MAX_CONNECTIONS = 512;
+
+  /** Of all pools together. The rest of the process's file descriptors are left for other work. */
+  private static final long MAX_CONNECTIONS_IN_FLOOD =
+      ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+              .getMaxFileDescriptorCount()
+          / 2;
+
+  private static final AtomicInteger ALL_CONNECTIONS = new AtomicInteger();
 
   /** Opened ahead, so that an ordinary burst does not pay for a handshake. */
   private static final int MIN_READY_CONNECTIONS = 16;
@@ -58,7 +69,7 @@ final class ConnectionPool<T> {
   private final Set<Connection> busy = new HashSet<>();
   private final Deque<Call<T>> waiting = new ArrayDeque<>();
   private int ready = MIN_READY_CONNECTIONS;
-  private int maxConnections = MAX_CONNECTIONS;
+  private boolean floods;
   private int connecting;
   private long shunnedUntil;
 
@@ -79,6 +90,8 @@ final class ConnectionPool<T> {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    ALL_CONNECTIONS.incrementAndGet();
+                    channel.closeFuture().addListener(_ -> ALL_CONNECTIONS.decrementAndGet());
                     channel
                         .pipeline()
                         .addLast(new HttpClientCodec())
@@ -97,9 +110,9 @@ final class ConnectionPool<T> {
     ready = Math.max(MIN_READY_CONNECTIONS, (int) (callsPerSecond * READY_SECONDS));
   }
 
-  /** From now on no call waits for another's connection. */
+  /** From now on no call waits for another's connection, while file descriptors last. */
   void liftLimit() {
-    maxConnections = Integer.MAX_VALUE;
+    floods = true;
   }
 
   void send(Call<T> call) {
@@ -109,7 +122,7 @@ final class ConnectionPool<T> {
       return;
     }
     waiting.add(call);
-    if (busy.size() + connecting < maxConnections) {
+    if (mayConnect()) {
       connect();
     }
   }
@@ -120,10 +133,17 @@ final class ConnectionPool<T> {
       owner.timedOut(waiting.removeFirst());
     }
     List.copyOf(busy).forEach(connection -> connection.abandonIfDueBefore(cutoff));
-    int wanted = Math.min(maxConnections, ready + waiting.size());
-    for (int open = idle.size() + busy.size() + connecting; open < wanted; open++) {
+    for (int wanted = ready + waiting.size() - open(); wanted > 0 && mayConnect(); wanted--) {
       connect();
     }
+  }
+
+  private int open() {
+    return idle.size() + busy.size() + connecting;
+  }
+
+  private boolean mayConnect() {
+    return open() < MAX_CONNECTIONS || (floods && ALL_CONNECTIONS.get() < MAX_CONNECTIONS_IN_FLOOD);
   }
 
   private void connect() {
