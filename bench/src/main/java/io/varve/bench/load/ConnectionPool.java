@@ -33,11 +33,9 @@ final class ConnectionPool<T> {
   /** Calls beyond this wait here, and the wait counts in their latency. */
   private static final int MAX_CONNECTIONS = 512;
 
-  /** Of all pools together. The rest of the process's file descriptors are left for other work. */
-  private static final long MAX_CONNECTIONS_IN_FLOOD =
+  private static final long FILE_DESCRIPTORS =
       ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
-              .getMaxFileDescriptorCount()
-          / 2;
+          .getMaxFileDescriptorCount();
 
   private static final AtomicInteger ALL_CONNECTIONS = new AtomicInteger();
 
@@ -142,8 +140,11 @@ final class ConnectionPool<T> {
     return idle.size() + busy.size() + connecting;
   }
 
+  /** A flood leaves file descriptors for the other pools, and they leave some for files. */
   private boolean mayConnect() {
-    return open() < MAX_CONNECTIONS || (floods && ALL_CONNECTIONS.get() < MAX_CONNECTIONS_IN_FLOOD);
+    return open() < MAX_CONNECTIONS
+        ? ALL_CONNECTIONS.get() < FILE_DESCRIPTORS * 0.8
+        : floods && ALL_CONNECTIONS.get() < FILE_DESCRIPTORS * 0.5;
   }
 
   private void connect() {
