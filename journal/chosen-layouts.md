@@ -44,7 +44,7 @@ number of rows in that file. The number is learned: it rises fourfold whenever a
 
 ## How far from the roofline
 
-[The manual](../docs/engine.md#speed) has each query's time. The mix costs 221 µs at a third of the real density, where the roofline at the full density is about 100.
+[The manual](part-figures.md#the-query-engine-at-49de1e4) has each query's time. The mix costs 221 µs at a third of the real density, where the roofline at the full density is about 100.
 
 | Query | Rows read | With the best layout, and every hour full | What the rest is |
 | --- | --- | --- | --- |

@@ -45,3 +45,53 @@ core of a busy AMD EPYC).
 
 At 720 hours of 200 unchanging segments, `GET /console/timeline/{table}` took 6 ms (the median of 30, on a busy 32-core machine).
 A frame of a table with a million segments is under 100 kB.
+
+## The query engine, at 49de1e4
+
+`DensityBenchmark` times a store's scans of the dashboard mix on one thread, from request to reply. The data has 62 minutes at 100,000 rows
+a second and 720 older hours of 100,000 rows, with three declared projections. It takes 7 GB of disk.
+
+```sh
+mvn -q -pl core package -DskipTests
+java -Xmx4g -XX:+UseZGC -XX:+UseCompactObjectHeaders -cp 'core/target/classes:core/target/test-classes:core/target/lib/*' \
+  -Drounds=90 io.varve.store.DensityBenchmark /var/tmp/density   # -DlayoutBytes=0 -Drounds=30 for no layouts
+```
+
+The figures are processor time in microseconds, from one run each, side by side on a heavily loaded 32-core AMD EPYC virtual machine.
+
+| Query | Mean | p99 | Mean without layouts | p99 without |
+| --- | --- | --- | --- | --- |
+| One key by minute, 1 hour | 76 | 271 | 227 | 1,860 |
+| One key by hour, 24 hours | 56 | 175 | 163 | 845 |
+| One key by day, 30 days | 112 | 291 | 652 | 9,268 |
+| One key's top campaigns, 24 hours | 64 | 200 | 183 | 762 |
+| One campaign by country and device, 7 days | 602 | 1,521 | 1,395 | 11,750 |
+| One key's filtered total, one past day | 131 | 541 | 592 | 3,909 |
+| Top 20 of 10,000 keys, 1 hour | 1,622 | 2,935 | 20,446 | 80,217 |
+| One key's top publishers in one country, 6 hours | 1,521 | 4,522 | 12,313 | 108,468 |
+| The whole mix | 221 | 2,167 | 1,453 | 53,710 |
+
+The layouts took 61 s of processor time to derive, and 1.3 GB, which is 2.9 bytes a row.
+
+### Wide scans
+
+`HitsBench` runs 43 queries in ClickBench's shapes on 5 million made-up web hits of 49 columns, and checks each answer against DuckDB 2.0's.
+Both engines run in one process, with no caches, projections, layouts, memory limits or network. It takes 2 GB of disk.
+
+```sh
+java -Xmx6g -XX:+UseZGC -XX:+UseCompactObjectHeaders -Drounds=2 -cp "$(ls -dt target/builds/bench-*/ | head -1)*" \
+  io.varve.bench.scan.HitsBench /var/tmp/hits 4   # threads; after any run of bin/varve bench
+```
+
+The table gives Varve's time divided by DuckDB's, from the best of two tries, on the same busy machine. Single queries varied by up to twice between runs.
+
+| Query | 1 thread | 4 threads |
+| --- | --- | --- |
+| **Geometric mean of all 43** | **1.37** | **2.26** |
+| Count of `LIKE '%x%'` | 1.2 | 1.2 |
+| `SELECT *` with `LIKE` and a top 10 by time | 0.06 | 0.24 |
+| Top 10 of 5 million groups | 0.9 | 4.7 |
+| Average `LENGTH` of a URL | 8.1 | 6.8 |
+| 90 sums of one column plus a constant | 14 | 6.8 |
+
+More threads hardly speed up a large grouping, because each builds its own groups and one thread does the last merge.

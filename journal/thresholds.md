@@ -128,3 +128,75 @@ reach it a little at a time.
 | 10% | Running tasks' inputs and plans | Inputs are read from disk, and outputs search for their rows. |
 | 12% | One `REPLACE` that groups, sorts or limits | Groups go to disk. Otherwise the job fails. |
 | 12% | Parts that wait for a thread | 429 |
+
+## At 49de1e4: the engine
+
+| The query has | The engine |
+| --- | --- |
+| A range of `__time`, also through `OR` or `TIME_FLOOR` | Skips segments, and searches for the ends inside each key's rows. |
+| `=`, `IN` or a range on the `clusterBy` columns | Finds the first column in a hash directory, and the later ones by binary search. |
+| `=`, `IN` or a range on another long, timestamp or boolean; `=` or `IN` on a string | Skips zones of 1,024 rows, and tests the rest on packed values or dictionary codes, `=` with vector instructions. The rows that pass in many zones are read together. |
+| `<>`, `LIKE` or `NOT LIKE` between a column and a constant | Tests stored values before it reads other columns. `LIKE` searches the dictionary's UTF-8 bytes. |
+| A function of one string | Evaluates it once for each distinct string, remembering 4 MiB of strings at a time. |
+| `LIMIT` on plain rows | Stops early. With `ORDER BY` it holds about twice `OFFSET + LIMIT` rows. If the first sort key is a column of longs, timestamps or booleans, it skips the segments, zones and rows that cannot win. |
+
+A store keeps live rows, and committed ones that are not yet merged, in blocks sorted by key. A busy
+bucket has blocks of its own. From 20,480 rows, such a block has the table's projections, and rollups
+by key if they are at most a third of its rows. They answer a query that sees every row of the block.
+Otherwise, as when it asks for committed rows only, the query reads the block's raw rows.
+
+A scan checks its deadline, cancellation and limits about every 8,000 rows.
+
+## At 49de1e4: layouts
+
+A query has a layout if a projection could answer it and none of its dimensions is a double. The rows
+are sorted by the columns that it tests with `=` or `IN`, then by time, then by its other dimensions.
+
+| Part | For | Kept when |
+| --- | --- | --- |
+| Rollups of one file | Files of 400,000 rows, or of 16,384 if their keys are large, at the grain by which queries group. Where windows start or end, also by the minute and the second. | It has at most a third of the rows. If queries name the key, it may hold only the large keys. |
+| A second sort order | Filters on columns that the file is not sorted by | The filter's columns have 16 values or more. If queries name the key, it holds the keys with 262,144 rows in the file. |
+| A time index | The last fraction of a second of a window on all keys | Such windows start or end in that bucket. |
+| Summaries | Up to 64 buckets at once, at grains from a minute up to all 64 | Reading the files one by one has cost queries about as much as the summary will. |
+| Details of a summary | The next 4 s before a sliding window on all keys, by the second and the millisecond | The bucket has 2 million rows. |
+
+A window is then a few pieces of each grain. A summary answers for each bucket that still has all the files that it was made
+from, and other files are read beside it. Before a replace or a large merge commits, stores derive the rollups of its new files,
+and run some recent queries on them. The commit waits 10 s at most for that.
+
+| What | Bound |
+| --- | --- |
+| Choosing | Eight queries, at most a minute apart. A store follows 256 layouts. |
+| Dropping | After ten minutes without a query, for the layout or for one bucket of it. A grain goes after three. |
+| Memory | `store.layoutBytes`, checked before each piece is derived. At three quarters of it, only new versions of files get rollups, and layouts that were idle for 30 s are dropped. |
+| Processor | A quarter of the cores, six at most. For buckets that are new to a layout, at most eight rows are read for each row that its queries have read. |
+
+Declare a projection for a query that must be fast the first time that it is asked, or right after a restart.
+
+## At 49de1e4: the result cache
+
+A store keeps the groups that one question gave over one exact set of files or fresh chunks. Those never change, so nothing is invalidated and no answer is stale.
+The cache serves what layouts do not: young files, small keys' raw rows, and aggregates such as distinct counts.
+
+Two queries ask the same question if they have the same shape, slots and constants, apart from those that only bound `__time` or appear only in `HAVING` and the outputs.
+
+| Entry | Stands for | Made |
+| --- | --- | --- |
+| Window | Every file read beside summaries | When asked twice |
+| Run | The settled files of up to 64 buckets without a summary | At the first miss |
+| File | One large file, or its whole minutes where the window cuts it | At the first miss |
+| Fresh | Blocks of fresh rows, in a query on several stores | When asked twice |
+
+A result is not kept if it is over 16 MiB or 1/32 of `store.resultCacheBytes`, or slower to merge than to compute.
+`EXPLAIN` counts the rows that a cached result came from.
+
+Where a query only groups by a string column, a store numbers its strings once for all queries, in a *vocabulary*. A column that outgrows the room goes without for ten minutes.
+
+## At 49de1e4: between nodes
+
+| What | Limit |
+| --- | --- |
+| A message | 256 MiB |
+| Unread requests on a connection | 128 MiB; then further calls fail as unavailable |
+| Unread replies on a connection | At 16 MiB its requests wait. At 64 MiB, replies of 16 KiB or more to calls already running are dropped, and those calls fail as unavailable, or with 429 if they are scans. |
+| Unread replies of a node | A quarter of the heap, from 128 MiB to 1 GiB; then each connection may hold only one reply of 16 KiB or more |

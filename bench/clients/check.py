@@ -2,7 +2,7 @@
 
 usage: python check.py ROUTER_PORT SUPERSET_PORT [--stay]
 
-Run it with the Python of an environment that has Superset (see docs/clients.md). It makes a table
+Run it with the Python of an environment that has Superset (see bench/README.md). It makes a table
 and a throw-away Superset of its own, both on loopback. With --stay, Superset runs on until Ctrl-C,
 so that the chart can be looked at.
 """

@@ -21,6 +21,8 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
+        <include>CONTRIBUTING.md</include>
+        <include>*/README.md</include>
         <include>docs/**</include>
         <include>journal/**</include>
         <include>monitoring/**</include>

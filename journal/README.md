@@ -1,0 +1,112 @@
+# The journal
+
+Each entry records one decision: the problem, the options tried with their figures, and what went wrong. Entries describe the code of their
+day, and stay when a design is replaced. The [manual](../README.md#manual) describes the present.
+
+## Start here
+
+- [The job, the target and the baseline](job-and-target.md)
+- [An upgrade copies nothing](upgrades.md)
+- [The catalog's state is immutable, and deltas are differences](catalog-state.md)
+- [Object storage witnesses the metadata log](witness.md)
+- [Stores whose work follows change](epochs.md)
+- [Admission: credits at the router, one fair queue at the store](admission.md)
+- [Layouts that a store chooses](chosen-layouts.md)
+
+## Metadata
+
+- [Deciding that a file is dead](file-references.md)
+- [Duplicates that were not, and a catalog without bounds](catalog-bounds.md)
+- [Versioning the catalog's rules](versioned-rules.md)
+- [Elections, leases and restarts](metadata-timing.md)
+- [What held commits up at 1,500,000 segments](commit-stalls.md)
+- [A node must prove that it shares the cluster's storage](cluster-identity.md)
+- [Retention does not believe a jump of the clock](retention-clock.md)
+- [Undo, snapshots and edits](undo.md)
+
+## Ingestion
+
+- [Where live rows are scanned](live-rows.md)
+- [What a commit does to its segment](frequent-commits.md)
+- [How often a writer wakes](writer-pacing.md)
+- [When stores cannot keep up with writers](back-pressure.md)
+- [Slowing pushes down for stores](push-throttle.md)
+- [Pushes with a few rows in many hours](scattered-pushes.md)
+- [Reading Kafka without its consumer](kafka-topic-identity.md)
+- [Avro, Protobuf, paths and required columns](stream-formats.md)
+- [Keeping every rejected record](rejected-records.md)
+- [Reading users' files](reading-input.md)
+- [Loading files fast](loading-files.md)
+- [Exporting any number of rows exactly](export.md)
+
+## Storage and rewrites
+
+- [The segment format](segment-format.md)
+- [Keeping damaged bytes out of answers](checked-pages.md)
+- [Object storage: a directory and S3 under one contract](object-storage.md)
+- [Slow storage, and one node without it](storage-trouble.md)
+- [When to merge](merge-policy.md)
+- [Rewriting a big hour](big-rewrites.md)
+- [Compacting a bulk load](bulk-loads.md)
+- [Why a big rewrite delayed fresh rows](rewrites-and-fresh-rows.md)
+- [When the only worker is down](stand-in.md)
+
+## SQL
+
+- [Calcite parses shapes, never values](plan-cache.md)
+- [A query's parts run while it is being bound](compound-queries.md)
+- [Comparisons between types are exact or refused](exact-comparisons.md)
+- [A result is whole before it is sent](whole-results.md)
+- [The query log is two rings in each router's memory](query-log.md)
+
+## Scans
+
+- [Making scans fast](scan-speed.md)
+- [Making the heavy queries cheaper](heavy-scans.md)
+- [Wide scans against DuckDB](wide-scans.md)
+- [Choosing projections by cuts in time](projection-choice.md)
+- [Rollups for fresh rows, and grouping without hashing or decoding](fresh-rollups.md)
+- [The ragged minute of a full hour](ragged-minute.md)
+- [Caching partial results in stores](result-cache.md)
+
+## Serving under load
+
+- [Which store holds which rows](placement.md)
+- [Placement by weight, and keys that several stores share](split-keys.md)
+- [Overload: refuse early, and keep a busy store from looking dead](overload.md)
+- [A slow store must not be asked for more](slow-stores.md)
+- [Why losing a store at peak load was an outage](losing-a-store.md)
+- [The new serving layer on 32 machines](wide-queries.md)
+- [Bottlenecks on several machines](scaling-out.md)
+- [Bounding what queries and replies hold](memory-bounds.md)
+- [The tail was spent waiting for a core](waiting-for-a-core.md)
+- [The first seconds under load](cold-starts.md)
+
+## Running it
+
+- [HTTP and RPC on shared event loops](transport.md)
+- [One key between nodes, tokens for clients](credentials.md)
+- [Tenants](tenants.md)
+- [The console draws from a bounded picture](console.md)
+- [Starting hundreds of JVMs](launcher.md)
+- [300 processes on 32 cores](hundreds-of-processes.md)
+- [What an idle cluster spends](idle-cost.md)
+
+## Testing
+
+- [A simulation of the real classes](simulation.md)
+- [Chaos on real processes](chaos.md)
+- [An audit that shares nothing with the product](the-audit.md)
+- [Checking every answer of a benchmark](checker.md)
+- [Random SQL is compared with DuckDB](sql-oracle.md)
+- [Workloads that the release fails](hard-workloads.md)
+- [Assumptions about Kafka, Ratis and S3](assumptions.md)
+- [Following the manual as a new user](first-use.md)
+
+## Past figures
+
+- [The figures of the first release](release-figures.md)
+- [The first release on several machines](release-on-machines.md)
+- [The metadata service, measured](metadata-figures.md)
+- [Single parts, measured](part-figures.md)
+- [The thresholds, in one place](thresholds.md)
