@@ -86,6 +86,12 @@ public final class KafkaSettings {
     return chosen;
   }
 
+  /** Whether Kafka's client treats the setting as a password, as it does keys and JAAS lines. */
+  public static boolean isPassword(String key) {
+    ConfigDef.ConfigKey known = ConsumerConfig.configDef().configKeys().get(key);
+    return known != null && known.type == ConfigDef.Type.PASSWORD;
+  }
+
   /** The settings with every value hidden that is not known to be harmless. */
   public static Map<String, String> masked(Map<String, String> settings) {
     Map<String, String> masked = new TreeMap<>(settings);

@@ -14,6 +14,7 @@ import io.varve.cluster.node.NodeContext;
 import io.varve.meta.log.ReplicatedLog;
 import io.varve.meta.log.Witness;
 import io.varve.rpc.Empty;
+import io.varve.timeline.command.Command;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +35,7 @@ final class Founding {
   private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
   private static final Duration ASK_PEER = Duration.ofSeconds(1);
   private static final Duration RETRY = Duration.ofMillis(250);
+  private static final Duration CHECK_CATALOG = Duration.ofSeconds(1);
 
   private final NodeContext node;
   private final ReplicaAddresses replicas;
@@ -59,6 +61,20 @@ final class Founding {
     loop.execute(() -> join(joined));
   }
 
+  /** Writes the id into a catalog that has none, and refuses to run another cluster's. */
+  void holdCatalogToId(Leader leader) {
+    UUID id = node.identity().cluster();
+    if (id != null && leader.feed().commit() >= 0) {
+      UUID own = leader.image().cluster();
+      if (own == null && leader.leads()) {
+        var _ = leader.proposer().submit(new Command.Identify(id));
+      } else if (own != null && !own.equals(id)) {
+        node.identity().refuse(Identity.wrongStorage(node.config().objects(), id, own));
+      }
+    }
+    loop.schedule(CHECK_CATALOG, () -> holdCatalogToId(leader));
+  }
+
   /** Why it is not known yet, if something is in the way. */
   @Nullable String problem() {
     return problem;
@@ -80,7 +96,8 @@ final class Founding {
         node.identity().refuse(objection);
         return;
       }
-      node.identity().join(recorded == null ? Identity.establishIn(node.objects()) : recorded);
+      node.identity()
+          .join(recorded == null ? Identity.establishIn(node.objects(), null) : recorded);
       problem = null;
     } catch (IOException | VarveException e) {
       String found = "Its disk or object storage is failing: " + VarveException.of(e).getMessage();

@@ -88,6 +88,7 @@ public final class MetaNode implements RoleNode {
         new CatalogMachine(
             StoredImages.beginnings(node.objects()), feed, proposer, agree(node, feed));
     founding.start(() -> log.start(machine, node.rpcServer()));
+    founding.holdCatalogToId(new Leader(log, feed, proposer));
     new Timekeeper(log, feed, proposer, leases, commands).start();
     new Balancer(
             placing,

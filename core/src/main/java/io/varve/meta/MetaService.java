@@ -75,6 +75,7 @@ final class MetaService {
     server.serve(MetaApi.SUBMIT_LARGE, this::submit);
     server.serve(MetaApi.ADMIT, this::admit);
     server.serve(MetaApi.HEARTBEAT, this::heartbeat);
+    server.serve(MetaApi.RETENTION_TIME, _ -> CompletableFuture.completedFuture(retentionMillis()));
     server.serve(MetaApi.POLL, feed::poll);
     server.serve(MetaApi.SNAPSHOT, outline -> CompletableFuture.completedFuture(snapshot(outline)));
     server.serve(MetaApi.CURRENT, _ -> CompletableFuture.completedFuture(shared(false)));
@@ -152,6 +153,13 @@ final class MetaService {
     return lease > 0
         ? CompletableFuture.completedFuture(lease)
         : proposer.barrier().thenApply(_ -> renew(session));
+  }
+
+  private long retentionMillis() {
+    if (log.reign() == null) {
+      throw Proposer.notLeading();
+    }
+    return feed.image().retentionMillis();
   }
 
   private long renew(long session) {

@@ -11,12 +11,10 @@ import io.varve.worker.env.WorkerContext;
 import io.varve.worker.job.JobScheduler;
 import io.varve.worker.job.PartStager;
 import io.varve.worker.merge.MergeScheduler;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** The worker role on real threads. */
 public final class WorkerNode implements RoleNode {
-  private static final Duration FEED_WAIT = Duration.ofSeconds(5);
 
   /** The part of a store's heap that its merges may take. */
   private static final int STAND_IN_HEAP_FRACTION = 4;
@@ -54,10 +52,7 @@ public final class WorkerNode implements RoleNode {
     node.rpcServer()
         .serve(
             WorkerApi.PART,
-            part ->
-                meta.feed()
-                    .await(part.lock(), FEED_WAIT)
-                    .thenCompose(timeline -> parts.stage(part, timeline)));
+            part -> meta.latest().thenCompose(timeline -> parts.stage(part, timeline)));
     MergeScheduler merges = new MergeScheduler(context);
     JobScheduler jobs = new JobScheduler(context, JobScheduler.Peers.over(node.rpc()));
     node.rpcServer().serve(WorkerApi.PIECE, jobs::help);

@@ -58,6 +58,7 @@ public final class WriterNode implements RoleNode {
             new ScatteredPushForwarder(node.rpc(), meta.feed(), meta.session()::id),
             env,
             meta::latest,
+            meta::retentionMillis,
             decoders,
             new SecureRandom(),
             new Appender.Bounds(config.setting("writer.appendBytes", heap / 2)));
@@ -65,6 +66,7 @@ public final class WriterNode implements RoleNode {
     tasks =
         new TaskRunner(
             env,
+            node.streamKeys(),
             LivePace.of(config),
             Duration.ofMillis(Math.max(1, config.setting("writer.commitMillis", 1_000))),
             config.setting("writer.streamBytes", heap / 8));
@@ -92,7 +94,8 @@ public final class WriterNode implements RoleNode {
             request ->
                 meta.unlessCutOff(appender.append(WriterApi.Append.of(request)))
                     .thenApply(HttpResponse::json));
-    TopicProbes topics = new TopicProbes(node.config().name(), meta.feed(), node.rpc());
+    TopicProbes topics =
+        new TopicProbes(node.config().name(), meta.feed(), node.rpc(), node.streamKeys());
     node.rpcServer().serve(WriterApi.PROBE, topics::probe);
     meta.stepAsideIfCutOff(() -> tasks.strugglingStream().map(topics::topicOf));
     meta.session().subscribe(tasks::onSession);

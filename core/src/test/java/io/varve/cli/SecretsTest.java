@@ -3,6 +3,7 @@ package io.varve.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.base.Mappers;
 import io.varve.cli.admin.SecretsCommand;
 import io.varve.cli.launch.ClusterFile;
 import io.varve.cli.launch.ClusterSpec;
@@ -13,14 +14,17 @@ import io.varve.cluster.node.NodeServer;
 import io.varve.cluster.node.Role;
 import io.varve.cluster.node.RoleNode;
 import io.varve.cluster.node.Secrets;
+import io.varve.cluster.node.StreamKeys;
 import io.varve.cluster.node.TokenFile;
 import io.varve.http.RawClient;
+import io.varve.timeline.StreamSpec;
 import io.varve.transport.ClusterKey;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyStore;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +64,32 @@ final class SecretsTest {
 
     assertThatThrownBy(() -> NodeServer.start(config, Secrets.NONE, _ -> new Idle()))
         .hasMessageContaining("without credentials");
+  }
+
+  @Test
+  void streamsPasswordsOpenOnlyWithTheKeyThatSealedThem() throws Exception {
+    var registry = new StreamSpec.Registry("https://registry", "me", "hush-1");
+    var consumer = Map.of("bootstrap.servers", "k:1", "sasl.jaas.config", "hush-2");
+    var spec = new StreamSpec("t", consumer, "avro", 1, StreamSpec.StartAt.LATEST, null, registry);
+    StreamKeys without = StreamKeys.of(null, dir.resolve("router-1"));
+    StreamKeys with = StreamKeys.of(folder, dir.resolve("writer-1"));
+
+    StreamSpec sealed = with.seal(spec);
+    assertThat(Mappers.JSON.writeValueAsString(sealed)).contains("k:1").doesNotContain("hush");
+    assertThat(with.seal(spec)).isEqualTo(sealed);
+    assertThat(List.of(sealed, without.seal(spec), spec)).map(with::open).containsOnly(spec);
+    assertThatThrownBy(() -> without.open(sealed)).hasMessageContaining("PUT the stream again");
+
+    Files.delete(folder.resolve(StreamKeys.FILE));
+    assertThat(with.open(with.seal(spec))).isEqualTo(spec);
+  }
+
+  @Test
+  void aNodeRefusesToTakeTokensUnencryptedBeyondLoopback() {
+
+    var config = new NodeConfig("n", Role.ROUTER, "0.0.0.0", 1, dir, "unused", Map.of(), Map.of());
+    assertThatThrownBy(() -> NodeServer.start(config, Secrets.load(folder), _ -> new Idle()))
+        .hasMessageContaining("unencrypted");
   }
 
   @Test

@@ -143,7 +143,7 @@ final class Backfill {
     for (int part = 0; part < parts; part++) {
       send(
           new WorkerApi.Part(
-              lock, part, InputFormat.NDJSON, bodies.get(part).toString().getBytes(UTF_8)));
+              lock, part, lock, InputFormat.NDJSON, bodies.get(part).toString().getBytes(UTF_8)));
     }
   }
 

@@ -159,6 +159,7 @@ final class CollapseTest {
             world.oneOf(PUSHED),
             Long.toString(producers++),
             0,
+            0,
             InputFormat.NDJSON,
             rows.getBytes(UTF_8));
     cluster.client.await(

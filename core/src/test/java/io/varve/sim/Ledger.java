@@ -9,9 +9,11 @@ import io.varve.timeline.command.Outcome;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -63,11 +65,14 @@ final class Ledger {
   void record(long commit, Command command, Outcome outcome) {
     if (command instanceof Command.Push push
         && outcome instanceof Outcome.Each(List<Outcome> each)) {
+      // Both copies of one sending are told that they were the first.
+      Set<String> sendings = new HashSet<>();
       for (int i = 0; i < each.size(); i++) {
+        Command.Batch batch = push.batches().get(i);
         if (each.get(i) instanceof Outcome.Pushed pushed
             && pushed.commit() == commit
-            && !pushed.duplicate()) {
-          Command.Batch batch = push.batches().get(i);
+            && !pushed.duplicate()
+            && (batch.sending() == 0 || sendings.add(batch.producer() + "/" + batch.sending()))) {
           append(
               commit,
               Integer.parseInt(requireNonNull(batch.producer())),

@@ -11,7 +11,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
-/** Pushes numbered batches, one at a time, and sends each again to any writer until it is taken. */
+/**
+ * Pushes numbered batches, one at a time, and sends each again to any writer until it is taken:
+ * every other one as a router does, and the rest as a client does.
+ */
 final class Producer {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration REFUSED_WITHIN = Duration.ofSeconds(10);
@@ -39,7 +42,8 @@ final class Producer {
     byte[] body =
         rows.stream().map(row -> row.json(0)).collect(Collectors.joining("\n")).getBytes(UTF_8);
     WriterApi.Append append =
-        new WriterApi.Append(Table.NAME, Integer.toString(source), seq++, InputFormat.NDJSON, body);
+        new WriterApi.Append(
+            Table.NAME, Integer.toString(source), seq++, seq % 2 * seq, InputFormat.NDJSON, body);
     if (world.chance(cluster.meta.duplication)) {
       cluster.client.afterMillis(
           world.between(0, 50),
@@ -64,6 +68,10 @@ final class Producer {
         ack -> {
           if (ack.rows() != rows.size() || rows.getFirst().committedAt > ack.commit()) {
             world.broken(Promise.ACKNOWLEDGED_ROWS_ARE_KEPT, ack + " does not cover " + rows);
+          }
+          if (ack.duplicate() && append.sending() != 0) {
+            world.broken(
+                Promise.ACKNOWLEDGED_ROWS_ARE_KEPT, "One sending of " + rows + " got " + ack);
           }
           world.count(ack.duplicate() ? "batches taken as duplicates" : "batches");
           busy = false;

@@ -49,6 +49,7 @@ final class WriterMember extends Member {
             new ScatteredPushForwarder(host, feed, session::id),
             env,
             metadata::latest,
+            () -> CompletableFuture.completedFuture(host.wallMillis()),
             host.quickPool(),
             host.world.random.split(),
             // The table has only four hours, so in most clusters two count as many.

@@ -1,5 +1,6 @@
 package io.varve.bench.ingest;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.bench.rig.KafkaBroker;
@@ -97,8 +98,10 @@ class KafkaStreamTest extends OnStreams {
     awaitExactRows();
   }
 
-  @Test
-  void aLogThatWasCutBackAndHasGrownAgainIsNoticedByANewTask() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLogThatWasCutBackAndHasGrownAgainIsNoticedByANewTask(boolean afterAReset)
+      throws IOException {
     Path log = dir.resolve("kafka/data/" + name + "-0/00000000000000000000.log");
     startStream();
     produce(0, 100);
@@ -107,6 +110,11 @@ class KafkaStreamTest extends OnStreams {
     awaitExactRows();
     produce(1, 10);
     awaitExactRows();
+    if (afterAReset) {
+      varve.send("POST", stream() + "/reset", "{\"partitions\": {\"0\": 200}}").orThrow();
+      produce(1, 1);
+      awaitExactRows();
+    }
     varve.send("DELETE", stream(), "").orThrow();
     kafka.kill();
     try (FileChannel file = FileChannel.open(log, StandardOpenOption.WRITE)) {
@@ -116,7 +124,7 @@ class KafkaStreamTest extends OnStreams {
     produce(0, 300);
     startStream();
     awaitError("cut back to offset 100");
-    assertThat(ids()).hasSize(210);
+    assertThat(ids()).hasSize(afterAReset ? 211 : 210);
     varve.send("POST", stream() + "/reset", "{\"partitions\": {\"0\": 100}}").orThrow();
     awaitExactRows();
   }
@@ -284,7 +292,7 @@ class KafkaStreamTest extends OnStreams {
   }
 
   @Test
-  void secretsAreNeitherShownNorLogged() throws IOException {
+  void secretsAreNeitherShownNorLoggedNorBackedUp() throws IOException {
     String login =
         """
         , "security.protocol": "SASL_PLAINTEXT", "sasl.mechanism": "PLAIN",
@@ -294,10 +302,12 @@ class KafkaStreamTest extends OnStreams {
     assertThat(awaitState("stalled").toString())
         .contains("sasl.jaas.config is not valid")
         .doesNotContain("hunter2");
-    try (Stream<Path> files = Files.walk(cluster.dir(), 2)) {
-      assertThat(files.filter(file -> file.toString().endsWith(".log")))
+    cluster.varve("backup");
+    try (Stream<Path> logs = Files.walk(cluster.dir(), 2);
+        Stream<Path> backups = Files.list(cluster.objects().resolve("meta/backups"))) {
+      assertThat(Stream.concat(logs.filter(file -> file.toString().endsWith(".log")), backups))
           .isNotEmpty()
-          .allSatisfy(log -> assertThat(log).content().doesNotContain("hunter2"));
+          .allSatisfy(file -> assertThat(file).content(ISO_8859_1).doesNotContain("hunter2"));
     }
   }
 

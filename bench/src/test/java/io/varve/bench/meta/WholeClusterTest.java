@@ -14,6 +14,9 @@ import io.varve.cli.Main;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -80,7 +83,7 @@ class WholeClusterTest {
   }
 
   @Test
-  void withoutQuorumWritesGet503AndARestartedRouterAndStoreAnswerInFull() {
+  void withoutQuorumWritesGet503AndARestartedRouterAndStoreAnswerInFull() throws SQLException {
     push(0, 1);
     push(1, 10);
     String leader = client.status().get("leader").asString();
@@ -96,10 +99,25 @@ class WholeClusterTest {
     Reply stale = query();
     assertThat(totalIn(stale)).isEqualTo(11);
     assertThat(stale.headers().firstValue("X-Varve-Stale")).contains("true");
+    assertThat(catalogOverJdbc("")).isEqualTo("stale");
+    assertThatThrownBy(() -> catalogOverJdbc(";refuseStale=true"))
+        .hasMessageContaining("recent commits");
 
     cluster.resumeAll();
     push(2, 100);
     assertThat(total()).isEqualTo(111);
+    assertThat(catalogOverJdbc(";refuseStale=true")).isEmpty();
+  }
+
+  private String catalogOverJdbc(String options) throws SQLException {
+    String url = "jdbc:avatica:remote:url=" + client.base() + "/druid/v2/sql/avatica/" + options;
+    try (Connection connection = DriverManager.getConnection(url)) {
+      return connection
+          .prepareStatement("SELECT COUNT(*) FROM t")
+          .executeQuery()
+          .getMetaData()
+          .getCatalogName(1);
+    }
   }
 
   @Test
@@ -124,6 +142,15 @@ class WholeClusterTest {
     cluster.start("meta-3");
     push(1, 10);
     assertThat(total()).isEqualTo(11);
+
+    Path id = cluster.objects().resolve("meta/cluster-id");
+    String own = Files.readString(id).strip();
+    cluster.varve("backup");
+    REPLICAS.forEach(cluster::kill);
+
+    Files.writeString(id, UUID.randomUUID().toString());
+    assertThatThrownBy(() -> cluster.varve("restore", "--force"))
+        .hasMessageContaining("is of cluster " + own);
   }
 
   @Test

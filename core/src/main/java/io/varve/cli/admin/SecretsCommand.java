@@ -7,6 +7,7 @@ import io.varve.base.Mappers;
 import io.varve.base.VarveException;
 import io.varve.cli.launch.NodeProcess;
 import io.varve.cluster.node.Secrets;
+import io.varve.cluster.node.StreamKeys;
 import io.varve.cluster.node.TokenFile;
 import io.varve.transport.ClusterKey;
 import java.io.IOException;
@@ -53,6 +54,7 @@ public final class SecretsCommand implements Callable<Integer> {
         .writerWithDefaultPrettyPrinter()
         .writeValue(folder.resolve(Secrets.TOKENS), tokens);
     createKey(folder.resolve(Secrets.CLUSTER_KEY));
+    StreamKeys.create(folder.toAbsolutePath().resolve(StreamKeys.FILE));
     for (String file : List.of(Secrets.TOKENS, Secrets.CLUSTER_KEY)) {
       Files.setPosixFilePermissions(
           folder.resolve(file), PosixFilePermissions.fromString("rw-------"));

@@ -28,17 +28,22 @@ public final class WorkerApi {
   /** A piece's output. */
   public record Uploaded(List<StoredSegment> segments) {}
 
-  /** A request's body as the client sent it, gzipped or not. */
+  /**
+   * A request's body as the client sent it, gzipped or not.
+   *
+   * @param sending as in {@code Command.Batch}
+   */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  public record Part(long lock, long part, InputFormat format, byte[] body) {
+  public record Part(long lock, long part, long sending, InputFormat format, byte[] body) {
     private void write(ByteBuf out) {
-      out.writeLong(lock).writeLong(part);
+      out.writeLong(lock).writeLong(part).writeLong(sending);
       Wire.writeString(out, format.name());
       Wire.writeBytes(out, body);
     }
 
     private static Part read(ByteBuf in) {
       return new Part(
+          in.readLong(),
           in.readLong(),
           in.readLong(),
           InputFormat.valueOf(Wire.readString(in)),

@@ -12,6 +12,7 @@ import io.varve.rpc.Wire;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** What routers ask of writers. */
@@ -45,10 +46,16 @@ public final class WriterApi {
    * One pushed batch.
    *
    * @param producer null for a batch that is always new
+   * @param sending as in {@code Command.Batch}
    * @param body as the client sent it, perhaps gzipped
    */
   public record Append(
-      String table, @Nullable String producer, long seq, InputFormat format, byte[] body) {
+      String table,
+      @Nullable String producer,
+      long seq,
+      long sending,
+      InputFormat format,
+      byte[] body) {
     private static final Set<String> PARAMETERS = Set.of("producer", "seq");
     private static final Set<String> ENCODINGS = Set.of("gzip", "x-gzip", "identity");
 
@@ -71,13 +78,18 @@ public final class WriterApi {
       }
       InputFormat format = InputFormat.ofContentType(request.header("Content-Type"));
       return new Append(
-          request.path("table"), producer, seq == null ? 0 : seq, format, request.body());
+          request.path("table"),
+          producer,
+          seq == null ? 0 : seq,
+          ThreadLocalRandom.current().nextLong(),
+          format,
+          request.body());
     }
 
     void write(ByteBuf out) {
       Wire.writeString(out, table);
       Wire.writeString(out, producer == null ? "" : producer);
-      out.writeLong(seq);
+      out.writeLong(seq).writeLong(sending);
       Wire.writeString(out, format.name());
       Wire.writeBytes(out, body);
     }
@@ -88,6 +100,7 @@ public final class WriterApi {
       return new Append(
           table,
           producer.isEmpty() ? null : producer,
+          in.readLong(),
           in.readLong(),
           InputFormat.valueOf(Wire.readString(in)),
           Wire.readBytes(in));

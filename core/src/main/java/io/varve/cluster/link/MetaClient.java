@@ -195,6 +195,11 @@ public final class MetaClient implements Metadata, AutoCloseable {
     return link.call(MetaApi.PROGRESS, new MetaApi.StreamName(table, stream));
   }
 
+  /** The time that retention goes by, or a moment earlier. */
+  public CompletableFuture<Long> retentionMillis() {
+    return link.call(MetaApi.RETENTION_TIME, Empty.INSTANCE);
+  }
+
   /** What can be undone of a table. */
   public CompletableFuture<Change.History> history(String table) {
     return link.call(MetaApi.HISTORY, table);

@@ -58,6 +58,10 @@ public final class MetaApi {
   public static final Method<Empty, Long> LATEST_COMMIT =
       new Method<>("meta.latestCommit", Empty.CODEC, LONG);
 
+  /** It waits for no quorum, since a deposed leader's time is only earlier. */
+  public static final Method<Empty, Long> RETENTION_TIME =
+      new Method<>("meta.retentionTime", Empty.CODEC, LONG);
+
   public static final Method<String, Positions> POSITIONS =
       Method.of("meta.positions", String.class, Positions.class);
 

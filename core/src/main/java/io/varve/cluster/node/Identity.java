@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which cluster a node belongs to. The first metadata replica draws an id and keeps it in object
- * storage, and each replica keeps a copy beside its catalog. Nodes refuse calls that name another.
+ * storage. It goes into the catalog too, and each replica keeps a copy that it can read before its
+ * log. Nodes refuse calls that name another.
  */
 public final class Identity {
   /** The copy in a replica's folder. */
@@ -34,9 +35,12 @@ public final class Identity {
     }
   }
 
-  /** Gives the storage a new id unless it has one, and returns the one that it has. Blocks. */
-  public static UUID establishIn(ObjectStore objects) {
-    objects.putIfAbsent(KEY, (UUID.randomUUID() + "\n").getBytes(UTF_8));
+  /**
+   * Gives the storage that id, or a new one, unless it has one, and returns the one that it has.
+   * Blocks.
+   */
+  public static UUID establishIn(ObjectStore objects, @Nullable UUID id) {
+    objects.putIfAbsent(KEY, ((id == null ? UUID.randomUUID() : id) + "\n").getBytes(UTF_8));
     return parse(new String(objects.get(KEY), UTF_8), KEY);
   }
 

@@ -9,6 +9,7 @@ import io.varve.rpc.RpcServer;
 public record NodeContext(
     NodeConfig config,
     Identity identity,
+    StreamKeys streamKeys,
     MeteredObjects objects,
     Rpc rpc,
     RpcServer rpcServer,

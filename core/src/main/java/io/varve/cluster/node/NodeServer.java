@@ -58,7 +58,7 @@ public final class NodeServer implements AutoCloseable {
   /** Takes the ports first, so that a second copy of a node fails before it touches anything. */
   public static NodeServer start(
       NodeConfig config, Secrets secrets, Function<NodeContext, RoleNode> startRole) {
-    checkExposure(config.host(), secrets);
+    checkExposure(config, secrets);
     var node = new NodeServer(config);
     try {
       node.open(secrets, startRole);
@@ -144,7 +144,15 @@ public final class NodeServer implements AutoCloseable {
     role =
         own(
             startRole.apply(
-                new NodeContext(config, identity, objects, rpc, rpcServer, routes, metrics)));
+                new NodeContext(
+                    config,
+                    identity,
+                    StreamKeys.of(secrets.folder(), config.dataDir()),
+                    objects,
+                    rpc,
+                    rpcServer,
+                    routes,
+                    metrics)));
     routes.markComplete();
     // The last requests need the role to answer them, so HTTP closes first.
     resources.remove(http);
@@ -194,7 +202,8 @@ public final class NodeServer implements AutoCloseable {
     }
   }
 
-  private static void checkExposure(String host, Secrets secrets) {
+  private static void checkExposure(NodeConfig config, Secrets secrets) {
+    String host = config.host();
     InetAddress address;
     try {
       address = InetAddress.getByName(host);
@@ -211,15 +220,14 @@ public final class NodeServer implements AutoCloseable {
               + " without credentials. Run 'varve secrets FOLDER' once, copy the folder to every"
               + " machine, and pass --secrets FOLDER");
     }
+    if (secrets.https() == null && !Boolean.parseBoolean(config.settings().get("http.plain"))) {
+      throw VarveException.badInput(
+          "Refusing to take tokens unencrypted on %s. Add %s and %s to the secrets folder, or behind a proxy that ends TLS pass --set http.plain=true"
+              .formatted(host, Secrets.HTTPS_CERTIFICATE, Secrets.HTTPS_KEY));
+    }
     if (address.isAnyLocalAddress()) {
       throw VarveException.badInput(
           "Other nodes cannot reach this one at " + host + "; give this machine's name or address");
-    }
-    if (secrets.https() == null) {
-      LOG.warn(
-          "Clients' tokens cross the network unencrypted; add {} and {} to the secrets folder",
-          Secrets.HTTPS_CERTIFICATE,
-          Secrets.HTTPS_KEY);
     }
   }
 }

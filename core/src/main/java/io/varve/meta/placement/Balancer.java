@@ -64,6 +64,7 @@ public final class Balancer {
   private Set<String> planned = Set.of();
 
   private Map<String, ShardRanges> loaded = Map.of();
+  private int placements;
   private boolean reported;
   private int unevenReports;
 
@@ -93,28 +94,51 @@ public final class Balancer {
     if (timeline == null) {
       return;
     }
+    int placedBefore = placements;
     Map<String, CompletableFuture<@Nullable SlotLoad>> asked = new TreeMap<>();
     for (Node store : StoreApi.stores(timeline)) {
       asked.put(
           store.name(),
           rpc.call(store.rpc(), SlotLoad.TAKE, Empty.INSTANCE, ASK_EVERY).exceptionally(_ -> null));
     }
-    loop.await(Futures.allOf(List.copyOf(asked.values())), _ -> weigh(timeline, asked), _ -> {});
+    loop.await(
+        Futures.allOf(List.copyOf(asked.values())),
+        _ -> weigh(timeline, asked, placedBefore),
+        _ -> {});
   }
 
-  private void weigh(Timeline timeline, Map<String, CompletableFuture<@Nullable SlotLoad>> asked) {
+  private void weigh(
+      Timeline timeline,
+      Map<String, CompletableFuture<@Nullable SlotLoad>> asked,
+      int placedBefore) {
     List<SlotLoad> reports = new ArrayList<>();
-    loaded = new HashMap<>();
+    Map<String, ShardRanges> ready = new HashMap<>();
     asked.forEach((store, answer) -> {
       SlotLoad report = answer.join();
       if (report != null) {
         reports.add(report);
-        loaded.put(store, report.loaded());
+        ready.put(store, report.loaded());
       }
     });
+    if (placements == placedBefore) {
+      loaded = within(timeline.placement(), ready);
+    }
     weights.add(reports, ASK_EVERY);
     weights.count(timeline);
     reported = true;
+  }
+
+  /** A store lets go of what a placement takes from it, whatever it reported a moment before. */
+  private static Map<String, ShardRanges> within(
+      List<Assignment> placement, Map<String, ShardRanges> reported) {
+    Map<String, ShardRanges> kept = new HashMap<>();
+    for (Assignment each : placement) {
+      ShardRanges ranges = reported.get(each.store());
+      if (ranges != null) {
+        kept.put(each.store(), ranges.intersect(each.followed()));
+      }
+    }
+    return kept;
   }
 
   private void plan() {
@@ -123,6 +147,7 @@ public final class Balancer {
     if (timeline == null) {
       members = new Members(loop);
       loaded = Map.of();
+      unevenReports = 0;
       planned = Set.of();
       again.run();
       return;
@@ -136,6 +161,8 @@ public final class Balancer {
     if (next.equals(timeline.placement())) {
       again.run();
     } else {
+      placements++;
+      loaded = within(next, loaded);
       loop.await(
           catalog.submit(new Command.Place(random.nextLong(), next)),
           _ -> again.run(),
@@ -193,6 +220,7 @@ public final class Balancer {
     boolean someoneIdle =
         newcomers.stream().anyMatch(store -> Shards.NONE.equals(least.get(store)));
     if (!someoneIdle && !mayEvenOut(timeline, holders)) {
+      unevenReports = 0;
       return least;
     }
     DoubleSummaryStatistics before = planner.loads();

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,7 @@ public final class Restore {
     RestoreReport report = report(objects, choice, seal);
     // The new incarnation keeps the files of this state alone, so it must be a backup too.
     write(StoredImages.backups(objects), choice.image().timeline().commit(), choice.image());
+    Identity.establishIn(objects, choice.image().cluster());
     begin(objects, seal, choice.image().restored(seal.commit()));
     return report;
   }
@@ -76,7 +78,7 @@ public final class Restore {
     }
     Mark last = witness.read();
     Choice choice = bringUpTo(last, choose());
-    CatalogImage image = choice.image();
+    CatalogImage image = choice.image().ofNoCluster();
     objects.list(ObjectKeys.PREFIX).stream()
         .filter(object -> !image.unaccounted(object.key()))
         .gather(Gatherers.mapConcurrent(PARALLEL_COPIES, object -> copy(object, target)))
@@ -90,7 +92,7 @@ public final class Restore {
     }
     write(StoredImages.backups(target), image.timeline().commit(), image);
     begin(target, new Witness(target, Clock.SYSTEM).seal(), image.restored(last.commit()));
-    Identity.establishIn(target);
+    Identity.establishIn(target, null);
     return report;
   }
 
@@ -162,7 +164,7 @@ public final class Restore {
     for (Stored backup : all) {
       try {
         if (wanted == null || wanted == backup.number()) {
-          return new Choice(backup, backups.read(backup.number()), skipped);
+          return new Choice(backup, requireOwn(backups.read(backup.number())), skipped);
         }
       } catch (VarveException e) {
         if (e.code() != ErrorCode.DAMAGED) {
@@ -180,6 +182,18 @@ public final class Restore {
         ErrorCode.NOT_FOUND,
         ("Object storage holds no readable backup" + which + ". " + String.join(". ", skipped))
             .strip());
+  }
+
+  private CatalogImage requireOwn(CatalogImage backup) {
+    UUID own = backup.cluster();
+    UUID stored = Identity.storedIn(objects);
+    if (own != null && stored != null && !own.equals(stored)) {
+      throw new VarveException(
+          ErrorCode.CONFLICT,
+          "The backup of commit %d is of cluster %s, and this storage belongs to cluster %s"
+              .formatted(backup.timeline().commit(), own, stored));
+    }
+    return backup;
   }
 
   private static RestoreReport report(ObjectStore objects, Choice choice, Mark last) {

@@ -145,6 +145,25 @@ public final class SqlPlanner {
     return planReplace(query, tables::schema, tables, runner);
   }
 
+  /** Counts the rows that a REPLACE would hide, and that have a value in a column it leaves out. */
+  public static PlannedQuery planLostRows(ReplacePlan plan, Timeline timeline) {
+    String sql =
+        "SELECT COUNT(*) FROM %s WHERE TIMESTAMP_TO_MILLIS(__time) >= ? AND TIMESTAMP_TO_MILLIS(__time) < ? AND (%s IS NOT NULL)"
+            .formatted(
+                quoted(plan.target()),
+                String.join(
+                    " IS NOT NULL OR ", plan.leftOut().stream().map(SqlPlanner::quoted).toList()));
+    List<Value> ends =
+        List.of(Value.ofLong(plan.interval().start()), Value.ofLong(plan.interval().end()));
+    Lexed query = Lexed.of(new SqlQuery(sql, ends, SqlQuery.DEFAULT_ZONE, 0));
+    return bind(parse(query), query, new TimelineTables(timeline, _ -> null), Binding.of(query))
+        .fill(query);
+  }
+
+  private static String quoted(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
   /** The same for a statement that reads one table. {@code tables} gives a schema, or null. */
   public static ReplacePlan planReplace(
       SqlQuery query, Function<String, @Nullable TableSchema> tables) {

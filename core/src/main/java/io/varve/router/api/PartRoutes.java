@@ -57,7 +57,7 @@ record PartRoutes(CatalogLink catalog, Session session, WorkerPool workers) {
 
     CompletableFuture<HttpResponse> stage(byte[] body) {
       whole = true;
-      var part = new WorkerApi.Part(begin.lock(), begin.part(), format, body);
+      var part = new WorkerApi.Part(begin.lock(), begin.part(), begin.request(), format, body);
       return begun
           .thenComposeAsync(
               // A repeat goes to a worker too, so that its contents are compared.

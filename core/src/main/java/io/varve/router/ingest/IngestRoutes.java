@@ -35,7 +35,8 @@ public final class IngestRoutes {
                 .thenCompose(
                     ack -> observe.apply(ack.commit()).thenApply(_ -> HttpResponse.json(ack))));
 
-    StreamEndpoints streams = new StreamEndpoints(meta, new StreamStatusReader(meta, node.rpc()));
+    StreamEndpoints streams =
+        new StreamEndpoints(meta, node.streamKeys(), new StreamStatusReader(meta, node.rpc()));
     routes.add("GET", "/v1/streams", Access.READ, streams::listAll);
     routes.add("GET", STREAMS, Access.READ, streams::list);
     routes.add("GET", STREAM, Access.READ, streams::get);

@@ -1,6 +1,7 @@
 package io.varve.router.ingest;
 
 import io.varve.cluster.link.MetaClient;
+import io.varve.cluster.node.StreamKeys;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.timeline.StreamSpec;
@@ -39,11 +40,13 @@ final class StreamEndpoints {
       @Nullable String warning) {}
 
   private final MetaClient meta;
+  private final StreamKeys keys;
   private final StreamStatusReader statuses;
   private final RandomGenerator random = new SecureRandom();
 
-  StreamEndpoints(MetaClient meta, StreamStatusReader statuses) {
+  StreamEndpoints(MetaClient meta, StreamKeys keys, StreamStatusReader statuses) {
     this.meta = meta;
+    this.keys = keys;
     this.statuses = statuses;
   }
 
@@ -79,7 +82,7 @@ final class StreamEndpoints {
   }
 
   CompletableFuture<HttpResponse> put(HttpRequest request) {
-    StreamSpec spec = request.json(StreamRequests.Put.class).toSpec();
+    StreamSpec spec = keys.seal(request.json(StreamRequests.Put.class).toSpec());
     return change(
         request,
         new Command.PutStream(

@@ -8,6 +8,7 @@ import io.varve.query.plan.Value;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.router.scatter.QueryOptions;
 import io.varve.router.sql.JdbcConnections.Held;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
@@ -129,6 +130,9 @@ final class JdbcMeta extends MetaImpl {
       connections.hold(statement.id, new Held(sql, result));
     }
     Signature signature = JdbcTypes.signature(sql, result.result().columns(), values.size());
+    if (result.result().stale()) {
+      signature = JdbcTypes.markedStale(signature);
+    }
     return new ExecuteResult(
         List.of(
             MetaResultSet.create(statement.connectionId, statement.id, false, signature, first)));
@@ -141,15 +145,7 @@ final class JdbcMeta extends MetaImpl {
       ZoneId zone = Times.zone(context.zone());
       List<Value> parameters =
           values.stream().map(value -> JdbcTypes.parameter(value, zone)).toList();
-      SqlResult result =
-          service
-              .execute(
-                  query(sql, parameters, context),
-                  grant.tenant(),
-                  context.options(abandoned),
-                  new QueryLog.Caller(QueryEndpoint.newQueryId(), grant.name()),
-                  (whole, _) -> CompletableFuture.completedFuture(whole))
-              .join();
+      SqlResult result = answer(query(sql, parameters, context), context);
       metrics.answered(result, start);
       int rows = result.rows().rows();
       return new JdbcResult(result, maxRows > 0 ? (int) Math.min(maxRows, rows) : rows, zone);
@@ -157,6 +153,34 @@ final class JdbcMeta extends MetaImpl {
       metrics.failed(VarveException.of(e), start);
       throw e;
     }
+  }
+
+  /**
+   * The protocol has no warnings, so a partial answer is replaced by a whole one of acknowledged
+   * rows.
+   */
+  private SqlResult answer(SqlQuery query, QueryContext context) {
+    QueryOptions options = context.options(abandoned);
+    SqlResult result = ask(query, options);
+    if (result.partial()) {
+      result = ask(query, options.withoutLiveRows());
+    }
+    if (result.stale() && context.isOn("refuseStale")) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE, "The answer may lack recent commits. See /v1/status.");
+    }
+    return result;
+  }
+
+  private SqlResult ask(SqlQuery query, QueryOptions options) {
+    return service
+        .execute(
+            query,
+            grant.tenant(),
+            options,
+            new QueryLog.Caller(QueryEndpoint.newQueryId(), grant.name()),
+            (whole, _) -> CompletableFuture.completedFuture(whole))
+        .join();
   }
 
   private static SqlQuery query(String sql, List<Value> parameters, QueryContext context) {

@@ -42,6 +42,22 @@ final class JdbcTypes {
         Meta.StatementType.SELECT);
   }
 
+  /**
+   * The catalog's name is the one part of a result that reaches a program and means nothing else.
+   */
+  static Meta.Signature markedStale(Meta.Signature plain) {
+    return Meta.Signature.create(
+        plain.columns.stream()
+            .map(column ->
+                ColumnMetaData.fromProto(
+                    column.toProto().toBuilder().setCatalogName("stale").build()))
+            .toList(),
+        plain.sql,
+        plain.parameters,
+        plain.cursorFactory,
+        plain.statementType);
+  }
+
   private static ColumnMetaData describe(Column column, int index) {
     Rep rep =
         switch (column.type()) {

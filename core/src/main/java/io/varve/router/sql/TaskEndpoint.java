@@ -117,7 +117,7 @@ record TaskEndpoint(
     return new FileRef(key, 0, json.length);
   }
 
-  /** Only the request is held to every column. One that is added later must not fail its job. */
+  /** A column that is added later fails the job only if it has values by then. */
   private static ReplacePlan plan(SqlQuery query, Timeline timeline) {
     ReplacePlan plan = SqlPlanner.planReplace(query, timeline, null);
     if (!plan.leftOut().isEmpty()) {

@@ -181,6 +181,7 @@ public final class Catalog {
       case Command.PutSnapshot put -> snapshots.put(put.name());
       case Command.DropSnapshot drop -> snapshots.drop(drop.name());
       case Command.ConfirmErased erased -> erasures.confirm(erased.job());
+      case Command.Identify identify -> identify(identify.cluster().toString());
       case Command.Tick _ -> tick();
       case Command.AcceptCalendar accept -> calendar.accept(accept.witnessMillis());
       case Command.RenewLeases _ -> locks.renewAll();
@@ -189,6 +190,14 @@ public final class Catalog {
       case Command.KeepBackup keep -> files.keepBackup(keep.commit(), keep.nextOrigin());
       case Command.DropBackup drop -> files.dropBackup(drop.commit());
     };
+  }
+
+  private Outcome identify(String cluster) {
+    if (!state.cluster.isEmpty() && !state.cluster.equals(cluster)) {
+      throw Refusal.conflict("This is the catalog of cluster " + state.cluster);
+    }
+    state.cluster = cluster;
+    return state.done();
   }
 
   private Outcome tick() {

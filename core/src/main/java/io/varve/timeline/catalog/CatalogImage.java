@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog at one commit. It never changes, so any thread may read it or write it out. */
@@ -72,6 +73,23 @@ public final class CatalogImage {
   /** The lease clock, which reads the same on every replica at one commit. */
   public long leaseClockMillis() {
     return state.now;
+  }
+
+  /** The time that retention goes by. */
+  public long retentionMillis() {
+    return state.retentionMillis();
+  }
+
+  /** The cluster that it belongs to, or null until a leader has said. */
+  public @Nullable UUID cluster() {
+    return state.cluster.isEmpty() ? null : UUID.fromString(state.cluster);
+  }
+
+  /** The same state, for a new cluster to begin with. */
+  public CatalogImage ofNoCluster() {
+    State copy = thaw();
+    copy.cluster = "";
+    return new CatalogImage(copy);
   }
 
   public Timeline timeline() {

@@ -7,10 +7,15 @@ import io.varve.timeline.command.Outcome;
 import io.varve.timeline.index.Index;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Gives writers a bounded time to commit the rows that a user could see before a replace. */
 final class FlushRules {
+  /** For a task that is stalled, or has no writer. */
   static final long WAIT_MILLIS = 4_000;
+
+  /** More, for one that is at work: a lease, an election and a slow upload may all come first. */
+  static final long FURTHER_WAIT_MILLIS = 16_000;
 
   private final State state;
 
@@ -20,8 +25,7 @@ final class FlushRules {
 
   /**
    * Only a task with a pending origin, or the predecessor of one that inherits, can have shown a
-   * row. If one ends meanwhile, the flush runs to its deadline, which gives the successor time to
-   * read those rows again.
+   * row. If one ends meanwhile, the flush waits for its successor to read those rows again.
    */
   Outcome request(String name) {
     TableView table = state.table(name);
@@ -49,10 +53,21 @@ final class FlushRules {
 
   void expire(TableView table) {
     for (Flush flush : table.flushes()) {
-      if (flush.deadline() <= state.now) {
-        update(table.name(), new Flush(flush.id(), flush.deadline(), List.of()));
+      List<Long> left =
+          flush.tasks().stream().filter(id -> isAwaited(table.task(id), flush)).toList();
+      if (left.size() < flush.tasks().size()) {
+        update(table.name(), new Flush(flush.id(), flush.deadline(), left));
       }
     }
+  }
+
+  private boolean isAwaited(@Nullable Task task, Flush flush) {
+    long late = state.now - flush.deadline();
+    if (!state.rules.since(Rules.V2)) {
+      return late < 0;
+    }
+    return task != null
+        && late < (task.session() != 0 && task.error() == null ? FURTHER_WAIT_MILLIS : 0);
   }
 
   private void update(String name, Flush flush) {

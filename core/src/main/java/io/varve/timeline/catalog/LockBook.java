@@ -29,7 +29,7 @@ record LockBook(
   private static final Order<Long, Part> PARTS = Order.byLong(Part::number);
   private static final Order<Long, Balance> BALANCES = Order.byLong(Balance::bucket);
 
-  record Part(long number, long rows, long hash) {}
+  record Part(long number, long rows, long hash, long sending) {}
 
   /** A part that some node is receiving. */
   record Arrival(long request, long part, long session) {}

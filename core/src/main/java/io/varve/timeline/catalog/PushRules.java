@@ -93,7 +93,8 @@ final class PushRules {
       Producer known = state.book(table).producerIndex().find(id);
       if (known != null && batch.seq() >= 0 && batch.seq() < known.nextSeq()) {
         requireSameContents(known, batch);
-        return new Outcome.Pushed(known.lastCommit(), rows, true);
+        boolean own = batch.sending() != 0 && batch.sending() == known.lastSending();
+        return new Outcome.Pushed(known.lastCommit(), rows, !own);
       }
       advance(table, id, known, batch);
     }
@@ -161,7 +162,14 @@ final class PushRules {
         book.producerIndex()
             .with(
                 new Producer(
-                    id, expected + 1, firstHash, batch.hash(), state.commit, state.now, earlier));
+                    id,
+                    expected + 1,
+                    firstHash,
+                    batch.hash(),
+                    state.commit,
+                    state.now,
+                    earlier,
+                    batch.sending()));
     Refusal.limit(producers.size(), MAX_PRODUCERS_A_TABLE, "producers on one table in 7 days");
     state.put(book.withProducers(producers));
   }

@@ -83,6 +83,7 @@ final class ReplaceRules {
         command.lock(),
         command.part(),
         command.hash(),
+        command.sending(),
         command.segments(),
         (lock, book) -> {
           JobSpec.Kind kind = kindOf(lock);
@@ -128,6 +129,7 @@ final class ReplaceRules {
         command.lock(),
         command.part(),
         0,
+        0,
         command.edits().stream().flatMap(edit -> edit.outputs().stream()).toList(),
         (lock, book) -> {
           if (!kindOf(lock).edits()) {
@@ -172,6 +174,7 @@ final class ReplaceRules {
       long id,
       long part,
       long hash,
+      long sending,
       List<StoredSegment> segments,
       BiFunction<ReplaceLock, LockBook, LockBook> staging) {
     return under(
@@ -183,13 +186,13 @@ final class ReplaceRules {
             if (first.hash() != hash && first.hash() != 0) {
               throw Refusal.conflict("Part " + part + " was already sent with other contents");
             }
-            return new Outcome.Staged(first.rows(), true);
+            return new Outcome.Staged(first.rows(), sending == 0 || sending != first.sending());
           }
           Refusal.limit(book.parts().size() + 1, MAX_PARTS, "parts in one replace");
           Refusal.limit(
               segments.size(), BucketEditor.MAX_SEGMENTS_A_COMMAND, "segments in one part");
           long rows = segments.stream().mapToLong(segment -> segment.summary().rows()).sum();
-          locks.put(staging.apply(lock, book).with(new Part(part, rows, hash)));
+          locks.put(staging.apply(lock, book).with(new Part(part, rows, hash, sending)));
           return new Outcome.Staged(rows, false);
         });
   }

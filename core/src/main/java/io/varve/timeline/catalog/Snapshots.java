@@ -107,6 +107,7 @@ final class Snapshots {
     state.snapshots = channel.index(state.snapshots, NamedSnapshot.class);
     state.files.pins = channel.index(state.files.pins, FileBook.Pin.class);
     transferNamed(state, channel);
+    state.cluster = channel.value(state.cluster, String.class);
     return state;
   }
 

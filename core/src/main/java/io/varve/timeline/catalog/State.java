@@ -30,6 +30,9 @@ final class State {
   /** The rules of the latest log entry. */
   Rules rules = Rules.V1;
 
+  /** The cluster's id, or empty. */
+  String cluster = "";
+
   long commit;
 
   /** The next origin or task id. */
@@ -88,6 +91,7 @@ final class State {
 
   private void become(State other) {
     rules = other.rules;
+    cluster = other.cluster;
     commit = other.commit;
     nextId = other.nextId;
     restoredAt = other.restoredAt;

@@ -191,7 +191,7 @@ final class StreamRules {
             book.withPosition(
                 command.topicId(),
                 partition,
-                LogPosition.at(atEnd ? range.latest() : range.earliest()));
+                chosen(atEnd ? range.latest() : range.earliest(), range));
       }
     }
     state.put(book);
@@ -207,18 +207,23 @@ final class StreamRules {
       }
       LogPosition position =
           Objects.requireNonNull(state.book(table).position(command.topicId(), partition));
-      if (position.offset() < 0) {
+      if (position.epoch() == LogPosition.NO_EPOCH) {
         Command.OffsetRange range = command.ranges().get(partition);
-        position =
-            LogPosition.at(
-                position.offset() == Command.ResetStream.LATEST
-                    ? range.latest()
-                    : range.earliest());
+        long offset = position.offset();
+        long end = offset == Command.ResetStream.LATEST ? range.latest() : range.earliest();
+        position = chosen(offset < 0 ? end : offset, range);
         state.put(state.book(table).withPosition(command.topicId(), partition, position));
       }
       positions.put(partition, position);
     }
     return positions;
+  }
+
+  /** No record was read to reach it, but the log that holds it is that of the present leader. */
+  private LogPosition chosen(long offset, Command.OffsetRange range) {
+    return state.rules.since(Rules.V2) && offset <= range.latest()
+        ? new LogPosition(offset, range.epoch())
+        : LogPosition.at(offset);
   }
 
   void committed(String table, String stream, Command.CommitAppend command) {

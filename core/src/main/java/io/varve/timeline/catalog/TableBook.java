@@ -38,6 +38,7 @@ record TableBook(
    * A producer's first and latest batches, and the lease clock at the latest.
    *
    * @param earlierHashes of the batches just before the latest, oldest first
+   * @param lastSending the request that brought the latest, or 0
    */
   record Producer(
       String id,
@@ -46,7 +47,8 @@ record TableBook(
       long lastHash,
       long lastCommit,
       long seenAt,
-      long[] earlierHashes) {
+      long[] earlierHashes,
+      long lastSending) {
     static final long[] NO_HASHES = {};
 
     Producer {
@@ -71,7 +73,7 @@ record TableBook(
     }
 
     Producer withoutHashes() {
-      return new Producer(id, nextSeq, 0, 0, 0, 0, NO_HASHES);
+      return new Producer(id, nextSeq, 0, 0, 0, 0, NO_HASHES, 0);
     }
   }
 

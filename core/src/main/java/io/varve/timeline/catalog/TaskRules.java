@@ -72,6 +72,12 @@ final class TaskRules {
     Task task = new Task(state.nextId++, stream, session, partitions, inherits, null);
     state.taskBooks = state.taskBooks.with(TaskBook.empty(task.id(), table));
     put(table, task);
+    if (inherits && state.rules.since(Rules.V2)) {
+      TableView view = state.table(table);
+      state.put(
+          view.withFlushes(
+              view.flushes().stream().map(flush -> flush.awaiting(task.id())).toList()));
+    }
     return task;
   }
 

@@ -14,6 +14,7 @@ import io.varve.timeline.StreamSpec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,8 +105,16 @@ public sealed interface Command {
    */
   record StartTask(long task, String topicId, List<OffsetRange> ranges) implements Command {}
 
-  /** The offsets that a partition holds: its first, and the next to be written. */
-  record OffsetRange(long earliest, long latest) {}
+  /**
+   * The offsets that a partition holds: its first, and the next to be written.
+   *
+   * @param epoch of the leader that said so, or {@link LogPosition#NO_EPOCH}
+   */
+  record OffsetRange(long earliest, long latest, int epoch) {
+    public OffsetRange(long earliest, long latest) {
+      this(earliest, latest, LogPosition.NO_EPOCH);
+    }
+  }
 
   /** Sets or clears {@link Task#error}. {@link Outcome.Done}. */
   record ReportTask(long task, @Nullable String error) implements Command {}
@@ -168,8 +177,15 @@ public sealed interface Command {
    *
    * @param producer null if the batch is always new
    * @param hash of its contents
+   * @param sending drawn at random for the client's request, so that the cluster's own repeats of
+   *     it are not called duplicates; or 0
    */
-  record Batch(@Nullable String producer, long seq, long hash, List<StoredSegment> segments) {}
+  record Batch(
+      @Nullable String producer, long seq, long hash, List<StoredSegment> segments, long sending) {
+    public Batch(@Nullable String producer, long seq, long hash, List<StoredSegment> segments) {
+      this(producer, seq, hash, segments, 0);
+    }
+  }
 
   /** Swaps segments for others with the same rows. {@link Outcome.Each} of {@link Outcome.Done}. */
   record Merge(long request, String table, List<Swap> swaps) implements Identified {}
@@ -213,11 +229,13 @@ public sealed interface Command {
    *
    * @param early whether a compaction made it of the entries through their bucket's undo cut
    * @param hash of the text that came from outside, or 0
+   * @param sending as in {@link Batch}
    */
-  record StagePart(long lock, long part, List<StoredSegment> segments, boolean early, long hash)
+  record StagePart(
+      long lock, long part, List<StoredSegment> segments, boolean early, long hash, long sending)
       implements Command {
     public StagePart(long lock, long part, List<StoredSegment> segments) {
-      this(lock, part, segments, false, 0);
+      this(lock, part, segments, false, 0, 0);
     }
   }
 
@@ -297,6 +315,9 @@ public sealed interface Command {
 
   /** Says anew which stores follow which shards. {@link Outcome.Done}. */
   record Place(long request, List<Assignment> placement) implements Identified {}
+
+  /** Records which cluster the catalog belongs to. It never changes. {@link Outcome.Done}. */
+  record Identify(UUID cluster) implements Command {}
 
   /** Gives every replace lock a fresh lease, after an election. {@link Outcome.Done}. */
   record RenewLeases() implements Command {}

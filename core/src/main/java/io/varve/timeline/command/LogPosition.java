@@ -6,7 +6,8 @@ import com.fasterxml.jackson.annotation.JsonFormat;
  * Where reading goes on in a partition. An offset alone can't tell the log that was read from one
  * that was cut back and has grown again. Kafka can, given the epoch.
  *
- * @param epoch the leader epoch of the record before {@code offset}, or {@link #NO_EPOCH}
+ * @param epoch the leader epoch of the record before {@code offset}, or of the leader when it was
+ *     chosen, or {@link #NO_EPOCH}
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record LogPosition(long offset, int epoch) {

@@ -198,7 +198,7 @@ final class JobAttempt {
     return segments ->
         segments.isEmpty()
             ? CompletableFuture.runAsync(work::checkLock, context.loop())
-            : stage(segments, part -> new Command.StagePart(lock, part, segments, early, 0));
+            : stage(segments, part -> new Command.StagePart(lock, part, segments, early, 0, 0));
   }
 
   /** Pieces for so many workers, the largest first if they are several. */

@@ -6,7 +6,6 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.SqlQuery;
-import io.varve.query.sql.relation.PlanRunner;
 import io.varve.query.sql.relation.ReplacePlan;
 import io.varve.segment.Division;
 import io.varve.timeline.Entry;
@@ -141,14 +140,33 @@ final class JobWork {
         tables -> {
           SqlQuery request = request();
           ReplacePlan plan = SqlPlanner.planReplace(request, tables, null);
-          PlanRunner runner = new SubqueryRunner(context, tables, () -> cancelled);
-          return plan.compound()
-              ? CompletableFuture.supplyAsync(
-                  () -> use.apply(tables, SqlPlanner.planReplace(request, tables, runner)),
-                  Thread::startVirtualThread)
-              : CompletableFuture.completedFuture(use.apply(tables, plan));
+          var runner = new SubqueryRunner(context, tables, () -> cancelled);
+          return requireNoValueLost(plan, runner)
+              .thenCompose(_ ->
+                  plan.compound()
+                      ? CompletableFuture.supplyAsync(
+                          () -> use.apply(tables, SqlPlanner.planReplace(request, tables, runner)),
+                          Thread::startVirtualThread)
+                      : CompletableFuture.completedFuture(use.apply(tables, plan)));
         },
         context.jobs().executor());
+  }
+
+  /** A statement gives every column when it is submitted, but more may be added while it waits. */
+  private static CompletableFuture<?> requireNoValueLost(ReplacePlan plan, SubqueryRunner runner) {
+    if (plan.leftOut().isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return runner
+        .start(SqlPlanner.planLostRows(plan, runner.tables()))
+        .thenAccept(counted -> {
+          long rows = counted.column(0).values()[0];
+          if (rows > 0) {
+            throw VarveException.badInput(
+                "The columns %s were added while the job waited, and %d rows would lose their values. Submit it again with them."
+                    .formatted(plan.leftOut(), rows));
+          }
+        });
   }
 
   private SqlQuery request() {

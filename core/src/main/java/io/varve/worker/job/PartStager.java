@@ -6,6 +6,7 @@ import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.input.BatchReader;
 import io.varve.input.TimeWindow;
+import io.varve.schema.TableSchema;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
@@ -34,7 +35,7 @@ public final class PartStager {
     this.maxQueuedBytes = maxQueuedBytes;
   }
 
-  /** Stages a part, given a timeline that is no older than its lock. */
+  /** Stages a part, given a timeline that has every column added before it was sent. */
   public CompletableFuture<Outcome.Staged> stage(WorkerApi.Part part, Timeline timeline) {
     ReplaceLock lock = timeline.lock(part.lock());
     if (lock == null || lock.job() != 0) {
@@ -48,7 +49,7 @@ public final class PartStager {
     }
     return context
         .jobs()
-        .supply(() -> upload(part, lock))
+        .supply(() -> upload(part, lock, timeline.requireTable(lock.table()).schema()))
         .whenComplete((_, _) -> queuedBytes.addAndGet(-bytes))
         .thenCompose(staging ->
             context
@@ -59,16 +60,16 @@ public final class PartStager {
                     context.metadata().submit(staging, Outcome.Staged.class)));
   }
 
-  private Command.StagePart upload(WorkerApi.Part part, ReplaceLock lock) {
+  private Command.StagePart upload(WorkerApi.Part part, ReplaceLock lock, TableSchema schema) {
     Packer packer = new Packer(context);
     ReplaceWriter result =
-        new ReplaceWriter(lock.schema(), lock.interval(), context.capacity().heldBytes(), packer);
+        new ReplaceWriter(schema, lock.interval(), context.capacity().heldBytes(), packer);
     AtomicLong parsed = new AtomicLong();
     long hash =
         BatchReader.stream(
             part.body(),
             part.format(),
-            lock.schema(),
+            schema,
             TimeWindow.replacing(lock.interval()),
             rows -> {
               if (parsed.addAndGet(rows.heapBytes()) > MAX_PARSED_BYTES) {
@@ -78,7 +79,8 @@ public final class PartStager {
               result.add(rows);
             });
     result.flush();
-    return new Command.StagePart(lock.id(), part.part(), packer.finish(), false, hash);
+    return new Command.StagePart(
+        lock.id(), part.part(), packer.finish(), false, hash, part.sending());
   }
 
   private static CompletableFuture<Outcome.Staged> refuse(ErrorCode code, String message) {

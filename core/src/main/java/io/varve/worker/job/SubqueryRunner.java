@@ -38,6 +38,10 @@ record SubqueryRunner(WorkerContext context, Timeline tables, BooleanSupplier ca
   /** One part at a time, as each may take all the memory that a job has for queries. */
   @Override
   public CompletableFuture<RowBatch> run(PlannedQuery plan, boolean lookup) {
+    return CompletableFuture.completedFuture(start(plan).join());
+  }
+
+  CompletableFuture<RowBatch> start(PlannedQuery plan) {
     if (!(plan.source() instanceof Source.Table(String name))) {
       return CompletableFuture.completedFuture(LocalStages.runAll(plan, limits()));
     }
@@ -45,7 +49,7 @@ record SubqueryRunner(WorkerContext context, Timeline tables, BooleanSupplier ca
     CompiledSelect first =
         CompiledSelect.compile(plan.stages().getFirst(), table.schema().types(), Functions.LIBRARY);
     Scan scan = first.open(plan.params(), limits());
-    new Passes(context, context.jobs(), context.fetches(), -1, false)
+    return new Passes(context, context.jobs(), context.fetches(), -1, false)
         .run(
             new InputSplit(JobSource.committedIn(table, first.timeRange(plan.params())), Slots.ALL),
             (pass, fetched, _) ->
@@ -54,7 +58,7 @@ record SubqueryRunner(WorkerContext context, Timeline tables, BooleanSupplier ca
                     entry ->
                         CompletableFuture.runAsync(
                             () -> scan.add(fetched.get(entry)), context.jobs().executor())))
-        .join();
-    return CompletableFuture.completedFuture(LocalStages.run(plan, 1, scan.finish(), limits()));
+        .thenApplyAsync(
+            _ -> LocalStages.run(plan, 1, scan.finish(), limits()), context.jobs().executor());
   }
 }

@@ -46,24 +46,29 @@ record TopicWatch(KafkaLink link) {
   }
 
   Map<Integer, OffsetRange> ranges(Collection<Integer> partitions) {
-    Map<Integer, Long> starts = offsets(partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
-    Map<Integer, Long> ends = ends(partitions);
+    Map<Integer, LogPosition> starts = offsets(partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+    Map<Integer, LogPosition> ends = offsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP);
     Map<Integer, OffsetRange> ranges = new TreeMap<>();
-    starts.forEach((partition, start) ->
-        ranges.put(
-            partition,
-            new OffsetRange(start, Math.max(start, ends.getOrDefault(partition, start)))));
+    starts.forEach((partition, start) -> {
+      LogPosition end = ends.getOrDefault(partition, start);
+      ranges.put(
+          partition,
+          new OffsetRange(start.offset(), Math.max(start.offset(), end.offset()), end.epoch()));
+    });
     return ranges;
   }
 
   /** A partition ends before its first open transaction, which is as far as a stream can read. */
   Map<Integer, Long> ends(Collection<Integer> partitions) {
-    return offsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP);
+    Map<Integer, Long> ends = new TreeMap<>();
+    offsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP)
+        .forEach((partition, end) -> ends.put(partition, end.offset()));
+    return ends;
   }
 
-  private Map<Integer, Long> offsets(Collection<Integer> partitions, long which) {
+  private Map<Integer, LogPosition> offsets(Collection<Integer> partitions, long which) {
     long deadline = System.nanoTime() + KafkaLink.TIMEOUT.toNanos();
-    Map<Integer, Long> found = new TreeMap<>();
+    Map<Integer, LogPosition> found = new TreeMap<>();
     List<Integer> missing = new ArrayList<>(partitions);
     while (!missing.isEmpty()) {
       if (System.nanoTime() - deadline > 0) {
@@ -115,12 +120,14 @@ record TopicWatch(KafkaLink link) {
         .toList();
   }
 
-  private static void addOffsets(ListOffsetsResponse response, Map<Integer, Long> found) {
+  private static void addOffsets(ListOffsetsResponse response, Map<Integer, LogPosition> found) {
     for (var topic : response.topics()) {
       for (var partition : topic.partitions()) {
         Errors error = Errors.forCode(partition.errorCode());
         if (error == Errors.NONE) {
-          found.put(partition.partitionIndex(), partition.offset());
+          found.put(
+              partition.partitionIndex(),
+              new LogPosition(partition.offset(), partition.leaderEpoch()));
         } else if (!(error.exception() instanceof RetriableException)) {
           throw error.exception();
         }

@@ -73,6 +73,7 @@ public final class Appender {
   private final Loop loop;
   private final WriterEnv env;
   private final Supplier<CompletableFuture<Timeline>> latest;
+  private final Supplier<CompletableFuture<Long>> retentionMillis;
   private final Executor decoders;
   private final RandomGenerator random;
   private final MemoryBudget memory;
@@ -94,6 +95,7 @@ public final class Appender {
    *
    * @param latest gives a leader-confirmed timeline. With an older schema, a column that was just
    *     added would be dropped as an unknown field.
+   * @param retentionMillis gives the time that retention goes by, since this machine's may be wrong
    * @param decoders its few threads bound how many batches grow from text to rows at once
    */
   public Appender(
@@ -102,6 +104,7 @@ public final class Appender {
       Elsewhere elsewhere,
       WriterEnv env,
       Supplier<CompletableFuture<Timeline>> latest,
+      Supplier<CompletableFuture<Long>> retentionMillis,
       Executor decoders,
       RandomGenerator random,
       Bounds bounds) {
@@ -110,6 +113,7 @@ public final class Appender {
     this.elsewhere = elsewhere;
     this.env = env;
     this.latest = latest;
+    this.retentionMillis = retentionMillis;
     this.decoders = decoders;
     this.random = random;
     windows = new AppendWindows(loop);
@@ -165,12 +169,19 @@ public final class Appender {
       Append append, Timeline timeline, MemoryBudget.Share share, Elsewhere other) {
     TableView table = timeline.requireTable(append.table());
     throttle.admit(table, timeline);
-    undecoded.add(loop.nanos());
-    return CompletableFuture.completedFuture(append)
+    CompletableFuture<Long> now =
+        table.schema().retention() == null
+            ? CompletableFuture.completedFuture(0L)
+            : retentionMillis.get();
+    return now.thenApply(
+            millis -> {
+              undecoded.add(loop.nanos());
+              return TimeWindow.retained(table.schema(), millis);
+            })
         .thenComposeAsync(
-            _ -> {
+            window -> {
               undecoded.remove();
-              ParsedBatch batch = parse(append, table.schema(), share);
+              ParsedBatch batch = parse(append, table.schema(), window, share);
               if (!batch.scattered(scatteredBuckets)) {
                 return commitAlone(batch, table);
               }
@@ -200,13 +211,14 @@ public final class Appender {
                     .thenComposeAsync(_ -> commitAlone(batch, table), decoders));
   }
 
-  private ParsedBatch parse(Append append, TableSchema schema, MemoryBudget.Share share) {
+  private ParsedBatch parse(
+      Append append, TableSchema schema, TimeWindow window, MemoryBudget.Share share) {
     BatchReader.Batch batch =
         BatchReader.read(
             append.body(),
             append.format(),
             schema,
-            TimeWindow.retained(schema, loop.wallMillis()),
+            window,
             bytes -> share.grow(COPIES_OF_ROWS * bytes));
     SortedMap<Long, RowBatch> buckets = batch.rows().byBucket(schema.segmentGranularity());
     if (buckets.size() > MAX_BUCKETS) {
@@ -216,7 +228,13 @@ public final class Appender {
               .formatted(buckets.size(), MAX_BUCKETS));
     }
     return new ParsedBatch(
-        append.producer(), append.seq(), batch.digest(), schema, batch.rows(), buckets);
+        append.producer(),
+        append.seq(),
+        append.sending(),
+        batch.digest(),
+        schema,
+        batch.rows(),
+        buckets);
   }
 
   private static PushQueue.Encoded encode(ParsedBatch batch) {
@@ -224,6 +242,7 @@ public final class Appender {
     return new PushQueue.Encoded(
         batch.producer(),
         batch.seq(),
+        batch.sending(),
         batch.digest(),
         SegmentPack.encode(batch.schema(), runs),
         runs);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 record ParsedBatch(
     @Nullable String producer,
     long seq,
+    long sending,
     long digest,
     TableSchema schema,
     RowBatch rows,

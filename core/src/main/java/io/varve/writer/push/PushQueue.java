@@ -31,6 +31,7 @@ final class PushQueue {
   record Encoded(
       @Nullable String producer,
       long seq,
+      long sending,
       long digest,
       List<EncodedSegment> segments,
       List<RowBatch> rows) {}
@@ -116,7 +117,11 @@ final class PushQueue {
       int to = from + batch.segments().size();
       named.add(
           new Command.Batch(
-              batch.producer(), batch.seq(), batch.digest(), stored.subList(from, to)));
+              batch.producer(),
+              batch.seq(),
+              batch.digest(),
+              stored.subList(from, to),
+              batch.sending()));
       from = to;
     }
     return named;

@@ -135,7 +135,9 @@ final class SharedPushQueue {
         table.name(),
         table.id(),
         batches.stream()
-            .map(each -> new Command.Batch(each.producer(), each.seq(), each.digest(), List.of()))
+            .map(each ->
+                new Command.Batch(
+                    each.producer(), each.seq(), each.digest(), List.of(), each.sending()))
             .toList(),
         stored);
   }

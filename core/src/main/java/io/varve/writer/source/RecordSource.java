@@ -76,6 +76,22 @@ public interface RecordSource extends AutoCloseable {
   /** The topic was recreated, or has more partitions. */
   record TopicChanged() implements Fetch {}
 
+  /** A source that can't be opened, so that its stream stalls and says why. */
+  record Unreadable(RuntimeException why) implements RecordSource {
+    @Override
+    public CompletableFuture<Topic> describe() {
+      return CompletableFuture.failedFuture(why);
+    }
+
+    @Override
+    public CompletableFuture<Fetch> fetch(Topic topic, SortedMap<Integer, LogPosition> from) {
+      return CompletableFuture.failedFuture(why);
+    }
+
+    @Override
+    public void close() {}
+  }
+
   CompletableFuture<Topic> describe();
 
   /**

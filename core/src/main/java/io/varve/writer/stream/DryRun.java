@@ -12,6 +12,7 @@ import io.varve.cluster.api.LiveApi.LivePoll;
 import io.varve.cluster.api.LiveApi.LiveReply;
 import io.varve.cluster.api.LivePace;
 import io.varve.cluster.metadata.CommandSink;
+import io.varve.cluster.node.StreamKeys;
 import io.varve.objects.ObjectStore;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
@@ -96,7 +97,8 @@ public final class DryRun implements CommandSink {
             this,
             () -> ObjectKeys.of(session, counter.incrementAndGet()),
             new SimpleMeterRegistry());
-    return new TaskRunner(env, new LivePace(CHUNK_PERIOD), COMMIT_PERIOD, MEMORY_BYTES);
+    return new TaskRunner(
+        env, new StreamKeys(List.of()), new LivePace(CHUNK_PERIOD), COMMIT_PERIOD, MEMORY_BYTES);
   }
 
   private void poll(TaskRunner tasks, long task, int keyColumn) {

@@ -1,11 +1,13 @@
 package io.varve.writer.stream;
 
 import io.varve.base.Loop;
+import io.varve.base.VarveException;
 import io.varve.cluster.api.LiveApi.LivePoll;
 import io.varve.cluster.api.LiveApi.LiveReply;
 import io.varve.cluster.api.LivePace;
 import io.varve.cluster.api.WriterApi.TaskProgress;
 import io.varve.cluster.metadata.MetaApi.StreamName;
+import io.varve.cluster.node.StreamKeys;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
@@ -14,6 +16,7 @@ import io.varve.timeline.command.Command;
 import io.varve.writer.env.WriterEnv;
 import io.varve.writer.kafka.KafkaSource;
 import io.varve.writer.live.LiveLog;
+import io.varve.writer.source.RecordSource;
 import io.varve.writer.source.SourceWithSchemas;
 import java.time.Duration;
 import java.util.HashSet;
@@ -39,6 +42,7 @@ public final class TaskRunner implements AutoCloseable {
   private record Running(String table, Task task, StreamTask core, KafkaSource source, Loop loop) {}
 
   private final WriterEnv env;
+  private final StreamKeys keys;
   private final Duration chunkPeriod;
   private final TaskLimits limits;
 
@@ -49,8 +53,10 @@ public final class TaskRunner implements AutoCloseable {
   private long session;
   private boolean closed;
 
-  public TaskRunner(WriterEnv env, LivePace pace, Duration commitPeriod, long memoryBytes) {
+  public TaskRunner(
+      WriterEnv env, StreamKeys keys, LivePace pace, Duration commitPeriod, long memoryBytes) {
     this.env = env;
+    this.keys = keys;
     chunkPeriod = pace.chunkPeriod();
     limits =
         new TaskLimits(
@@ -97,11 +103,22 @@ public final class TaskRunner implements AutoCloseable {
         task.stream(),
         table.name());
     StreamSpec spec = Objects.requireNonNull(table.stream(task.stream())).spec();
+    RecordSource locked = null;
+    try {
+      spec = keys.open(spec);
+    } catch (VarveException why) {
+      locked = new RecordSource.Unreadable(why);
+    }
     TaskLoop loop = new TaskLoop("task-" + task.id());
     KafkaSource source = new KafkaSource(loop.newFetcher(), spec, chunkPeriod);
     StreamTask core =
         new StreamTask(
-            loop, env, limits, SourceWithSchemas.of(source, spec, env.background()), table, task);
+            loop,
+            env,
+            limits,
+            locked != null ? locked : SourceWithSchemas.of(source, spec, env.background()),
+            table,
+            task);
     Runnable release =
         () -> {
           source.close();

@@ -7,6 +7,7 @@ import io.varve.cluster.api.WriterApi;
 import io.varve.cluster.metadata.Dependency;
 import io.varve.cluster.metadata.MetaApi.StreamName;
 import io.varve.cluster.metadata.TimelineFeed;
+import io.varve.cluster.node.StreamKeys;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Rpc;
 import io.varve.timeline.Node;
@@ -23,10 +24,12 @@ public final class TopicProbes {
   private static final Duration ASK_PEER = Duration.ofSeconds(5);
 
   private final String self;
+  private final StreamKeys keys;
   private final TimelineFeed feed;
   private final RoleCalls writers;
 
-  public TopicProbes(String self, TimelineFeed feed, Rpc rpc) {
+  public TopicProbes(String self, TimelineFeed feed, Rpc rpc, StreamKeys keys) {
+    this.keys = keys;
     this.self = self;
     this.feed = feed;
     writers = new RoleCalls(Node.WRITER, feed, rpc);
@@ -40,7 +43,10 @@ public final class TopicProbes {
     return stream == null
         ? CompletableFuture.failedFuture(
             new VarveException(ErrorCode.NOT_FOUND, "There is no such stream"))
-        : KafkaSource.probe(stream.spec()).thenApply(_ -> Empty.INSTANCE);
+        : CompletableFuture.completedFuture(stream.spec())
+            .thenApply(keys::open)
+            .thenCompose(KafkaSource::probe)
+            .thenApply(_ -> Empty.INSTANCE);
   }
 
   public Dependency topicOf(StreamName stream) {

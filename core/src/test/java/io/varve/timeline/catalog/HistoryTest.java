@@ -95,7 +95,7 @@ final class HistoryTest {
     world.done(new Command.AbortReplace(mixing, "wrong", false));
 
     long lock = claim(new JobSpec(TABLE, THE_HOUR, null, null));
-    world.submit(new StagePart(lock, 0, List.of(world.upload(H, List.of(10L))), true, 0));
+    world.submit(new StagePart(lock, 0, List.of(world.upload(H, List.of(10L))), true, 0, 0));
     world.stage(lock, 1, H, List.of(3L));
     world.commit(lock);
     long running = claim(new JobSpec(TABLE, THE_HOUR, null, null));

@@ -53,7 +53,7 @@ abstract class RaceSetting {
 
   long claimCompaction() {
     long job = world.done(new SubmitJob(world.request(), new JobSpec(TABLE, THE_HOUR, null, null)));
-    world.pass(Duration.ofMillis(FlushRules.WAIT_MILLIS));
+    world.pass(Duration.ofMillis(FlushRules.WAIT_MILLIS + FlushRules.FURTHER_WAIT_MILLIS));
     return world.done(new ClaimJob(world.request(), job, world.worker));
   }
 }

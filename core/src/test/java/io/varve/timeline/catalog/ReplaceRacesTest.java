@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.varve.base.Interval;
 import io.varve.timeline.Delta;
 import io.varve.timeline.Entry;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Command.CommitAppend;
 import io.varve.timeline.command.Command.CommitReplace;
 import io.varve.timeline.command.Command.DropTable;
@@ -19,6 +21,7 @@ import io.varve.timeline.command.Command.Sealed;
 import io.varve.timeline.command.Command.StagePart;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.command.Outcome.Reason;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -285,6 +288,26 @@ final class ReplaceRacesTest extends RaceSetting {
     writer.read(H, 1);
     assertThat(second).isGreaterThan(first);
     shows(1, 111);
+  }
+
+  @Test
+  void aJobWaitsForTheSuccessorOfATaskThatShowedRowsButNotForOneThatIsStalled() {
+    writer.read(H, 5);
+    long job =
+        world.done(
+            new Command.SubmitJob(world.request(), new JobSpec(TABLE, THE_HOUR, null, null)));
+    world.done(
+        new Command.ResetStream(
+            world.request(), TABLE, world.table().streams().getFirst().name(), Map.of(0, 0L)));
+    world.pass(Duration.ofSeconds(10));
+    assertThat(world.table().flushing(job)).isTrue();
+
+    world
+        .table()
+        .tasks()
+        .forEach(task -> world.done(new Command.ReportTask(task.id(), "No broker")));
+    world.pass(Duration.ofSeconds(1));
+    assertThat(world.table().flushing(job)).isFalse();
   }
 
   @Test

@@ -5,6 +5,7 @@ import static io.varve.segment.SampleRows.bag;
 import static io.varve.segment.SampleRows.cells;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.base.Interval;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
@@ -19,6 +20,8 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -157,6 +160,18 @@ class JobsTest {
   }
 
   @Test
+  void aColumnThatWasAddedWhileAJobWaitedIsNotEmptied() {
+    String all = select("__time", "amount");
+    rig.startWorker();
+    Job job =
+        rig.await(
+            rig.submit(Interval.ALL, "REPLACE INTO t OVERWRITE ALL " + all.replace(", wide", "")));
+    assertThat(job.error()).contains("[wide] were added");
+    assertThat(rig.holdsExactlyWhatWasAppended()).isTrue();
+    assertThat(replace(all.replace(", unset", "")).state()).isEqualTo(Job.State.SUCCEEDED);
+  }
+
+  @Test
   void aQueryWithNoRowsEmptiesItsHours() {
     assertThat(replace(select("__time", "amount") + " AND amount < -5000").state())
         .isEqualTo(Job.State.SUCCEEDED);
@@ -184,9 +199,14 @@ class JobsTest {
   @ParameterizedTest
   @ValueSource(strings = {"\"key\", \"text\", \"real\"", "\"text\", \"real\", flag, amount"})
   void groupsThatExceedMemoryGoThroughTheDiskAndComeOutTheSame(String keys) {
+    String emptied =
+        Stream.of("\"key\"", "flag", "amount", "unset")
+            .filter(name -> !keys.contains(name))
+            .map(name -> "NULL AS " + name)
+            .collect(Collectors.joining(", "));
     String select =
-        "SELECT TIME_FLOOR(__time, 'PT10M') AS __time, %s, COUNT(*) AS wide FROM t WHERE %s GROUP BY 1, %s"
-            .formatted(keys, FIRST_TWO_HOURS, keys);
+        "SELECT TIME_FLOOR(__time, 'PT10M') AS __time, %s, %s, COUNT(*) AS wide FROM t WHERE %s GROUP BY 1, %s"
+            .formatted(keys, emptied, FIRST_TWO_HOURS, keys);
     rig.queryBytes = 1_000;
     Job spilled = replace(select);
     assertThat(spilled.error()).isNull();

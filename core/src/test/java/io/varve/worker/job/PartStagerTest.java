@@ -19,6 +19,7 @@ class PartStagerTest {
   private Rig rig;
   private PartStager stager;
   private long lock;
+  private long sendings;
 
   @BeforeEach
   void setUp(@TempDir Path scratch) {
@@ -31,7 +32,8 @@ class PartStagerTest {
 
   private CompletableFuture<Outcome.Staged> offer(int part, String rows) {
     return stager.stage(
-        new WorkerApi.Part(lock, part, InputFormat.CSV, ("ts,key\n" + rows).getBytes(UTF_8)),
+        new WorkerApi.Part(
+            lock, part, ++sendings, InputFormat.CSV, ("ts,key\n" + rows).getBytes(UTF_8)),
         rig.timeline());
   }
 
@@ -63,6 +65,14 @@ class PartStagerTest {
     assertThat(rig.logged(Command.StagePart.class)).isEmpty();
     assertThat(send(0, rows)).isCompletedWithValue(new Outcome.Staged(200_000, false));
     assertThat(rig.logged(Command.StagePart.class).getFirst().segments()).hasSizeGreaterThan(2);
+  }
+
+  @Test
+  void aPartThatTheRouterSendsAgainIsNoDuplicate() {
+    assertThat(send(0, "5,1\n")).isCompletedWithValue(new Outcome.Staged(1, false));
+    sendings--;
+    assertThat(send(0, "5,1\n")).isCompletedWithValue(new Outcome.Staged(1, false));
+    assertThat(send(0, "5,1\n")).isCompletedWithValue(new Outcome.Staged(1, true));
   }
 
   @Test

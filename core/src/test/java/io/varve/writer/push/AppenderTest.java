@@ -29,6 +29,8 @@ class AppenderTest {
   private static final int MEMORY_BYTES = 8 << 20;
 
   private final WriterRig rig = new WriterRig(1);
+  private long leaderMillis;
+  private long sendings;
   private final Appender appender =
       new Appender(
           rig.loop,
@@ -42,13 +44,14 @@ class AppenderTest {
           (_, _, _) -> CompletableFuture.completedFuture(Optional.empty()),
           rig.env(),
           () -> CompletableFuture.completedFuture(rig.meta.timeline()),
+          () -> CompletableFuture.completedFuture(leaderMillis),
           rig.loop,
           new SplittableRandom(1),
           new Appender.Bounds(MEMORY_BYTES));
 
   private CompletableFuture<Appended> send(String producer, long seq, String rows) {
     return appender.append(
-        new Append(TABLE, producer, seq, InputFormat.NDJSON, rows.getBytes(UTF_8)));
+        new Append(TABLE, producer, seq, ++sendings, InputFormat.NDJSON, rows.getBytes(UTF_8)));
   }
 
   private Appended acknowledged(CompletableFuture<Appended> sent) {
@@ -128,6 +131,34 @@ class AppenderTest {
     rig.meta.network = _ -> Fate.PROMPT;
     assertThat(acknowledged(send("p", 0, row(0, 1))).duplicate()).isTrue();
     assertThat(rig.committed()).containsExactly(1L);
+  }
+
+  @Test
+  void aBatchThatTheRouterSendsAgainIsNoDuplicate() {
+    String month =
+        IntStream.range(0, 720)
+            .mapToObj(hour -> row(hour, hour + 1))
+            .collect(Collectors.joining("\n"));
+    long seq = 0;
+    for (String rows : List.of(row(0, 0), month)) {
+      var once = new Append(TABLE, "p", seq, ++sendings, InputFormat.NDJSON, rows.getBytes(UTF_8));
+      rig.meta.network = _ -> Fate.REPLY_LOST;
+      assertThat(refused(appender.append(once))).isEqualTo(ErrorCode.NO_QUORUM);
+      rig.meta.network = _ -> Fate.PROMPT;
+      assertThat(acknowledged(appender.append(once)).duplicate()).isFalse();
+      assertThat(acknowledged(send("p", seq++, rows)).duplicate()).isTrue();
+    }
+    assertThat(rig.committed()).hasSize(721).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aRowIsTooOldByTheLeadersClockAndNotTheWriters() {
+    rig.retention = Duration.ofHours(2);
+    rig.putTable();
+    long hour = rig.loop.wallMillis() / WriterRig.HOUR - 10;
+    leaderMillis = hour * WriterRig.HOUR;
+    assertThat(acknowledged(send("p", 0, row(hour, 1))).rows()).isOne();
+    assertThat(refused(send("p", 1, row(hour - 4, 2)))).isEqualTo(ErrorCode.BAD_INPUT);
   }
 
   @Test

@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 public final class WriterRig {
   public static final String TABLE = "events";
   static final String STREAM = "log";
-  static final long HOUR = Granularity.HOUR.millis();
+  public static final long HOUR = Granularity.HOUR.millis();
   static final int ID = 1;
 
   public final VirtualLoop loop = new VirtualLoop();
@@ -59,7 +59,7 @@ public final class WriterRig {
   final TreeMap<Long, StreamTask> tasks = new TreeMap<>();
 
   long memoryBytes = 64 << 20;
-  @Nullable Duration retention;
+  public @Nullable Duration retention;
 
   private final Map<FileRef, RowBatch> decoded = new HashMap<>();
   private long requests;
