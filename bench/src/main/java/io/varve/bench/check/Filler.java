@@ -17,25 +17,23 @@ public final class Filler {
 
   private final Queue<Receipt> pushes = new ConcurrentLinkedQueue<>();
   private final Queue<Count> counts = new ConcurrentLinkedQueue<>();
-  private volatile long lastCount;
 
   public void pushed(Receipt receipt) {
     pushes.add(receipt);
   }
 
-  /** Records a count of the markers. The final totals are held to the last one. */
+  /** Records a count of the markers. */
   public void counted(Receipt receipt, long batches) {
     counts.add(new Count(receipt, batches));
-    lastCount = batches;
   }
 
   public List<Receipt> pushes() {
     return List.copyOf(pushes);
   }
 
-  /** How many rows the table held at the last count. */
+  /** How many rows the table must hold once every batch in doubt has been sent again. */
   public long rows() {
-    return lastCount * BATCH_ROWS;
+    return pushes.stream().filter(push -> !push.refused()).count() * BATCH_ROWS;
   }
 
   /** The greatest age of an acknowledged batch that a count asked at these times lacked. */

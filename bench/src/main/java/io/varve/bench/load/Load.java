@@ -3,7 +3,6 @@ package io.varve.bench.load;
 import io.varve.bench.check.Checker;
 import io.varve.bench.check.Ledger;
 import io.varve.bench.rig.KafkaBroker;
-import io.varve.bench.rig.Processes;
 import io.varve.bench.workload.Dimension;
 import io.varve.bench.workload.Events;
 import io.varve.bench.workload.QueryMix;
@@ -225,9 +224,7 @@ public final class Load implements AutoCloseable {
     pump.finish(ledger::sent);
     IntStream.range(0, ledger.events().layout().lanes())
         .forEach(lane -> ledger.acknowledge(lane, ledger.sent(), clock.now()));
-    if (!ledger.filler().pushes().isEmpty()) {
-      Processes.await("a count of the flood", STALL_LIMIT, CHECK_GAP, prober::countFiller);
-    }
+
     awaitCommitted();
     for (int key = 0; key < Dimension.PROBE_KEYS; key++) {
       prober.probe(key, ledger.events().span(clock.now()));

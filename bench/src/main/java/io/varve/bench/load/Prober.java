@@ -63,15 +63,14 @@ final class Prober {
     ledger.addProbes(key, hours, asked.receipt(), asked.body());
   }
 
-  /** Counts the batches of filler, and returns whether the target answered. */
-  boolean countFiller() {
+  /** Counts the batches of filler. */
+  void countFiller() {
     Asked asked = ask(quick, Sql.filler(events.workload(), events.probeKey(0)), Map.of());
     if (!asked.receipt().failed()) {
       ledger
           .filler()
           .counted(asked.receipt(), Mappers.JSON.readTree(asked.body()).path(0).path("n").asLong());
     }
-    return !asked.receipt().failed();
   }
 
   /** Asks a dashboard's query, and waits for its answer. */

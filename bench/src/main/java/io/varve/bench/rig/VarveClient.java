@@ -129,8 +129,11 @@ public final class VarveClient {
 
   /** Sends a producer's batch once, and returns whatever the node answers. */
   public Reply append(String table, String producer, long seq, String contentType, byte[] rows) {
-    String path = "/v1/tables/" + table + "/append?producer=" + producer + "&seq=" + seq;
-    return send("POST", path, contentType, rows);
+    return send("POST", appendPath(table, producer, seq), contentType, rows);
+  }
+
+  public static String appendPath(String table, String producer, long seq) {
+    return "/v1/tables/" + table + "/append?producer=" + producer + "&seq=" + seq;
   }
 
   /** The rows of a query, as an array of objects. */

@@ -27,11 +27,24 @@ class FillerTest {
     assertThat(flaws(8, 0)).containsExactly(Flaw.MISSING);
   }
 
-  private static List<Flaw> flaws(int atSecond, int batches) {
+  @Test
+  void inTheEndEveryBatchThatWasNotRefusedIsThereWhateverWasLastCounted() {
+    Filler filler = pushed();
+    filler.counted(receipt(12, 12, null), 1);
+
+    assertThat(filler.rows()).isEqualTo(2 * Filler.BATCH_ROWS);
+  }
+
+  private static Filler pushed() {
     Filler filler = new Filler();
     filler.pushed(receipt(1, 2, null));
     filler.pushed(receipt(1, 2, "429 busy"));
     filler.pushed(receipt(1, 11, Receipt.NO_ANSWER));
+    return filler;
+  }
+
+  private static List<Flaw> flaws(int atSecond, int batches) {
+    Filler filler = pushed();
     filler.counted(receipt(atSecond, atSecond, null), batches);
     Findings findings = new Findings();
     filler.check(findings);
