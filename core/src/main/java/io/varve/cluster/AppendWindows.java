@@ -37,6 +37,11 @@ public final class AppendWindows {
       atNanos = nowNanos;
     }
 
+    boolean hasRoom(long bytes, long nowNanos) {
+      advanceTo(nowNanos);
+      return inFlight == 0 || (double) (inFlight + bytes) <= bound;
+    }
+
     void advanceTo(long nowNanos) {
       double seconds = (double) (nowNanos - atNanos) / NANOS_A_SECOND;
       bound *= Math.pow(2, seconds);
@@ -52,15 +57,26 @@ public final class AppendWindows {
     this.clock = clock;
   }
 
+  /** Throws what {@link #pass} would fail with now, so that a body need not be read for it. */
+  public synchronized void check(String table, long bytes) {
+    Window window = tables.get(table);
+    if (window != null && !window.hasRoom(bytes, clock.nanos())) {
+      throw refusal(table);
+    }
+  }
+
+  private static VarveException refusal(String table) {
+    return new VarveException(
+        ErrorCode.OVERLOADED,
+        "Table " + table + " gets more rows than the cluster can take: retry shortly");
+  }
+
   /** Sends a batch, or fails as {@code OVERLOADED}. One that is alone always goes. */
   public <T> CompletableFuture<T> pass(
       String table, long bytes, Supplier<CompletableFuture<T>> send) {
     Window window = enter(table, bytes);
     if (window == null) {
-      return CompletableFuture.failedFuture(
-          new VarveException(
-              ErrorCode.OVERLOADED,
-              "Table %s gets more rows than the cluster can take: retry shortly".formatted(table)));
+      return CompletableFuture.failedFuture(refusal(table));
     }
     return CompletableFuture.completedFuture(send)
         .thenCompose(Supplier::get)
@@ -89,8 +105,7 @@ public final class AppendWindows {
           .removeIf(old -> old.inFlight == 0 && now - old.atNanos > FORGOTTEN_AFTER.toNanos());
     }
     Window window = tables.computeIfAbsent(table, _ -> new Window(now));
-    window.advanceTo(now);
-    if (window.inFlight > 0 && (double) (window.inFlight + bytes) > window.bound) {
+    if (!window.hasRoom(bytes, now)) {
       return null;
     }
     window.inFlight += bytes;

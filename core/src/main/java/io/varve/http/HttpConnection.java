@@ -64,13 +64,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Executor bulk;
   private final IntConsumer statuses;
   private final Deque<HttpObject> backlog = new ArrayDeque<>();
+  private final LoadShedder shedder = new LoadShedder();
   private State state = State.IDLE;
   private @Nullable Exchange exchange;
   private boolean keepAlive = true;
   private boolean stopping;
   private boolean advancing;
-
-  private long refusedAtNanos = System.nanoTime() - LoadShedder.REFUSAL_REMEMBERED.toNanos();
 
   private long discarded;
   private int idleChecks;
@@ -140,9 +139,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     discarded = 0;
     boolean waitsForContinue = HttpUtil.is100ContinueExpected(head);
     byte[] shed = admission.routes().refusalOf(head.uri());
-    if (shed != null
-        && !waitsForContinue
-        && !LoadShedder.admits(channel.eventLoop(), refusedAtNanos)) {
+    if (shed != null && !waitsForContinue && !shedder.admits(channel.eventLoop())) {
       int status = HttpResponseStatus.TOO_MANY_REQUESTS.code();
       respond(new Outgoing(HttpResponse.of(status, HttpResponse.JSON, shed), 0), State.DISCARDING);
       return;
@@ -219,10 +216,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void respond(Outgoing outgoing, State next) {
     HttpResponse response = outgoing.response();
-    if (state == State.HANDLING
-        && response.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code()) {
-      refusedAtNanos = System.nanoTime();
-    }
+    shedder.noteResponse(response.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code());
     endExchange();
     state = State.SENDING;
     keepAlive &= !stopping;

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.apache.commons.lang3.math.NumberUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,11 @@ public record HttpRequest(
 
   public @Nullable String header(String name) {
     return headers.get(name.toLowerCase(Locale.ROOT));
+  }
+
+  /** The length that its head gives for its body, or else 0. */
+  public long declaredBytes() {
+    return NumberUtils.toLong(header("Content-Length"));
   }
 
   /** Names the caller in records. */

@@ -87,13 +87,16 @@ public final class WriterNode implements RoleNode {
     node.rpcServer().serve(ScatteredPushForwarder.GATHER, appender::gather);
     node.rpcServer().serve(WriterApi.PING, _ -> CompletableFuture.completedFuture(Empty.INSTANCE));
     node.routes()
-        .add(
+        .addUpload(
             "POST",
             WriterApi.APPEND_PATH,
             Access.WRITE,
-            request ->
-                meta.unlessCutOff(appender.append(WriterApi.Append.of(request)))
-                    .thenApply(HttpResponse::json));
+            head -> {
+              appender.expect(head.path("table"), head.declaredBytes());
+              return request ->
+                  meta.unlessCutOff(appender.append(WriterApi.Append.of(request)))
+                      .thenApply(HttpResponse::json);
+            });
     TopicProbes topics =
         new TopicProbes(node.config().name(), meta.feed(), node.rpc(), node.streamKeys());
     node.rpcServer().serve(WriterApi.PROBE, topics::probe);

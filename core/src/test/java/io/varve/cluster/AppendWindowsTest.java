@@ -1,6 +1,7 @@
 package io.varve.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
@@ -31,6 +32,8 @@ final class AppendWindowsTest {
 
     assertThat(VarveException.of(send("flooded").exceptionNow()).code())
         .isEqualTo(ErrorCode.OVERLOADED);
+    assertThatThrownBy(() -> windows.check("flooded", BATCH)).hasMessageContaining("more rows");
+    windows.check("other", BATCH);
     assertThat(List.of(send("other"), send("other"))).noneMatch(CompletableFuture::isDone);
     clock.run(2_000);
     assertThat(send("flooded")).isNotDone();

@@ -28,6 +28,11 @@ final class AppendForwarder {
     calls = new RoleCalls(Node.WRITER, feed, rpc);
   }
 
+  /** Throws {@code OVERLOADED} if a batch of that size is known to be refused. */
+  void expect(String table, long bytes) {
+    windows.check(table, bytes);
+  }
+
   CompletableFuture<Appended> forward(Append append) {
     List<Node> writers = calls.candidates();
     if (writers.isEmpty()) {

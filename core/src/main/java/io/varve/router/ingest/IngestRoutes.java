@@ -25,15 +25,18 @@ public final class IngestRoutes {
       NodeContext node, MetaClient meta, LongFunction<CompletableFuture<Void>> observe) {
     HttpRoutes routes = node.routes();
     AppendForwarder appends = new AppendForwarder(node.rpc(), meta.feed());
-    routes.add(
+    routes.addUpload(
         "POST",
         WriterApi.APPEND_PATH,
         Access.WRITE,
-        request ->
-            appends
-                .forward(WriterApi.Append.of(request))
-                .thenCompose(
-                    ack -> observe.apply(ack.commit()).thenApply(_ -> HttpResponse.json(ack))));
+        head -> {
+          appends.expect(head.path("table"), head.declaredBytes());
+          return request ->
+              appends
+                  .forward(WriterApi.Append.of(request))
+                  .thenCompose(
+                      ack -> observe.apply(ack.commit()).thenApply(_ -> HttpResponse.json(ack)));
+        });
 
     StreamEndpoints streams =
         new StreamEndpoints(meta, node.streamKeys(), new StreamStatusReader(meta, node.rpc()));

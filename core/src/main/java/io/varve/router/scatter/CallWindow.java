@@ -1,82 +1,92 @@
 package io.varve.router.scatter;
 
-import io.varve.base.Credits;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicIntegerArray;
+import io.varve.router.scatter.Backlog.Bounds;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
 
 /**
- * The calls that a router has waiting at one store, and whether it has credit for another.
+ * The calls that a router has waiting at one store, and whether another may join them. They are
+ * counted here, since much of a busy store's queue lies in its sockets.
  *
- * <p>A query is charged for every waiting call, and again for those of its own table, shape and
- * key. So whoever floods the store runs out of credit first, and the others are left at least a
- * third of it. Delay is measured here, since much of a busy store's backlog lies in its sockets.
+ * <p>A call is in four {@link Backlog}s: the store's, and those of its table, shape and key. The
+ * narrower have less slack, so a flood is refused at its own level, and its neighbours keep theirs.
+ * None has more of its slack left than a wider one, so an overloaded store holds every key to its
+ * own pace.
  */
 final class CallWindow {
-  private static final int LEAST_CREDITS = 128;
-  private static final int MOST_CREDITS = 4_096;
-  private static final Duration LATE = Duration.ofMillis(25);
-  private static final int BUCKETS = 1 << 14;
+  /** Widest first, as in {@link Flow#at}. */
+  private static final List<Bounds> LEVELS =
+      List.of(
+          new Bounds(64, 6_144), new Bounds(32, 3_072), new Bounds(8, 2_048), new Bounds(4, 1_024));
 
-  /** A call that failed after this long shows a queue that is useless, at however low a rate. */
-  private static final long WASTED_NANOS = Duration.ofSeconds(2).toNanos();
-
-  private static final int CREDITS_FOR_WASTE = 256;
-
-  /** A query is refused if its own flow's backlog would take this long, or half its time. */
-  private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
-
-  private final FlowPace pace = new FlowPace();
-  private final Credits credits;
-  private final AtomicInteger waiting = new AtomicInteger();
-
-  /** Credits in halves, by hash. Flows that collide only share an allowance. */
-  private final AtomicIntegerArray surcharges = new AtomicIntegerArray(BUCKETS);
+  private final Int2ObjectOpenHashMap<Backlog> backlogs = new Int2ObjectOpenHashMap<>();
+  private long sweptAtNanos;
+  private long promptUntilNanos;
+  private volatile int waiting;
 
   CallWindow(long nowNanos) {
-    credits = new Credits(LEAST_CREDITS, MOST_CREDITS, LATE, nowNanos);
+    sweptAtNanos = nowNanos;
+    promptUntilNanos = nowNanos;
   }
 
   int waiting() {
-    return waiting.get();
+    return waiting;
   }
 
-  boolean admits(Flow flow, long deadlineNanos, long nowNanos) {
-    int halves = surcharge(flow.table()) + surcharge(flow.shape()) + surcharge(flow.key());
-    return credits.cover(waiting.get() + halves / 2, nowNanos)
-        && pace.expectedWaitNanos(flow)
-            <= Math.clamp((deadlineNanos - nowNanos) / 2, 0, PATIENCE_NANOS);
+  /** If not, the caller must leave this store alone. */
+  synchronized boolean admits(Flow flow, long nowNanos) {
+    boolean prompt = nowNanos - promptUntilNanos < 0;
+    double slack = 1;
+    Backlog tightest = null;
+    for (int level = 0; level < LEVELS.size(); level++) {
+      Backlog backlog = backlogs.get(flow.at(level));
+      if (backlog == null) {
+        continue;
+      }
+      double own = backlog.slackLeft(nowNanos);
+      if (tightest == null || own <= slack) {
+        slack = own;
+        tightest = backlog;
+      }
+      if (!backlog.hasRoom(slack, nowNanos)) {
+        tightest.noteRefusal(nowNanos);
+        return false;
+      } else if (prompt && level >= Flow.SHAPE && backlog.isSlow(nowNanos)) {
+        // Beside prompt answers, that is not for a store that is cold or paused.
+        backlog.noteRefusal(nowNanos);
+        return false;
+      }
+    }
+    return true;
   }
 
-  /** {@code scans} is false for a call that the store answers without queueing it. */
-  void enter(Flow flow, boolean scans) {
-    count(flow, 1);
-    if (scans) {
-      pace.enter(flow);
+  synchronized void enter(Flow flow, long nowNanos) {
+    waiting++;
+    for (int level = 0; level < LEVELS.size(); level++) {
+      Backlog backlog = backlogs.get(flow.at(level));
+      if (backlog == null) {
+        backlog = new Backlog(LEVELS.get(level), nowNanos);
+        backlogs.put(flow.at(level), backlog);
+      }
+      backlog.enter();
     }
   }
 
-  void leave(Flow flow, boolean scans, boolean answered, long delayNanos, long nowNanos) {
-    count(flow, -1);
-    if (!credits.noteDelay(delayNanos, nowNanos)) {
-      pace.notePromptReply(nowNanos);
-    } else if (!answered && delayNanos > WASTED_NANOS) {
-      credits.noteRefusal(nowNanos);
-      credits.take(CREDITS_FOR_WASTE, nowNanos);
+  synchronized void leave(Flow flow, boolean answered, long delayNanos, long nowNanos) {
+    waiting--;
+    boolean late = delayNanos > Backlog.PROMPT;
+    if (answered && !late) {
+      promptUntilNanos = nowNanos + Backlog.MOMENT;
     }
-    if (scans) {
-      pace.leave(flow, answered);
+    for (int level = LEVELS.size() - 1; level >= 0; level--) {
+      Backlog backlog = backlogs.get(flow.at(level));
+      backlog.leave(answered, late, nowNanos);
+      // What a flood left behind is not held against its neighbours.
+      late &= backlog.slackLeft(nowNanos) > 0;
     }
-  }
-
-  private int surcharge(int hash) {
-    return surcharges.get(hash & (BUCKETS - 1));
-  }
-
-  private void count(Flow flow, int calls) {
-    waiting.addAndGet(calls);
-    surcharges.addAndGet(flow.table() & (BUCKETS - 1), calls);
-    surcharges.addAndGet(flow.shape() & (BUCKETS - 1), 2 * calls);
-    surcharges.addAndGet(flow.key() & (BUCKETS - 1), 4 * calls);
+    if (nowNanos - sweptAtNanos > Backlog.MOMENT) {
+      sweptAtNanos = nowNanos;
+      backlogs.values().removeIf(backlog -> backlog.isIdle(nowNanos));
+    }
   }
 }

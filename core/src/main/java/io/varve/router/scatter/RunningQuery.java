@@ -121,7 +121,7 @@ final class RunningQuery {
     for (List<Leg> legs = preferred; ; ) {
       int before = passedOver.size();
       for (Leg leg : legs) {
-        if (!leg.store().admits(plan.flow(), plan.deadlineNanos())) {
+        if (!leg.store().admits(plan.flow())) {
           passedOver.add(leg.store());
         }
       }

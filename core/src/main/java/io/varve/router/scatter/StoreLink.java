@@ -185,9 +185,9 @@ final class StoreLink {
         });
   }
 
-  /** Whether a query has credit here now. */
-  boolean admits(Flow flow, long deadlineNanos) {
-    return window.admits(flow, deadlineNanos, loop.nanos());
+  /** Whether a query may wait here now. */
+  boolean admits(Flow flow) {
+    return window.admits(flow, loop.nanos());
   }
 
   /** {@code onSilence} runs again and again while this call is waiting on a silent store. */
@@ -200,12 +200,12 @@ final class StoreLink {
     long sentAt = loop.nanos();
     Duration timeout = Duration.ofNanos(Math.max(1, deadlineNanos - sentAt));
     boolean scans = request.want() != ScanRequest.Want.CUT;
-    window.enter(flow, scans);
+    window.enter(flow, sentAt);
     CompletableFuture<ScanReply> reply = rpc.call(address, StoreApi.SCAN, request, timeout);
     calls.add(new Call(sentAt, reply, onSilence));
     return reply.whenComplete((_, failure) -> {
       long now = loop.nanos();
-      window.leave(flow, scans, failure == null, now - sentAt, now);
+      window.leave(flow, scans && failure == null, now - sentAt, now);
       if (scans) {
         silences.noteReply(now - sentAt);
       }

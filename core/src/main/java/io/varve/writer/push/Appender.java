@@ -129,7 +129,12 @@ public final class Appender {
     return append(append, elsewhere);
   }
 
-  /** Likewise for a batch that another writer has sent on. */
+  /** Throws {@code OVERLOADED} if a batch of that size is known to be refused. For any thread. */
+  public void expect(String table, long bytes) {
+    windows.check(table, bytes);
+  }
+
+  /** As {@link #append}, for a batch that another writer has sent on. */
   public CompletableFuture<Appended> gather(Append append) {
     return append(append, NOWHERE);
   }

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 /** A store that answers in order at a steady rate, in steps of 100 microseconds. */
 class CallWindowTest {
   private static final int STEPS_A_SECOND = 10_000;
-  private static final long TIMEOUT_NANOS = 60_000_000_000L;
   private static final Flow NEIGHBOUR = new Flow(1, 10, 99);
 
   private record Call(Flow flow, long sentAt) {}
@@ -52,7 +51,7 @@ class CallWindowTest {
 
   @Test
   void aFloodOfOneKeyOneShapeOrOneTableLeavesCreditForOthers() {
-    eachStep = () -> assertThat(window.admits(NEIGHBOUR, now + TIMEOUT_NANOS, now)).isTrue();
+    eachStep = () -> assertThat(window.admits(NEIGHBOUR, now)).isTrue();
     run(5, 50_000, 5_000, () -> new Flow(1, 10, 100));
     run(1, 0, 5_000, this::anyKey);
     run(5, 50_000, 50, () -> new Flow(1, 11, 100 + random.nextInt(10_000)));
@@ -63,25 +62,26 @@ class CallWindowTest {
   }
 
   @Test
-  void aHeavyFlowBesideLightOnesQueuesForAboutTwoSeconds() {
+  void aHeavyFlowBesideLightOnesQueuesForSecondsAtFirstAndThenHardlyAtAll() {
     eachStep =
         () -> {
-          assertThat(window.admits(NEIGHBOUR, now + TIMEOUT_NANOS, now)).isTrue();
-          window.enter(NEIGHBOUR, true);
-          window.leave(NEIGHBOUR, true, true, 0, now);
+          assertThat(window.admits(NEIGHBOUR, now)).isTrue();
+          window.enter(NEIGHBOUR, now);
+          window.leave(NEIGHBOUR, true, 0, now);
         };
     run(60, 160, 10, () -> new Flow(1, 11, 100));
 
     assertThat(delayMillis.size()).isGreaterThan(595);
-    assertThat(delayMillis.longStream().max().orElseThrow()).isLessThan(3_000);
+    assertThat(delayMillis.longStream().max().orElseThrow()).isLessThan(7_500);
+    assertThat(delayMillis.getLong(delayMillis.size() - 1)).isLessThan(600);
   }
 
   @Test
   void aBusyKeyThatStallsForASecondBesideOthersIsNotRefused() {
     eachStep =
         () -> {
-          window.enter(NEIGHBOUR, true);
-          window.leave(NEIGHBOUR, true, true, 0, now);
+          window.enter(NEIGHBOUR, now);
+          window.leave(NEIGHBOUR, true, 0, now);
         };
     run(10, 150, 1_000, () -> new Flow(1, 11, 100));
     run(1, 150, 0, () -> new Flow(1, 11, 100));
@@ -91,15 +91,34 @@ class CallWindowTest {
   }
 
   @Test
-  void callsThatTimeOutShortenTheQueueAtAnyRate() {
-    run(10, 100, 0, this::anyKey);
-    assertThat(refused).isZero();
-    for (int i = 0; i < 20; i++) {
-      window.leave(waiting.remove().flow, true, false, TIMEOUT_NANOS, now);
-    }
-    run(1, 100, 0, this::anyKey);
+  void aFewSlowQueriesAndOneStallDoNotStartRefusalsBelowCapacity() {
+    Flow slow = new Flow(1, 9, 9);
+    eachStep =
+        () -> {
+          if (now % 2_000_000 == 0) {
+            window.enter(slow, now);
+            window.leave(slow, true, 300_000_000, now);
+          }
+        };
+    run(1, 20_000, 27_000, this::anyKey);
+    run(0.2, 20_000, 0, this::anyKey);
+    run(1, 20_000, 27_000, this::anyKey);
+    assertThat(refused).isLessThan(2_000);
 
-    assertThat(refused).isEqualTo(100);
+    refused = 0;
+    for (int i = 0; i < 10; i++) {
+      run(0.05, 20_000, 0, this::anyKey);
+      run(0.5, 20_000, 27_000, this::anyKey);
+    }
+    assertThat(refused).isZero();
+  }
+
+  @Test
+  void aBatchOfQueriesOnAQuietKeyIsNotRefused() {
+    run(1, 1_000, 5_000, this::anyKey);
+    run(0.01, 50_000, 5_000, () -> new Flow(1, 9, 9));
+
+    assertThat(refused).isZero();
   }
 
   @Test
@@ -120,7 +139,7 @@ class CallWindowTest {
             offer(anyKey());
           }
         };
-    run(5, 0, 1_000, this::anyKey);
+    run(7, 0, 1_000, this::anyKey);
 
     assertThat(refused).isPositive();
     assertThat(waiting).hasSizeLessThan(250);
@@ -135,7 +154,7 @@ class CallWindowTest {
       now += MICROSECONDS.toNanos(100);
       for (long i = dueAt(step, capacity); i > 0 && !waiting.isEmpty(); i--) {
         Call call = waiting.remove();
-        window.leave(call.flow, true, true, now - call.sentAt, now);
+        window.leave(call.flow, true, now - call.sentAt, now);
         delayMillis.add((now - call.sentAt) / 1_000_000);
       }
       for (long i = dueAt(step, offered); i > 0; i--) {
@@ -146,8 +165,8 @@ class CallWindowTest {
   }
 
   private void offer(Flow flow) {
-    if (window.admits(flow, now + TIMEOUT_NANOS, now)) {
-      window.enter(flow, true);
+    if (window.admits(flow, now)) {
+      window.enter(flow, now);
       waiting.add(new Call(flow, now));
     } else {
       refused++;

@@ -1,0 +1,113 @@
+package io.varve.router.scatter;
+
+import java.time.Duration;
+
+/**
+ * The calls of one kind that wait at a store, and how many may. Not safe for several threads.
+ *
+ * <p>The limit is what the store answers in {@link #PROMPT}, plus some slack. All of the slack is
+ * there at first, so a burst, a pause or a slow start is ridden out. Refusals use it up, and so
+ * does a long queue that stands, which leaves a lasting overload with a short queue. It is whole
+ * again once there has been neither for a moment.
+ */
+final class Backlog {
+  static final long PROMPT = Duration.ofMillis(20).toNanos();
+
+  /** For how long trouble is remembered. A longer gap between answers is a pause, not a pace. */
+  static final long MOMENT = Duration.ofMillis(250).toNanos();
+
+  private static final double SECOND = 1e9;
+
+  private static final long SLOW = Duration.ofSeconds(2).toNanos();
+
+  /** Fewer may be waiting for the same cold code or file, and say nothing of a queue. */
+  private static final int SLOW_CALLS_FOR_LEAST = 12;
+
+  /** Clients that limit their own connections never fill the slack, and wait where none can see. */
+  private static final int STANDING_CALLS = 128;
+
+  /** Below one, or each refusal would cause the next. */
+  private static final double CALLS_FOR_A_REFUSAL = 0.5;
+
+  /** So a store that is cold, and gives few answers, keeps its slack for longer. */
+  private static final double MOST_CALLS_FOR_AN_ANSWER = 2;
+
+  /** {@code least} calls may always wait, and {@code slack} more while all is well. */
+  record Bounds(int least, int slack) {}
+
+  private final Bounds bounds;
+  private int waiting;
+
+  /** These two fade over a second. The time starts above 0, since it is a divisor. */
+  private double answers;
+
+  private double seconds = 0.001;
+  private long answeredAtNanos;
+  private double slackLeft = 1;
+  private long troubledAtNanos;
+
+  Backlog(Bounds bounds, long nowNanos) {
+    this.bounds = bounds;
+    answeredAtNanos = nowNanos;
+  }
+
+  /** From 0 to 1. */
+  double slackLeft(long nowNanos) {
+    if (slackLeft < 1 && nowNanos - troubledAtNanos > MOMENT) {
+      slackLeft = 1;
+    }
+    return slackLeft;
+  }
+
+  /** Whether another call may wait, given a part of the slack. */
+  boolean hasRoom(double slack, long nowNanos) {
+    return !exceeds(bounds.least + slack * bounds.slack, PROMPT, nowNanos);
+  }
+
+  /** Whether so many calls are waiting, besides those that some time would see answered. */
+  private boolean exceeds(double calls, long nanos, long nowNanos) {
+    double pace = (answers + 1) / (seconds + secondsSinceAnswer(nowNanos));
+    return waiting >= calls + pace * (double) nanos / SECOND;
+  }
+
+  private double secondsSinceAnswer(long nowNanos) {
+    return Math.clamp(nowNanos - answeredAtNanos, 0, MOMENT) / SECOND;
+  }
+
+  /** Whether the calls that wait would take seconds, as a few do if they are costly. */
+  boolean isSlow(long nowNanos) {
+    return exceeds(SLOW_CALLS_FOR_LEAST * bounds.least, SLOW, nowNanos);
+  }
+
+  /** Whether a new one would do as well. */
+  boolean isIdle(long nowNanos) {
+    return waiting == 0 && nowNanos - answeredAtNanos > MOMENT && slackLeft(nowNanos) == 1;
+  }
+
+  void enter() {
+    waiting++;
+  }
+
+  /** A store that says nothing is paused, not overloaded, so only late answers show a queue. */
+  void leave(boolean answered, boolean late, long nowNanos) {
+    waiting--;
+    if (answered) {
+      double gap = secondsSinceAnswer(nowNanos);
+      answeredAtNanos = nowNanos;
+      answers = answers * (1 - gap) + 1;
+      seconds = seconds * (1 - gap) + gap;
+      if (late && exceeds(STANDING_CALLS, PROMPT, nowNanos)) {
+        take(Math.min(MOST_CALLS_FOR_AN_ANSWER, waiting * gap), nowNanos);
+      }
+    }
+  }
+
+  void noteRefusal(long nowNanos) {
+    take(CALLS_FOR_A_REFUSAL, nowNanos);
+  }
+
+  private void take(double calls, long nowNanos) {
+    slackLeft = Math.max(0, slackLeft(nowNanos) - calls / bounds.slack);
+    troubledAtNanos = nowNanos;
+  }
+}
