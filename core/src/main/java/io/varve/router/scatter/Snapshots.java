@@ -32,7 +32,7 @@ final class Snapshots {
 
   private static final Duration STALE_AFTER = Duration.ofSeconds(2);
 
-  /** Once stores that keep publishing have been too far behind for this long, queries get 429. */
+  /** Once stores have published nothing but stale snapshots for this long, queries get 429. */
   private static final Duration WAIT_FOR_OVERLOADED = Duration.ofSeconds(1);
 
   private static final Duration TICK = Duration.ofMillis(50);
@@ -64,7 +64,7 @@ final class Snapshots {
   private volatile long tickedAt;
   private volatile long awakeSince;
   private volatile boolean wasFresh;
-  private long notOverloadedAt;
+  private @Nullable Long behindSince;
   private volatile boolean overloaded;
 
   Snapshots(Loop loop, Rpc rpc, TimelineFeed feed) {
@@ -73,7 +73,7 @@ final class Snapshots {
     stores = new Stores(loop, rpc, this::advance);
     awakeSince = loop.nanos();
     tickedAt = awakeSince;
-    notOverloadedAt = awakeSince;
+
     servingConfirmedAt = awakeSince - 2 * STALE_AFTER.toNanos();
     feed.subscribe(timeline -> loop.execute(() -> accept(timeline)));
     loop.schedule(TICK, this::tick);
@@ -169,23 +169,29 @@ final class Snapshots {
     if (!staleFor(loop.nanos())) {
       wasFresh = true;
     }
-    noteOverload();
+    noteOverload(next != null);
     List<Waiter> waiting = waiters;
     waiters = new ArrayList<>();
     waiting.forEach(this::offer);
   }
 
-  /** Stores that are paused or lost are waited for, since that is likely to end at once. */
-  private void noteOverload() {
+  /**
+   * Only what stores publish counts: those that are paused or lost are likely to be back at once.
+   */
+  private void noteOverload(boolean advanced) {
     long now = loop.nanos();
     if (!wasFresh
         || !staleFor(now)
         || now - feed.confirmedAtNanos() > STALE_AFTER.toNanos()
         || now - awakeSince < STALE_AFTER.toNanos()
-        || !stores.allMoving()) {
-      notOverloadedAt = now;
+        || stores.stalled()) {
+      behindSince = null;
+      overloaded = false;
+    } else if (advanced && behindSince == null) {
+      behindSince = now;
+    } else if (advanced && behindSince != null) {
+      overloaded = now - behindSince > WAIT_FOR_OVERLOADED.toNanos();
     }
-    overloaded = now - notOverloadedAt > WAIT_FOR_OVERLOADED.toNanos();
   }
 
   private static VarveException storesAreBehind() {

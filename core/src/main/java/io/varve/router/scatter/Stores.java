@@ -6,7 +6,6 @@ import io.varve.cluster.api.StoreApi.Status;
 import io.varve.router.scatter.StoreLink.Health;
 import io.varve.rpc.Rpc;
 import io.varve.schema.Shards;
-import io.varve.schema.Slots;
 import io.varve.timeline.Node;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
@@ -79,12 +78,6 @@ final class Stores {
           counts.test(link) ? shards.plus(link.status().holding().at(commit).shards()) : shards;
     }
     return shards.slotsInAll(Shards.ALL_STRIPES);
-  }
-
-  /** Whether every slot has a store that is moving on to newer commits, however slowly. */
-  boolean allMoving() {
-    return slotsOf(Long.MAX_VALUE, link -> link.advancing() && link.working()) == Slots.ALL
-        && !stalled();
   }
 
   /** Whether object storage keeps some store from newer commits. */
