@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
@@ -57,9 +58,13 @@ public final class Layout {
   private final AtomicReference<@Nullable TableImage> image = new AtomicReference<>();
   private final LongAdder credit = new LongAdder();
   private final LongAdder freedBytes;
+  private final AtomicLong ids;
 
-  /** It counts in {@code freedBytes} what it lets go. */
-  Layout(Key key, LongAdder freedBytes) {
+  /**
+   * It counts in {@code freedBytes} what it lets go, and numbers its summaries from {@code ids}.
+   */
+  Layout(Key key, LongAdder freedBytes, AtomicLong ids) {
+    this.ids = ids;
     this.key = key;
     this.freedBytes = freedBytes;
   }
@@ -107,6 +112,10 @@ public final class Layout {
       Optional.ofNullable(samples.getAndSet(i, null)).ifPresent(asks::add);
     }
     return new Traffic(queries, asks, image.getAndSet(null));
+  }
+
+  long nextId() {
+    return ids.incrementAndGet();
   }
 
   Key key() {

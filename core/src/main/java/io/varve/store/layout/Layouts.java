@@ -70,6 +70,7 @@ public final class Layouts {
   private final Map<Layout.Key, Keeper> keepers = new ConcurrentHashMap<>();
   private final AtomicBoolean reviewing = new AtomicBoolean();
   private final AtomicLong bytes = new AtomicLong();
+  private final AtomicLong ids = new AtomicLong();
   private final LongAdder freedBytes = new LongAdder();
   private final LongAdder rowsRead = new LongAdder();
 
@@ -92,7 +93,7 @@ public final class Layouts {
     if (keeper == null && bounds.bytes > 0 && keepers.size() < MAX_LAYOUTS) {
       keeper =
           keepers.computeIfAbsent(
-              key, _ -> new Keeper(new Layout(key, freedBytes), loop, bounds.workBytes));
+              key, _ -> new Keeper(new Layout(key, freedBytes, ids), loop, bounds.workBytes));
       reviewSoon();
     }
     return keeper == null ? null : keeper.layout;

@@ -2,6 +2,7 @@ package io.varve.store.layout;
 
 import io.varve.base.Interval;
 import io.varve.schema.Granularity;
+import io.varve.schema.Slots;
 import io.varve.store.cache.CachedSegment;
 import io.varve.store.image.FileSet;
 import io.varve.store.image.HeldFile;
@@ -18,11 +19,19 @@ import java.util.function.Predicate;
 /**
  * How to read one state of a shelf with a layout's summaries, so that each file counts once.
  *
- * @param rest the files that no stretch stands for
+ * @param lasting with {@code loose}, the files that no stretch stands for
  */
-public record ShelfCover(Shelf shelf, List<Stretch> stretches, FileSet rest) {
+public record ShelfCover(Shelf shelf, List<Stretch> stretches, FileSet lasting, FileSet loose) {
   /** Neighbouring buckets in which all of a summary's files are still the table's. */
-  public record Stretch(Summary summary, Interval buckets) {}
+  public record Stretch(Summary summary, Interval buckets) {
+    public long minTime() {
+      return Math.max(buckets.start(), summary.finest().minTime());
+    }
+
+    public long maxTime() {
+      return Math.min(buckets.end() - 1, summary.finest().maxTime());
+    }
+  }
 
   /** The starts, in order, of the buckets that have lost any of some files. */
   static Set<Long> changedBuckets(
@@ -57,8 +66,11 @@ public record ShelfCover(Shelf shelf, List<Stretch> stretches, FileSet rest) {
         from = to + bucket.millis();
       }
     }
-    List<HeldFile> files = new ArrayList<>(rest.values());
-    files.sort(Comparator.comparingLong(HeldFile::minTime));
-    return new ShelfCover(shelf, stretches, new FileSet(0, files));
+    List<HeldFile> loose = new ArrayList<>();
+    shelf.loose().collect(0, shelf.loose().size(), Slots.ALL, loose);
+    loose.removeIf(file -> rest.remove(file.copy()) == null);
+    List<HeldFile> lasting = new ArrayList<>(rest.values());
+    lasting.sort(Comparator.comparingLong(HeldFile::minTime));
+    return new ShelfCover(shelf, stretches, new FileSet(0, lasting), new FileSet(0, loose));
   }
 }

@@ -23,6 +23,9 @@ public final class Summary {
   private record Levels(long minTime, long maxTime, List<Rollup> projections)
       implements RollupSet {}
 
+  /** No other summary of this store ever has it. */
+  public final long id;
+
   private final Interval span;
   private final List<HeldFile> members;
   private final FileSet files;
@@ -33,7 +36,8 @@ public final class Summary {
   private final List<RollupSet> levels = new ArrayList<>();
 
   /** The members are in the order of their buckets, and the rollups go from coarse to fine. */
-  Summary(Interval span, List<HeldFile> members, List<DerivedRollup> rollups) {
+  Summary(long id, Interval span, List<HeldFile> members, List<DerivedRollup> rollups) {
+    this.id = id;
     this.span = span;
     this.members = List.copyOf(members);
     files = new FileSet(0, members);
@@ -58,6 +62,10 @@ public final class Summary {
         return level;
       }
     }
+    return finest();
+  }
+
+  RollupSet finest() {
     return levels.getLast();
   }
 
@@ -83,7 +91,7 @@ public final class Summary {
   }
 
   public long finestGrain() {
-    return levels.getLast().projections().getFirst().shape().grainMillis();
+    return finest().projections().getFirst().shape().grainMillis();
   }
 
   public Interval span() {

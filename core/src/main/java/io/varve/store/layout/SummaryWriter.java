@@ -62,7 +62,7 @@ record SummaryWriter(Layout layout, TableSchema schema, long maxBytes) {
         rollups.addFirst(coarser);
       }
     }
-    return new Summary(span, files, rollups);
+    return new Summary(layout.nextId(), span, files, rollups);
   }
 
   private @Nullable DerivedRollup rollUp(List<RowSet> files, Interval span, long grain) {

@@ -122,7 +122,7 @@ final class Pieces {
   }
 
   /** Adds what a summary holds of some times, and hands on the spans that are too fine for it. */
-  void read(RollupSet summary, Span times, Consumer<Span> rest) {
+  void read(RollupSet summary, Span times, @Nullable Recording into, Consumer<Span> rest) {
     List<Span> tooFine = new ArrayList<>(0);
     estimator.cover(
         summary,
@@ -131,13 +131,13 @@ final class Pieces {
           if (rollup == null) {
             tooFine.add(new Span(first, last));
           } else {
-            read(summary, rollup, new Span(first, last));
+            read(summary, rollup, new Span(first, last), into);
           }
         });
     tooFine.forEach(rest); // Not before, since a scan covers one thing at a time.
   }
 
-  private void read(RollupSet summary, Rollup rollup, Span span) {
+  private void read(RollupSet summary, Rollup rollup, Span span, @Nullable Recording into) {
     if (prefetchedRollups == null || prefetchedRollups.size() == Scan.PREFETCH_SEGMENTS) {
       List<Rollup> upcoming = new ArrayList<>(Scan.PREFETCH_SEGMENTS);
       list.add(scan -> scan.prefetchBlocks(upcoming));
@@ -149,7 +149,7 @@ final class Pieces {
     int parts = 1 + (int) (cost / ROWS_PER_PART);
     for (int i = 0; i < parts; i++) {
       int part = i;
-      add(scan -> scan.add(summary, rollup, span, part, parts), null);
+      add(scan -> scan.add(summary, rollup, span, part, parts), into);
     }
   }
 

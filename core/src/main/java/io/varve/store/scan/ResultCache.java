@@ -45,6 +45,7 @@ public final class ResultCache {
    */
   record Address(Question question, long source, long from, long to) {
     static final long WHOLE_WINDOW = -1;
+    static final long LASTING = -5;
     static final long BULK_RUN = -2;
     static final long EXTRA_RUN = -3;
 

@@ -6,6 +6,7 @@ import io.varve.query.exec.read.Span;
 import io.varve.schema.Granularity;
 import io.varve.segment.RowSet;
 import io.varve.store.image.HeldFile;
+import io.varve.store.layout.ShelfCover.Stretch;
 import io.varve.store.scan.ResultCache.Address;
 import io.varve.store.tail.TailBlock;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -30,8 +31,8 @@ final class Reuse {
 
   private static final int COSTLY_FRESH_ROWS = 4_096;
 
-  /** The grid divides a bucket at least this finely, where it can. */
-  private static final int LINES_PER_BUCKET = 24;
+  /** The grid divides a window or a bucket at least this finely, where it can. */
+  private static final int LINES = 20;
 
   private static final Granularity[] GRIDS = Granularity.values();
   private static final long[] NAMED_BY_ADDRESS = {};
@@ -40,6 +41,7 @@ final class Reuse {
   private final ResultCache.Question question;
   private final @Nullable Supplier<Scan> scans;
   private final WindowFiles files;
+  private final SummaryReads summaries;
   private final Pieces pieces;
   private final Interval window;
   private final Interval core;
@@ -48,20 +50,26 @@ final class Reuse {
       ResultCache cache,
       ResultCache.Question question,
       @Nullable Supplier<Scan> scans,
-      WindowFiles files,
-      Pieces pieces) {
+      SummaryReads summaries) {
     this.cache = cache;
     this.question = question;
     this.scans = scans;
-    this.files = files;
-    this.pieces = pieces;
+    this.summaries = summaries;
+    files = summaries.files();
+    pieces = summaries.pieces();
     window = files.window;
-    core = WindowFiles.inward(window, gridOf(files.bucket));
+    core = WindowFiles.inward(window, gridOf(files));
   }
 
-  private static Granularity gridOf(Granularity bucket) {
+  /** Beside summaries a fringe is quick to read, so a long window can have a long one. */
+  private static Granularity gridOf(WindowFiles files) {
+    Granularity bucket = files.bucket;
+    long longest =
+        files.stretches.isEmpty()
+            ? bucket.millis() / LINES
+            : files.window.end() / LINES - files.window.start() / LINES;
     int grid = bucket.ordinal();
-    while (grid > 0 && GRIDS[grid].millis() * LINES_PER_BUCKET > bucket.millis()) {
+    while (grid > 0 && GRIDS[grid].millis() > longest) {
       grid--;
     }
     return GRIDS[grid];
@@ -69,14 +77,34 @@ final class Reuse {
 
   /** Adds pieces that count each of the window's rows in files once. */
   void addAll() {
-    // A summary leaves few files, and of those a query that seeks reads few rows.
-    if (files.runs.size() + files.singles.size() < 2 || files.seeksSummaries()) {
-      addCores(null);
+    LongArrayList names = namesOfLasting();
+    int lasting = names.size();
+    files.loose.forEach(file -> names.add(nameOf(file)));
+    Consumer<@Nullable Recording> addLasting =
+        into ->
+            addCached(
+                addressOf(Address.LASTING),
+                Arrays.copyOf(names.elements(), lasting),
+                into,
+                this::addLastingCores);
+    if (files.loose.isEmpty()) {
+      addLasting.accept(null);
     } else {
-      Address address = new Address(question, Address.WHOLE_WINDOW, core.start(), core.end());
-      addCached(address, contents(), null, this::addCores);
+      addCached(
+          addressOf(Address.WHOLE_WINDOW),
+          names.toLongArray(),
+          null,
+          into -> {
+            addLasting.accept(into);
+            files.loose.forEach(file -> addCore(file, into));
+          });
+    }
+    for (Stretch stretch : files.stretches) {
+      forFringes(
+          stretch.minTime(), stretch.maxTime(), times -> summaries.add(stretch, times, null));
     }
     files.singles.forEach(this::addFringes);
+    files.loose.forEach(this::addFringes);
   }
 
   /**
@@ -105,22 +133,46 @@ final class Reuse {
     addCached(address, chunks, null, into -> reads.forEach(read -> pieces.add(read, into)));
   }
 
-  /** Names the files, and for each single one, the ends that cut it. */
-  private long[] contents() {
-    LongArrayList names = new LongArrayList(1 + 3 * files.runs.size() + files.singles.size());
+  private Address addressOf(long source) {
+    return new Address(question, source, core.start(), core.end());
+  }
+
+  private LongArrayList namesOfLasting() {
+    LongArrayList names =
+        new LongArrayList(
+            2
+                + 3 * (files.stretches.size() + files.runs.size())
+                + files.singles.size()
+                + files.loose.size());
+    names.add(files.stretches.size());
     names.add(files.runs.size());
+    for (Stretch stretch : files.stretches) {
+      names.add(nameOf(stretch.summary().id, stretch.minTime(), stretch.maxTime()));
+      names.add(stretch.buckets().start());
+      names.add(stretch.buckets().end());
+    }
     for (WindowFiles.Run run : files.runs) {
       names.add(run.set().id);
       names.add(run.from());
       names.add(run.to());
     }
-    for (HeldFile file : files.singles) {
-      names.add(file.copy().id << 2 | (cutByStart(file) ? 2 : 0) | (cutByEnd(file) ? 1 : 0));
-    }
-    return names.toLongArray();
+    files.singles.forEach(file -> names.add(nameOf(file)));
+    return names;
   }
 
-  private void addCores(@Nullable Recording into) {
+  private long nameOf(HeldFile file) {
+    return nameOf(file.copy().id, file.minTime(), file.maxTime());
+  }
+
+  /** An id, and which ends of the window cut its times. */
+  private long nameOf(long id, long minTime, long maxTime) {
+    return id << 2 | (minTime < window.start() ? 2 : 0) | (maxTime >= window.end() ? 1 : 0);
+  }
+
+  private void addLastingCores(@Nullable Recording into) {
+    for (Stretch stretch : files.stretches) {
+      summaries.add(stretch, coreOf(stretch.minTime(), stretch.maxTime()), into);
+    }
     for (WindowFiles.Run run : files.runs) {
       long source = run.bulk() ? Address.BULK_RUN : Address.EXTRA_RUN;
       addCached(
@@ -129,11 +181,13 @@ final class Reuse {
           into,
           recording -> files.filesOf(run).forEach(file -> addFile(file, Span.ALL, recording)));
     }
-    for (HeldFile file : files.singles) {
-      Span times = coreOf(file);
-      if (!times.isEmpty()) {
-        addFile(file, times, into);
-      }
+    files.singles.forEach(file -> addCore(file, into));
+  }
+
+  private void addCore(HeldFile file, @Nullable Recording into) {
+    Span times = coreOf(file.minTime(), file.maxTime());
+    if (!times.isEmpty()) {
+      addFile(file, times, into);
     }
   }
 
@@ -174,35 +228,33 @@ final class Reuse {
   /** A busy table's files change every second, and most questions are not asked that often. */
   private boolean likelyToRecur(Address address, long[] contents) {
     boolean fleeting =
-        address.source() == Address.WHOLE_WINDOW || address.source() == Address.FRESH;
+        address.source() == Address.WHOLE_WINDOW
+            || address.source() == Address.LASTING
+            || address.source() == Address.FRESH;
     return !fleeting || cache.wasUsed(address) || cache.missedBefore(address, contents);
   }
 
   private void addFringes(HeldFile file) {
-    Span inner = coreOf(file);
+    forFringes(file.minTime(), file.maxTime(), times -> pieces.read(file, times, null));
+  }
+
+  private void forFringes(long minTime, long maxTime, Consumer<Span> read) {
+    Span inner = coreOf(minTime, maxTime);
     if (inner.isEmpty()) {
-      pieces.read(file, Span.ALL, null);
+      read.accept(Span.ALL);
       return;
     }
     if (inner.low() > window.start()) {
-      pieces.read(file, new Span(window.start(), inner.low() - 1), null);
+      read.accept(new Span(window.start(), inner.low() - 1));
     }
     if (inner.high() < window.end() - 1) {
-      pieces.read(file, new Span(inner.high() + 1, window.end() - 1), null);
+      read.accept(new Span(inner.high() + 1, window.end() - 1));
     }
   }
 
-  private Span coreOf(HeldFile file) {
-    return new Span(
-        cutByStart(file) ? core.start() : Long.MIN_VALUE,
-        cutByEnd(file) ? core.end() - 1 : Long.MAX_VALUE);
-  }
-
-  private boolean cutByStart(HeldFile file) {
-    return file.minTime() < window.start();
-  }
-
-  private boolean cutByEnd(HeldFile file) {
-    return file.maxTime() >= window.end();
+  private Span coreOf(long minTime, long maxTime) {
+    long low = minTime < window.start() ? core.start() : Long.MIN_VALUE;
+    long high = maxTime >= window.end() ? core.end() - 1 : Long.MAX_VALUE;
+    return low > maxTime || high < minTime ? Span.NONE : new Span(low, high);
   }
 }

@@ -14,14 +14,11 @@ import io.varve.store.image.HeldFile;
 import io.varve.store.image.TableImage;
 import io.varve.store.layout.Ask;
 import io.varve.store.layout.Layout;
-import io.varve.store.layout.ShelfCover;
-import io.varve.store.layout.Summary;
 import io.varve.store.tail.TailSlice;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,56 +55,27 @@ final class ScanWork {
     WindowFiles files =
         new WindowFiles(
             image.shelves(), image.schema().segmentGranularity(), times, request.slots(), layout);
+    long alignment = 0;
     if (layout != null) {
       Ask ask = Ask.of(select, params, times, image);
       layout.observe(ask, image);
-      addSummaries(files, layout.seeks() ? ask.alignment() : 0);
+      alignment = layout.seeks() ? ask.alignment() : 0;
     }
+    SummaryReads summaries = new SummaryReads(files, pieces, alignment);
     coverage = files.coverage();
     Reuse reuse =
         caching.question == null
             ? null
-            : new Reuse(caching.cache, caching.question, caching.scans, files, pieces);
+            : new Reuse(caching.cache, caching.question, caching.scans, summaries);
     if (reuse == null) {
+      files.stretches.forEach(stretch -> summaries.add(stretch, Span.ALL, null));
       addUncached(files.all(), select);
     } else {
       reuse.addAll();
     }
     caching.cache.countRead(pieces.segments());
-    addTail(image, request, request.want() == ScanRequest.Want.PARTIAL ? reuse : null);
-  }
-
-  private void addSummaries(WindowFiles files, long alignment) {
-    for (ShelfCover.Stretch stretch : files.stretches) {
-      Summary summary = stretch.summary();
-      addSummary(
-          summary,
-          alignment,
-          new Span(stretch.buckets().start(), stretch.buckets().end() - 1),
-          rest -> files.filesOf(summary, rest).forEach(file -> pieces.read(file, rest, null)));
-    }
-  }
-
-  /** What is too fine for a summary goes to its details, and where it has none, to its files. */
-  private void addSummary(Summary summary, long alignment, Span times, Consumer<Span> toFiles) {
-    pieces.read(
-        summary.fitting(alignment),
-        times,
-        rest -> {
-          long at = rest.low();
-          long first = at - Math.floorMod(at, summary.finestGrain());
-          for (Summary detail : summary.details().subMap(first, true, rest.high(), true).values()) {
-            if (at < detail.span().start()) {
-              toFiles.accept(new Span(at, detail.span().start() - 1));
-            }
-            Span inside = rest.intersect(new Span(detail.span().start(), detail.span().end() - 1));
-            addSummary(detail, alignment, inside, toFiles);
-            at = inside.high() + 1;
-          }
-          if (at <= rest.high()) {
-            toFiles.accept(new Span(at, rest.high()));
-          }
-        });
+    boolean wide = request.want() == ScanRequest.Want.PARTIAL || request.slots() == Slots.ALL;
+    addTail(image, request, wide ? reuse : null);
   }
 
   private void addUncached(List<HeldFile> files, CompiledSelect select) {
@@ -121,8 +89,8 @@ final class ScanWork {
   }
 
   /**
-   * A query on many stores reads every fresh row, so its total cost is the rate of queries times
-   * that of events. Only such a query is given {@code reuse}.
+   * A query on all keys reads every fresh row, so its total cost is the rate of queries times that
+   * of events. Only such a query is given {@code reuse}.
    */
   private void addTail(TableImage image, ScanRequest request, @Nullable Reuse reuse) {
     ScanRequest.Query query = request.query();

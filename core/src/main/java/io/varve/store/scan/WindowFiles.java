@@ -30,8 +30,11 @@ final class WindowFiles {
   final Granularity bucket;
   final List<Run> runs = new ArrayList<>();
 
-  /** The files that are in no run. */
+  /** The lasting files that are in no run. */
   final List<HeldFile> singles = new ArrayList<>();
+
+  /** The files that are likely to be merged soon. */
+  final List<HeldFile> loose = new ArrayList<>();
 
   /** The summaries that stand for all other files. */
   final List<ShelfCover.Stretch> stretches = new ArrayList<>();
@@ -57,8 +60,13 @@ final class WindowFiles {
     if (window.start() < window.end()) {
       long first = FileTiers.spanOf(window.start(), bucket).start();
       shelves.overlapping(new Interval(first, window.end()), bucket).forEach(this::add);
-      singles.removeIf(file -> file.maxTime() < window.start() || file.minTime() >= window.end());
+      singles.removeIf(this::isOutside);
+      loose.removeIf(this::isOutside);
     }
+  }
+
+  private boolean isOutside(HeldFile file) {
+    return file.maxTime() < window.start() || file.minTime() >= window.end();
   }
 
   /** An interval with each end moved inward to a grid. They may cross. */
@@ -83,6 +91,7 @@ final class WindowFiles {
 
   List<HeldFile> all() {
     List<HeldFile> files = new ArrayList<>(singles);
+    files.addAll(loose);
     runs.forEach(run -> run.set.collect(run.from, run.to, slots, files));
     return files;
   }
@@ -96,13 +105,12 @@ final class WindowFiles {
     }
     addLasting(shelf, true);
     addLasting(shelf, false);
-    FileSet loose = shelf.loose();
-    addSingles(loose, rank(shelf, loose, touched.start()), rank(shelf, loose, touched.end()));
+    addTouched(shelf, shelf.loose(), loose);
   }
 
   private void add(Shelf shelf, ShelfCover cover) {
-    FileSet rest = cover.rest();
-    addSingles(rest, rank(shelf, rest, touched.start()), rank(shelf, rest, touched.end()));
+    addTouched(shelf, cover.lasting(), singles);
+    addTouched(shelf, cover.loose(), loose);
     for (ShelfCover.Stretch stretch : cover.stretches()) {
       if (stretch.buckets().overlaps(touched)) {
         stretches.add(stretch);
@@ -112,10 +120,6 @@ final class WindowFiles {
         coverage += files.coverage(from, to);
       }
     }
-  }
-
-  boolean seeksSummaries() {
-    return layout != null && layout.seeks() && !stretches.isEmpty();
   }
 
   /** A summary's files that may have rows within some times. */
@@ -135,21 +139,25 @@ final class WindowFiles {
     int to = rank(shelf, set, enclosed.end());
     int end = rank(shelf, set, touched.end());
     if (to - from < MIN_RUN_FILES) {
-      addSingles(set, first, end);
+      collect(set, first, end, singles);
     } else {
-      addSingles(set, first, from);
+      collect(set, first, from, singles);
       Interval span = shelf.span();
       Interval buckets =
           new Interval(
               Math.max(span.start(), enclosed.start()), Math.min(span.end(), enclosed.end()));
       runs.add(new Run(set, from, to, bulk, buckets));
       coverage += set.coverage(from, to);
-      addSingles(set, to, end);
+      collect(set, to, end, singles);
     }
   }
 
-  private void addSingles(FileSet set, int from, int to) {
-    set.collect(from, to, slots, singles);
+  private void addTouched(Shelf shelf, FileSet set, List<HeldFile> out) {
+    collect(set, rank(shelf, set, touched.start()), rank(shelf, set, touched.end()), out);
+  }
+
+  private void collect(FileSet set, int from, int to, List<HeldFile> out) {
+    set.collect(from, to, slots, out);
     coverage += set.coverage(from, to);
   }
 

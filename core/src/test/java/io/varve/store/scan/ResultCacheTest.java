@@ -188,10 +188,11 @@ final class ResultCacheTest {
   @Test
   void aWindowThatWasOfUseIsRecordedAgainAtItsFirstMiss() {
     StoreRig store = history(ROOMY);
+    store.append(START + 60 * HOUR, 3);
     IntStream.range(0, 3).forEach(_ -> store.ask(since(START), Slots.ALL, true));
 
     store.append(START + 70 * HOUR, 3);
-    assertThat(store.segmentsReadBy(since(START), true)).isEqualTo(1);
+    assertThat(store.segmentsReadBy(since(START), true)).isEqualTo(2);
     assertThat(store.segmentsReadBy(since(START), true)).isZero();
   }
 
