@@ -188,12 +188,13 @@ final class ResultCacheTest {
   @Test
   void aWindowThatWasOfUseIsRecordedAgainAtItsFirstMiss() {
     StoreRig store = history(ROOMY);
-    store.append(START + 60 * HOUR, 3);
-    IntStream.range(0, 3).forEach(_ -> store.ask(since(START), Slots.ALL, true));
+    long slots = Slots.ALL >>> 1; // Always a partial result, and so always the same question.
+    store.append(START + 60 * HOUR, 300);
+    IntStream.range(0, 3).forEach(_ -> store.ask(since(START), slots, true));
 
-    store.append(START + 70 * HOUR, 3);
-    assertThat(store.segmentsReadBy(since(START), true)).isEqualTo(2);
-    assertThat(store.segmentsReadBy(since(START), true)).isZero();
+    store.append(START + 70 * HOUR, 300);
+    assertThat(store.segmentsReadBy(since(START), slots)).isEqualTo(2);
+    assertThat(store.segmentsReadBy(since(START), slots)).isZero();
   }
 
   @Test
