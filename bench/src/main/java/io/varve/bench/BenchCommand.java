@@ -12,6 +12,7 @@ import io.varve.bench.load.VarveTarget;
 import io.varve.bench.meta.MetadataCommand;
 import io.varve.bench.report.Report;
 import io.varve.bench.report.ReportText;
+import io.varve.bench.rig.DiskRoom;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Rig;
 import io.varve.bench.rig.StorageLatency;
@@ -42,7 +43,12 @@ import picocli.CommandLine.Spec;
 /** {@code bin/varve bench}. Its options stay as they are, so that any two versions compare. */
 @Command(
     name = "bench",
-    subcommands = {DuckDbCommand.class, MetadataCommand.class, IdleCommand.class},
+    subcommands = {
+      DuckDbCommand.class,
+      MetadataCommand.class,
+      IdleCommand.class,
+      HourCommand.class
+    },
     sortOptions = false,
     description = {
       "Runs a workload on a cluster of its own, checks every answer, and reports.",

@@ -73,13 +73,31 @@ public final class SegmentWriter {
       List<? extends Block> blocks,
       long heapBytes,
       Consumer<EncodedSegment> sink) {
+    write(schema, blocks, true, heapBytes, sink);
+  }
+
+  /** The same without rollups, for rows that are only put aside. */
+  public static void writeWithoutRollups(
+      TableSchema schema,
+      List<? extends Block> blocks,
+      long heapBytes,
+      Consumer<EncodedSegment> sink) {
+    write(schema, blocks, false, heapBytes, sink);
+  }
+
+  private static void write(
+      TableSchema schema,
+      List<? extends Block> blocks,
+      boolean rollups,
+      long heapBytes,
+      Consumer<EncodedSegment> sink) {
     long rows = rowsOf(blocks);
     EncodedSegment whole;
     try {
-      whole = write(schema, blocks, true, new HeapBudget(rows > 1 ? heapBytes : Long.MAX_VALUE));
+      whole = write(schema, blocks, rollups, new HeapBudget(rows > 1 ? heapBytes : Long.MAX_VALUE));
     } catch (HeapBudget.Exceeded _) {
-      write(schema, between(blocks, 0, rows / 2), heapBytes, sink);
-      write(schema, between(blocks, rows / 2, rows), heapBytes, sink);
+      write(schema, between(blocks, 0, rows / 2), rollups, heapBytes, sink);
+      write(schema, between(blocks, rows / 2, rows), rollups, heapBytes, sink);
       return;
     }
     sink.accept(whole);

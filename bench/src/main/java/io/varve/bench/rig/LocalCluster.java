@@ -241,7 +241,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** The {@code bin/varve} in {@code varve.home}, or else the one above these classes. */
-  static Path launcher() {
+  public static Path launcher() {
     String home = System.getProperty("varve.home");
     if (home != null) {
       return Path.of(home, "bin/varve").toAbsolutePath();

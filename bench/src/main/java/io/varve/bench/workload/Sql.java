@@ -52,7 +52,7 @@ public final class Sql {
         .formatted(workload.table(), dimension.name(), quote + "-" + dimension.text(key) + quote);
   }
 
-  static String during(long from, long to) {
+  public static String during(long from, long to) {
     return "__time >= MILLIS_TO_TIMESTAMP("
         + from
         + ") AND __time < MILLIS_TO_TIMESTAMP("

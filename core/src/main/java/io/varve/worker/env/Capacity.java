@@ -5,6 +5,7 @@ import io.varve.schema.TableSchema;
 import io.varve.segment.Segment;
 import io.varve.timeline.Entry;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * How large a worker's pieces of work are. Tests shrink them, to reach every path with few rows.
@@ -13,7 +14,7 @@ import java.util.List;
  *     heap
  * @param waveRows the most rows in a piece of a job, unless one segment has more
  * @param heapBytes how many bytes of segments one task keeps on the heap before it uses the disk
- * @param queryBytes the memory for a REPLACE that groups, sorts or limits
+ * @param queryBytes the memory for a query that cannot be divided among threads
  */
 public record Capacity(long outputCells, long waveRows, long heapBytes, long queryBytes) {
   /** Workers judge each other's outputs by this, so it does not depend on the machine. */
@@ -81,6 +82,21 @@ public record Capacity(long outputCells, long waveRows, long heapBytes, long que
   /** The part of that for computed or parsed rows that wait to be written. */
   public long heldBytes() {
     return bytesPerThread() / 3;
+  }
+
+  /** For a query that shares a thread's memory with the writing of its rows. */
+  public Limits threadLimits(BooleanSupplier cancelled) {
+    return limits(Math.min(queryBytes, bytesPerThread() / 2), cancelled);
+  }
+
+  /** For the one query at a time that may take the memory set aside for that. */
+  public Limits queryLimits(BooleanSupplier cancelled) {
+    return limits(queryBytes, cancelled);
+  }
+
+  private static Limits limits(long bytes, BooleanSupplier cancelled) {
+    return new Limits(
+        Limits.NO_DEADLINE, bytes, Integer.MAX_VALUE, Integer.MAX_VALUE, cancelled, true);
   }
 
   /** This capacity, made smaller if a thread, a task or a query may have no more than given. */

@@ -22,6 +22,8 @@ public final class ScratchFolder {
   /** Lets about three passes run at once. */
   private static final int FREE_TO_PASS = 8;
 
+  private static final int FREE_TO_SPILL = 4;
+
   /** One pass computes while another downloads. */
   private static final int PAGES_TO_PASS = 2;
 
@@ -64,6 +66,11 @@ public final class ScratchFolder {
   /** The most that a task should reserve at a time. */
   public synchronized long passBytes() {
     return (freeBytes.getAsLong() + reserved) / FREE_TO_PASS;
+  }
+
+  /** The most that a grouping should put aside at a time. */
+  public long spillBytes() {
+    return freeBytes.getAsLong() / FREE_TO_SPILL;
   }
 
   /** The most that a task should need in the pages at a time. */

@@ -155,26 +155,15 @@ final class JobAttempt {
             source ->
                 source.divisible()
                     ? rewrite(source, helpers)
-                    : largeQueries.take(context.loop(), () -> rewriteAlone(source)),
-            context.loop());
-  }
-
-  /** A source that cannot be divided stages nothing before its end, so another can start over. */
-  private CompletableFuture<Void> rewriteAlone(JobSource source) {
-    return rewrite(source, List.of())
-        .exceptionallyComposeAsync(
-            failure -> {
-              JobSource onDisk =
-                  VarveException.of(failure).code() == ErrorCode.TOO_LARGE ? source.onDisk() : null;
-              return onDisk == null
-                  ? CompletableFuture.failedFuture(failure)
-                  : rewrite(onDisk, List.of()).whenComplete((_, _) -> onDisk.close());
-            },
+                    : largeQueries.take(context.loop(), () -> rewrite(source, List.of())),
             context.loop());
   }
 
   private CompletableFuture<Void> rewrite(JobSource source, List<Node> helpers) {
     inputRows = new InputSplit(source.input(), Slots.ALL).rowsRead();
+    if (source.readsItsInput()) {
+      return source.finish(sink(false)).thenApply(_ -> null);
+    }
     for (boolean early : List.of(true, false)) {
       List<List<Entry>> side =
           source.input().stream().filter(entries -> source.isEarly(entries) == early).toList();

@@ -10,7 +10,6 @@ import io.varve.worker.env.TaskBuffers;
 import io.varve.worker.rewrite.Rewriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** What a job makes of its input: the difference between a compaction and a SQL REPLACE. */
 interface JobSource {
@@ -35,13 +34,10 @@ interface JobSource {
     return false;
   }
 
-  /** A source of the same rows that uses the disk, for when this one has run out of memory. */
-  default @Nullable JobSource onDisk() {
-    return null;
+  /** Whether {@link #finish} fetches the input in an order of its own, and nothing is processed. */
+  default boolean readsItsInput() {
+    return false;
   }
-
-  /** Deletes what it keeps on the disk. */
-  default void close() {}
 
   /** Takes some buckets of the input, and uploads the rows that come of them. */
   CompletableFuture<?> process(

@@ -86,7 +86,6 @@ final class RowMapping {
         from += pass.step(input.slice(from, Math.min(input.rows(), from + pass.stepRows)));
       }
     }
-    pass.scan.finish();
   }
 
   /** One scan takes all of a piece's steps, so that it reuses its buffers. */

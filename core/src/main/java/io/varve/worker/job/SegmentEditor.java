@@ -66,10 +66,7 @@ final class SegmentEditor {
     params = counting.params();
     mapping =
         new RowMapping(plan.query().stages().getFirst(), schema.types(), plan.query().params());
-    long bytes = context.capacity().bytesPerThread() / 2;
-    limits =
-        new Limits(
-            Limits.NO_DEADLINE, bytes, Integer.MAX_VALUE, Integer.MAX_VALUE, cancelled, true);
+    limits = context.capacity().threadLimits(cancelled);
   }
 
   long rowsToSearch() {

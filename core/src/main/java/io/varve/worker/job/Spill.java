@@ -1,9 +1,17 @@
 package io.varve.worker.job;
 
+import io.varve.base.Interval;
+import io.varve.query.exec.Limits;
+import io.varve.query.exec.read.ExprShapes;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Expr.Compare.Op;
+import io.varve.query.plan.Params;
+import io.varve.query.plan.Select;
+import io.varve.query.plan.Value;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
-import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
+import io.varve.segment.Division;
 import io.varve.segment.Segment;
 import io.varve.segment.SegmentWriter;
 import io.varve.segment.column.Block;
@@ -15,17 +23,26 @@ import io.varve.worker.env.Capacity;
 import io.varve.worker.env.TaskBuffers;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.rewrite.BinPacking;
+import io.varve.worker.rewrite.InputSplit;
+import io.varve.worker.rewrite.Inputs;
+import io.varve.worker.rewrite.Rewriter;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
- * Rows in the scratch folder, partitioned by a hash of some keys. Each file is a segment that is
- * clustered by one more column, the partition, so a range of partitions is one slice of each.
+ * Rows in the scratch folder, partitioned by a hash of a query's groups. Each file is a segment
+ * that is clustered by one more column, the partition, so a range of partitions is one slice of
+ * each. Columns that the query does not read are left null.
  */
 final class Spill {
   private static final int PARTITIONS = 1 << 16;
@@ -33,28 +50,50 @@ final class Spill {
   /** No table can have a column of this name. */
   private static final Column PARTITION = new Column(" partition", ColumnType.LONG);
 
+  private static final Expr TIME = new Expr.ColumnRef(0, ColumnType.TIMESTAMP);
+
   /** The partitions from one number up to, but not including, another. */
   record Range(int from, int to) {
-    List<Range> halves() {
-      int middle = (from + to) / 2;
-      return List.of(new Range(from, middle), new Range(middle, to));
+    static final Range ALL = new Range(0, PARTITIONS);
+
+    int size() {
+      return to - from;
+    }
+
+    List<Range> parts(long wanted) {
+      long count = Math.clamp(wanted, 1, size());
+      return LongStream.range(0, count)
+          .mapToObj(i ->
+              new Range(from + (int) (i * size() / count), from + (int) ((i + 1) * size() / count)))
+          .toList();
     }
   }
 
-  private final Capacity capacity;
+  private final WorkerContext context;
   private final TaskBuffers workspace;
+  private final TableSchema source;
   private final TableSchema schema;
   private final int width;
-  private final int slotColumn;
+  private final Range kept;
+  private final Limits limits;
+  private final RowMapping withKeys;
+  private final Set<Integer> read;
   private final List<Segment> files = new CopyOnWriteArrayList<>();
   private final AtomicLongArray sizes = new AtomicLongArray(PARTITIONS);
 
-  /**
-   * @param slotColumn one of the keys, by whose slots the partitions are to be ordered, or -1
-   */
-  Spill(WorkerContext context, TableSchema source, int slotColumn) {
-    this.slotColumn = slotColumn;
-    capacity = context.capacity();
+  /** Keeps the rows that pass a stage's filter, and lie in some times and some partitions. */
+  Spill(
+      WorkerContext context,
+      TableSchema source,
+      Select grouping,
+      Params params,
+      Interval times,
+      Range kept,
+      Limits limits) {
+    this.context = context;
+    this.source = source;
+    this.kept = kept;
+    this.limits = limits;
     workspace = new TaskBuffers(context);
     width = source.columns().size();
     List<Column> columns = new ArrayList<>(source.columns());
@@ -67,28 +106,92 @@ final class Spill {
             List.of(PARTITION.name()),
             List.of(),
             null);
+    withKeys = new RowMapping(withKeys(grouping, times), source.types(), params);
+    List<Expr> exprs = new ArrayList<>(grouping.groupBy());
+    exprs.add(TIME);
+    Optional.ofNullable(grouping.filter()).ifPresent(exprs::add);
+    grouping.aggregates().forEach(aggregate -> exprs.addAll(aggregate.exprs()));
+    read = ExprShapes.columns(exprs).keySet();
+  }
+
+  /** The source's columns, followed by the keys. */
+  private Select withKeys(Select grouping, Interval times) {
+    List<Expr> outputs = new ArrayList<>();
+    source.types().forEach(type -> outputs.add(new Expr.ColumnRef(outputs.size(), type)));
+    outputs.addAll(grouping.groupBy());
+    List<Expr> terms = new ArrayList<>();
+    terms.add(new Expr.Compare(Op.GE, TIME, new Expr.Literal(Value.ofTimestamp(times.start()))));
+    terms.add(new Expr.Compare(Op.LT, TIME, new Expr.Literal(Value.ofTimestamp(times.end()))));
+    Optional.ofNullable(grouping.filter()).ifPresent(terms::add);
+    return new Select(
+        new Expr.And(terms), List.of(), List.of(), null, outputs, List.of(), 0, Select.NO_LIMIT);
+  }
+
+  /** Takes a piece's rows, on every thread. */
+  CompletableFuture<?> add(InputSplit piece, Inputs fetched, TaskBuffers inputs) {
+    Division division = new Division(piece.slots(), false);
+    int rows = context.capacity().outputRows(source);
+    return new Rewriter(context, context.jobs(), source, rows, (parts, _) -> write(parts))
+        .rewrite(
+            piece.buckets().stream()
+                .map(bucket ->
+                    new Rewriter.Input(bucket.stream().map(fetched::get).toList(), division))
+                .toList(),
+            inputs,
+            CompletableFuture::completedFuture);
+  }
+
+  private void write(List<BlockView> parts) {
+    Writer writer = new Writer();
+    withKeys.run(parts, limits, (rows, _) -> writer.add(rows));
+    writer.flush();
   }
 
   /** Takes rows of one bucket, on one thread. */
-  final class Writer {
-    private final List<BlockView> held = new ArrayList<>();
+  private final class Writer {
+    private final Capacity capacity = context.capacity();
+    private final List<RowBatch> held = new ArrayList<>();
     private long heldBytes;
 
-    /** Takes the source's columns, followed by the keys. */
-    void add(BlockView rows, long heapBytes) {
+    /** Copies them, since the sort would otherwise pick single values from all over the inputs. */
+    void add(BlockView rows) {
       long[] partitions = partitionsOf(rows);
-      held.add(
-          rows.project(IntStream.range(0, width).toArray())
-              .beside(RowBatch.of(rows.rows(), List.of(Vector.of(ColumnType.LONG, partitions)))));
-      heldBytes += heapBytes + (long) Long.BYTES * partitions.length;
+      int[] wanted = new int[partitions.length];
+      int count = 0;
+      for (int row = 0; row < partitions.length; row++) {
+        long partition = partitions[row];
+        wanted[count] = row;
+        partitions[count] = partition;
+        count += kept.from() <= partition && partition < kept.to() ? 1 : 0;
+      }
+      if (count == 0) {
+        return;
+      }
+      Vector partition = Vector.of(ColumnType.LONG, Arrays.copyOf(partitions, count));
+      RowBatch copy =
+          RowBatch.concat(
+              List.of(
+                  readColumns(rows.take(Arrays.copyOf(wanted, count)))
+                      .beside(RowBatch.of(count, List.of(partition)))));
+      held.add(copy);
+      heldBytes += copy.heapBytes();
       if (heldBytes > capacity.heldBytes()) {
         flush();
       }
     }
 
+    private BlockView readColumns(BlockView rows) {
+      BlockView nulls = BlockView.of(RowBatch.of(rows.rows(), List.of()), source.types());
+      return rows.beside(nulls)
+          .project(
+              IntStream.range(0, width)
+                  .map(i -> read.contains(i) ? i : rows.width() + i)
+                  .toArray());
+    }
+
     void flush() {
       if (!held.isEmpty()) {
-        SegmentWriter.write(
+        SegmentWriter.writeWithoutRollups(
             schema,
             held,
             capacity.bytesPerThread() - capacity.heldBytes(),
@@ -115,16 +218,8 @@ final class Spill {
     for (int column = width; column < rows.width(); column++) {
       mix(rows, column, hashes);
     }
-    byte[] slots =
-        slotColumn < 0
-            ? null
-            : RowBatch.concat(List.of(rows.project(new int[] {slotColumn}))).slots(0);
-    int perSlot = PARTITIONS / Slots.COUNT;
     for (int row = 0; row < hashes.length; row++) {
-      hashes[row] =
-          slots == null
-              ? Math.floorMod(hashes[row], PARTITIONS)
-              : (long) slots[row] * perSlot + Math.floorMod(hashes[row], perSlot);
+      hashes[row] = Math.floorMod(hashes[row], PARTITIONS);
     }
     return hashes;
   }
@@ -150,11 +245,16 @@ final class Spill {
     }
   }
 
-  /** All partitions, in ranges of at most so many rows unless one partition has more. */
+  /** Its partitions, in ranges of at most so many rows unless one partition has more. */
   List<Range> ranges(long rows) {
-    return BinPacking.of(IntStream.range(0, PARTITIONS).boxed().toList(), sizes::get, rows).stream()
+    return BinPacking.of(IntStream.range(kept.from(), kept.to()).boxed().toList(), sizes::get, rows)
+        .stream()
         .map(each -> new Range(each.getFirst(), each.getLast() + 1))
         .toList();
+  }
+
+  long rowsOf(Range range) {
+    return IntStream.range(range.from(), range.to()).mapToLong(sizes::get).sum();
   }
 
   void read(Range range, Consumer<Block> reader) {

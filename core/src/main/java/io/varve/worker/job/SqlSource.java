@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of a REPLACE's query. One that maps rows to rows streams on every thread, at any size.
  * Its input is cut by key first, so that unless it changes keys or buckets, each piece becomes one
- * finished segment in one pass. One that groups, sorts or limits runs on one thread, in memory. If
- * its groups do not fit there, a {@link SpillingSource} takes over.
+ * finished segment in one pass. One that groups is a {@link GroupedRewrite}. Any other, such as one
+ * with a limit, runs on one thread, in memory.
  */
 final class SqlSource implements JobSource {
   private final WorkerContext context;
@@ -46,8 +46,10 @@ final class SqlSource implements JobSource {
   private final Limits limits;
   private final List<List<Entry>> input;
 
-  /** What a query that can't stream has seen so far. */
-  private volatile @Nullable Scan gathered;
+  private final boolean groups;
+
+  /** What a query that can't be divided has seen so far. */
+  private final @Nullable Scan gathered;
 
   SqlSource(
       WorkerContext context,
@@ -69,26 +71,31 @@ final class SqlSource implements JobSource {
         query.source() instanceof Source.Table
             && query.stages().size() == 1
             && mapsRows(first.select());
+    groups = query.source() instanceof Source.Table && groupsApart(query.stages());
     limits =
-        new Limits(
-            Limits.NO_DEADLINE,
-            streams ? context.capacity().bytesPerThread() / 2 : context.capacity().queryBytes(),
-            Integer.MAX_VALUE,
-            Integer.MAX_VALUE,
-            cancelled,
-            true);
-    gathered = streams ? null : first.open(query.params(), limits);
+        streams
+            ? context.capacity().threadLimits(cancelled)
+            : context.capacity().queryLimits(cancelled);
+    gathered = streams || groups ? null : first.open(query.params(), limits);
     TableView read =
         query.source() instanceof Source.Table(String name) ? pinned.requireTable(name) : null;
     source = read == null ? target : read.schema();
     input = read == null ? List.of() : JobSource.committedIn(read, first.timeRange(query.params()));
   }
 
+  /** Whether each group's rows come out the same whatever the other groups are. */
+  private static boolean groupsApart(List<Select> stages) {
+    return !stages.getFirst().groupBy().isEmpty()
+        && stages.stream().allMatch(SqlSource::keepsAll)
+        && stages.stream().skip(1).noneMatch(Select::grouped);
+  }
+
+  private static boolean keepsAll(Select stage) {
+    return stage.offset() == 0 && stage.limit() == Select.NO_LIMIT;
+  }
+
   private static boolean mapsRows(Select stage) {
-    return !stage.grouped()
-        && stage.order().isEmpty()
-        && stage.offset() == 0
-        && stage.limit() == Select.NO_LIMIT;
+    return !stage.grouped() && stage.order().isEmpty() && keepsAll(stage);
   }
 
   @Override
@@ -98,28 +105,17 @@ final class SqlSource implements JobSource {
 
   @Override
   public boolean divisible() {
-    return gathered == null;
-  }
-
-  @Override
-  public @Nullable JobSource onDisk() {
-    gathered = null;
-    Select grouping = first.select();
-    boolean partitions =
-        query.source() instanceof Source.Table
-            && !grouping.groupBy().isEmpty()
-            && grouping.offset() == 0
-            && grouping.limit() == Select.NO_LIMIT
-            && query.stages().stream().skip(1).allMatch(SqlSource::mapsRows);
-    return partitions
-        ? new SpillingSource(
-            context, source, input, query, first, limits.cancelled(), this::resultWriter)
-        : null;
+    return gathered == null && !groups;
   }
 
   @Override
   public List<List<Entry>> input() {
     return input;
+  }
+
+  @Override
+  public boolean readsItsInput() {
+    return groups;
   }
 
   @Override
@@ -157,6 +153,11 @@ final class SqlSource implements JobSource {
 
   @Override
   public CompletableFuture<?> finish(Rewriter.Sink sink) {
+    if (groups) {
+      return new GroupedRewrite(
+              context, source, query, first, limits.cancelled(), this::resultWriter, sink)
+          .run(input.stream().flatMap(List::stream).toList());
+    }
     return context.jobs().supply(this::writeRemainder).thenCompose(sink::take);
   }
 

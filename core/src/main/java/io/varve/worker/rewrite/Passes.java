@@ -35,17 +35,29 @@ public final class Passes {
   }
 
   public CompletableFuture<Void> run(InputSplit piece, Step step) {
+    InputSplitter cutter = cutter();
+    return WorkerPool.inTurn(cutter.cut(piece), pass -> run(pass, cutter.most(), step));
+  }
+
+  /** Whether a piece can be fetched at once, as things stand. */
+  public boolean takesOne(InputSplit piece) {
+    return cutter().cut(piece).size() <= 1;
+  }
+
+  public CompletableFuture<?> runInOne(InputSplit piece, Step step) {
+    return run(piece, cutter().most(), step);
+  }
+
+  private InputSplitter cutter() {
     long onHeap = context.capacity().heapBytes();
     long disk = Math.max(onHeap, context.scratch().passBytes());
     double scarcity =
         Math.max(1, (double) disk / Math.max(onHeap, context.scratch().passPageBytes()));
-    InputSplitter cutter =
-        new InputSplitter(
-            keyColumn,
-            entry -> (long) ((double) bytesOf(entry) * (isScattered(entry) ? scarcity : 1)),
-            disk,
-            disk);
-    return WorkerPool.inTurn(cutter.cut(piece), pass -> run(pass, disk, step));
+    return new InputSplitter(
+        keyColumn,
+        entry -> (long) ((double) bytesOf(entry) * (isScattered(entry) ? scarcity : 1)),
+        disk,
+        disk);
   }
 
   private CompletableFuture<?> run(InputSplit pass, long mostBytes, Step step) {

@@ -3,10 +3,13 @@ package io.varve.worker.rewrite;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.schema.TableSchema;
+import io.varve.segment.Segment;
+import io.varve.segment.SegmentWriter;
 import io.varve.segment.column.BlockView;
 import io.varve.segment.column.RowBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.lang.foreign.MemorySegment;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +37,27 @@ public final class ReplaceWriter {
 
   public void add(RowBatch batch) {
     add(BlockView.of(batch), batch.heapBytes());
+  }
+
+  /**
+   * As {@link #add}, for many batches that are to share a segment. They wait sorted and encoded, in
+   * a fifth of the room.
+   */
+  public void addPacked(RowBatch batch) {
+    if (batch.rows() == 0) {
+      return;
+    }
+    checkTimes(batch);
+    for (RowBatch bucket : batch.byBucket(schema.segmentGranularity()).values()) {
+      SegmentWriter.writeWithoutRollups(
+          schema,
+          List.of(bucket),
+          maxHeldBytes,
+          packed ->
+              add(
+                  BlockView.of(Segment.open(MemorySegment.ofArray(packed.bytes())).raw()),
+                  packed.bytes().length));
+    }
   }
 
   /** Adds rows that keep so many bytes of the heap in use. */
@@ -83,6 +107,7 @@ public final class ReplaceWriter {
   }
 
   public void flush() {
+
     while (!buckets.isEmpty()) {
       packer.write(schema, buckets.pollFirstEntry().getValue(), heldBytes);
     }

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JobsTest {
   private static final int AMOUNT = 5;
@@ -197,28 +197,50 @@ class JobsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"\"key\", \"text\", \"real\"", "\"text\", \"real\", flag, amount"})
-  void groupsThatExceedMemoryGoThroughTheDiskAndComeOutTheSame(String keys) {
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          __time                      | "key", "text", "real"
+          TIME_FLOOR(__time, 'PT10M') | "key", "text", "real"
+          TIME_FLOOR(__time, 'PT2H')  | "key", "text", "real", amount
+          TIME_FLOOR(__time, 'PT8M')  | "text", "real", flag, amount
+          TIME_FLOOR(__time, 'PT1H')  | "text", "real", amount
+          MIN(__time)                 | "key", amount
+          MIN(__time)                 | "text", amount
+          """)
+  void groupsComeOutTheSameHoweverLittleMemoryAndDiskThereIs(String time, String keys) {
+    rig.append(List.copyOf(rig.appended.subList(0, 2)));
     String emptied =
-        Stream.of("\"key\"", "flag", "amount", "unset")
+        Stream.of("\"key\"", "\"text\"", "\"real\"", "flag", "amount", "unset")
             .filter(name -> !keys.contains(name))
             .map(name -> "NULL AS " + name)
             .collect(Collectors.joining(", "));
     String select =
-        "SELECT TIME_FLOOR(__time, 'PT10M') AS __time, %s, %s, COUNT(*) AS wide FROM t WHERE %s GROUP BY 1, %s"
-            .formatted(keys, emptied, FIRST_TWO_HOURS, keys);
-    rig.queryBytes = 1_000;
-    Job spilled = replace(select);
-    assertThat(spilled.error()).isNull();
-    assertThat(spilled.figures().after().rows()).isLessThan(15_000);
-    assertThat(spilled.figures().after().sums().getLast()).isEqualTo(15_000);
-    assertThat(rig.scratchFiles()).isEmpty();
+        "SELECT %s AS __time, %s, %s, COUNT(*) AS wide FROM t WHERE %s AND amount <> 7 GROUP BY %s%s"
+            .formatted(
+                time, keys, emptied, FIRST_TWO_HOURS, time.startsWith("MIN") ? "" : "1, ", keys);
+    // A limit keeps all groups in one table.
+    List<String> expected = rowsLeftBy(select + " LIMIT 1000000");
 
-    rig.done(new Command.CloseSession(spilled.session()));
-    rig.queryBytes = Rig.CAPACITY.queryBytes();
-    assertThat(replace(select).figures().after().rows())
-        .as("grouping in memory finds no group that was written twice")
-        .isEqualTo(spilled.figures().after().rows());
+    assertThat(rowsLeftBy(select)).isEqualTo(expected);
+    rig.queryBytes = 20_000;
+    assertThat(rowsLeftBy(select)).isEqualTo(expected);
+    rig.diskBytes = rig.storedBytes();
+    assertThat(rowsLeftBy(select)).isEqualTo(expected);
+  }
+
+  /** Runs a REPLACE on a new worker, and takes it back. */
+  private List<String> rowsLeftBy(String select) {
+    Job job = replace(select);
+    assertThat(job.error()).isNull();
+    List<String> rows = bag(rig.visible());
+    rig.done(new Command.CloseSession(job.session()));
+    rig.loop.run(1000);
+    assertThat(rig.scratchFiles()).isEmpty();
+    rig.done(new Command.Undo(-job.id(), Rig.TABLE, job.commit(), "", false));
+    return rows;
   }
 
   @Test

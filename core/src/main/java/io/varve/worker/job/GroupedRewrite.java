@@ -1,0 +1,213 @@
+package io.varve.worker.job;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.query.exec.CompiledSelect;
+import io.varve.query.exec.Limits;
+import io.varve.query.exec.Scan;
+import io.varve.query.exec.read.Span;
+import io.varve.query.plan.Expr;
+import io.varve.query.sql.relation.LocalStages;
+import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Slots;
+import io.varve.schema.TableSchema;
+import io.varve.segment.column.RowBatch;
+import io.varve.timeline.Entry;
+import io.varve.worker.env.Capacity;
+import io.varve.worker.env.Run;
+import io.varve.worker.env.TaskBuffers;
+import io.varve.worker.env.WorkerContext;
+import io.varve.worker.env.WorkerPool;
+import io.varve.worker.rewrite.BinPacking;
+import io.varve.worker.rewrite.Inputs;
+import io.varve.worker.rewrite.Packer;
+import io.varve.worker.rewrite.Passes;
+import io.varve.worker.rewrite.ReplaceWriter;
+import io.varve.worker.rewrite.Rewriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a REPLACE that groups, on every thread, in bounded memory and disk.
+ *
+ * <p>As far as the query groups by the table's key or by time, its input is divided into {@link
+ * Region regions}, which are grouped where they lie. A region that has too many groups and cannot
+ * be divided goes through a {@link Spill}.
+ */
+final class GroupedRewrite {
+  /** Guesses at what a group takes. Rows that turn out to need more are halved. */
+  private static final int BYTES_PER_NUMBER = 48;
+
+  private static final int BYTES_PER_STRING = 96;
+
+  /** A region is fetched in halves only if those need little more than it does. */
+  private static final double MAX_REFETCHING = 1.5;
+
+  private final WorkerContext context;
+  private final WorkerPool lane;
+  private final TableSchema source;
+  private final PlannedQuery query;
+  private final CompiledSelect grouping;
+  private final Function<Packer, ReplaceWriter> results;
+  private final Rewriter.Sink sink;
+  private final Passes passes;
+  private final Limits share;
+  private final Limits whole;
+
+  /** So many rows are grouped at once, and so many go to one output. */
+  private final long stepRows;
+
+  private final long outputRows;
+
+  GroupedRewrite(
+      WorkerContext context,
+      TableSchema source,
+      PlannedQuery query,
+      CompiledSelect grouping,
+      BooleanSupplier cancelled,
+      Function<Packer, ReplaceWriter> results,
+      Rewriter.Sink sink) {
+    this.context = context;
+    this.source = source;
+    this.query = query;
+    this.grouping = grouping;
+    this.results = results;
+    this.sink = sink;
+    lane = context.jobs();
+    passes = new Passes(context, lane, context.fetches(), source.keyColumn(), false);
+    Capacity capacity = context.capacity();
+    whole = capacity.queryLimits(cancelled);
+    share = capacity.threadLimits(cancelled);
+    long groupBytes = (1L + grouping.select().aggregates().size()) * BYTES_PER_NUMBER;
+    for (Expr key : grouping.select().groupBy()) {
+      groupBytes += key.type() == ColumnType.STRING ? BYTES_PER_STRING : BYTES_PER_NUMBER;
+    }
+    outputRows = capacity.outputRows(source);
+    stepRows = Math.clamp(share.maxBytes() / groupBytes, 1, outputRows);
+  }
+
+  CompletableFuture<?> run(List<Entry> input) {
+    Region.Axes axes = Region.Axes.of(grouping, source);
+    return rewrite(Region.of(axes, input, Slots.ALL, grouping.timeRange(query.params())));
+  }
+
+  private CompletableFuture<?> rewrite(Region region) {
+    if (passes.takesOne(region.piece())) {
+      return passes.runInOne(
+          region.piece(),
+          (_, fetched, workspace) ->
+              lane.forEachAsync(
+                  region.parts(outputRows), part -> rewrite(part, fetched, workspace)));
+    }
+    for (List<Region> halves : region.halvings()) {
+      long rows = halves.stream().mapToLong(half -> Run.rowsOf(half.entries())).sum();
+      if ((double) rows <= MAX_REFETCHING * (double) Run.rowsOf(region.entries())) {
+        return WorkerPool.inTurn(halves, this::rewrite);
+      }
+    }
+    return shuffle(region);
+  }
+
+  private CompletableFuture<?> rewrite(Region region, Inputs fetched, TaskBuffers workspace) {
+    List<Region> crowded = new ArrayList<>();
+    return write(
+            result -> region.parts(stepRows).forEach(part -> group(part, fetched, result, crowded)))
+        .thenCompose(_ ->
+            WorkerPool.inTurn(
+                crowded,
+                part ->
+                    shuffle(
+                        part,
+                        Spill.Range.ALL,
+                        spill -> spill.add(part.piece(), fetched, workspace))));
+  }
+
+  private void group(Region region, Inputs fetched, ReplaceWriter result, List<Region> crowded) {
+    Span times = new Span(region.times().start(), region.times().end() - 1);
+    RowBatch rows =
+        groupsIfTheyFit(scan -> {
+          scan.restrictTo(region.axes().keyColumn(), region.slots());
+          region.entries().forEach(entry -> scan.add(fetched.get(entry), times, 0, 1));
+        });
+    if (rows != null) {
+      result.addPacked(rows);
+    } else if (region.halves().isEmpty()) {
+      crowded.add(region);
+    } else {
+      region.halves().forEach(half -> group(half, fetched, result, crowded));
+    }
+  }
+
+  /** Reads a region that is too large to fetch at once, once for each round that the disk needs. */
+  private CompletableFuture<?> shuffle(Region region) {
+    long bytes = region.entries().stream().mapToLong(each -> each.stored().file().length()).sum();
+    long rounds = Math.ceilDiv(bytes, Math.max(1, context.scratch().spillBytes()));
+    return WorkerPool.inTurn(
+        Spill.Range.ALL.parts(rounds),
+        round -> shuffle(region, round, spill -> passes.run(region.piece(), spill::add)));
+  }
+
+  private CompletableFuture<?> shuffle(
+      Region region, Spill.Range round, Function<Spill, CompletableFuture<?>> fill) {
+    Spill spill =
+        new Spill(context, source, grouping.select(), query.params(), region.times(), round, share);
+    return fill.apply(spill)
+        .thenCompose(_ ->
+            lane.forEachAsync(
+                BinPacking.of(spill.ranges(stepRows), spill::rowsOf, outputRows),
+                ranges -> write(result -> ranges.forEach(range -> group(spill, range, result)))))
+        .whenComplete((_, _) -> spill.close());
+  }
+
+  private void group(Spill spill, Spill.Range range, ReplaceWriter result) {
+    Consumer<Scan> input = scan -> spill.read(range, scan::add);
+    RowBatch rows = groupsIfTheyFit(input);
+    if (rows != null) {
+      result.addPacked(rows);
+    } else if (range.size() > 1) {
+      range.parts(2).forEach(half -> group(spill, half, result));
+    } else {
+      addLargeGroups(input, result);
+    }
+  }
+
+  /** One thread at a time may use the memory that the worker keeps for a query. */
+  private synchronized void addLargeGroups(Consumer<Scan> input, ReplaceWriter result) {
+    result.addPacked(groups(input, whole));
+  }
+
+  private @Nullable RowBatch groupsIfTheyFit(Consumer<Scan> input) {
+    try {
+      return groups(input, share);
+    } catch (VarveException failure) {
+      if (failure.code() != ErrorCode.TOO_LARGE) {
+        throw failure;
+      }
+      return null;
+    }
+  }
+
+  private RowBatch groups(Consumer<Scan> input, Limits limits) {
+    Scan scan = grouping.open(query.params(), limits);
+    input.accept(scan);
+    return LocalStages.run(query, 1, scan.finish(), limits);
+  }
+
+  private CompletableFuture<?> write(Consumer<ReplaceWriter> rows) {
+    return lane.supply(
+            () -> {
+              Packer packer = new Packer(context);
+              ReplaceWriter result = results.apply(packer);
+              rows.accept(result);
+              result.flush();
+              return packer.finish();
+            })
+        .thenCompose(sink::take);
+  }
+}
