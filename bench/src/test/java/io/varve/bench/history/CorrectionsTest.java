@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.bench.rig.LocalCluster;
+import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
 import java.io.IOException;
 import java.nio.file.FileVisitResult;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,6 +102,27 @@ class CorrectionsTest {
       JsonNode job = clicks.succeed(undo("undone", first));
       assertThat(job.at("/after/sums/spend").asLong()).isEqualTo(10_000);
       assertThat(clicks.totals()).containsExactly(3_000L, 30_000L);
+    }
+  }
+
+  @Test
+  void aRetentionStepIsUndoneOnceTheRetentionIsLongEnough() {
+    long hoursToNow = Math.floorDiv(System.currentTimeMillis() - Clicks.START, Clicks.HOUR);
+    // However long ago the table's first hours are, these are older.
+    long old = Math.min(0, hoursToNow) - 48;
+    try (Clicks clicks = new Clicks(varve, "retained")) {
+      varve.append("retained", Clicks.row(old, 5_000, 7) + "\n" + Clicks.row(old + 1, 5_001, 8));
+      clicks.define(", \"retention\": \"PT%dH\"".formatted(hoursToNow - old - 24));
+      Processes.await(
+          "the retention step", Duration.ofMinutes(2), () -> clicks.totals().getFirst() == 3_000);
+      JsonNode step = varve.get("/v1/tables/retained/history").at("/changes/0");
+      assertThat(step.path("type").asString()).isEqualTo("retention");
+
+      assertThat(undo("retained", step.path("commit").asLong()).body()).contains("retention");
+      clicks.define("");
+      varve.append("retained", Clicks.row(old, 5_002, 9));
+      clicks.succeed(undo("retained", step.path("commit").asLong()));
+      assertThat(clicks.totals()).containsExactly(3_003L, 30_024L);
     }
   }
 
