@@ -1,17 +1,17 @@
 package io.varve.bench;
-import io.varve.bench.hour.FileLoads;
-import java.util.concurrent.Callable;
-import java.sql.SQLException;
-import java.io.IOException;
 
 import io.varve.bench.hour.ClickHour;
 import io.varve.bench.hour.Corrections;
+import io.varve.bench.hour.FileLoads;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Rig;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,7 +31,9 @@ final class HourCommand implements Callable<Integer> {
   @Option(names = "--steps", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
   List<Corrections.Step> steps = List.of(Corrections.Step.values());
 
-  @Option(names = "--files", description = "Instead, time bin/varve load of the rows as CSV and as Parquet.")
+  @Option(
+      names = "--files",
+      description = "Instead, time bin/varve load of the rows as CSV and as Parquet.")
   boolean files;
 
   @Option(names = "--writers", description = "Writer processes.")

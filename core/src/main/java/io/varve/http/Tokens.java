@@ -101,7 +101,7 @@ public final class Tokens {
     throw new VarveException(
         ErrorCode.FORBIDDEN,
         grant.tenant() != null
-            ? "A tenant's token can only run and cancel SQL queries"
+            ? "A tenant's token can only query its tables and look at their definitions"
             : "This needs " + needed + " access, and the token grants " + grant.access());
   }
 

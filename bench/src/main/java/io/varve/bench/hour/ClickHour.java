@@ -1,10 +1,4 @@
 package io.varve.bench.hour;
-import tools.jackson.databind.JsonNode;
-import java.util.Map;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.OutputStream;
-import java.io.IOException;
 
 import io.varve.base.Interval;
 import io.varve.bench.load.Crew;
@@ -15,15 +9,21 @@ import io.varve.bench.workload.Grain;
 import io.varve.bench.workload.Layout;
 import io.varve.bench.workload.RowText;
 import io.varve.bench.workload.Workloads;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
 
 /** One hour of clicks, of which every hundredth was sent twice, and late ones that keep coming. */
 public final class ClickHour {
@@ -88,9 +88,13 @@ public final class ClickHour {
 
   /** A row that was rolled up has its count of events in {@code gen}. */
   static void requireTotals(Endpoints router, long minCommit, Totals expected) {
-    String sql = "SELECT SUM(GREATEST(gen, 1)) AS n, SUM(event_id) AS ids, SUM(spend_micros) AS spend FROM clicks";
+    String sql =
+        "SELECT SUM(GREATEST(gen, 1)) AS n, SUM(event_id) AS ids, SUM(spend_micros) AS spend FROM clicks";
     JsonNode row = query(router, sql, minCommit).path(0);
-    require("the totals", expected, new Totals(row.path("n").asLong(), row.path("ids").asLong(), row.path("spend").asLong()));
+    require(
+        "the totals",
+        expected,
+        new Totals(row.path("n").asLong(), row.path("ids").asLong(), row.path("spend").asLong()));
   }
 
   static JsonNode query(Endpoints router, String sql, long minCommit) {

@@ -1,5 +1,5 @@
 package io.varve.bench.hour;
-import io.varve.bench.report.DiskWatch;
+
 import static io.varve.bench.hour.ClickHour.require;
 
 import io.varve.bench.hour.ClickHour.Totals;
@@ -40,7 +40,6 @@ public final class Corrections {
 
   private static final String KEYS = "advertiser_id, campaign_id, country, device, is_fraud";
 
-  
   private static final String ROLLED_UP =
       "TIME_FLOOR(__time, 'PT1M') AS __time, SUM(event_id) AS event_id, %s, NULL AS publisher, NULL AS user_id, SUM(spend_micros) AS spend_micros, COUNT(*) AS gen"
           .formatted(KEYS);
@@ -74,7 +73,9 @@ public final class Corrections {
     long start = System.nanoTime();
     hour.createTable(router);
     hour.load(room::await);
-    out.printf("loaded %d rows in %.1f s; objects %d MiB%n", all.events(), secondsSince(start), rig.objectBytes() >> 20);
+    out.printf(
+        "loaded %d rows in %.1f s; objects %d MiB%n",
+        all.events(), secondsSince(start), rig.objectBytes() >> 20);
     try (Crew crew = new Crew()) {
       hour.appendLateRows();
       crew.repeat("late rows", LATE_GAP, hour::appendLateRows);
@@ -173,7 +174,8 @@ public final class Corrections {
   private void check(long commit, Totals withoutLateRows) {
     long start = System.nanoTime();
     hour.whileStill((late, lateCommit) ->
-        ClickHour.requireTotals(router, Math.max(commit, lateCommit), withoutLateRows.plus(late, 1)));
+        ClickHour.requireTotals(
+            router, Math.max(commit, lateCommit), withoutLateRows.plus(late, 1)));
     out.printf("    every row was counted once, in %.2f s%n", secondsSince(start));
   }
 

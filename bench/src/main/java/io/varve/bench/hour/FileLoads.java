@@ -43,7 +43,12 @@ public record FileLoads(Rig rig, ClickHour hour, PrintWriter out) {
     String url = "--url=" + rig.addresses("router").getFirst();
     ProcessBuilder command =
         new ProcessBuilder(
-            LocalCluster.launcher().toString(), "load", url, "--as=" + label, "clicks", file.toString());
+            LocalCluster.launcher().toString(),
+            "load",
+            url,
+            "--as=" + label,
+            "clicks",
+            file.toString());
     command.environment().put("JAVA_HOME", System.getProperty("java.home"));
     long start = System.nanoTime();
     Processes.run(command, rig.dir().resolve("load.log"), LIMIT);

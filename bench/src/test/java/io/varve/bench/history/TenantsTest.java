@@ -246,10 +246,18 @@ class TenantsTest {
   }
 
   @Test
+  void aTenantIsShownOnlyItsOwnTables() {
+    assertThat(as("acme").get("/v1/tables").path("tables")).hasToString("[\"clicks\",\"names\"]");
+    assertThat(as("acme").get("/v1/tables/names")).isEqualTo(admin.get("/v1/tables/names"));
+    assertThat(as("acme").send("GET", "/v1/tables/hidden", "").body())
+        .isEqualTo(admin.send("GET", "/v1/tables/absent", "").body().replace("absent", "hidden"));
+  }
+
+  @Test
   void everyOtherRouteIsRefused() {
     String routes =
         """
-        GET /v1/tables, GET /v1/tables/clicks, GET /v1/tables/clicks/timeline, GET /v1/streams,
+        GET /v1/tables/clicks/timeline, GET /v1/streams,
         GET /v1/tables/clicks/history, GET /v1/tables/clicks/layouts, GET /v1/snapshots,
         GET /v1/tables/clicks/streams/s/rejected, GET /v1/jobs, GET /v1/status,
         GET /console/timeline/clicks, POST /v1/sql/task, POST /v1/tables/clicks/append,

@@ -12,6 +12,7 @@ import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -45,6 +46,7 @@ class ConsoleTest {
   private static KafkaBroker kafka;
   private static LocalCluster cluster;
   private static VarveClient admin;
+  private static String readToken;
   private static Producer<String, String> producer;
 
   @BeforeAll
@@ -73,13 +75,14 @@ class ConsoleTest {
         "--port=" + Processes.freePorts(shape.ports()));
     JsonNode tokens = Mappers.JSON.readTree(secrets.resolve("tokens.json"));
     admin = cluster.client().withToken(tokens.at("/admin/0").asString());
+    readToken = tokens.at("/read/0").asString();
 
     browser.open(admin.base());
     signIn("“a token”");
     browser.await("#login[open] #refusal", "curly quotes");
     signIn("not the token at all");
     browser.await("#login[open] #refusal", "not valid");
-    signIn(tokens.at("/read/0").asString());
+    signIn(readToken);
     browser.await("main", "no tables yet");
   }
 
@@ -295,6 +298,48 @@ class ConsoleTest {
         .orThrow();
     browser.await("#history tr", "undo, job");
     assertThat(browser.texts("#history .warn")).isEmpty();
+  }
+
+  @Test
+  void aTenantQueriesItsOwnRowsAndIsOfferedNothingElse() {
+    admin.putTable("shared", TABLE);
+    admin.putTable("private", TABLE);
+    admin.append("shared", row(START, "acme", 5) + "\n" + row(START, "bolt", 7));
+    Path file = dir.resolve("secrets/tokens.json");
+    var tenant =
+        Map.of(
+            "name",
+            "acme",
+            "tokens",
+            List.of("the-token-of-acme"),
+            "tables",
+            Map.of("shared", "name = 'acme'"));
+    Mappers.JSON.writeValue(
+        file, Mappers.JSON.readTree(file).asObject().putPOJO("named", List.of(tenant)));
+    Processes.await(
+        "the new token",
+        PATIENCE,
+        () -> admin.withToken("the-token-of-acme").sql("SELECT 1", Map.of()).ok());
+    try {
+      signInAgain("the-token-of-acme");
+      show("timeline/shared");
+      browser.await("#columns", "shared: __time, name string, n long");
+      run("SELECT SUM(n) * 111 AS total FROM shared");
+
+      browser.await("#result td", "555");
+      assertThat(browser.texts("nav a:not([hidden]), #table option"))
+          .containsExactly("SQL", "shared");
+      assertThat(browser.texts("#alerts p")).isEmpty();
+    } finally {
+      signInAgain(readToken);
+    }
+  }
+
+  private static void signInAgain(String token) {
+    browser.evaluate("sessionStorage.clear()");
+    browser.reload();
+    browser.await("#login[open] h2", "token");
+    signIn(token);
   }
 
   @Test

@@ -62,7 +62,7 @@ record StatusRoutes(Supplier<CompletableFuture<MetaStatus>> replicas, TimelineFe
     routes.add(
         "GET",
         "/status",
-        Access.READ,
+        Access.TENANT,
         _ ->
             completedFuture(
                 HttpResponse.json(new DruidStatus(DRUID_DIALECT, Version.CURRENT, List.of()))));

@@ -1,11 +1,13 @@
 package io.varve.router.api;
 
+import io.varve.base.Tenant;
 import io.varve.http.Access;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,20 +17,34 @@ record TableRoutes(CatalogLink catalog) {
   private record Changed(String table, long commit) {}
 
   void addTo(HttpRoutes routes) {
-    routes.add("GET", "/v1/tables", Access.READ, _ -> list());
-    routes.add("GET", "/v1/tables/{table}", Access.READ, request -> get(request.path("table")));
+    routes.add("GET", "/v1/tables", Access.TENANT, this::list);
+    routes.add("GET", "/v1/tables/{table}", Access.TENANT, this::get);
     routes.add("PUT", "/v1/tables/{table}", Access.ADMIN, this::put);
     routes.add(
         "DELETE", "/v1/tables/{table}", Access.ADMIN, request -> drop(request.path("table")));
   }
 
-  private CompletableFuture<HttpResponse> list() {
-    return catalog.show(
-        timeline -> Map.of("tables", timeline.tables().stream().map(TableView::name).toList()));
+  private CompletableFuture<HttpResponse> list(HttpRequest request) {
+    return catalog.show(timeline ->
+        Map.of(
+            "tables",
+            timeline.tables().stream()
+                .map(TableView::name)
+                .filter(name -> mayRead(request, name))
+                .toList()));
   }
 
-  private CompletableFuture<HttpResponse> get(String name) {
-    return catalog.show(timeline -> TableDefinition.of(timeline.requireTable(name).schema()));
+  private CompletableFuture<HttpResponse> get(HttpRequest request) {
+    String name = request.path("table");
+    // To a tenant, another's table is missing in just the way that one which never existed is.
+    return catalog.show(timeline ->
+        TableDefinition.of(
+            (mayRead(request, name) ? timeline : Timeline.EMPTY).requireTable(name).schema()));
+  }
+
+  private static boolean mayRead(HttpRequest request, String table) {
+    Tenant tenant = request.tenant();
+    return tenant == null || tenant.tables().containsKey(table);
   }
 
   private CompletableFuture<HttpResponse> put(HttpRequest request) {

@@ -17,7 +17,7 @@ const NO_TABLE = { element: note("There are no tables yet. Create one with PUT /
 const UNKNOWN_TABLE = { element: note("The table in this address does not exist."), refresh() {} };
 
 const [main, tablePicker, login] = ["main", "#table", "#login"].map((name) => document.querySelector(name));
-const cluster = { status: null, tables: null, table: null };
+const cluster = { status: null, tables: null, table: null, tenant: false };
 const failures = { status: null, page: null };
 const pages = new Map([
   ["timeline", timelinePage(() => refreshPage())],
@@ -65,6 +65,7 @@ function askForToken(error) {
 
 function health(status) {
   if (failures.status) return pill("no answer", "bad");
+  if (cluster.tenant) return pill("your rows only", "plain");
   if (!status) return null;
   const dead = status.nodes.filter((node) => !node.alive).length;
   return [
@@ -87,7 +88,7 @@ function showHealth() {
 function route() {
   const [asked, spelled] = location.hash.slice(1).split("/");
   const table = cluster.tables?.find((each) => encodeURIComponent(each) === spelled);
-  const name = pages.has(asked) ? asked : "timeline";
+  const name = cluster.tenant ? "sql" : pages.has(asked) ? asked : "timeline";
   const tables = cluster.tables ?? [];
   // Another table must not stand in for the one that a link names.
   cluster.table = (spelled ? table : [cluster.table, tables[0]].find((each) => tables.includes(each))) ?? null;
@@ -95,6 +96,7 @@ function route() {
   if (tablePicker.value !== cluster.table) tablePicker.value = cluster.table;
   for (const link of document.querySelectorAll("nav a")) {
     const [page] = link.hash.slice(1).split("/");
+    link.hidden = cluster.tenant && page !== name;
     link.ariaCurrent = page === name ? "page" : null;
     link.hash = address(page, cluster.table);
   }
@@ -102,16 +104,27 @@ function route() {
   return name;
 }
 
+/** A tenant's token gets none, and then has only the page to which its row filters apply. */
+async function getStatus() {
+  try {
+    return await getForFrame("/v1/status");
+  } catch (error) {
+    if (error.status !== 403) throw error;
+    return null;
+  }
+}
+
 const refreshStatus = poll("status", STATUS_EVERY_MILLIS, async () => {
   const first = cluster.tables === null;
-  cluster.status = await getForFrame("/v1/status");
+  cluster.status = cluster.tenant ? null : await getStatus();
+  cluster.tenant = cluster.status === null;
   showHealth();
   cluster.tables = (await getForFrame("/v1/tables")).tables;
   if (first) refreshPage();
 });
 
 const refreshPage = poll("page", PAGE_EVERY_MILLIS, async () => {
-  if (!cluster.status) return;
+  if (!cluster.status && !cluster.tenant) return;
   const asked = pages.get(route());
   const lacking = cluster.tables?.length > 0 ? UNKNOWN_TABLE : NO_TABLE;
   const page = asked.needsTable && cluster.table === null ? lacking : asked;
@@ -139,6 +152,7 @@ login.querySelector("form").addEventListener("submit", (event) => {
     return;
   }
   login.close();
+  cluster.tenant = false;
   refreshStatus();
 });
 watchTips(document.querySelector("#tip"));

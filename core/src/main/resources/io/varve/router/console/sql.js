@@ -1,6 +1,6 @@
 // The SQL editor, and its result as a chart and a table.
 
-import { query } from "./api.js";
+import { get, query } from "./api.js";
 import { drawChart, isNumeric } from "./chart.js";
 import { card, fill, grid, html, note, pill } from "./dom.js";
 import { count, exact } from "./format.js";
@@ -70,6 +70,8 @@ export function sqlPage() {
     hint,
     button,
   );
+  const columns = html("p", { id: "columns", class: "dim" });
+  let described = null;
   let running = null;
 
   function keepDraft() {
@@ -97,10 +99,17 @@ export function sqlPage() {
     }
   }
 
-  function refresh({ table }) {
+  async function refresh({ table }) {
     const text = sessionStorage.getItem(DRAFT) ?? (table ? example(table) : "SELECT * FROM sys.servers");
     if (editor.value !== text) editor.value = text;
+    if (table === described) return;
+    fill(columns);
+    if (table) {
+      const definition = await get(`/v1/tables/${encodeURIComponent(table)}`);
+      fill(columns, `${table}: __time`, definition.columns.map(({ name, type }) => `, ${name} ${type}`).join(""));
+    }
+    described = table;
   }
 
-  return { element: html("div", {}, card("SQL", controls, editor), output), refresh };
+  return { element: html("div", {}, card("SQL", controls, editor, columns), output), refresh };
 }
