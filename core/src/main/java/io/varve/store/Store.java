@@ -21,6 +21,7 @@ import io.varve.store.replica.SlotClaim;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -114,7 +115,7 @@ public final class Store {
   }
 
   private CompletableFuture<StoreApi.Status> watch(StoreApi.Watch watch) {
-    images.noteInUse(watch.inUse());
+    Arrays.stream(watch.inUse()).forEach(images::noteInUse);
     return images.await(status -> status.commit() != watch.known(), StoreApi.STATUS_WAIT);
   }
 

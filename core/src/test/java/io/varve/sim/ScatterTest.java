@@ -12,6 +12,7 @@ import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.metadata.MetaApi;
 import io.varve.query.exec.ScanStats;
 import io.varve.router.scatter.Answer;
+import io.varve.router.scatter.PinnedSnapshot;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.router.scatter.TableScan;
 import io.varve.schema.ShardRange;
@@ -68,6 +69,17 @@ final class ScatterTest {
     script.ask(1, ONE_KEY);
 
     assertThat(requests).hasSize(1);
+  }
+
+  @Test
+  void aLatePartOfAQueryCountsTheRowsThatWereLiveWhenItBegan() {
+    QueryOptions options = QueryOptions.within(Duration.ofMinutes(1));
+    try (PinnedSnapshot pinned = script.await(script.router(1).scatter.pin(options))) {
+      script.commitLiveRows();
+      IntStream.range(0, 24).forEach(_ -> script.stream(10));
+
+      Script.assertWhole(script.await(pinned.run(Question.EVERYTHING.plan(), true)), 110);
+    }
   }
 
   @Test
@@ -377,6 +389,7 @@ final class ScatterTest {
             false,
             true,
             timeoutMillis,
+            0,
             "",
             0);
     var view = new ScanRequest.View(cluster.table(), cluster.meta.timeline().nodes());

@@ -367,7 +367,7 @@ public final class StoreRig {
     byte[] select = Mappers.BINARY.writeValueAsBytes(planned.stages().getFirst());
     var query =
         new ScanRequest.Query(
-            0, TABLE, commit, select, planned.params(), false, fastPaths, 600_000, "", 0);
+            0, TABLE, commit, select, planned.params(), false, fastPaths, 600_000, 0, "", 0);
     return new ScanRequest(query, ShardRange.whole(slots), want, null, null);
   }
 

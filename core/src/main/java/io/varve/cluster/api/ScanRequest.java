@@ -27,6 +27,7 @@ public record ScanRequest(
    *
    * @param id names the query in a cancellation
    * @param select the stage in Smile, by which the store finds its compiled form
+   * @param ageNanos how long ago its commit was chosen. It need count no rows that came since.
    * @param tenant with the table and {@code key}, whose share of the store's time it takes
    * @param key a hash of the keys that it names, or of its stage if it names none
    */
@@ -39,8 +40,15 @@ public record ScanRequest(
       boolean live,
       boolean fastPaths,
       long timeoutMillis,
+      long ageNanos,
       String tenant,
-      long key) {}
+      long key) {
+
+    /** When it began, by the clock of a store that it reached at a given time. */
+    public long beganAt(long arrivedAtNanos) {
+      return arrivedAtNanos - ageNanos;
+    }
+  }
 
   /** What the store should send back. */
   public enum Want {
@@ -64,7 +72,7 @@ public record ScanRequest(
     Wire.writeBytes(out, query.select);
     query.params.write(out);
     out.writeBoolean(query.live).writeBoolean(query.fastPaths).writeLong(query.timeoutMillis);
-    Wire.writeString(out, query.tenant);
+    Wire.writeString(out.writeLong(query.ageNanos), query.tenant);
     out.writeLong(query.key);
     out.writeLong(range.slots())
         .writeByte(range.stripes())
@@ -89,6 +97,7 @@ public record ScanRequest(
             Params.read(in),
             in.readBoolean(),
             in.readBoolean(),
+            in.readLong(),
             in.readLong(),
             Wire.readString(in),
             in.readLong());

@@ -159,18 +159,18 @@ public final class StoreApi {
    * A status request.
    *
    * @param known it is answered once the store serves a commit other than this
-   * @param inUse the commit that the caller plans queries on, whose image the store should keep
+   * @param inUse the commits that the caller plans queries on, whose images the store should keep
    */
-  public record Watch(long known, long inUse) {
+  public record Watch(long known, long... inUse) {
     public static final long NO_COMMIT = Long.MAX_VALUE;
-    public static final Watch AT_ONCE = new Watch(NO_COMMIT, NO_COMMIT);
+    public static final Watch AT_ONCE = new Watch(NO_COMMIT);
 
     void write(ByteBuf out) {
-      out.writeLong(known).writeLong(inUse);
+      Wire.writeLongs(out.writeLong(known), inUse);
     }
 
     static Watch read(ByteBuf in) {
-      return new Watch(in.readLong(), in.readLong());
+      return new Watch(in.readLong(), Wire.readLongs(in));
     }
   }
 

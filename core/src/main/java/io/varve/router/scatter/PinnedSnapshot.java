@@ -3,8 +3,8 @@ package io.varve.router.scatter;
 import io.varve.timeline.Timeline;
 import java.util.concurrent.CompletableFuture;
 
-/** One snapshot, for a query that makes several scans. */
-public interface PinnedSnapshot {
+/** One snapshot, for a query that makes several scans. Stores keep it until it is closed. */
+public interface PinnedSnapshot extends AutoCloseable {
   Timeline timeline();
 
   /** Whether the router could not confirm that it was current. */
@@ -12,4 +12,7 @@ public interface PinnedSnapshot {
 
   /** {@code live} false leaves out uncommitted rows, whatever the query's options say. */
   CompletableFuture<Answer> run(TableScan scan, boolean live);
+
+  @Override
+  void close();
 }

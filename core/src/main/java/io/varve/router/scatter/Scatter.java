@@ -84,7 +84,7 @@ public final class Scatter implements QueryRunner {
                 () -> {
                   boolean stale = stale(options, deadline);
                   return plan(
-                      latest(first, options), stale, options, options.live(), planner, deadline);
+                      latest(first, options), stale, options, options.live(), planner, deadline, 0);
                 }));
   }
 
@@ -101,8 +101,11 @@ public final class Scatter implements QueryRunner {
     private final Snapshot snapshot;
     private final QueryOptions options;
     private final long deadline;
+    private final long pinnedAtNanos = loop.nanos();
+    private final Stores.@Nullable Pin pin;
 
     Pinned(boolean stale, Snapshot snapshot, QueryOptions options, long deadline) {
+      pin = options.readsThePast() ? null : snapshots.stores().pin(snapshot.commit());
       this.stale = stale;
       this.snapshot = snapshot;
       this.options = options;
@@ -123,7 +126,22 @@ public final class Scatter implements QueryRunner {
     public CompletableFuture<Answer> run(TableScan scan, boolean live) {
       return start(
           options,
-          () -> plan(snapshot, stale, options, live && options.live(), _ -> scan, deadline));
+          () ->
+              plan(
+                  snapshot,
+                  stale,
+                  options,
+                  live && options.live(),
+                  _ -> scan,
+                  deadline,
+                  loop.nanos() - pinnedAtNanos));
+    }
+
+    @Override
+    public void close() {
+      if (pin != null) {
+        snapshots.stores().unpin(pin);
+      }
     }
   }
 
@@ -257,7 +275,8 @@ public final class Scatter implements QueryRunner {
       QueryOptions options,
       boolean live,
       Function<Timeline, TableScan> planner,
-      long deadline) {
+      long deadline,
+      long ageNanos) {
     long millisLeft = Duration.ofNanos(deadline - loop.nanos()).toMillis() + 1;
     if (millisLeft <= 0) {
       throw timedOut(options);
@@ -275,6 +294,7 @@ public final class Scatter implements QueryRunner {
             live && !options.readsThePast(),
             options.fastPaths(),
             millisLeft,
+            ageNanos,
             options.tenant(),
             select.keys.hash(scan.params(), select.shape));
     int key = table.schema().keyColumn();

@@ -156,11 +156,11 @@ final class StoreLink {
   }
 
   /** Asks once for news, and tells the watcher on the loop. */
-  void askStatus(long commitInUse, Watcher watcher) {
+  void askStatus(long[] commitsInUse, Watcher watcher) {
     long known = health == Health.UNREACHABLE ? Watch.NO_COMMIT : status.commit();
     long askedAt = loop.nanos();
     loop.await(
-        rpc.call(address, StoreApi.STATUS, new Watch(known, commitInUse), STATUS_TIMEOUT),
+        rpc.call(address, StoreApi.STATUS, new Watch(known, commitsInUse), STATUS_TIMEOUT),
         latest -> {
           boolean news = latest.commit() != status.commit();
           idle = !news && loop.nanos() - askedAt < PUNCTUAL.toNanos();

@@ -11,9 +11,12 @@ import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The stores that a router knows, and the choice among them. */
@@ -24,6 +27,13 @@ final class Stores {
   /** A router asks each store for news at most this often, and less often when there are many. */
   private static final Duration STATUS_SPACING = Duration.ofMillis(4);
 
+  /** A pinned commit keeps its fresh rows on the stores' heaps, beside all that came since. */
+  private static final Duration MAX_PIN = Duration.ofSeconds(20);
+
+  /** An earlier commit, on which a query may still start scans. */
+  record Pin(long commit, long atNanos) {}
+
+  private final Queue<Pin> pins = new ConcurrentLinkedQueue<>();
   private final Loop loop;
   private final Rpc rpc;
   private final Runnable onStatus;
@@ -50,7 +60,7 @@ final class Stores {
       if (links.stream().noneMatch(link -> link.address().equals(store.rpc()))) {
         StoreLink link = new StoreLink(store.name(), store.rpc(), loop, rpc);
         links.add(link);
-        link.askStatus(commitInUse, this::statusEnded);
+        link.askStatus(commitsInUse(), this::statusEnded);
       }
     }
   }
@@ -58,6 +68,25 @@ final class Stores {
   /** Has stores keep a commit. One that is far ahead of the others would soon drop it. */
   void keep(long commit) {
     commitInUse = commit;
+  }
+
+  /** Any thread may call it. */
+  Pin pin(long commit) {
+    Pin pin = new Pin(commit, loop.nanos());
+    pins.add(pin);
+    return pin;
+  }
+
+  void unpin(Pin pin) {
+    pins.remove(pin);
+  }
+
+  private long[] commitsInUse() {
+    LongStream pinned =
+        pins.stream()
+            .filter(pin -> loop.nanos() - pin.atNanos < MAX_PIN.toNanos())
+            .mapToLong(Pin::commit);
+    return LongStream.concat(LongStream.of(commitInUse), pinned).distinct().toArray();
   }
 
   /** The slots that an answering store has published at a commit. */
@@ -122,7 +151,7 @@ final class Stores {
       }
     }
     Duration spacing = STATUS_SPACING.multipliedBy(Math.ceilDiv(links.size(), 4));
-    loop.schedule(atLeast.plus(spacing), () -> link.askStatus(commitInUse, this::statusEnded));
+    loop.schedule(atLeast.plus(spacing), () -> link.askStatus(commitsInUse(), this::statusEnded));
     onStatus.run();
   }
 

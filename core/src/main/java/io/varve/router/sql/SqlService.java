@@ -176,13 +176,16 @@ final class SqlService {
     return CompletableFuture.completedFuture(execution.options)
         .thenCompose(runner::pin)
         .thenApplyAsync(
-            snapshot ->
-                new CompoundQuery(
+            snapshot -> {
+              try (snapshot) {
+                return new CompoundQuery(
                         snapshot,
                         lookups,
                         execution.limits(),
                         table -> systemRows(table, snapshot.timeline(), execution))
-                    .answer(planner, execution.query, execution.startNanos),
+                    .answer(planner, execution.query, execution.startNanos);
+              }
+            },
             Thread::startVirtualThread)
         .whenComplete((_, _) -> compounds.release(execution.query.tenant()));
   }

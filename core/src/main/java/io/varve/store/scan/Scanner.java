@@ -91,7 +91,8 @@ public final class Scanner {
     LiveCut cut = request.cut();
     boolean partial =
         request.query().live()
-            && (image.partialAt(askedAt) || (cut != null && !image.cut().reaches(cut)));
+            && (image.partialAt(request.query().beganAt(askedAt))
+                || (cut != null && !image.cut().reaches(cut)));
     Stage stage = compile(request.query().select(), image.schema());
     CompiledSelect select = stage.select();
     int key = image.schema().keyColumn();
