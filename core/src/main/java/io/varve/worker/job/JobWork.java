@@ -145,7 +145,7 @@ final class JobWork {
               .thenCompose(_ ->
                   plan.compound()
                       ? CompletableFuture.supplyAsync(
-                          () -> use.apply(tables, SqlPlanner.planReplace(request, tables, runner)),
+                          () -> use.apply(tables, runParts(request, tables, runner)),
                           Thread::startVirtualThread)
                       : CompletableFuture.completedFuture(use.apply(tables, plan)));
         },
@@ -167,6 +167,21 @@ final class JobWork {
                     .formatted(plan.leftOut(), rows));
           }
         });
+  }
+
+  /** A query is told to narrow its filter or add a LIMIT, which in a REPLACE would lose rows. */
+  private static ReplacePlan runParts(SqlQuery request, Timeline tables, SubqueryRunner runner) {
+    try {
+      return SqlPlanner.planReplace(request, tables, runner);
+    } catch (VarveException failure) {
+      throw failure.code() != ErrorCode.TOO_LARGE
+          ? failure
+          : new VarveException(
+              ErrorCode.TOO_LARGE,
+              "A job holds a window's input, a union and a subquery in memory, up to %,d rows each, and this one's is too large. To remove duplicates, use DISTINCT or GROUP BY, which take any size"
+                  .formatted(runner.limits().maxRows()),
+              failure);
+    }
   }
 
   private SqlQuery request() {

@@ -6,6 +6,7 @@ import io.varve.query.plan.Value;
 import io.varve.segment.bytes.Matches;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.RowRange;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes the non-null values or codes in a range, and perhaps only some members of it. */
 abstract class ValueFilter extends ColumnFilter {
-  /** Members in a range up to this wide are looked up in a bitmap. */
+  /**
+   * A range up to this wide has a bit for each value. A wider one has a bitmap of hashes, which
+   * spares nearly all rows a search.
+   */
   private static final int MAX_BITMAP_RANGE = 1 << 16;
 
   private static final int MAX_KEYS_CHECKED = 1 << 12;
@@ -79,11 +83,17 @@ abstract class ValueFilter extends ColumnFilter {
 
   /** Judges rows by the bounds of their values. */
   final Verdict judge(Block block, long min, long max) {
-    if (Math.max(low, min) > Math.min(high, max)) {
+    if (Math.max(low, min) > Math.min(high, max) || !hasMemberWithin(min, max)) {
       return Verdict.NONE;
     }
     boolean all = low <= min && max <= high && members == null && !block.hasNulls(column);
     return all ? Verdict.ALL : Verdict.SOME;
+  }
+
+  private boolean hasMemberWithin(long min, long max) {
+    long[] wanted = members;
+    int at = wanted == null ? 0 : Arrays.binarySearch(wanted, min);
+    return wanted == null || at >= 0 || (~at < wanted.length && wanted[~at] <= max);
   }
 
   @Override
@@ -113,27 +123,41 @@ abstract class ValueFilter extends ColumnFilter {
       return count;
     }
     block.gather(column, rows, count, work);
-    long[] bits = Long.compareUnsigned(high - low, MAX_BITMAP_RANGE) < 0 ? bitmapOf(wanted) : null;
+    long[] bits = bitmapOf(wanted);
+    boolean exact = isNarrow();
     int kept = 0;
     for (int i = 0; i < count; i++) {
       rows[kept] = rows[i];
-      int offset = (int) (work[i] - low);
-      kept +=
-          bits != null
-              ? (int) (bits[offset / Long.SIZE] >>> offset) & 1
-              : ~Arrays.binarySearch(wanted, work[i]) >>> 31;
+      int bit = bitOf(work[i], exact, bits);
+      int found = (int) (bits[bit / Long.SIZE] >>> bit) & 1;
+      kept += exact || found == 0 ? found : ~Arrays.binarySearch(wanted, work[i]) >>> 31;
     }
     return kept;
   }
 
   private long[] bitmapOf(long[] wanted) {
     if (bitmap == null) {
-      bitmap = new long[(int) (high - low) / Long.SIZE + 1];
+      bitmap =
+          new long
+              [isNarrow()
+                  ? (int) (high - low) / Long.SIZE + 1
+                  : Integer.highestOneBit(wanted.length)];
       for (long member : wanted) {
-        bitmap[(int) (member - low) / Long.SIZE] |= 1L << (member - low);
+        int bit = bitOf(member, isNarrow(), bitmap);
+        bitmap[bit / Long.SIZE] |= 1L << bit;
       }
     }
     return bitmap;
+  }
+
+  private boolean isNarrow() {
+    return Long.compareUnsigned(high - low, MAX_BITMAP_RANGE) < 0;
+  }
+
+  private int bitOf(long value, boolean exact, long[] bits) {
+    return exact
+        ? (int) (value - low)
+        : (int) HashCommon.mix(value) & (bits.length * Long.SIZE - 1);
   }
 
   /** A null reads as 0, so it can have slipped through only if 0 is in the range. */
