@@ -41,6 +41,9 @@ final class MergePolicy {
   /** A merge should commit within the ten minutes for which an object's name is good. */
   private static final long MAX_TIER_ROWS = 256_000_000;
 
+  /** Two runs of this size cannot be merged, so the end of a load does not rewrite it all. */
+  private static final long FINAL_ROWS = MAX_TIER_ROWS / 5 * 3;
+
   private static final Duration ACTIVE = Duration.ofSeconds(3);
 
   /** After this long without an append, a bucket is merged further than its tiers call for. */
@@ -119,7 +122,7 @@ final class MergePolicy {
   }
 
   /** As many of the smallest runs as are worth merging, with each other and with some new rows. */
-  private static List<Entry> smallest(
+  private List<Entry> smallest(
       List<Run> runs, long newRows, long maxRows, Duration sinceAppend, boolean loading) {
     List<Entry> entries = new ArrayList<>();
     int worthwhile = 0;
@@ -130,13 +133,18 @@ final class MergePolicy {
       entries.addAll(run.entries());
       boolean repays =
           loading
-              ? total >= run.rows() * BULK_GROWTH
+              ? total >= bulkTarget(run.rows())
               : repays(run.rows(), total, runs.size(), sinceAppend);
       if (!alone && total <= maxRows && repays) {
         worthwhile = entries.size();
       }
     }
     return entries.subList(0, worthwhile);
+  }
+
+  /** A run of several outputs goes straight to its final size: see journal/bulk-loads.md. */
+  private double bulkTarget(long rows) {
+    return rows < 2L * outputRows ? rows * BULK_GROWTH : Math.max(FINAL_ROWS, 2 * rows);
   }
 
   private static boolean repays(long largest, long total, int runs, Duration sinceAppend) {

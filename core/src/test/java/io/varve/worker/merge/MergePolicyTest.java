@@ -51,8 +51,14 @@ class MergePolicyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"10, 500000, 3.1", "1, 300000, 4"})
-  void aBulkLoadIsRewrittenFewTimes(int batchesASecond, int batchRows, double maxRewrites) {
+  @CsvSource({
+    "20, 250000, 2.1, 40",
+    "10, 500000, 2.1, 40",
+    "30, 95000, 3.1, 36",
+    "1, 300000, 3.1, 36"
+  })
+  void aBulkLoadIsRewrittenFewTimes(
+      int batchesASecond, int batchRows, double maxRewrites, int maxRuns) {
     long rows = 0;
     int mostRuns = 0;
     while (rows < 1_080_000_000) {
@@ -64,11 +70,19 @@ class MergePolicyTest {
       merge(policy.background(bucket, Duration.ZERO, true));
       mostRuns = Math.max(mostRuns, bucket.size());
     }
+    long whileLoading = written;
+    for (int second = 0; second < 180; second++) {
+      merge(policy.background(bucket, Duration.ofSeconds(second), true));
+    }
     System.out.printf(
-        "%d batches a second: at most %d runs; a row is written %.1f times%n",
-        batchesASecond, mostRuns, (double) written / rows);
-    assertThat((double) written / rows).isLessThanOrEqualTo(maxRewrites);
-    assertThat(mostRuns).isLessThanOrEqualTo(36);
+        "%d batches a second: at most %d runs; a row is written %.1f times, and %.1f afterwards%n",
+        batchesASecond,
+        mostRuns,
+        (double) whileLoading / rows,
+        (double) (written - whileLoading) / rows);
+    assertThat((double) whileLoading / rows).isLessThanOrEqualTo(maxRewrites);
+    assertThat(written - whileLoading).as("rewritten once the load has ended").isLessThan(rows / 2);
+    assertThat(mostRuns).isLessThanOrEqualTo(maxRuns);
   }
 
   @Test
