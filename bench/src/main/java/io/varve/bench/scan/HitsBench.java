@@ -22,7 +22,9 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -62,6 +64,9 @@ public final class HitsBench {
         args.length > 2
             ? Arrays.stream(args, 2, args.length).mapToInt(Integer::parseInt).toArray()
             : IntStream.range(0, queries.size()).toArray();
+    for (int number : chosen) {
+      bench.check(queries.get(number));
+    }
     double plain = 0;
     double offset = 0;
     System.out.printf("%5s %9s %9s %7s%n", "query", "Varve ms", "DuckDB ms", "ratio");
@@ -83,17 +88,23 @@ public final class HitsBench {
     }
   }
 
+  private static String ours(String query) {
+    return query.replace("$GROUP", "$1");
+  }
+
+  private static String theirs(String query) {
+    return query.replace("$GROUP", "\\1");
+  }
+
   /** The best times of the engine and of DuckDB, which take turns. */
   private double[] time(String query) throws SQLException {
-    String ours = query.replace("$GROUP", "$1");
-    String theirs = query.replace("$GROUP", "\\1");
-    check(run(ours), theirs);
+
     double[] best = {Double.MAX_VALUE, Double.MAX_VALUE};
     for (int round = 0; round < ROUNDS; round++) {
       long start = System.nanoTime();
-      run(ours);
+      run(ours(query));
       long middle = System.nanoTime();
-      duckDb.executeQuery(theirs).close();
+      duckDb.executeQuery(theirs(query)).close();
       best[0] = Math.min(best[0], (middle - start) / 1e6);
       best[1] = Math.min(best[1], (System.nanoTime() - middle) / 1e6);
     }
@@ -107,12 +118,24 @@ public final class HitsBench {
     CompiledSelect stage =
         CompiledSelect.compile(planned.stages().getFirst(), data.schema.types(), Functions.LIBRARY);
     List<Segment> segments = data.segments;
+    Supplier<Scan> scans = () -> stage.open(planned.params(), Limits.NONE);
+    Scan all =
+        inLanes(
+            scans.get(),
+            scans,
+            segments.stream().<Consumer<Scan>>map(segment -> scan -> scan.add(segment)).toList());
+    List<Consumer<Scan>> parts = all.takeParts(true);
+    return (parts.isEmpty() ? all : inLanes(all, scans, parts)).finish();
+  }
+
+  private Scan inLanes(Scan first, Supplier<Scan> more, List<Consumer<Scan>> pieces) {
+    AtomicInteger next = new AtomicInteger();
     return IntStream.range(0, threads)
         .parallel()
         .mapToObj(lane -> {
-          Scan scan = stage.open(planned.params(), Limits.NONE);
-          for (int i = lane; i < segments.size(); i += threads) {
-            scan.add(segments.get(i));
+          Scan scan = lane == 0 ? first : more.get();
+          for (int i = next.getAndIncrement(); i < pieces.size(); i = next.getAndIncrement()) {
+            pieces.get(i).accept(scan);
           }
           return scan;
         })
@@ -120,12 +143,13 @@ public final class HitsBench {
           one.merge(other);
           return one;
         })
-        .orElseThrow()
-        .finish();
+        .orElseThrow();
   }
 
   /** DuckDB is told to break ties as the engine does. Without an order, any of its rows will do. */
-  private void check(RowBatch answer, String query) throws SQLException {
+  private void check(String template) throws SQLException {
+    RowBatch answer = run(ours(template));
+    String query = theirs(template);
     List<List<String>> found = rowsOf(answer);
     List<List<String>> expected = new ArrayList<>();
     if (query.contains(" ORDER BY ")) {

@@ -1,6 +1,8 @@
 package io.varve.query.exec;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.varve.query.exec.group.GroupParts;
 import io.varve.query.exec.group.Grouper;
 import io.varve.query.exec.kernel.Batch;
 import io.varve.query.exec.kernel.Cells;
@@ -10,8 +12,10 @@ import io.varve.query.exec.read.RowSink;
 import io.varve.query.exec.read.Span;
 import io.varve.query.exec.rows.RowCollector;
 import io.varve.segment.column.RowBatch;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a scan has found so far, within its limits: groups that may still grow, and final rows. */
@@ -26,6 +30,8 @@ final class Results implements RowSink {
   private final @Nullable Consumer<RowBatch> sink;
   private final RowCollector rows;
   private @Nullable Grouper groups;
+  private @Nullable ManyGroups many;
+  private @Nullable Runnable partCloser;
   private boolean groupsClosed;
 
   Results(
@@ -72,6 +78,11 @@ final class Results implements RowSink {
   }
 
   @Override
+  public @Nullable String lastUsefulText() {
+    return rows.lastUsefulText();
+  }
+
+  @Override
   public void checkLimits() {
     if (sink != null
         && !rows.ordered()
@@ -89,6 +100,11 @@ final class Results implements RowSink {
   }
 
   long bytes() {
+    return tableBytes() + (many == null ? 0 : many.bytes());
+  }
+
+  /** What it holds besides the groups that are set aside. */
+  long tableBytes() {
     return rows.bytes() + (groups == null ? 0 : groups.bytes());
   }
 
@@ -112,16 +128,97 @@ final class Results implements RowSink {
         : Span.ALL;
   }
 
+  @Override
+  public boolean crowded() {
+    return groups != null
+        && groups.hashedEntries() > (many == null ? ManyGroups.CACHED_ENTRIES : many.maxEntries())
+        && limits.fastPaths()
+        && limits.maxGroups() == Integer.MAX_VALUE;
+  }
+
+  @Override
+  public void setGroupsAside() {
+    groups().moveTo(many().parts);
+    many().dropRepeats();
+  }
+
+  private ManyGroups many() {
+    if (many == null) {
+      many = new ManyGroups(stage.select(), workspace, limits);
+    }
+    return many;
+  }
+
+  /** Takes over what another has set aside, and what it should have if its groups come here. */
+  void takeAsideFrom(Results other) {
+    if (other.groups != null
+        && other.groups.hashedEntries() > 0
+        && (hasAside() || other.hasAside())) {
+      other.groups.moveTo(other.many().parts);
+    }
+    if (other.hasAside()) {
+      many().parts.takeAll(other.many().parts);
+    }
+  }
+
+  private boolean hasAside() {
+    return many != null && many.parts.bytes() > 0;
+  }
+
+  /** If any groups are set aside, removes all groups, as the runs of each part. */
+  List<List<byte[]>> takeParts() {
+    if (!hasAside()) {
+      return List.of();
+    }
+    groups().moveTo(many().parts);
+    checkLimits();
+    return IntStream.range(0, GroupParts.COUNT)
+        .mapToObj(many().parts::take)
+        .filter(runs -> !runs.isEmpty())
+        .toList();
+  }
+
+  /** Adds a part whose groups may still grow. */
+  void addOpenPart(List<byte[]> runs) {
+    many().condense(runs);
+    checkLimits();
+  }
+
+  /** Adds a part whose groups are complete. */
+  void addWholePart(List<byte[]> runs) {
+    if (rows.full()) {
+      return;
+    }
+    Grouper part = many().merged;
+    many().merge(runs);
+    if (stage.select().groupBy().isEmpty()) {
+      part.settle();
+      ByteBuf settled = Unpooled.buffer();
+      part.write(settled, true);
+      groups().merge(settled);
+    } else {
+      if (partCloser == null) {
+        partCloser = closerOf(part);
+      }
+      partCloser.run();
+    }
+    part.clear();
+  }
+
   /** Takes the groups as complete, and turns those that pass HAVING into rows. */
   void closeGroups() {
+    takeParts().forEach(this::addWholePart);
     if (stage.select().grouped() && !groupsClosed) {
       groups();
     }
     groupsClosed = true;
-    Grouper closing = groups;
-    if (closing == null) {
-      return;
+    if (groups != null) {
+      closerOf(groups).run();
+      groups = null;
     }
+  }
+
+  private Runnable closerOf(Grouper closing) {
     Batch batch = new Batch(workspace, stage.groupColumns(), stage.select().having());
     IntConsumer decode =
         count -> {
@@ -131,18 +228,19 @@ final class Results implements RowSink {
         };
     boolean late = limits.fastPaths() && !stage.choosesGroupsByStrings();
     IntConsumer collector = late ? rows.feed(batch, decode) : rows.feed(batch);
-    for (int from = 0; from < closing.groups() && !rows.full(); from += Cells.CAPACITY) {
-      int count = Math.min(Cells.CAPACITY, closing.groups() - from);
-      for (int column : stage.groupColumns()) {
-        closing.load(column, from, count, batch.column(column));
+    return () -> {
+      for (int from = 0; from < closing.groups() && !rows.full(); from += Cells.CAPACITY) {
+        int count = Math.min(Cells.CAPACITY, closing.groups() - from);
+        for (int column : stage.groupColumns()) {
+          closing.load(column, from, count, batch.column(column));
+        }
+        if (!late) {
+          decode.accept(count);
+        }
+        collector.accept(batch.filter(count));
+        checkLimits();
       }
-      if (!late) {
-        decode.accept(count);
-      }
-      collector.accept(batch.filter(count));
-      checkLimits();
-    }
-    groups = null;
+    };
   }
 
   void write(ByteBuf out, boolean peer) {
@@ -150,6 +248,10 @@ final class Results implements RowSink {
     out.writeBoolean(groupsClosed).writeBoolean(groups != null);
     if (groups != null) {
       groups.write(out, peer);
+    }
+    out.writeBoolean(hasAside());
+    if (hasAside()) {
+      many().parts.write(out);
     }
     out.writeBoolean(rows.heldRows() > 0);
     if (rows.heldRows() > 0) {
@@ -163,7 +265,13 @@ final class Results implements RowSink {
       groups().merge(in);
     }
     if (in.readBoolean()) {
+      many().parts.merge(in);
+    }
+    if (in.readBoolean()) {
       rows.merge(in);
+    }
+    if (hasAside() && bytes() > limits.maxBytes() / 2) {
+      many().dropRepeats();
     }
     checkLimits();
   }

@@ -194,6 +194,11 @@ public final class Scan {
     return results.bytes();
   }
 
+  /** How much of that another scan would have to go through to {@link #merge} it. */
+  public long mergedBytes() {
+    return results.tableBytes();
+  }
+
   /** Call before it is put aside unfinished. Throws if there is no memory for it to wait in. */
   public void linger() {
     limits.memory().linger();
@@ -210,8 +215,10 @@ public final class Scan {
    * scan.
    */
   public void merge(Scan other) {
+    other.retireReader();
+    results.takeAsideFrom(other.results);
     // Past 4 MiB a buffer grows in steps of that size, and each step copies all of it.
-    ByteBuf partial = Unpooled.buffer((int) Math.min(other.heldBytes() / 2, 1 << 30));
+    ByteBuf partial = Unpooled.buffer((int) Math.min(other.mergedBytes() / 2, 1 << 30));
     try {
       other.writeForPeers(partial);
       mergePartial(partial);
@@ -226,6 +233,29 @@ public final class Scan {
     ByteBuf checked = Wire.readChecked(in);
     earlier = earlier.plus(ScanStats.read(checked));
     results.merge(checked);
+    if (results.crowded()) {
+      if (reader != null) {
+        reader.flush();
+      }
+      results.setGroupsAside();
+    }
+  }
+
+  /**
+   * Once it has all its input, hands out the work of merging a great many groups, so that threads
+   * can share it. Each part must then be given once, to this scan or to another that is merged with
+   * it. With few groups there are no parts.
+   *
+   * @param whole whether it will end as whole groups, and not with {@link #writePartial}
+   */
+  public List<Consumer<Scan>> takeParts(boolean whole) {
+    retireReader();
+    List<Consumer<Scan>> parts = new ArrayList<>();
+    for (List<byte[]> runs : results.takeParts()) {
+      parts.add(
+          whole ? scan -> scan.results.addWholePart(runs) : scan -> scan.results.addOpenPart(runs));
+    }
+    return parts;
   }
 
   /** Ends the scan, writing what it found for {@link #mergePartial}. */

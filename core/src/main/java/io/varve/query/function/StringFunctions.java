@@ -46,8 +46,7 @@ final class StringFunctions {
         text("REPEAT", StringFunctions::repeat, STRING, LONG),
         text("DECODE_BASE64_UTF8", StringFunctions::decodeBase64, STRING),
         text("$FORMAT", StringFunctions::format, STRING).acceptingNulls(),
-        Overload.of(
-            "LENGTH", LONG, List.of(STRING), (in, out) -> out.setLong(in.getString(0).length())),
+        Overload.of("LENGTH", LONG, List.of(STRING), (in, out) -> out.setLong(in.getLength(0))),
         Overload.of(
                 "STRPOS",
                 LONG,

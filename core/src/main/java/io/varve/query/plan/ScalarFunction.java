@@ -26,6 +26,11 @@ public interface ScalarFunction {
     double getDouble(int index);
 
     String getString(int index);
+
+    /** A string's length, which may be known without decoding it. */
+    default int getLength(int index) {
+      return getString(index).length();
+    }
   }
 
   /** Where the function puts its value. */

@@ -108,6 +108,14 @@ public final class SegmentBytes {
     } while (evictedSince(stamp));
   }
 
+  public void copy(long from, int[] out, int at, int count) {
+    long stamp;
+    do {
+      stamp = enter(from, from + (long) count * Integer.BYTES);
+      MemorySegment.copy(memory, Bits.INT, from, out, at, count);
+    } while (evictedSince(stamp));
+  }
+
   public void copy(long from, long[] out, int words) {
     long stamp;
     do {

@@ -18,8 +18,17 @@ public interface Dictionary {
   /** Adds a string to a list, with no object for it. */
   void copyTo(int code, Utf8List out);
 
+  /** The same for the codes from {@code from} up to {@code to}. */
+  void copyTo(int from, int to, Utf8List out);
+
+  /** True promises that the strings ascend with their codes, as {@link String#compareTo} has it. */
+  boolean isSorted();
+
   /** A hint that the strings of these codes, a few dozen, are about to be read. */
   void prefetch(int[] codes, int from, int to);
+
+  /** A hint that a good share of its strings are about to be read, in no order. */
+  void prefetchAll();
 
   /** The string's code, or -1. */
   int codeOf(String value);

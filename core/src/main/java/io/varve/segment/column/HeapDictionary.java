@@ -37,12 +37,27 @@ public final class HeapDictionary implements Dictionary {
   }
 
   @Override
+  public void copyTo(int from, int to, Utf8List out) {
+    for (int code = from; code < to; code++) {
+      copyTo(code, out);
+    }
+  }
+
+  @Override
+  public boolean isSorted() {
+    return false;
+  }
+
+  @Override
   public long touch(String value, int step) {
     return 0;
   }
 
   @Override
   public void prefetch(int[] codes, int from, int to) {}
+
+  @Override
+  public void prefetchAll() {}
 
   @Override
   public int codeOf(String value) {

@@ -52,6 +52,20 @@ public final class Utf8List {
     return new String(bytes, starts[index], lengthOf(index), UTF_8);
   }
 
+  /** The length of what {@link #get} gives. */
+  public int utf16Length(int index) {
+    int length = lengthOf(index);
+    for (int at = starts[index], end = starts[index + 1]; at < end; at += Long.BYTES) {
+      long word = word(at, end);
+      long tops = word & EACH_BYTE << 7;
+      // A byte 10xxxxxx continues a character, and 1111xxxx starts one of two units.
+      length +=
+          Long.bitCount(tops & word << 1 & word << 2 & word << 3)
+              - Long.bitCount(tops & ~(word << 1));
+    }
+    return length;
+  }
+
   private int lengthOf(int index) {
     return starts[index + 1] - starts[index];
   }
@@ -89,6 +103,31 @@ public final class Utf8List {
   public void add(SegmentBytes file, long from, int length) {
     int at = reserve(length);
     file.copyWords(from, bytes, at, length);
+  }
+
+  /**
+   * Adds strings that lie end to end in a segment, from the offsets of their starts and last end.
+   */
+  public void addAll(SegmentBytes file, long offsets, int count) {
+    int first = file.getInt(offsets);
+    int length = file.getInt(offsets + (long) count * Integer.BYTES) - first;
+    int at = reserve(count, length);
+    file.copy(first, bytes, at, length);
+    file.copy(offsets + Integer.BYTES, starts, size + 1, count);
+    for (int i = size + 1; i <= size + count; i++) {
+      starts[i] += at - first;
+    }
+    size += count;
+  }
+
+  /** Makes room for some strings, and returns where their bytes start. */
+  private int reserve(int count, int length) {
+    int at = starts[size];
+    grow(Math.addExact(at + Long.BYTES, length));
+    if (size + count >= starts.length) {
+      starts = Arrays.copyOf(starts, 2 * (size + count));
+    }
+    return at;
   }
 
   /** Adds a string for the caller to fill in, and returns where it starts. */

@@ -42,12 +42,25 @@ final class SharedDictionary implements Dictionary {
   }
 
   @Override
+  public void copyTo(int from, int to, Utf8List out) {
+    lookup.copyTo(from, to, out);
+  }
+
+  @Override
+  public boolean isSorted() {
+    return true; // It is a stored one's copy.
+  }
+
+  @Override
   public long touch(String value, int step) {
     return 0;
   }
 
   @Override
   public void prefetch(int[] codes, int from, int to) {}
+
+  @Override
+  public void prefetchAll() {}
 
   @Override
   public int codeOf(String value) {

@@ -2,6 +2,7 @@ package io.varve.store.scan;
 
 import io.varve.base.Clock;
 import io.varve.query.exec.Scan;
+import io.varve.schema.Slots;
 import io.varve.store.scan.ScanWork.Piece;
 import io.varve.store.scheduler.RunQueue;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,10 +55,22 @@ final class ParallelScans {
       return CompletableFuture.completedFuture(scan);
     }
     scan.linger();
-    long heldBytes = scan.heldBytes();
+    long mergedBytes = scan.mergedBytes();
     flow.proceed(new Lane(run, share, scan));
-    run.widen(heldBytes);
+    run.widen(mergedBytes);
     return run.result;
+  }
+
+  /** Merges a scan's groups in lanes too, if they are a great many. See {@link Scan#takeParts}. */
+  CompletableFuture<Scan> mergeParts(
+      RunQueue.Flow flow, Scan scan, boolean whole, Supplier<Scan> more) {
+    List<Consumer<Scan>> parts = scan.takeParts(whole);
+    if (parts.isEmpty()) {
+      return CompletableFuture.completedFuture(scan);
+    }
+    Pieces pieces = new Pieces(scan, Slots.ALL, null);
+    parts.forEach(part -> pieces.add(part::accept, null));
+    return run(flow, pieces, scan, more);
   }
 
   int running() {
@@ -123,8 +137,8 @@ final class ParallelScans {
       return shares.left() == 0;
     }
 
-    synchronized void widen(long heldBytes) {
-      long laneNanos = LANE_NANOS + LANE_NANOS_PER_HELD_BYTE * heldBytes;
+    synchronized void widen(long mergedBytes) {
+      long laneNanos = LANE_NANOS + LANE_NANOS_PER_HELD_BYTE * mergedBytes;
       long paidFor = Math.max(expectedNanos, spentNanos.get()) / laneNanos;
       long wanted = Math.min(paidFor, shares.left() / PIECES_PER_LANE);
       for (; lanes < wanted && runningLanes.get() < maxLanes; lanes++) {
@@ -216,7 +230,7 @@ final class ParallelScans {
       if (done) {
         run.finish(own);
       } else {
-        run.widen(own.heldBytes());
+        run.widen(own.mergedBytes());
       }
       return done;
     }

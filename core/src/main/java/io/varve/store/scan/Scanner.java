@@ -115,15 +115,17 @@ public final class Scanner {
             ? work.fetch(cache)
                 .thenComposeAsync(_ -> lanes.run(flow, work.pieces(), scan, scans), flow::fork)
             : lanes.run(flow, work.pieces(), scan, scans);
-    return scanned.thenApply(done -> {
-      byte[] result =
-          encode(
-              done, request.want(), key >= 0 && request.range().isWhole() && select.groupsBy(key));
-      if (layout != null) {
-        layout.observe(done.stats());
-      }
-      return new ScanReply.Scanned(work.coverage(), partial, done.stats(), result);
-    });
+    boolean groupedByKey = key >= 0 && request.range().isWhole() && select.groupsBy(key);
+    boolean whole = groupedByKey || request.want() == ScanRequest.Want.ROWS;
+    return scanned
+        .thenCompose(done -> lanes.mergeParts(flow, done, whole, scans))
+        .thenApply(done -> {
+          byte[] result = encode(done, request.want(), groupedByKey);
+          if (layout != null) {
+            layout.observe(done.stats());
+          }
+          return new ScanReply.Scanned(work.coverage(), partial, done.stats(), result);
+        });
   }
 
   private @Nullable Layout layoutFor(ScanRequest request, CompiledSelect select, TableImage image) {

@@ -10,8 +10,8 @@ interface Accumulator {
 
   void add(GroupsOfRows groups, Operands operands);
 
-  /** Writes the state of the first {@code groups} groups. */
-  void write(int groups, ByteBuf out);
+  /** Writes the state of some groups, in that order. */
+  void write(int[] groups, ByteBuf out);
 
   /** Adds what another scan's accumulator wrote. */
   void merge(ByteBuf in, Renumbering renumbering);

@@ -18,7 +18,7 @@ record Average(Sum sum, Count count) implements Accumulator {
   }
 
   @Override
-  public void write(int groups, ByteBuf out) {
+  public void write(int[] groups, ByteBuf out) {
     sum.write(groups, out);
     count.write(groups, out);
   }

@@ -49,7 +49,7 @@ final class Count implements Accumulator {
   }
 
   @Override
-  public void write(int groups, ByteBuf out) {
+  public void write(int[] groups, ByteBuf out) {
     PackedLongs.write(counts, groups, out);
   }
 

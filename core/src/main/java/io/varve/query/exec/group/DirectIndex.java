@@ -36,6 +36,16 @@ final class DirectIndex {
     widths = new int[words];
   }
 
+  /** Call when the table is cleared. */
+  void clear() {
+    Arrays.fill(widths, 0);
+    groups = new int[0];
+    bits = 0;
+    rowsSeen = 0;
+    measured = 0;
+    indexed = 0;
+  }
+
   /** Gets ready for a batch, unless the tuples differ too much. Returns whether it did. */
   boolean prepare(GroupTable table, long[][] words, int firstVarying, int rows) {
     if (bits > MAX_BITS) {

@@ -35,8 +35,8 @@ final class DoubleSum implements Sum {
   }
 
   @Override
-  public void write(int groups, ByteBuf out) {
-    for (int group = 0; group < groups; group++) {
+  public void write(int[] groups, ByteBuf out) {
+    for (int group : groups) {
       out.writeBoolean(seen[group]).writeDoubleLE(sums[group]);
     }
   }

@@ -52,6 +52,15 @@ final class GroupKeys {
     return table.bytes();
   }
 
+  /** How many groups are found by hashing. */
+  int hashed() {
+    return table.hashed();
+  }
+
+  void clear() {
+    table.clear();
+  }
+
   private boolean isString(int key) {
     return keys.get(key).type() == ColumnType.STRING;
   }
@@ -133,16 +142,51 @@ final class GroupKeys {
     return ids;
   }
 
-  /** {@code spelled} is what {@link #spell} gave, or null to write strings' ids as they are. */
-  void write(ByteBuf out, int @Nullable [] spelled) {
-    out.writeIntLE(table.size());
-    for (int from = 0; from < table.size(); from += Cells.CAPACITY) {
-      int count = Math.min(table.size() - from, Cells.CAPACITY);
-      for (int position = 0; position < buffers.length; position++) {
-        long[] column = buffers[position];
-        int[] others = position > 0 && isString(position - 1) ? spelled : null;
-        for (int i = 0; i < count; i++) {
-          column[i] = others == null ? table.word(from + i, position) : others[from + i];
+  /**
+   * A hash of each group's keys, on which all scans agree.
+   *
+   * @param spelled what {@link #spell} gave, or null if the groups hold their own strings' ids
+   */
+  long[] hashes(int @Nullable [] spelled, int[] stringHashes) {
+    long[] hashes = new long[groups()];
+    for (int key = 0; key < keys.size(); key++) {
+      boolean text = isString(key);
+      for (int group = 0; group < hashes.length; group++) {
+        long word = table.word(group, key + 1);
+        if (text && !isNull(table.word(group, 0), key)) {
+          word = stringHashes[spelled == null ? (int) word : spelled[group]];
+        }
+        hashes[group] = GroupParts.mix(hashes[group], word);
+      }
+    }
+    return hashes;
+  }
+
+  /**
+   * Writes the keys of some groups.
+   *
+   * @param spelled what {@link #spell} gave, or null to take strings' ids as they are
+   * @param picked renumbers those ids, unless all strings are written
+   */
+  void write(int[] groups, int @Nullable [] spelled, @Nullable PickedStrings picked, ByteBuf out) {
+    out.writeIntLE(groups.length);
+    long[] flags = buffers[0];
+    for (int from = 0; from < groups.length && !keys.isEmpty(); from += Cells.CAPACITY) {
+      int count = Math.min(groups.length - from, Cells.CAPACITY);
+      table.gather(0, groups, from, count, flags);
+      PackedLongs.write(flags, count, out);
+      for (int key = 0; key < keys.size(); key++) {
+        long[] column = buffers[key + 1];
+        table.gather(key + 1, groups, from, count, column);
+        if (spelled != null && isString(key)) {
+          for (int i = 0; i < count; i++) {
+            column[i] = spelled[groups[from + i]];
+          }
+        }
+        if (picked != null && isString(key)) {
+          for (int i = 0; i < count; i++) {
+            column[i] = isNull(flags[i], key) ? 0 : picked.pick((int) column[i]);
+          }
         }
         PackedLongs.write(column, count, out);
       }
@@ -156,13 +200,13 @@ final class GroupKeys {
    */
   int[] merge(ByteBuf in, int[] stringIds, GroupsOfRows assignment) {
     int[] groups = new int[in.readIntLE()];
-    for (int from = 0; from < groups.length; from += Cells.CAPACITY) {
+    for (int from = 0; from < groups.length && !keys.isEmpty(); from += Cells.CAPACITY) {
       int count = Math.min(groups.length - from, Cells.CAPACITY);
       readTuples(in, stringIds, count);
       assignment.assign(table, buffers, 0, count);
       System.arraycopy(assignment.groupOfRow(), 0, groups, from, count);
     }
-    return keys.isEmpty() ? new int[] {0} : groups;
+    return groups;
   }
 
   private void readTuples(ByteBuf in, int[] stringIds, int count) {

@@ -53,6 +53,27 @@ final class GroupTable {
     return hashed == size;
   }
 
+  /** How many tuples are in the hash table. */
+  int hashed() {
+    return hashed;
+  }
+
+  /** Forgets every tuple, and keeps the memory. */
+  void clear() {
+    if (hashed > 0) {
+      Arrays.fill(slots, 0);
+    }
+    hashed = 0;
+    size = 0;
+  }
+
+  /** Copies one word of {@code count} of the listed tuples to the start of {@code out}. */
+  void gather(int position, int[] listed, int from, int count, long[] out) {
+    for (int i = 0; i < count; i++) {
+      out[i] = tuples[listed[from + i] * width + position];
+    }
+  }
+
   long word(int tuple, int position) {
     return tuples[tuple * width + position];
   }

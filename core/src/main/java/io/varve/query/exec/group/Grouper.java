@@ -1,6 +1,8 @@
 package io.varve.query.exec.group;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.KeptStrings;
 import io.varve.query.exec.kernel.Kernel;
@@ -17,6 +19,7 @@ import io.varve.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The groups of one scan. Raw rows, projections' rows and other scans' groups all add to them. */
 public final class Grouper {
@@ -41,7 +44,7 @@ public final class Grouper {
         new GroupsOfRows(
             scratch, shortcuts ? new DirectIndex(select.groupBy().size() + 1, scratch) : null);
     for (Aggregate aggregate : select.aggregates()) {
-      accumulators.add(accumulatorOf(aggregate));
+      accumulators.add(distinctIfAsked(aggregate, accumulatorOf(aggregate), shortcuts));
     }
     makeRoom();
   }
@@ -51,9 +54,9 @@ public final class Grouper {
     boolean text = type == ColumnType.STRING;
     boolean max = aggregate.kind() == Aggregate.Kind.MAX;
     return switch (aggregate.kind()) {
-      case COUNT -> distinctIfAsked(aggregate, new Count());
-      case SUM -> distinctIfAsked(aggregate, sumOf(type));
-      case AVG -> distinctIfAsked(aggregate, new Average(sumOf(type), new Count()));
+      case COUNT -> new Count();
+      case SUM -> sumOf(type);
+      case AVG -> new Average(sumOf(type), new Count());
       case MIN, MAX ->
           text
               ? new StringExtreme(workspace.strings(), max)
@@ -61,12 +64,9 @@ public final class Grouper {
       case APPROX_COUNT_DISTINCT -> new Sketches.DistinctCount(text ? workspace.strings() : null);
       case EARLIEST, LATEST ->
           new ValueAtExtreme(type, workspace.strings(), aggregate.kind() == Aggregate.Kind.LATEST);
-      case VAR_POP, VAR_SAMP ->
-          distinctIfAsked(
-              aggregate, new Variance(type, aggregate.kind() == Aggregate.Kind.VAR_SAMP));
+      case VAR_POP, VAR_SAMP -> new Variance(type, aggregate.kind() == Aggregate.Kind.VAR_SAMP);
       case STRING_AGG -> new JoinedStrings(aggregate, workspace.strings());
-      case APPROX_QUANTILE ->
-          distinctIfAsked(aggregate, new Sketches.Quantile(type, aggregate.fraction()));
+      case APPROX_QUANTILE -> new Sketches.Quantile(type, aggregate.fraction());
     };
   }
 
@@ -74,11 +74,15 @@ public final class Grouper {
     return type == ColumnType.DOUBLE ? new DoubleSum() : new LongSum();
   }
 
-  private Accumulator distinctIfAsked(Aggregate aggregate, Accumulator inner) {
+  private Accumulator distinctIfAsked(Aggregate aggregate, Accumulator inner, boolean shortcuts) {
     boolean text = aggregate.argumentType() == ColumnType.STRING;
-    return aggregate.distinct()
-        ? new Distinct(inner, text ? kept : null, workspace.scratch())
-        : inner;
+    return switch (aggregate.kind()) {
+      case COUNT, SUM, AVG, VAR_POP, VAR_SAMP, APPROX_QUANTILE ->
+          aggregate.distinct()
+              ? new Distinct(inner, text ? kept : null, workspace.scratch(), shortcuts)
+              : inner;
+      case MIN, MAX, APPROX_COUNT_DISTINCT, EARLIEST, LATEST, STRING_AGG -> inner;
+    };
   }
 
   private void makeRoom() {
@@ -157,14 +161,112 @@ public final class Grouper {
 
   /** A {@code peer} has the same vocabulary, if any, and then needs no strings. */
   public void write(ByteBuf out, boolean peer) {
-    KeyStrings strings = kept.pool() instanceof KeyStrings own ? own : new KeyStrings();
-    int[] spelled =
-        !peer && kept.pool() instanceof Vocabulary shared ? keys.spell(shared, strings) : null;
-    strings.write(out);
-    keys.write(out, spelled);
+    KeyStrings strings = ownStrings();
+    int[] spelled = peer ? null : spell(strings);
+    strings.write(upTo(strings.size()), strings.size(), out);
+    int[] all = upTo(groups());
+    keys.write(all, spelled, null, out);
     for (Accumulator accumulator : accumulators) {
-      accumulator.write(groups(), out);
+      accumulator.write(all, out);
     }
+  }
+
+  static int[] upTo(int end) {
+    int[] numbers = new int[end];
+    for (int i = 0; i < end; i++) {
+      numbers[i] = i;
+    }
+    return numbers;
+  }
+
+  private KeyStrings ownStrings() {
+    return kept.pool() instanceof KeyStrings own ? own : new KeyStrings();
+  }
+
+  private int @Nullable [] spell(KeyStrings into) {
+    return kept.pool() instanceof Vocabulary shared ? keys.spell(shared, into) : null;
+  }
+
+  /** The size of its largest hash table. */
+  public int hashedEntries() {
+    int most = Math.max(keys.hashed(), kept.pool() instanceof KeyStrings own ? own.size() : 0);
+    for (Accumulator accumulator : accumulators) {
+      most = accumulator instanceof Distinct distinct ? Math.max(most, distinct.pairs()) : most;
+    }
+    return most;
+  }
+
+  /**
+   * Sets every group aside, and starts again with none. Without keys, the one group's distinct
+   * values are divided instead. No batch may hold the id of a kept string at that moment.
+   */
+  public void moveTo(GroupParts parts) {
+    KeyStrings strings = ownStrings();
+    int[] spelled = spell(strings);
+    int[] stringHashes = strings.hashes();
+    long[] hashes = keys.hashes(spelled, stringHashes);
+    int[][] members = GroupParts.divide(hashes);
+    int[][][] pairs = new int[accumulators.size()][][];
+    for (int i = 0; i < pairs.length; i++) {
+      if (accumulators.get(i) instanceof Distinct distinct) {
+        pairs[i] =
+            select.groupBy().isEmpty()
+                ? distinct.divideByValue(stringHashes)
+                : distinct.divideByGroup(hashes);
+      }
+    }
+    int[] places = new int[hashes.length];
+    PickedStrings picked = new PickedStrings(strings);
+    ByteBuf head = Unpooled.buffer();
+    ByteBuf body = Unpooled.buffer();
+    for (int part = 0; part < GroupParts.COUNT; part++) {
+      int[] groups = members[part];
+      for (int place = 0; place < groups.length; place++) {
+        places[groups[place]] = place;
+      }
+      keys.write(groups, spelled, picked, body.clear());
+      int entries = groups.length;
+      for (int i = 0; i < pairs.length; i++) {
+        if (accumulators.get(i) instanceof Distinct distinct) {
+          distinct.write(pairs[i][part], places, picked, body);
+          entries += pairs[i][part].length;
+        } else {
+          accumulators.get(i).write(groups, body);
+        }
+      }
+      picked.drainTo(head.clear());
+      if (entries > 0) {
+        parts.add(part, ByteBufUtil.getBytes(head.writeBytes(body)));
+      }
+    }
+    clear();
+  }
+
+  /** For a stage without keys: promises that its distinct values will come to no scan again. */
+  public void settle() {
+    ownStrings().clear();
+    for (Accumulator accumulator : accumulators) {
+      if (accumulator instanceof Distinct distinct) {
+        distinct.settle();
+      }
+    }
+  }
+
+  /** Forgets every group. */
+  public void clear() {
+    ownStrings().clear();
+    keys.clear();
+    assignment.clear();
+    for (int i = 0; i < accumulators.size(); i++) {
+      Accumulator empty = accumulatorOf(select.aggregates().get(i));
+      if (accumulators.get(i) instanceof Distinct distinct) {
+        distinct.clear(empty);
+      } else {
+        accumulators.set(i, empty);
+      }
+    }
+    capacity = 0;
+    makeRoom();
   }
 
   /** Adds the groups that another scan of the same stage wrote. */

@@ -44,6 +44,13 @@ final class GroupsOfRows {
     work = scratch.cells().values;
   }
 
+  /** Call when the table is cleared. */
+  void clear() {
+    if (direct != null) {
+      direct.clear();
+    }
+  }
+
   /** Puts every row in group 0. */
   void assignAll(int count) {
     rows = count;
@@ -145,20 +152,11 @@ final class GroupsOfRows {
     }
     long total = 0;
     long magnitudes = 0;
-    if (runs == 1) {
-      // Without the running totals, this compiles to vector instructions.
-      for (int row = 0; row < rows; row++) {
-        magnitudes |= values[row] + SAFE_MAGNITUDE;
-        total += values[row];
-      }
-      work[rows - 1] = total;
-    } else {
-      for (int row = 0; row < rows; row++) {
-        long value = values[row];
-        magnitudes |= value + SAFE_MAGNITUDE;
-        total += value;
-        work[row] = total;
-      }
+    for (int row = 0; row < rows; row++) {
+      long value = values[row];
+      magnitudes |= value + SAFE_MAGNITUDE;
+      total += value;
+      work[row] = total;
     }
     if (Long.compareUnsigned(magnitudes, 2 * SAFE_MAGNITUDE) >= 0) {
       return null;

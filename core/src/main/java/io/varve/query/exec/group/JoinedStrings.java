@@ -79,10 +79,10 @@ final class JoinedStrings implements Accumulator {
   }
 
   @Override
-  public void write(int groups, ByteBuf out) {
-    for (Collection<Item> group : items.subList(0, groups)) {
-      out.writeIntLE(group.size());
-      for (Item item : group) {
+  public void write(int[] groups, ByteBuf out) {
+    for (int group : groups) {
+      out.writeIntLE(items.get(group).size());
+      for (Item item : items.get(group)) {
         Wire.writeString(out.writeLongLE(item.number), item.text);
         Wire.writeString(out, item.value);
       }

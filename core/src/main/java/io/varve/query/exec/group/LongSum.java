@@ -36,12 +36,28 @@ final class LongSum implements Sum {
       }
       return;
     }
+    if (groups.runs() == 1) {
+      addAll(groups.groupOfRun()[0], values, groups.rows());
+      return;
+    }
     long[] sumsOfRuns = groups.sumsOfRuns(values);
     if (sumsOfRuns != null) {
       addEach(groups.groupOfRun(), sumsOfRuns, groups.runs());
     } else {
       addEach(groups.groupOfRow(), values, groups.rows());
     }
+  }
+
+  /** Halves of a batch's values cannot overflow, and are summed with vector instructions. */
+  private void addAll(int group, long[] values, int count) {
+    long highs = 0;
+    long lows = 0;
+    for (int i = 0; i < count; i++) {
+      highs += values[i] >> Integer.SIZE;
+      lows += values[i] & 0xFFFF_FFFFL;
+    }
+    addProduct(group, highs, 1L << Integer.SIZE);
+    addTo(group, lows);
   }
 
   private void addEach(int[] groups, long[] values, int count) {
@@ -86,9 +102,9 @@ final class LongSum implements Sum {
   }
 
   @Override
-  public void write(int groups, ByteBuf out) {
+  public void write(int[] groups, ByteBuf out) {
     PackedLongs.write(sums, groups, out);
-    for (int group = 0; group < groups; group++) {
+    for (int group : groups) {
       if (!seen[group] || wrapsOf(group) != 0) {
         writeOddities(groups, out.writeBoolean(true));
         return;
@@ -98,11 +114,12 @@ final class LongSum implements Sum {
   }
 
   /** Most results have no sum that is null or has wrapped, and leave these columns out. */
-  private void writeOddities(int groups, ByteBuf out) {
-    long[] present = new long[groups];
-    Arrays.setAll(present, group -> seen[group] ? 1 : 0);
-    PackedLongs.write(present, groups, out);
-    PackedLongs.write(Arrays.copyOf(wraps, groups), groups, out);
+  private void writeOddities(int[] groups, ByteBuf out) {
+    long[] column = new long[groups.length];
+    Arrays.setAll(column, i -> seen[groups[i]] ? 1 : 0);
+    PackedLongs.write(column, column.length, out);
+    Arrays.setAll(column, i -> wrapsOf(groups[i]));
+    PackedLongs.write(column, column.length, out);
   }
 
   @Override

@@ -52,8 +52,8 @@ final class NumberExtreme implements Accumulator {
   }
 
   @Override
-  public void write(int groups, ByteBuf out) {
-    for (int group = 0; group < groups; group++) {
+  public void write(int[] groups, ByteBuf out) {
+    for (int group : groups) {
       out.writeBoolean(seen[group]).writeLongLE(ranks[group]);
     }
   }

@@ -34,6 +34,15 @@ final class PackedLongs {
     out.writeByte(width).writeBytes(packed, 0, count * width);
   }
 
+  /** Writes the values at some places. */
+  static void write(long[] values, int[] places, ByteBuf out) {
+    long[] picked = new long[places.length];
+    for (int i = 0; i < picked.length; i++) {
+      picked[i] = values[places[i]];
+    }
+    write(picked, picked.length, out);
+  }
+
   static void read(ByteBuf in, long[] values, int count) {
     long least = Wire.readSignedVarLong(in);
     int width = in.readByte();

@@ -61,8 +61,9 @@ abstract sealed class Sketches<S> implements Accumulator {
   }
 
   @Override
-  public void write(int groups, ByteBuf out) {
-    for (S sketch : sketches.subList(0, groups)) {
+  public void write(int[] groups, ByteBuf out) {
+    for (int group : groups) {
+      S sketch = sketches.get(group);
       byte[] bytes = sketch == null ? new byte[0] : toBytes(sketch);
       out.writeIntLE(bytes.length).writeBytes(bytes);
     }

@@ -43,8 +43,8 @@ final class StringExtreme implements Accumulator {
   }
 
   @Override
-  public void write(int groups, ByteBuf out) {
-    for (int group = 0; group < groups; group++) {
+  public void write(int[] groups, ByteBuf out) {
+    for (int group : groups) {
       String text = best[group];
       out.writeBoolean(text != null);
       if (text != null) {

@@ -80,8 +80,8 @@ final class ValueAtExtreme implements Accumulator {
   }
 
   @Override
-  public void write(int groups, ByteBuf out) {
-    for (int group = 0; group < groups; group++) {
+  public void write(int[] groups, ByteBuf out) {
+    for (int group : groups) {
       out.writeBoolean(seen[group]);
       if (seen[group]) {
         Wire.writeString(out.writeLongLE(times[group]).writeLongLE(numbers[group]), texts[group]);

@@ -49,8 +49,8 @@ final class Variance implements Accumulator {
   }
 
   @Override
-  public void write(int groups, ByteBuf out) {
-    for (int group = 0; group < groups; group++) {
+  public void write(int[] groups, ByteBuf out) {
+    for (int group : groups) {
       out.writeLongLE(counts[group]).writeDoubleLE(means[group]).writeDoubleLE(squares[group]);
     }
   }

@@ -176,6 +176,11 @@ final class CallKernel implements Kernel, ScalarFunction.Arguments, ScalarFuncti
   }
 
   @Override
+  public int getLength(int index) {
+    return strings.length(getLong(index));
+  }
+
+  @Override
   public void setLong(long value) {
     result = value;
     resultMissing = false;

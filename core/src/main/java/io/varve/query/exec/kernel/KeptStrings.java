@@ -27,8 +27,9 @@ public final class KeptStrings<P extends StringIds> {
 
   /** Writes the kept id of each passing id, and 0 for the rows that {@code skip} flags. */
   public void keep(long[] ids, boolean @Nullable [] skip, int rows, long[] out, int at) {
-    if (epoch != passing.epoch()) {
-      epoch = passing.epoch();
+    // Both only rise, so their sum changes when either does.
+    if (epoch != passing.epoch() + kept.epoch()) {
+      epoch = passing.epoch() + kept.epoch();
       Arrays.fill(known, 0);
     }
     if (known.length < passing.size()) {

@@ -133,7 +133,12 @@ public final class Kernels {
     return new CompareKernel(op, ordered(left, type), ordered(right, type), scratch.cells());
   }
 
+  /** Gives values whose bits compare as the values do. For strings that holds of equality only. */
   private Kernel ordered(Kernel kernel, ColumnType type) {
+    if (type == ColumnType.STRING && !(kernel instanceof Constant)) {
+      Kernel canonical = map(kernel, strings::canonical);
+      return (rows, skip) -> (strings.hasCopies() ? canonical : kernel).evaluate(rows, skip);
+    }
     if (type != ColumnType.DOUBLE) {
       return kernel;
     }

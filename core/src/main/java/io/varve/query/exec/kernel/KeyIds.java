@@ -1,6 +1,6 @@
 package io.varve.query.exec.kernel;
 
-/** Ids of strings that never change, so that groups can hold them. */
+/** Ids of strings that last as long as the groups that hold them. */
 public sealed interface KeyIds extends StringIds permits KeyStrings, Vocabulary {
   String text(long id);
 

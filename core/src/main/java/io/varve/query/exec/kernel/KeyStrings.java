@@ -3,6 +3,7 @@ package io.varve.query.exec.kernel;
 import io.netty.buffer.ByteBuf;
 import io.varve.segment.column.Dictionary;
 import io.varve.segment.column.Utf8List;
+import java.util.Arrays;
 
 /**
  * The strings of a scan's group keys and distinct values. There may be millions, and most never
@@ -24,6 +25,8 @@ public final class KeyStrings implements KeyIds {
 
   /** Open addressing, at most half full: a hash in the high half, and an id plus one in the low. */
   private long[] table = {};
+
+  private int epoch;
 
   /** Entries are summed here only so that the compiler keeps the early reads. */
   long unused;
@@ -78,10 +81,32 @@ public final class KeyStrings implements KeyIds {
     out.add(strings, id);
   }
 
-  public void write(ByteBuf out) {
-    out.writeIntLE(strings.size());
-    for (int id = 0; id < strings.size(); id++) {
-      strings.write(id, out);
+  /** Each string's hash, by id. */
+  public int[] hashes() {
+    int[] byId = new int[strings.size() + 1];
+    for (long entry : table) {
+      byId[(int) entry] = (int) (entry >>> Integer.SIZE);
+    }
+    return Arrays.copyOfRange(byId, 1, byId.length);
+  }
+
+  /** Forgets every string, keeps the memory, and starts a new epoch. */
+  public void clear() {
+    strings.clear();
+    Arrays.fill(table, 0);
+    epoch++;
+  }
+
+  @Override
+  public int epoch() {
+    return epoch;
+  }
+
+  /** Writes the strings of the first {@code count} ids, for {@link #merge}. */
+  public void write(int[] ids, int count, ByteBuf out) {
+    out.writeIntLE(count);
+    for (int i = 0; i < count; i++) {
+      strings.write(ids[i], out);
     }
   }
 

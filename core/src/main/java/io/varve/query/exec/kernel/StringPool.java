@@ -1,24 +1,42 @@
 package io.varve.query.exec.kernel;
 
 import io.varve.segment.column.Dictionary;
+import io.varve.segment.column.Utf8List;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers strings from 0, so that kernels compare and group ids instead of text. Its table holds
  * each hash beside the id, so neither a collision nor growth reads a string, which is seldom in the
  * processor's cache.
+ *
+ * <p>The strings of a large dictionary seldom come twice. They are only copied as bytes, under new
+ * ids, and decoded or looked up on demand. So equal strings have equal ids only after {@link
+ * #canonical}.
  */
 public final class StringPool implements StringIds {
   private static final int BYTES_PER_ENTRY = 64;
+  private static final int BYTES_PER_COPY = 24;
   private static final int FETCH_AT_ONCE = 32;
+  private static final int LARGE_DICTIONARY = 1 << 14;
   private static final int FIRST_CAPACITY = 16;
   private static final int FAST_GROWTH_BELOW = 1 << 12;
 
   /** Open addressing, at most half full: a hash in the high half, and an id plus one in the low. */
   private long[] table = new long[2 * FIRST_CAPACITY];
 
-  private String[] texts = new String[FIRST_CAPACITY];
+  /** Null for a copy that is not decoded yet. */
+  private @Nullable String[] texts = new String[FIRST_CAPACITY];
+
+  private final Utf8List copies = new Utf8List();
+
+  /**
+   * By id: its place in {@link #copies} plus one, or once looked up, minus its canonical id plus
+   * one. Else 0.
+   */
+  private int[] places = {};
+
   private int size;
   private int pinned;
   private long pinnedBytes;
@@ -43,13 +61,17 @@ public final class StringPool implements StringIds {
     table[slot] = (long) hash << Integer.SIZE | size;
     bytes += bytesOf(text);
     if (size == texts.length) {
-      rebuild(Math.multiplyExact(size, size < FAST_GROWTH_BELOW ? 4 : 2));
+      grow();
     }
     return size - 1;
   }
 
   @Override
   public void replaceCodes(Dictionary dictionary, int[] codes, int count) {
+    if (dictionary.size() > LARGE_DICTIONARY) {
+      copy(dictionary, codes, count);
+      return;
+    }
     String[] fetched = new String[Math.min(count, FETCH_AT_ONCE)];
     for (int from = 0; from < count; from += FETCH_AT_ONCE) {
       int length = Math.min(count - from, FETCH_AT_ONCE);
@@ -64,6 +86,44 @@ public final class StringPool implements StringIds {
         codes[from + i] = idOf(fetched[i]);
       }
     }
+  }
+
+  private void copy(Dictionary dictionary, int[] codes, int count) {
+    while (size + count >= texts.length) {
+      grow();
+    }
+    if (places.length < texts.length) {
+      places = Arrays.copyOf(places, texts.length);
+    }
+    int first = copies.size();
+    int bytesBefore = copies.totalBytes();
+    for (int from = 0; from < count; from += FETCH_AT_ONCE) {
+      copies.addAll(dictionary, codes, from, Math.min(count, from + FETCH_AT_ONCE));
+    }
+    for (int i = 0; i < count; i++) {
+      places[size] = first + i + 1;
+      codes[i] = size++;
+    }
+    bytes += copies.totalBytes() - bytesBefore + (long) count * BYTES_PER_COPY;
+  }
+
+  /** Whether some ids may not be {@link #canonical}. */
+  boolean hasCopies() {
+    return copies.size() > 0;
+  }
+
+  /** The id that {@link #idOf} gives for the same string. */
+  long canonical(long id) {
+    int place = id < places.length ? places[(int) id] : 0;
+    if (place > 0) {
+      place = -1 - idOf(text(id));
+      places[(int) id] = place;
+    }
+    return place == 0 ? id : -1 - place;
+  }
+
+  private void grow() {
+    rebuild(Math.multiplyExact(texts.length, texts.length < FAST_GROWTH_BELOW ? 4 : 2));
   }
 
   /** Moves the strings with ids below {@code size} to new arrays. */
@@ -93,12 +153,26 @@ public final class StringPool implements StringIds {
   }
 
   public String text(long id) {
-    return texts[(int) id];
+    String text = texts[(int) id];
+    if (text == null) {
+      text = copies.get(places[(int) id] - 1);
+      texts[(int) id] = text;
+      bytes += bytesOf(text);
+    }
+    return text;
+  }
+
+  /** In UTF-16 units. */
+  int length(long id) {
+    String text = texts[(int) id];
+    return text == null ? copies.utf16Length(places[(int) id] - 1) : text.length();
   }
 
   /** The strings, by id. */
   public String[] toArray() {
-    return Arrays.copyOf(texts, size);
+    String[] all = new String[size];
+    Arrays.setAll(all, this::text);
+    return all;
   }
 
   public int size() {
@@ -117,7 +191,9 @@ public final class StringPool implements StringIds {
 
   /** Drops all but constants, and starts a new epoch. No batch may hold an id at that moment. */
   public void forget() {
-    Arrays.fill(texts, pinned, size, "");
+    Arrays.fill(texts, pinned, size, null);
+    Arrays.fill(places, 0);
+    copies.clear();
     size = pinned;
     rebuild(texts.length);
     bytes = pinnedBytes;

@@ -81,8 +81,9 @@ public final class InputReader {
     valueFilters = pushdown.filters(workspace.bindings());
     all.addAll(valueFilters);
     all.addAll(pushdown.otherFilters(workspace));
-    if (plan.cutoffColumn() >= 0) {
-      all.add(new CutoffFilter(plan.cutoffColumn(), sink));
+    CutoffFilter cutoff = plan.cutoffFor(sink);
+    if (cutoff != null) {
+      all.add(cutoff);
     }
     boolean restricted =
         slots != Slots.ALL && (pushdown.slots(workspace.bindings(), keyColumn) & ~slots) != 0;
@@ -318,6 +319,10 @@ public final class InputReader {
     if (stringsPiledUp()) {
       flush();
       workspace.strings().forget();
+    }
+    if (sink.crowded()) {
+      flush();
+      sink.setGroupsAside();
     }
     sink.checkLimits();
   }

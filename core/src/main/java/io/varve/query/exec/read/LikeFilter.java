@@ -64,8 +64,14 @@ final class LikeFilter extends ColumnFilter {
       sweep(outcomes);
       swept = true;
     }
-    for (int done = 0; done < present; ) {
-      done = replaceCodes(work, done, present);
+    if (outcomes != null && swept) {
+      for (int i = 0; i < present; i++) {
+        work[i] = outcomes[(int) work[i]];
+      }
+    } else {
+      for (int done = 0; done < present; ) {
+        done = replaceCodes(work, done, present);
+      }
     }
     int kept = 0;
     for (int i = 0; i < present; i++) {
@@ -101,21 +107,21 @@ final class LikeFilter extends ColumnFilter {
 
   private void sweep(byte[] known) {
     for (int from = 0; from < known.length; from += AT_ONCE) {
-      int count = Math.min(AT_ONCE, known.length - from);
-      for (int i = 0; i < count; i++) {
-        fetchedCodes[i] = from + i;
-      }
-      test(count);
-      System.arraycopy(fetchedOutcomes, 0, known, from, count);
+      fetched.clear();
+      dictionary.copyTo(from, Math.min(known.length, from + AT_ONCE), fetched);
+      testFetched(known, from);
     }
   }
 
   private void test(int count) {
     fetched.clear();
     fetched.addAll(dictionary, fetchedCodes, 0, count);
-    for (int i = 0; i < count; i++) {
-      fetchedOutcomes[i] =
-          pattern != null && pattern.matches(fetched, i) == wanted ? PASSES : FAILS;
+    testFetched(fetchedOutcomes, 0);
+  }
+
+  private void testFetched(byte[] out, int at) {
+    for (int i = 0; i < fetched.size(); i++) {
+      out[at + i] = pattern != null && pattern.matches(fetched, i) == wanted ? PASSES : FAILS;
     }
     checkIn.run();
   }

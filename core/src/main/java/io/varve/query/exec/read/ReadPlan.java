@@ -87,20 +87,21 @@ public final class ReadPlan {
     return raw.keptKeys() != 0;
   }
 
-  /** The column of longs, timestamps or booleans by which plain rows are first sorted, or -1. */
-  int cutoffColumn() {
+  /**
+   * The filter for a top N of plain rows, if they are first sorted by a column, and not of doubles.
+   */
+  @Nullable CutoffFilter cutoffFor(RowSink sink) {
     if (!fast
         || select.grouped()
         || select.order().isEmpty()
         || select.limit() >= Integer.MAX_VALUE) {
-      return -1;
+      return null;
     }
-    Expr.ColumnRef column = ExprShapes.asColumn(select.order().getFirst().expr());
-    return column == null
-            || column.type() == ColumnType.STRING
-            || column.type() == ColumnType.DOUBLE
-        ? -1
-        : column.index();
+    SortKey key = select.order().getFirst();
+    Expr.ColumnRef column = ExprShapes.asColumn(key.expr());
+    return column == null || column.type() == ColumnType.DOUBLE
+        ? null
+        : new CutoffFilter(column.index(), key, sink);
   }
 
   boolean fast() {

@@ -163,16 +163,20 @@ final class RowFinder {
     untested = pending;
     while (untested != 0 && passed > count / SPARSE_SHARE) {
       int index = mostSelective(untested);
-      if (!(filters[index] instanceof ValueFilter range)) {
+      ColumnFilter filter = filters[index];
+      if (filter instanceof ValueFilter range) {
+        block.match(range.column, from, count, range.low, range.high, matches, work);
+      } else if (filter instanceof UnequalFilter unequal && !block.hasNulls(filter.column)) {
+        unequal.match(block, from, count, matches, work);
+      } else {
         break;
       }
       int before = passed;
-      block.match(range.column, from, count, range.low, range.high, matches, work);
       passed = intersect(count, before == count);
-      if (!range.isPlainRange(block)) {
+      if (filter instanceof ValueFilter && !filter.isPlainRange(block)) {
         break;
       }
-      range.record(before, passed);
+      filter.record(before, passed);
       untested &= ~(1 << index);
     }
     return passed;

@@ -2,6 +2,7 @@ package io.varve.query.exec.read;
 
 import io.varve.query.exec.kernel.Batch;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Where a reader's batches go. */
 public interface RowSink {
@@ -15,6 +16,17 @@ public interface RowSink {
   long lowestUseful();
 
   long highestUseful();
+
+  /**
+   * If the first sort key is a string: one that no further row may sort after, once that is known.
+   */
+  @Nullable String lastUsefulText();
+
+  /** Whether it has so many groups that it should {@link #setGroupsAside}. */
+  boolean crowded();
+
+  /** No rows may be waiting in a batch. */
+  void setGroupsAside();
 
   /** Called after every few thousand rows of work, so that a limit can end it by throwing. */
   void checkLimits();

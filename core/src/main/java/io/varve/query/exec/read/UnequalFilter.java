@@ -37,6 +37,17 @@ final class UnequalFilter extends ColumnFilter {
     return (stored < min || stored > max) && !block.hasNulls(column) ? Verdict.ALL : Verdict.SOME;
   }
 
+  /**
+   * Sets a bit for each row of one zone that passes, in a block without nulls. See {@link
+   * Block#match}.
+   */
+  void match(Block block, int from, int count, long[] bits, long[] work) {
+    block.match(column, from, count, stored, stored, bits, work);
+    for (int word = 0; word * Long.SIZE < count; word++) {
+      bits[word] = ~bits[word];
+    }
+  }
+
   @Override
   int refine(Block block, int[] rows, int count, long[] work) {
     int present = readPresent(block, rows, count, work);

@@ -133,6 +133,15 @@ public final class RowCollector {
     return cutoff == null ? Long.MAX_VALUE : cutoff.highest();
   }
 
+  /**
+   * If the first sort key is a string: one that no further row may sort after, once that is known.
+   */
+  public @Nullable String lastUsefulText() {
+    return lastWinner < 0 || !ordered()
+        ? null
+        : columns.get(exprs.indexOf(select.order().getFirst().expr())).text(lastWinner);
+  }
+
   /** How many rows the result would have now. */
   public long resultRows() {
     return Math.max(0, Math.min(size, wanted) - toSkip);

@@ -99,6 +99,11 @@ final class RowColumn {
         strings == null ? Dictionary.EMPTY : Dictionary.of(strings.pool().toArray()));
   }
 
+  /** A row's string, or null if it has none. */
+  @Nullable String text(int row) {
+    return strings == null || nulls[row] ? null : strings.pool().text(values[row]);
+  }
+
   /** Orders rows by this column, in the direction of a key. */
   IntComparator comparator(SortKey key) {
     boolean descending = key.descending();
