@@ -1,33 +1,24 @@
 package io.varve.segment;
 
 import io.varve.schema.TableSchema;
-import io.varve.segment.column.Block;
 import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.Vector;
 import io.varve.segment.rollup.HeapRollup;
-import io.varve.segment.rollup.Rollup;
 import io.varve.segment.rollup.RollupChooser;
 import java.util.ArrayList;
 import java.util.List;
 
 /** A batch with rollups on the heap, for rows that will be gone before encoding them would pay. */
-public final class RolledBatch implements RowSet {
-  private final RowBatch raw;
-  private final List<Rollup> projections;
-  private final long minTime;
-  private final long maxTime;
+public final class RolledBatch extends RowsWithRollups {
   private final long rollupBytes;
 
   /** Rolls up the result of {@link RowBatch#sorted}, which holds rows of one bucket. */
   public RolledBatch(TableSchema schema, RowBatch sorted) {
-    raw = sorted;
-    minTime = sorted.min(0);
-    maxTime = sorted.max(0);
     List<HeapRollup> rollups =
         RollupChooser.chooseForHeap(schema, withSortedDimensions(schema, sorted)).stream()
             .map(rollup -> new HeapRollup(rollup, sorted.width()))
             .toList();
-    projections = List.copyOf(rollups);
+    super(sorted, rollups);
     rollupBytes = rollups.stream().mapToLong(HeapRollup::heapBytes).sum();
   }
 
@@ -49,25 +40,5 @@ public final class RolledBatch implements RowSet {
   /** About what the rollups add to the batch's own memory. */
   public long rollupBytes() {
     return rollupBytes;
-  }
-
-  @Override
-  public long minTime() {
-    return minTime;
-  }
-
-  @Override
-  public long maxTime() {
-    return maxTime;
-  }
-
-  @Override
-  public Block raw() {
-    return raw;
-  }
-
-  @Override
-  public List<Rollup> projections() {
-    return projections;
   }
 }

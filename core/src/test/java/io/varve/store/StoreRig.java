@@ -55,7 +55,6 @@ import io.varve.store.image.Images;
 import io.varve.store.image.TableImage;
 import io.varve.store.layout.Layouts;
 import io.varve.store.scheduler.RunQueue;
-import io.varve.store.tail.FreshOrigin;
 import io.varve.store.tail.TailBlock;
 import io.varve.store.tail.TailSlice;
 import io.varve.timeline.FileRef;
@@ -70,7 +69,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -85,20 +83,15 @@ public final class StoreRig {
   /** The rows, or the error in their place. */
   public record Answer(List<String> rows, @Nullable ErrorCode error, long coverage) {}
 
-  private record Stored(HeldFile file, @Nullable RowBatch rows) {}
+  private record Stored(HeldFile file, RowBatch rows) {}
 
   /** Each reading takes time, so that scans outlast their first slice but never their stint. */
   private static final class InlineLoop implements Loop {
     private final AtomicLong nanos = new AtomicLong();
-    private final long nanosEachReading;
-
-    InlineLoop(long nanosEachReading) {
-      this.nanosEachReading = nanosEachReading;
-    }
 
     @Override
     public long nanos() {
-      return nanos.addAndGet(nanosEachReading);
+      return nanos.addAndGet(20_000);
     }
 
     @Override
@@ -151,26 +144,13 @@ public final class StoreRig {
 
   /** Layouts are reviewed and derived only while time {@link #pass passes}. */
   public StoreRig(Random random, long resultBytes, long layoutBytes) {
-    this(random, resultBytes, layoutBytes, null);
-  }
-
-  /** A store that scans on the caller's thread alone, for timing. */
-  static StoreRig onOneThread(
-      TableSchema schema, LocalCopies copies, long resultBytes, long layoutBytes) {
-    StoreRig store = new StoreRig(new Random(0), resultBytes, layoutBytes, copies);
-    store.schema = schema;
-    return store;
-  }
-
-  private StoreRig(Random random, long resultBytes, long layoutBytes, @Nullable LocalCopies timed) {
     layouts =
         new Layouts(
             fileTime, Runnable::run, new Layouts.Bounds(layoutBytes, ROOMY / 3, 1), () -> {});
     this.random = random;
-    Loop loop = new InlineLoop(timed == null ? 20_000 : 0);
-    LocalCopies copies = timed == null ? new HeapCopies(objects) : timed;
-    Executor threads = timed == null ? ForkJoinPool.commonPool() : Runnable::run;
-    int lanes = timed == null ? LANES : 1;
+    Loop loop = new InlineLoop();
+    LocalCopies copies = new HeapCopies(objects);
+
     segments = new SegmentCache(copies, Runnable::run, loop, Long.MAX_VALUE);
     images = new Images(loop);
     tiers = new FileTiers(fileTime, segments::nextId);
@@ -185,8 +165,8 @@ public final class StoreRig {
             copies,
             Runnable::run,
             Runnable::run,
-            new RunQueue(loop, threads, lanes, 0),
-            lanes,
+            new RunQueue(loop, ForkJoinPool.commonPool(), LANES, 0),
+            LANES,
             LivePace.USUAL,
             new SlotMeter(),
             bounds);
@@ -205,8 +185,7 @@ public final class StoreRig {
     add(new StoredSegment(ref, encoded.summary()), rows);
   }
 
-  /** Without its {@code rows}, there is no {@link #truth}. */
-  void add(StoredSegment stored, @Nullable RowBatch rows) {
+  private void add(StoredSegment stored, RowBatch rows) {
     SegmentSummary summary = stored.summary();
     long hour = Granularity.HOUR.floor(summary.minTime());
     CachedSegment copy = segments.hold(stored);
@@ -231,22 +210,6 @@ public final class StoreRig {
     publish(new TreeMap<>());
   }
 
-  /** Rows of one bucket as a block of the tail, all visible. */
-  static TailSlice freshSlice(TableSchema schema, RowBatch rows) {
-    var chunk = new TailBlock.Tag(new FreshOrigin(rows.min(0), 1), 1, rows.rows(), rows.min(0));
-    TailBlock block =
-        TailBlock.merge(List.of(TailBlock.ofRuns(rows, List.of(chunk))), schema).getFirst();
-    return new TailSlice(block, new boolean[] {true}, new boolean[] {true});
-  }
-
-  /** Plans a query, and gives what has the store run it. */
-  Supplier<ScanStats> prepare(String sql) {
-    PlannedQuery planned = plan(sql);
-    long slots = compile(planned).slots(planned.params(), schema.keyColumn());
-    ScanRequest request = request(planned, slots, true, ScanRequest.Want.ROWS);
-    return () -> ((ScanReply.Scanned) service.scan(request).join()).stats();
-  }
-
   /** Sets the layout of the files that are written from now on. */
   public void alter(List<String> clusterBy, Projection... projections) {
     schema = SampleRows.schema(clusterBy, projections);
@@ -262,7 +225,10 @@ public final class StoreRig {
   }
 
   public ScanStats readBy(String sql) {
-    return prepare(sql).get();
+    PlannedQuery planned = plan(sql);
+    long slots = compile(planned).slots(planned.params(), schema.keyColumn());
+    ScanRequest request = request(planned, slots, true, ScanRequest.Want.ROWS);
+    return ((ScanReply.Scanned) service.scan(request).join()).stats();
   }
 
   public TableSchema schema() {

@@ -153,7 +153,10 @@ public final class StoredDictionary implements Dictionary {
 
   /** Memory gives lines in order some ten times faster than at random. */
   @Override
-  public void prefetchAll() { if (size <= MAX_CACHED) { return; }
+  public void prefetchAll() {
+    if (size <= MAX_CACHED) {
+      return;
+    }
     int first = start(0);
     int end = start(size);
     long sum = 0;

@@ -10,7 +10,7 @@ import io.varve.rpc.Rpc;
 import io.varve.schema.ShardRanges;
 import io.varve.schema.Shards;
 import io.varve.schema.Slots;
-import io.varve.segment.StorageBenchmark;
+import io.varve.segment.SampleRows;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Node;
 import io.varve.timeline.catalog.Catalog;
@@ -68,7 +68,7 @@ final class BalancerTest implements Rpc {
 
   @Test
   void aHotSlotIsSplitAlthoughALockIsNeverGivenUp() {
-    apply(new Command.PutTable(100, "t", StorageBenchmark.CLICKS));
+    apply(new Command.PutTable(100, "t", SampleRows.schema(List.of("key"))));
     apply(new Command.LockReplace(101, "t", new Interval(0, 3_600_000), null, Duration.ofDays(1)));
 
     rowsASecond[HOT] = 200_000;

@@ -2,10 +2,12 @@ package io.varve.worker.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.schema.Granularity;
+import io.varve.schema.Projection;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
+import io.varve.segment.SampleRows;
 import io.varve.segment.SegmentSummary;
-import io.varve.segment.StorageBenchmark;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredSegment;
@@ -20,7 +22,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The policy at full size, on segments that are only row counts. */
 class MergePolicyTest {
-  private static final TableSchema SCHEMA = StorageBenchmark.CLICKS;
+  private static final TableSchema SCHEMA =
+      SampleRows.schema(
+          List.of("key"), new Projection(Granularity.MINUTE, List.of("key"), List.of("amount")));
 
   private final MergePolicy policy = new MergePolicy(SCHEMA, Capacity.STANDARD);
   private final List<Entry> bucket = new ArrayList<>();

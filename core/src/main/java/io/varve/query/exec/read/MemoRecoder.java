@@ -67,9 +67,7 @@ final class MemoRecoder implements ScanRecoder {
     }
     int count = listNew(cells, firstNew, to);
     long many = dictionary.size() / CODES_PER_FETCHED;
-    if (fetched <= many
-        && fetched + count > many
-        ) {
+    if (fetched <= many && fetched + count > many) {
       dictionary.prefetchAll();
     }
     fetched += count;
