@@ -10,6 +10,7 @@
   <modules>
     <module>core</module>
     <module>bench</module>
+    <module>audit</module>
   </modules>
 
   <properties>
@@ -127,18 +128,6 @@
   </build>
 
   <profiles>
-    <!-- bin/varve builds from a copy that leaves this module out. -->
-    <profile>
-      <id>audit</id>
-      <activation>
-        <file>
-          <exists>audit/pom.xml</exists>
-        </file>
-      </activation>
-      <modules>
-        <module>audit</module>
-      </modules>
-    </profile>
     <!-- The formatter's check and Error Prone on all code, and NullAway on the source. -->
     <profile>
       <id>lint</id>

@@ -8,7 +8,7 @@ Object storage was a directory on its one disk.
 
 ## On slow storage
 
-`CutOffTest` prints these times, from each fault to the end of the work, on the rig's [S3 server](../docs/chaos.md#episodes). They are
+`CutOffTest` prints these times, from each fault to the end of the work, on the rig's S3 server. They are
 from three runs on a busy 32-core machine, or one where a single figure stands. A push takes 0.9 s at 200 ms a request, and 0.2 s at Amazon's latency.
 
 | fault | storage | until | seconds |

@@ -146,7 +146,7 @@ final class Appends {
     long rows = (seq + 1L) * events.batch(lane);
     String batch = batch(lane, seq);
     history.mark(Progress.SENT, lane, Tasks.now(), rows);
-    Reply direct = session.attempt(first, path(lane, seq), batch, List.of("200"));
+    Reply direct = history.attempt(first, path(lane, seq), batch, List.of("200"));
     Reply reply =
         direct.tryAgain() ? session.write(path(lane, seq), batch, "200", "200 duplicate") : direct;
     if (reply.status() != 200) {

@@ -1,29 +1,38 @@
 package io.varve.audit;
 
+import io.varve.audit.Deck.Card;
 import io.varve.audit.History.Span;
 import io.varve.audit.History.Trouble;
-import java.nio.file.Files;
+import io.varve.audit.Watch.Condition;
+import io.varve.bench.rig.KafkaBroker;
+import io.varve.bench.rig.LocalCluster;
+import io.varve.bench.rig.Rig;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import picocli.CommandLine;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Runs a cluster under load and faults, records what its clients see, and judges the record. */
 @Command(
-    name = "audit/run",
-    mixinStandardHelpOptions = true,
-    showDefaultValues = true,
-    exitCodeOnExecutionException = 2)
-public final class Audit implements Callable<Integer> {
+    name = "audit",
+    description = "Checks every promise at full load. Start it with audit/run.")
+@SuppressWarnings("NullAway.Init") // picocli sets the spec.
+final class Audit implements Callable<Integer> {
   private static final long CALM_MILLIS = 20_000;
   private static final long SPLIT_MILLIS = 60_000;
   private static final long FLOOD_MILLIS = 8000;
@@ -32,6 +41,8 @@ public final class Audit implements Callable<Integer> {
   /** What a wide run plays unless told otherwise. The other run has the rest. */
   private static final String WIDE_EPISODES =
       "flood|join|storage|storm|kill (leader|writer|worker)|(wipe|pause|drain|cut|cut-incoming) store";
+
+  @Spec private CommandSpec spec;
 
   @Option(names = "--seed", description = "Fixes the rows, the questions and the deck of faults.")
   private long seed = new Random().nextInt(1_000_000);
@@ -71,81 +82,80 @@ public final class Audit implements Callable<Integer> {
   private final List<Traffic> tables = new ArrayList<>();
   private final List<Bookkeepers> books = new ArrayList<>();
   private final List<Tenant> tenants = new ArrayList<>();
-
-  public static void main(String[] args) {
-    System.exit(new CommandLine(new Audit()).execute(args));
-  }
+  private final List<Archivist> archivists = new ArrayList<>();
+  private final List<String> totals = new ArrayList<>();
 
   @Override
-  public Integer call() throws Exception {
-    Path dir =
-        Files.createTempDirectory(Files.createDirectories(parent), "audit-").toAbsolutePath();
-    Tasks.say("seed " + seed + ", scale " + scale + ", in " + dir);
+  public Integer call() throws IOException {
+    Path dir;
+    try (Rig rig = new Rig(parent, false, port, spec.commandLine().getOut())) {
+      rig.keepLogs(true);
+      dir = rig.dir();
+      Tasks.say("seed " + seed + ", scale " + scale + ", in " + dir);
+      run(rig);
+    }
+    Tasks.say("checking");
+    List<History> records = sessions.stream().map(session -> session.history).toList();
+    var queries =
+        records.stream().flatMap(it -> it.answers.stream()).map(History.Answer::outline).toList();
+    Stream<?> record =
+        records.stream()
+            .flatMap(it -> Stream.of(it.replaces, it.writes, it.answers))
+            .flatMap(Collection::stream);
+    return new Report(spans, queries, totals, judge(records)).write(dir, record) ? 0 : 1;
+  }
+
+  private void run(Rig rig) throws IOException {
     int writers = Math.clamp(Math.round(48 * scale), 2, 200);
-    Storage storage = wide ? new Storage(dir, port - Storage.PORTS) : null;
-    Cluster cluster =
-        new Cluster(dir.resolve("cluster"), storage, wide ? UUID.randomUUID().toString() : "");
-    Runtime.getRuntime().addShutdownHook(new Thread(cluster::killAll));
-    String shape =
-        storage == null
-            ? "--stores 3"
-            : "--stores 8 --objects %s --secrets %s"
-                .formatted(storage.location(), Tenant.writeSecrets(dir, cluster.token));
-    var up =
-        Tasks.spawn(() ->
-            cluster.up(
-                "--routers 2 --workers 2 --writers %d --port %d %s"
-                    .formatted(writers, port + 4, shape)));
     int partitions = wide ? writers / 2 : writers;
     double share = wide ? scale / 2 : scale;
+    String broker = rig.startKafka();
+    Storage storage = wide ? new Storage(rig.dir(), port - Storage.PORTS) : null;
+    Cluster cluster = startCluster(rig, writers, storage);
     Events clicks = events(partitions, share, wide ? HOT_SHARE / 2 : 0);
     tables.add(new Traffic(open("clicks", clicks, cluster), share, false));
     if (wide) {
       Events skewed = events(partitions, share, HOT_SHARE);
       tables.add(new Traffic(open("views", skewed, cluster), share, true));
       books.add(new Bookkeepers(open(Ledger.TABLE, skewed, cluster)));
-      tenants.add(new Tenant(open(Ledger.TABLE, skewed, cluster), tables.getLast()));
+      tenants.add(
+          new Tenant(open(Ledger.TABLE, skewed, cluster), tables.getLast(), books.getFirst()));
+      archivists.add(new Archivist(open("archive", skewed, cluster)));
     }
+    tables.forEach(table -> KafkaBroker.createTopic(broker, table.session.table, partitions));
+    History history = sessions.getFirst().history;
+    var played =
+        new Episodes(new Saboteur(rig, cluster, null), new Watch(cluster, history), this::served);
     try {
-      List<String> topics = tables.stream().map(table -> table.session.table).toList();
-      String broker = Broker.start(dir, port, topics, partitions);
-      up.join();
-      exercise(cluster, broker);
+      exercise(played, broker, storage);
     } catch (RuntimeException e) {
       e.printStackTrace();
-      sessions.getFirst().history.observe(Promise.COVERAGE, false, "the run was cut short by " + e);
+      history.observe(Promise.COVERAGE, false, "the run was cut short by " + e);
     } finally {
       sessions.forEach(session -> session.loading = false);
-      var _ = up.exceptionally(_ -> null).join();
-      cluster.killAll();
+      totals.add(played.summary());
     }
-    Tasks.say("checking");
-    var cleanUp =
-        Tasks.spawn(() ->
-            Tasks.attempt(
-                List.of(
-                    "find",
-                    dir.toString(),
-                    "-type",
-                    "f",
-                    "(",
-                    "-path",
-                    "*/kafka/*",
-                    "-o",
-                    "!",
-                    "-name",
-                    "*.log*",
-                    ")",
-                    "-delete")));
-    List<History> records = sessions.stream().map(session -> session.history).toList();
-    Verdict verdict = judge(records);
-    cleanUp.join();
-    Report.write(dir, records, verdict);
-    Tasks.say(
-        (verdict.broken().isEmpty() ? "PASSED" : "FAILED " + verdict.broken())
-            + ", logs in "
-            + dir);
-    return verdict.broken().isEmpty() ? 0 : 1;
+  }
+
+  private Cluster startCluster(Rig rig, int writers, @Nullable Storage storage) {
+    var shape = new LocalCluster.Shape(3, writers, wide ? 8 : 3, 2, 2, Map.of());
+    if (storage == null) {
+      return new Cluster(rig.startCluster(shape), "");
+    }
+    String token = UUID.randomUUID().toString();
+    List<String> options =
+        List.of(
+            "--objects=" + storage.location(),
+            "--secrets=" + Tenant.writeSecrets(rig.dir(), token));
+    return new Cluster(rig.startCluster(shape, options, Storage::admit), token);
+  }
+
+  private Condition served() {
+    long repaired = Tasks.now();
+    return () ->
+        Tasks.now() > repaired + 1000 && tables.stream().allMatch(Traffic::isServed)
+            ? null
+            : "a stream lags, or queries fail, take a second or are marked";
   }
 
   private Events events(int partitions, double share, double hot) {
@@ -163,12 +173,12 @@ public final class Audit implements Callable<Integer> {
     return sessions.getLast();
   }
 
-  private void exercise(Cluster cluster, String broker) {
+  private void exercise(Episodes played, String broker, @Nullable Storage storage) {
     Session first = sessions.getFirst();
-    Faults faults = new Faults(first, () -> tables.stream().allMatch(Traffic::isServed));
+    Cluster cluster = first.cluster;
+    Deck deck = new Deck(played, seed);
     FastPaths paths = new FastPaths(cluster, wide);
-    first.create("/v1/tables/probes", Traffic.PROJECTED);
-    books.forEach(keepers -> keepers.session.create(keepers.session.path, Traffic.BARE));
+    books.forEach(keepers -> cluster.router().create(keepers.session.path, Traffic.BARE));
     Tasks.together(tables, table -> table.prepare(broker));
 
     Tasks.say("load");
@@ -187,17 +197,18 @@ public final class Audit implements Callable<Integer> {
     List<Runnable> correctors = new ArrayList<>();
     tables.forEach(table -> correctors.addAll(table.correctors()));
     books.forEach(keepers -> correctors.add(keepers::edit));
+    archivists.forEach(archivist -> correctors.add(archivist::run));
     var corrections = Tasks.spawn(() -> Tasks.together(correctors, Runnable::run));
     Tasks.sleepUntil(began + CALM_MILLIS);
-    cluster.nodes.forEach(Disk::keepCopy);
-    for (Faults.Episode episode : deck(cluster, faults)) {
+    cluster.nodes.forEach(Disk::takeCopy);
+    for (Card episode : deal(deck, storage)) {
       boolean inTime = Tasks.now() < began + limit * 1000L;
       first.history.observe(Promise.COVERAGE, inTime, "no time for " + episode.name());
       if (inTime) {
         if (episode.name().matches(".*worker|storm.*")) {
           Tasks.together(tables, table -> table.replaces.hurry());
         }
-        faults.play(episode);
+        deck.play(episode);
         paths.note();
         Tasks.sleep(500);
       }
@@ -214,26 +225,25 @@ public final class Audit implements Callable<Integer> {
     Tasks.sleep(5000);
     settle();
     Tasks.say("blackout");
-    faults.blackout();
+    deck.blackout();
     settle();
-    Tasks.Exit verify = cluster.varve("verify");
-    first.history.observe(Promise.FILES_INTACT, verify.code() == 0, verify.output());
+    played.watch.verifyFiles();
   }
 
-  private List<Faults.Episode> deck(Cluster cluster, Faults faults) {
-    List<Faults.Episode> deck = new ArrayList<>(faults.deck(ownNetwork));
-    if (cluster.storage != null) {
-      deck.addAll(
-          faults.wideDeck(cluster.storage, () -> tables.getLast().queries.flood(FLOOD_MILLIS)));
-      Collections.shuffle(deck, new Random(seed));
+  private List<Card> deal(Deck deck, @Nullable Storage storage) {
+    List<Card> cards = new ArrayList<>(deck.standard(ownNetwork));
+    if (storage != null) {
+      cards.addAll(deck.wide(storage, () -> tables.getLast().queries.flood(FLOOD_MILLIS)));
+      Collections.shuffle(cards, new Random(seed));
     }
     String wanted = ".*(" + (wide && episodes.isEmpty() ? WIDE_EPISODES : episodes) + ").*";
-    return deck.stream().filter(episode -> episode.name().matches(wanted)).toList();
+    return cards.stream().filter(card -> card.name().matches(wanted)).toList();
   }
 
   private void settle() {
     Tasks.together(tables, Traffic::settle);
     books.forEach(Bookkeepers::settle);
+    archivists.forEach(Archivist::settle);
   }
 
   private Verdict judge(List<History> records) {
@@ -242,6 +252,7 @@ public final class Audit implements Callable<Integer> {
     books.forEach(keepers -> verdict.judge(keepers.ledger, keepers.session.history, Question.ANY));
     tenants.forEach(
         tenant -> verdict.judge(books.getFirst().ledger, tenant.session.history, Tenant.ACCOUNT));
+    archivists.forEach(it -> new ServiceChecks(it.session.history, verdict).run());
     ServiceChecks.checkNeighbours(records, verdict);
     return verdict;
   }

@@ -8,10 +8,10 @@ import io.varve.audit.Ledger.Edit;
 import io.varve.audit.Ledger.Job;
 import io.varve.audit.Ledger.Receipt;
 import io.varve.audit.Node.Reply;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import tools.jackson.databind.JsonNode;
 
 /** The clients of the {@link Ledger}. */
@@ -21,7 +21,9 @@ final class Bookkeepers {
   final Ledger ledger = new Ledger();
   final Session session;
   private final Queries queries;
-  private final List<Map.Entry<String, Long>> snapshots = new ArrayList<>();
+
+  /** Each name, with its commit. */
+  final List<Map.Entry<String, Long>> snapshots = new CopyOnWriteArrayList<>();
 
   Bookkeepers(Session session) {
     this.session = session;
@@ -78,26 +80,24 @@ final class Bookkeepers {
       var request =
           Map.of(
               "query", edit.sql(), "requestId", "e" + number, "context", Map.of("dryRun", dryRun));
-      long id = session.write("/v1/sql/task", request, "200").json().path("job").asLong(0);
-      JsonNode job = session.job(id, Tasks.now());
-      boolean succeeded = job.path("state").asString("").equals("succeeded");
-      session.history.observe(Promise.REPLACES_SUCCEED, succeeded, "job " + id + " " + job);
-      if (succeeded) {
-        long commit = job.path("commit").asLong(0);
-        long rows = change(job, "/rows");
-        long spend = change(job, "/sums/spend");
-        boolean undone = random.nextInt(3) == 0 && !dryRun && (rows != 0 || spend != 0);
-        ledger.jobs.add(
-            new Job(
-                edit,
-                dryRun,
-                job.at("/positions/producers/books").asLong(0),
-                job.path("lockCommit").asLong(),
-                commit,
-                undone ? undo(commit) : NEVER,
-                rows,
-                spend));
-      }
+      session
+          .job(session.write("/v1/sql/task", request, "200"))
+          .ifPresent(job -> {
+            long commit = job.path("commit").asLong(0);
+            long rows = change(job, "/rows");
+            long spend = change(job, "/sums/spend");
+            boolean undone = random.nextInt(3) == 0 && !dryRun && (rows != 0 || spend != 0);
+            ledger.jobs.add(
+                new Job(
+                    edit,
+                    dryRun,
+                    job.at("/positions/producers/books").asLong(0),
+                    job.path("lockCommit").asLong(),
+                    commit,
+                    undone ? undo(commit) : NEVER,
+                    rows,
+                    spend));
+          });
     }
   }
 
@@ -107,10 +107,7 @@ final class Bookkeepers {
 
   private long undo(long commit) {
     Tasks.sleep(1500);
-    Reply reply = session.write(session.path + "/undo", Map.of("commit", commit), "200");
-    return reply.status() == 200
-        ? session.job(reply.json().path("job").asLong(), Tasks.now()).path("commit").asLong()
-        : NEVER;
+    return session.undo(commit, "200");
   }
 
   private void read() {

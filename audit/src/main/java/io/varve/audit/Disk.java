@@ -16,8 +16,13 @@ final class Disk {
     Tasks.run("rm", "-rf", node.data.toString());
   }
 
+  static boolean hasCopy(Node node) {
+    return Files.exists(Path.of(node.data + ".old"));
+  }
+
   /** Copies the folder of a running node, so files may vanish meanwhile and cp may complain. */
-  static void keepCopy(Node node) {
+  static void takeCopy(Node node) {
+    Tasks.run("rm", "-rf", node.data + ".old");
     Tasks.attempt(List.of("cp", "-a", node.data.toString(), node.data + ".old"));
   }
 

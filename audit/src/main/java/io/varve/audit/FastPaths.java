@@ -16,7 +16,7 @@ final class FastPaths {
           "varve_query_plans_total{cache=\"hit\"}",
           "varve_query_hedges_total");
 
-  private static final String LAYOUTS = "varve_store_layouts_bytes";
+  private static final String LAYOUTS = "varve_store_layouts_rows_read_total";
   private static final String PROJECTIONS = "projections";
   private static final String SPLIT_KEY = "a split key";
 
@@ -32,11 +32,12 @@ final class FastPaths {
   void note() {
     for (Node node :
         cluster.nodes.stream().filter(node -> node.role.matches("store|router")).toList()) {
-      node.get("/metrics")
-          .body()
-          .lines()
-          .filter(line -> !line.endsWith(" 0.0"))
-          .forEach(line -> met.add(line.split(" ", -1)[0]));
+      node.metrics()
+          .forEach((series, value) -> {
+            if (value > 0) {
+              met.add(series);
+            }
+          });
     }
     if (!plan("clicks").path("read").path("projections").isEmpty()) {
       met.add(PROJECTIONS);

@@ -1,5 +1,6 @@
 package io.varve.audit;
 
+import io.varve.audit.Node.Reply;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -70,6 +71,10 @@ final class History {
       boolean stale,
       boolean partial,
       List<Row> rows) {
+    Report.Query outline() {
+      return new Report.Query(call.sent, call.received, status != 200, stale, partial);
+    }
+
     @Override
     public String toString() {
       return "%s status=%d commit=%d%s%s %s %s %s %s"
@@ -140,7 +145,9 @@ final class History {
     /** From slow or unreachable object storage until the cluster has recovered. */
     STORAGE,
     /** The same, for a flood of queries. */
-    OVERLOAD
+    OVERLOAD,
+    /** The same, for a router that can reach no replica, and must answer all the same. */
+    ROUTER_CUT
   }
 
   record Span(Trouble trouble, String name, long from, long to) {
@@ -154,6 +161,15 @@ final class History {
 
   void mark(Progress progress, int lane, long at, long rows) {
     marks.add(new Mark(progress, lane, at, rows));
+  }
+
+  /** Makes one attempt at a write, and records it with the outcomes that the API allows. */
+  Reply attempt(Node node, String path, Object body, List<String> allowed) {
+    long sent = Tasks.now();
+    Reply reply = node.send("POST", path, body);
+    String what = node + " " + path + (reply.status() == 200 ? "" : " " + reply.body());
+    writes.add(new Write(what, sent, Tasks.now(), reply.outcome(), allowed));
+    return reply;
   }
 
   void observe(Promise promise, boolean held, String what) {

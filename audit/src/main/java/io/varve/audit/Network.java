@@ -30,12 +30,13 @@ final class Network {
    */
   void cut(Node node, boolean bothWays, long millis) {
     Set<Integer> peers = cluster.nodes.stream().map(Network::port).collect(toSet());
+    long pid = cluster.processes.node(node.name).pid();
     Set<String> blocked = new HashSet<>();
     for (long end = Tasks.now() + millis; Tasks.now() < end; Tasks.sleep(20)) {
       Set<String> flows = new HashSet<>(Set.of("sport " + port(node), "dport " + port(node)));
       Matcher socket = SOCKET.matcher(bothWays ? Tasks.run("ss", "-Htnp") : "");
       while (socket.find()) {
-        if (Long.parseLong(socket.group(3)) == cluster.process(node).pid()
+        if (Long.parseLong(socket.group(3)) == pid
             && peers.contains(Integer.valueOf(socket.group(2)))) {
           // Both ports are named, since other nodes' connections may share the local one.
           flows.add("sport " + socket.group(1) + " dport " + socket.group(2));

@@ -1,5 +1,8 @@
 package io.varve.audit;
 
+import static java.util.stream.Collectors.toMap;
+
+import io.varve.bench.rig.LocalCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -28,6 +31,14 @@ final class Node {
       return headers.getOrDefault(name, List.of("")).getFirst();
     }
 
+    boolean stale() {
+      return header("X-Varve-Stale").equals("true");
+    }
+
+    boolean partial() {
+      return header("X-Varve-Live").equals("partial");
+    }
+
     String outcome() {
       return status + (json().path("duplicate").asBoolean(false) ? " duplicate" : "");
     }
@@ -52,12 +63,40 @@ final class Node {
   private final String ownToken;
 
   /** The token is empty on a cluster without credentials. */
-  Node(JsonNode listed, String token) {
+  Node(LocalCluster.Node listed, String token) {
     ownToken = token;
-    name = listed.path("name").asString();
-    role = listed.path("role").asString();
-    url = URI.create(listed.path("http").asString());
-    data = Path.of(listed.path("dataDir").asString());
+    name = listed.name();
+    role = listed.role();
+    url = listed.http();
+    data = listed.dataDir();
+  }
+
+  static List<String> names(List<Node> nodes) {
+    return nodes.stream().map(node -> node.name).toList();
+  }
+
+  /** Each series by its name and labels. It is empty if the node does not answer. */
+  Map<String, Double> metrics() {
+    Reply reply = get("/metrics");
+    return reply
+        .body
+        .lines()
+        .filter(line -> reply.status == 200 && line.startsWith("varve_"))
+        .collect(
+            toMap(
+                line -> line.substring(0, line.lastIndexOf(' ')),
+                line ->
+                    Double.valueOf(
+                        line.substring(line.lastIndexOf(' ')).replace("Inf", "Infinity")),
+                (first, _) -> first));
+  }
+
+  /** Makes a table or a stream, before the load starts. */
+  void create(String path, Object definition) {
+    Reply reply = send("PUT", path, definition);
+    if (reply.status != 200) {
+      throw new IllegalStateException("cannot create " + path + ": " + reply.body);
+    }
   }
 
   boolean ready() {
@@ -74,15 +113,21 @@ final class Node {
   }
 
   Reply send(String method, String path, Object body, String token) {
-    return send(
-        HttpRequest.newBuilder(url.resolve(path))
-            .timeout(Duration.ofSeconds(30))
-            .header("Content-Type", body instanceof String ? "text/csv" : "application/json")
-            .method(
-                method,
-                BodyPublishers.ofString(
-                    body instanceof String csv ? csv : JSON.writeValueAsString(body))),
-        token);
+    return send(request(method, path, body).timeout(Duration.ofSeconds(30)), token);
+  }
+
+  /** Posts with less patience, to see whether the cluster is at work. */
+  Reply probe(String path, Object body) {
+    return send(request("POST", path, body).timeout(Duration.ofSeconds(15)), ownToken);
+  }
+
+  private HttpRequest.Builder request(String method, String path, Object body) {
+    return HttpRequest.newBuilder(url.resolve(path))
+        .header("Content-Type", body instanceof String ? "text/csv" : "application/json")
+        .method(
+            method,
+            BodyPublishers.ofString(
+                body instanceof String csv ? csv : JSON.writeValueAsString(body)));
   }
 
   private Reply send(HttpRequest.Builder request, String token) {

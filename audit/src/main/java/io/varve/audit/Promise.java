@@ -1,6 +1,6 @@
 package io.varve.audit;
 
-/** What the audit checks. docs/audit.md gives each promise's wording and its check. */
+/** What the audit checks. audit/README.md gives each promise's wording and its check. */
 enum Promise {
   NEVER_LOST,
   AT_MOST_ONCE,
@@ -29,6 +29,8 @@ enum Promise {
   ONE_PREFIX_FOR_ALL_HOURS,
   EDITS_ARE_EXACT,
   JOBS_TELL_THE_TRUTH,
+  UNDO_BRINGS_ALL_BACK,
+  EXPORTS_LOSE_NOTHING,
   SNAPSHOTS_STAND_STILL,
   TENANTS_SEE_THEIR_OWN,
   REFUSED_NOT_TIMED_OUT,

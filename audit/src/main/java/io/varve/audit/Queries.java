@@ -119,8 +119,8 @@ final class Queries {
             reply.status(),
             answered ? "" : reply.body(),
             answered && !locked ? Long.parseLong(reply.header("X-Varve-Commit")) : commit,
-            reply.header("X-Varve-Stale").equals("true"),
-            reply.header("X-Varve-Live").equals("partial"),
+            reply.stale(),
+            reply.partial(),
             answered ? rows(question, reply.body()) : List.of());
     session.history.answers.add(answer);
     if (!answered || answer.stale() || answer.partial() || call.received() - sent > 1000) {

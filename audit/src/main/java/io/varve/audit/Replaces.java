@@ -97,41 +97,39 @@ final class Replaces {
             "requestId",
             session.table + number);
     long asked = Tasks.now();
-    long id = session.write(path, request, "200").json().path("job").asLong();
-    long again = session.write(path, request, "200").json().path("job").asLong();
+    Reply started = session.write(path, request, "200");
+    Reply again = session.write(path, request, "200");
     session.history.observe(
         Promise.RETRIES_AND_CONFLICTS,
-        id == again,
-        "jobs " + id + " and " + again + " share a requestId");
-    JsonNode job = session.job(id, asked);
-    boolean succeeded = job.path("state").asString("").equals("succeeded");
-    session.history.observe(Promise.REPLACES_SUCCEED, succeeded, "job " + id + " " + job);
-    if (succeeded) {
-      upgraded.add(job.path("upgraded").asLong());
-      carried.add(job.path("carried").asLong());
-      retried.add(job.path("attempts").asLong() - 1);
-      session.history.replaces.add(
-          new Replace(
-              backfill ? number : 0,
-              from,
-              to,
-              asked,
-              job.path("lockCommit").asLong(),
-              positions(job),
-              job.path("commit").asLong(),
-              backfill && number % 3 == 0 ? undo(job.path("commit").asLong()) : Long.MAX_VALUE));
-    }
+        started.json().path("job").equals(again.json().path("job")),
+        started.body() + " and " + again.body() + " share a requestId");
+    session
+        .job(started)
+        .ifPresent(job -> {
+          upgraded.add(job.path("upgraded").asLong());
+          carried.add(job.path("carried").asLong());
+          retried.add(job.path("attempts").asLong() - 1);
+          session.history.replaces.add(
+              new Replace(
+                  backfill ? number : 0,
+                  from,
+                  to,
+                  asked,
+                  job.path("lockCommit").asLong(),
+                  positions(job),
+                  job.path("commit").asLong(),
+                  backfill && number % 3 == 0
+                      ? undo(job.path("commit").asLong())
+                      : Long.MAX_VALUE));
+        });
   }
 
   /** Gives merges time to run, and then the undo's commit, unless another replace came between. */
   private long undo(long commit) {
     Tasks.sleep(2000);
-    Reply reply = session.write(session.path + "/undo", Map.of("commit", commit), "200", "409");
-    if (reply.status() != 200) {
-      return Long.MAX_VALUE;
-    }
-    undone.increment();
-    return session.job(reply.json().path("job").asLong(), Tasks.now()).path("commit").asLong();
+    long undoneAt = session.undo(commit, "200", "409");
+    undone.add(undoneAt == Long.MAX_VALUE ? 0 : 1);
+    return undoneAt;
   }
 
   /** Names a snapshot, and reads it while the hours that it holds are replaced and merged. */
@@ -182,7 +180,7 @@ final class Replaces {
         });
     session.write(path + "/commit", Map.of("parts", PARTS + 1), "409");
     if (abandon) {
-      Tasks.await(() -> !session.cluster.router().send("DELETE", path, Map.of()).tryAgain());
+      session.insist("DELETE", path, Map.of());
       session.write(path + "/commit", Map.of("parts", PARTS), "409", "404");
       session.history.replaces.add(new Replace(0, from, to, asked, cut, positions, cut));
       return;

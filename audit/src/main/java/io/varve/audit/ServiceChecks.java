@@ -44,6 +44,7 @@ record ServiceChecks(History history, Verdict verdict) {
     double flood = refused(all.stream().filter(a -> a.mode() == Mode.FLOOD));
     for (Span span : tables.getFirst().spans) {
       if (span.trouble() == Trouble.OVERLOAD) {
+        verdict.check(Promise.COVERAGE, flood > 0, () -> "none of the flood was refused");
         double neighbours =
             refused(
                 all.stream()
@@ -71,7 +72,7 @@ record ServiceChecks(History history, Verdict verdict) {
     } else {
       verdict.check(
           Promise.RETRIES_AND_CONFLICTS,
-          retried || resentByRouter(write) || write.allowed().contains(write.outcome()),
+          retried || write.allowed().contains(write.outcome()),
           write::toString);
     }
     history
@@ -130,22 +131,6 @@ record ServiceChecks(History history, Verdict verdict) {
     if (in(call, Trouble.STORE_PAUSED) && answer.mode() != Mode.LOCKED) {
       verdict.check(Promise.HEDGED_READS, call.received() - call.sent() <= 1000, evidence);
     }
-  }
-
-  /** A router whose writer fails tries another, which may find a new batch committed already. */
-  private boolean resentByRouter(Write write) {
-    return write.what().matches("router\\S+ \\S+/append\\S+")
-        && write.outcome().equals("200 duplicate")
-        && write.allowed().contains("200")
-        && history
-            .during(
-                write.sent(),
-                write.received(),
-                Trouble.ONE_WRITER,
-                Trouble.CUT,
-                Trouble.MAJORITY,
-                Trouble.STORAGE)
-            .isPresent();
   }
 
   private void checkOrder(List<Answer> ofOneProcess) {

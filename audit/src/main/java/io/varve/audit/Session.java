@@ -1,14 +1,19 @@
 package io.varve.audit;
 
-import io.varve.audit.History.Write;
 import io.varve.audit.Node.Reply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 
 /** What the clients of one table share. */
 final class Session {
+  private static final long PATIENCE_MILLIS = 120_000;
+  private static final long RETRY_MILLIS = 100;
+
   final String table;
   final String path;
   final Events events;
@@ -29,46 +34,80 @@ final class Session {
     return Events.START + Tasks.now() - began;
   }
 
-  void create(String what, Object definition) {
-    Reply reply = cluster.router().send("PUT", what, definition);
-    history.observe(Promise.COVERAGE, reply.status() == 200, "setting up: " + reply);
-  }
-
-  /** Makes one attempt at a write, and records it with the outcomes that the API allows. */
-  Reply attempt(Node node, String path, Object body, List<String> allowed) {
-    long sent = Tasks.now();
-    Reply reply = node.send("POST", path, body);
-    String what = node + " " + path + (reply.status() == 200 ? "" : " " + reply.body());
-    history.writes.add(new Write(what, sent, Tasks.now(), reply.outcome(), allowed));
-    return reply;
-  }
-
-  /** Sends a write until it has a definite outcome, or for two minutes. */
-  Reply write(Supplier<Node> nodes, String path, Object body, String... outcomes) {
-    List<String> allowed = new ArrayList<>(List.of(outcomes));
-    for (long deadline = Tasks.now() + 120_000; ; Tasks.sleep(100)) {
-      Reply reply = attempt(nodes.get(), path, body, List.copyOf(allowed));
-      if (!reply.tryAgain() || Tasks.now() > deadline) {
-        return reply;
-      }
-      if (allowed.equals(List.of("200"))) {
-        allowed.add("200 duplicate");
-      }
-    }
-  }
-
-  /** A job's record once it has ended, or two minutes after it was asked for. */
-  JsonNode job(long id, long asked) {
-    JsonNode job;
-    do {
-      Tasks.sleep(200);
-      job = cluster.router().get("/v1/jobs/" + id).json();
-    } while (!job.path("state").asString("").matches("succeeded|failed")
-        && Tasks.now() < asked + 120_000);
-    return job;
-  }
-
+  /** Sends a write until it has a definite outcome. */
   Reply write(String path, Object body, String... outcomes) {
-    return write(cluster::router, path, body, outcomes);
+    List<String> allowed = new ArrayList<>(List.of(outcomes));
+    return follow(
+        Promise.RECOVERS,
+        path,
+        () -> {
+          Reply reply = history.attempt(cluster.router(), path, body, List.copyOf(allowed));
+          if (allowed.equals(List.of("200"))) {
+            allowed.add("200 duplicate");
+          }
+          return reply;
+        },
+        reply -> !reply.tryAgain());
+  }
+
+  /** Sends any other request until it has a definite outcome. */
+  Reply insist(String method, String path, Object body) {
+    return follow(
+        Promise.RECOVERS,
+        method + " " + path,
+        () -> cluster.router().send(method, path, body),
+        reply -> !reply.tryAgain());
+  }
+
+  /**
+   * The record of the job that a request started, if it succeeds. One that does not is a breach.
+   */
+  Optional<JsonNode> job(Reply started) {
+    String job = "/v1/jobs/" + started.json().path("job").asLong(0);
+    Reply last =
+        started.status() != 200
+            ? started
+            : follow(
+                Promise.REPLACES_SUCCEED,
+                job,
+                () -> cluster.router().get(job),
+                reply -> state(reply).matches("succeeded|failed"));
+    boolean succeeded = state(last).equals("succeeded");
+    history.observe(Promise.REPLACES_SUCCEED, succeeded, job + " " + last.body());
+    return succeeded ? Optional.of(last.json()) : Optional.empty();
+  }
+
+  /** The commit that takes back another, or {@code Long.MAX_VALUE} if that is refused. */
+  long undo(long commit, String... outcomes) {
+    Reply reply = write(path + "/undo", Map.of("commit", commit), outcomes);
+    Optional<JsonNode> job = reply.status() == 200 ? job(reply) : Optional.empty();
+    return job.map(done -> done.path("commit").asLong()).orElse(Long.MAX_VALUE);
+  }
+
+  private static String state(Reply job) {
+    return job.json().path("state").asString("");
+  }
+
+  /**
+   * Repeats a request until its reply is final. Taking over two minutes breaks the promise, but the
+   * request is followed for as long as answers are recorded, since they will show what it did.
+   */
+  Reply follow(Promise promise, String what, Supplier<Reply> request, Predicate<Reply> isFinal) {
+    long asked = Tasks.now();
+    long lastLoad = asked;
+    Reply reply = request.get();
+    while (!isFinal.test(reply) && Tasks.now() < lastLoad + PATIENCE_MILLIS) {
+      Tasks.sleep(RETRY_MILLIS);
+      lastLoad = loading ? Tasks.now() : lastLoad;
+      reply = request.get();
+    }
+    long took = Tasks.now() - asked;
+    if (took >= PATIENCE_MILLIS) {
+      history.observe(
+          promise,
+          false,
+          "%s, asked at %d, had %s after %d ms".formatted(what, asked, reply.body(), took));
+    }
+    return reply;
   }
 }

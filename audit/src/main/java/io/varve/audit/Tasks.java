@@ -58,16 +58,12 @@ final class Tasks {
   record Exit(int code, String output) {}
 
   static Exit attempt(List<String> command) {
-    return attempt(new ProcessBuilder(command));
-  }
-
-  static Exit attempt(ProcessBuilder command) {
     try {
-      Process process = command.redirectErrorStream(true).start();
+      Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
       String output = process.inputReader().readAllAsString();
       return new Exit(process.onExit().join().exitValue(), output);
     } catch (IOException e) {
-      throw new IllegalStateException("Cannot run " + command.command(), e);
+      throw new IllegalStateException("Cannot run " + command, e);
     }
   }
 

@@ -20,9 +20,11 @@ final class Tenant {
 
   final Session session;
   private final Traffic views;
+  private final Bookkeepers books;
 
   /** The session records its answers about the ledger. Those about the views go with the others. */
-  Tenant(Session session, Traffic views) {
+  Tenant(Session session, Traffic views, Bookkeepers books) {
+    this.books = books;
     this.session = session;
     this.views = views;
   }
@@ -49,8 +51,19 @@ final class Tenant {
     Question all = Question.CENSUS;
     Question own =
         new Question(ADVERTISER, all.from(), all.to(), all.grain(), all.by(), all.only());
-    for (; session.loading; Tasks.sleep(200)) {
+    for (int turn = 0; session.loading; turn++, Tasks.sleep(200)) {
       Node router = session.cluster.router();
+      if (turn % 10 == 0 && !books.snapshots.isEmpty()) {
+        var snapshot = books.snapshots.getLast();
+        ledger.ask(
+            router,
+            Ledger.BY_BATCH,
+            Ledger.BY_BATCH.sql(Ledger.TABLE),
+            TOKEN,
+            Mode.LOCKED,
+            Map.of("snapshot", snapshot.getKey()),
+            snapshot.getValue());
+      }
       ledger.ask(
           router,
           Ledger.BY_BATCH,

@@ -49,16 +49,19 @@ final class Traffic {
 
   /** Creates the table and its stream, and loads its history. */
   void prepare(String broker) {
-    session.create(session.path, bare ? BARE : PROJECTED);
-    session.create(
-        session.path + Appends.STREAM,
-        Map.of(
-            "topic",
-            session.table,
-            "consumer",
-            Map.of("bootstrap.servers", broker),
-            "tasks",
-            session.events.partitions()));
+    session.cluster.router().create(session.path, bare ? BARE : PROJECTED);
+    session
+        .cluster
+        .router()
+        .create(
+            session.path + Appends.STREAM,
+            Map.of(
+                "topic",
+                session.table,
+                "consumer",
+                Map.of("bootstrap.servers", broker),
+                "tasks",
+                session.events.partitions()));
     Node router = session.cluster.router();
     for (int seq = 0; seq < Events.HISTORY_BATCHES; seq++) {
       appends.append(session.events.historyLane(), seq, router);

@@ -46,6 +46,11 @@ final class Verdict {
     }
   }
 
+  /** Counts checks that were made elsewhere. */
+  void count(Promise promise, int times) {
+    Objects.requireNonNull(checked.get(promise)).add(times);
+  }
+
   List<Promise> broken() {
     return Arrays.stream(Promise.values()).filter(p -> !evidence(p).isEmpty()).toList();
   }
@@ -58,11 +63,17 @@ final class Verdict {
     StringBuilder text = new StringBuilder();
     checked.forEach((promise, times) -> {
       List<String> found = evidence(promise);
-      String result =
-          !found.isEmpty() ? "BROKEN " + found.size() : times.sum() == 0 ? "not tested" : "held";
-      text.append("%-26s %,10d checks  %s%n".formatted(promise, times.sum(), result));
+      if (times.sum() > 0) {
+        String result = found.isEmpty() ? "held" : "BROKEN " + found.size();
+        text.append("%-26s %,10d checks  %s%n".formatted(promise, times.sum(), result));
+      }
       found.stream().limit(3).forEach(line -> text.append("    ").append(line).append('\n'));
     });
-    return text.toString();
+    return text
+        + "Not tested: "
+        + checked.entrySet().stream()
+            .filter(it -> it.getValue().sum() == 0)
+            .map(Map.Entry::getKey)
+            .toList();
   }
 }

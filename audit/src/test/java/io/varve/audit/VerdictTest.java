@@ -237,7 +237,13 @@ class VerdictTest {
       }
       case EDITS_ARE_EXACT, JOBS_TELL_THE_TRUTH, SNAPSHOTS_STAND_STILL, TENANTS_SEE_THEIR_OWN ->
           throw new AssertionError("LedgerChecksTest has these");
-      case COMMITS_RESUME, REPLACES_SUCCEED, RECOVERS, FILES_INTACT, COVERAGE ->
+      case UNDO_BRINGS_ALL_BACK,
+          EXPORTS_LOSE_NOTHING,
+          COMMITS_RESUME,
+          REPLACES_SUCCEED,
+          RECOVERS,
+          FILES_INTACT,
+          COVERAGE ->
           draft.history.observe(promise, false, "");
     }
   }
@@ -337,15 +343,14 @@ class VerdictTest {
   }
 
   @Test
-  void aNewBatchIsADuplicateOnlyIfAWriterFailed() {
+  void aNewBatchIsNeverADuplicate() {
     for (Trouble trouble : List.of(Trouble.ONE_NODE, Trouble.ONE_WRITER)) {
       assertThat(
               broken(draft -> {
                 draft.during(trouble);
                 draft.write(3000, 3100, "200 duplicate", "200");
               }))
-          .isEqualTo(
-              trouble == Trouble.ONE_WRITER ? List.of() : List.of(Promise.RETRIES_AND_CONFLICTS));
+          .containsExactly(Promise.RETRIES_AND_CONFLICTS);
     }
   }
 

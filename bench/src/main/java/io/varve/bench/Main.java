@@ -1,7 +1,6 @@
 package io.varve.bench;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import io.varve.bench.chaos.ChaosCommand;
 import java.lang.management.ManagementFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -12,7 +11,7 @@ import picocli.CommandLine.Command;
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
     showDefaultValues = true,
-    subcommands = {BenchCommand.class, DemoCommand.class, ChaosCommand.class})
+    subcommands = {BenchCommand.class, DemoCommand.class})
 public final class Main {
   /** Without a goal the collector lets garbage fill a heap that only the final check needs. */
   private static final long HEAP_GOAL = 4L << 30;
@@ -20,15 +19,29 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    System.setProperty("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
+    setHeapGoal();
+    run(new Main(), args);
+  }
+
+  /** For a process that runs the bench's load. */
+  public static void setHeapGoal() {
     // As a flag, this would stop the JVM from starting wherever the heap is smaller.
     ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
         .setVMOption("SoftMaxHeapSize", "" + Math.min(HEAP_GOAL, Runtime.getRuntime().maxMemory()));
-    System.exit(commandLine().execute(args));
+  }
+
+  /** Runs a picocli command that makes load, and exits with its status. */
+  public static void run(Object command, String[] args) {
+    System.setProperty("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
+    System.exit(commandLine(command).execute(args));
   }
 
   static CommandLine commandLine() {
-    return new CommandLine(new Main())
+    return commandLine(new Main());
+  }
+
+  private static CommandLine commandLine(Object root) {
+    return new CommandLine(root)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler((error, command, _) -> {
           if (!(error instanceof IllegalArgumentException

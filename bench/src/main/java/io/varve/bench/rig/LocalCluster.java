@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -45,8 +46,18 @@ public final class LocalCluster implements AutoCloseable {
 
   private final @Nullable Switchboard switchboard;
   private final @Nullable S3Server s3;
+  private final Consumer<Map<String, String>> environment;
 
   private LocalCluster(Path dir, @Nullable Switchboard switchboard, @Nullable S3Server s3) {
+    this(dir, switchboard, s3, s3 == null ? _ -> {} : s3::admit);
+  }
+
+  private LocalCluster(
+      Path dir,
+      @Nullable Switchboard switchboard,
+      @Nullable S3Server s3,
+      Consumer<Map<String, String>> environment) {
+    this.environment = environment;
     this.s3 = s3;
     this.dir = dir.toAbsolutePath();
     this.switchboard = switchboard;
@@ -64,7 +75,19 @@ public final class LocalCluster implements AutoCloseable {
 
   /** The same on an S3 server, if one is given, and not on a directory. */
   public static LocalCluster up(Path dir, int port, Shape shape, @Nullable S3Server s3) {
-    return up(new LocalCluster(dir, null, s3), port, shape);
+    return up(new LocalCluster(dir, null, s3), port, shape, List.of());
+  }
+
+  /**
+   * Starts a cluster with more options for {@code up}, and changes to every command's environment.
+   */
+  static LocalCluster up(
+      Path dir,
+      int port,
+      Shape shape,
+      List<String> options,
+      Consumer<Map<String, String>> environment) {
+    return up(new LocalCluster(dir, null, null, environment), port, shape, options);
   }
 
   /** Starts a cluster whose nodes reach each other only through the switchboard. */
@@ -74,10 +97,12 @@ public final class LocalCluster implements AutoCloseable {
 
   /** The same on an S3 server, if one is given. */
   public static LocalCluster up(Path dir, Switchboard switchboard, @Nullable S3Server s3) {
-    return up(new LocalCluster(dir, switchboard, s3), switchboard.port(), switchboard.shape());
+    return up(
+        new LocalCluster(dir, switchboard, s3), switchboard.port(), switchboard.shape(), List.of());
   }
 
-  private static LocalCluster up(LocalCluster cluster, int port, Shape shape) {
+  private static LocalCluster up(
+      LocalCluster cluster, int port, Shape shape, List<String> options) {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -90,6 +115,7 @@ public final class LocalCluster implements AutoCloseable {
                 "--stores=" + shape.stores(),
                 "--routers=" + shape.routers(),
                 "--workers=" + shape.workers()));
+    command.addAll(options);
     shape.settings().forEach((key, value) -> command.add("--set=" + key + "=" + value));
     if (cluster.s3 != null) {
       command.add("--objects=" + cluster.s3.location());
@@ -210,9 +236,7 @@ public final class LocalCluster implements AutoCloseable {
     command.add("--dir=" + dir);
     ProcessBuilder builder = new ProcessBuilder(command);
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    if (s3 != null) {
-      s3.admit(builder.environment());
-    }
+    environment.accept(builder.environment());
     if (switchboard != null) {
       builder
           .environment()

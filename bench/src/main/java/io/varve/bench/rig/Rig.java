@@ -10,8 +10,10 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,6 +104,14 @@ public final class Rig implements AutoCloseable {
     Path home = dir.resolve("cluster");
     cluster = LocalCluster.up(home, firstPort(shape), shape, s3);
     out.println("the cluster is at " + cluster.client().base() + ", in " + home);
+    return cluster;
+  }
+
+  /** The same with more options for {@code up}, and changes to every command's environment. */
+  public synchronized LocalCluster startCluster(
+      LocalCluster.Shape shape, List<String> options, Consumer<Map<String, String>> environment) {
+    cluster =
+        LocalCluster.up(dir.resolve("cluster"), firstPort(shape), shape, options, environment);
     return cluster;
   }
 

@@ -2,7 +2,6 @@ package io.varve.bench.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.bench.load.RunClock;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.Rig;
@@ -33,28 +32,27 @@ class LastCommitTest {
     try (Switchboard links = rig.switchboard(new LocalCluster.Shape(1, 1, 1, 1, 0));
         rig) {
       LocalCluster cluster = rig.startCluster(links);
-      Watch watch = new Watch(cluster, new RunClock(), new Violations());
+
       Table table = new Table(cluster.client(), "t");
       links.cut("meta-1", behind, Switchboard.Cut.BYTES_ONE_WAY);
       byte[] rows = Table.rows(0, 10, _ -> 0);
       long commit =
-          watch
-              .client("writer-1")
+          new VarveClient(cluster.node("writer-1").http(), Duration.ofSeconds(15))
               .append("t", "p", 0, "application/x-ndjson", rows)
               .orThrow()
               .json()
               .path("commit")
               .asLong();
       String ahead = behind.equals("store-1") ? "router-1" : "store-1";
-      Processes.await("the commit", Table.PATIENCE, () -> watch.gauge(ahead, COMMIT) >= commit);
-      assertThat(watch.gauge(behind, COMMIT)).isLessThan(commit);
+      Processes.await("the commit", Table.PATIENCE, () -> commitOf(cluster.node(ahead)) >= commit);
+      assertThat(commitOf(cluster.node(behind))).isLessThan(commit);
 
       cluster.kill("meta-1");
 
       Processes.await(
           "one commit",
           Duration.ofSeconds(30),
-          () -> watch.gauge(behind, COMMIT) == watch.gauge(ahead, COMMIT));
+          () -> commitOf(cluster.node(behind)) == commitOf(cluster.node(ahead)));
       table.awaitIds(10, true);
     }
   }
@@ -89,5 +87,9 @@ class LastCommitTest {
       Processes.await("the batch", Table.PATIENCE, () -> push.apply(5).ok());
       table.awaitIds(6, true);
     }
+  }
+
+  private static long commitOf(LocalCluster.Node node) {
+    return new VarveClient(node.http()).metrics().getOrDefault(COMMIT, -1L);
   }
 }

@@ -4,7 +4,6 @@ import static io.varve.bench.chaos.Table.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.bench.load.Crew;
-import io.varve.bench.load.RunClock;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
@@ -40,13 +39,13 @@ class OverloadTest {
 
   private static LocalCluster cluster;
   private static Table big;
-  private static Watch watch;
+  private static VarveClient store;
 
   @BeforeAll
   static void start() {
     var shape = new LocalCluster.Shape(1, 1, 1, 1, 1, Map.of("writer.appendBytes", "33554432"));
     cluster = LocalCluster.up(dir.resolve("c"), shape);
-    watch = new Watch(cluster, new RunClock(), new Violations());
+    store = new VarveClient(cluster.node("store-1").http());
     big = new Table(cluster.client(), "big");
     for (int seq = 0; seq < BATCHES; seq++) {
       big.push(seq, (long) seq * BATCH_ROWS, (seq + 1L) * BATCH_ROWS);
@@ -64,7 +63,7 @@ class OverloadTest {
     Processes.await(
         "the scans to end",
         Duration.ofSeconds(30),
-        () -> watch.gauge("store-1", "varve_store_scans_running") == 0);
+        () -> store.metrics().getOrDefault("varve_store_scans_running", -1L) == 0);
     expectLightQueryAnswered();
   }
 

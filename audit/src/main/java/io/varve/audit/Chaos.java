@@ -1,6 +1,7 @@
-package io.varve.bench.chaos;
+package io.varve.audit;
 
-import io.varve.bench.chaos.Episode.Kind;
+import io.varve.audit.History.Trouble;
+import io.varve.audit.Script.Kind;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Rig;
 import io.varve.bench.rig.StorageLatency;
@@ -33,7 +34,7 @@ import picocli.CommandLine.Spec;
       "Exits 0 if every promise held, 1 if one broke, and 2 if the run could not be made."
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the spec.
-public final class ChaosCommand implements Callable<Integer> {
+final class Chaos implements Callable<Integer> {
   private static final String DECK =
       "KILL,KILL,KILL,PAUSE,PAUSE,PAUSE,WIPE,ROLLBACK,ROLLBACK,PARTITION,PARTITION,PARTITION,"
           + "KAFKA,STORM,STORM,STORM,QUORUM_LOSS,FORGETFUL_MAJORITY,BLACKOUT";
@@ -58,7 +59,7 @@ public final class ChaosCommand implements Callable<Integer> {
       defaultValue = DECK,
       showDefaultValue = Visibility.NEVER,
       description =
-          "The deck to shuffle and deal from. Any of ${COMPLETION-CANDIDATES}. Default: all but the last two.")
+          "The deck to shuffle and deal from. Any of ${COMPLETION-CANDIDATES}. Default: all but the last three.")
   List<Kind> kinds;
 
   @Option(
@@ -114,6 +115,7 @@ public final class ChaosCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     checkOptions();
+    io.varve.bench.Main.setHeapGoal();
     Events streamed = events("streamed", seed);
     Events pushed = events("pushed", seed + 1);
     var plan =
@@ -127,12 +129,13 @@ public final class ChaosCommand implements Callable<Integer> {
         rig) {
       rig.keepLogs(true);
       String broker = rig.startKafka();
-      if (storageLatency != null || kinds.stream().anyMatch(Kind::needsS3)) {
+      if (storageLatency != null
+          || kinds.stream().anyMatch(kind -> kind.trouble == Trouble.STORAGE)) {
         rig.startS3(
             storageLatency == null ? StorageLatency.NONE : StorageLatency.parse(storageLatency));
       }
       rig.startCluster(links);
-      try (ChaosRun run = new ChaosRun(rig, links, plan, out)) {
+      try (ChaosRun run = new ChaosRun(rig, links, plan)) {
         run.drive(streamed, broker);
         run.drive(pushed, null);
         boolean held = run.run();

@@ -1,20 +1,56 @@
-package io.varve.bench.chaos;
+package io.varve.audit;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static io.varve.audit.Tasks.sleep;
 
-import io.varve.bench.chaos.Episode.Kind;
+import io.varve.audit.History.Trouble;
 import io.varve.bench.rig.Switchboard.Cut;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.locks.LockSupport;
 
 /**
- * Plays one episode's faults. Every choice comes from the episode's own random numbers, and
+ * Plays one episode of a chaos run. Every choice comes from the episode's own random numbers, and
  * replicas are drawn by rank with the leader first, so a seed repeats its schedule whoever leads.
  */
 final class Script {
+  /** What happens in an episode. */
+  enum Kind {
+    /** One node is killed, and started again. */
+    KILL(Trouble.ONE_NODE),
+    /** One node is frozen, and thawed. */
+    PAUSE(Trouble.ONE_NODE),
+    /** One node is killed, and started on an empty disk. */
+    WIPE(Trouble.ONE_NODE),
+    /** One node is killed, and started on a copy of its disk that was taken while it ran. */
+    ROLLBACK(Trouble.ONE_NODE),
+    /** Some links are cut, both ways or one way. */
+    PARTITION(Trouble.CUT),
+    /** The Kafka broker is killed, and started again. */
+    KAFKA(Trouble.ONE_NODE),
+    /** Several of the above at once. */
+    STORM(Trouble.CUT),
+    /** No quorum for longer than every lease, while a router and a store are restarted. */
+    QUORUM_LOSS(Trouble.CUT),
+    /** A rolled-back replica and a lagging one are left to form a majority. */
+    FORGETFUL_MAJORITY(Trouble.CUT),
+    /** Every node is killed at once. */
+    BLACKOUT(Trouble.CUT),
+    /** One node is cut off from object storage, and commits must go on without it. */
+    STORAGE_CUT(Trouble.STORAGE),
+    /** Every node is cut off from object storage. */
+    STORAGE_OUTAGE(Trouble.STORAGE),
+    /** A router is cut off from every replica, for longer than stores keep a commit. */
+    ROUTER_CUT(Trouble.ROUTER_CUT);
+
+    /** What it excuses in the load's answers. */
+    final Trouble trouble;
+
+    Kind(Trouble trouble) {
+      this.trouble = trouble;
+    }
+  }
+
   /** From well under the shortest lease to past the longest. */
   private static final int MIN_HOLD_MILLIS = 300;
 
@@ -100,7 +136,7 @@ final class Script {
   /** Cuts a node from all others, from one role or from one node, or splits the cluster. */
   private void partition(String node) {
     List<String> near = new ArrayList<>(List.of(node));
-    List<String> far = new ArrayList<>(watch.names());
+    List<String> far = new ArrayList<>(watch.cluster.names());
     switch (random.nextInt(5)) {
       case 0 -> far = new ArrayList<>(nodes(pick(ROLES)));
       case 1 -> far = new ArrayList<>(List.of(saboteur.separable(anyNode())));
@@ -111,7 +147,7 @@ final class Script {
     far.removeAll(near);
     if (far.isEmpty()) {
       near = List.of(node);
-      far = watch.names().stream().filter(other -> !other.equals(node)).toList();
+      far = watch.cluster.names().stream().filter(other -> !other.equals(node)).toList();
     }
     Cut cut = pick(List.of(Cut.values()));
     if (random.nextBoolean()) {
@@ -198,7 +234,7 @@ final class Script {
   }
 
   private List<String> nodes(String role) {
-    return role.equals("meta") ? replicas : watch.names(role);
+    return role.equals("meta") ? replicas : watch.cluster.names(role);
   }
 
   private <T> T pick(List<T> among) {
@@ -213,12 +249,5 @@ final class Script {
 
   private void hold() {
     sleep(random.nextInt(MIN_HOLD_MILLIS, MAX_HOLD_MILLIS));
-  }
-
-  private static void sleep(int millis) {
-    long end = System.nanoTime() + MILLISECONDS.toNanos(millis);
-    while (System.nanoTime() < end) {
-      LockSupport.parkNanos(end - System.nanoTime());
-    }
   }
 }
