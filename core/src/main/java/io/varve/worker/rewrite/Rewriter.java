@@ -1,5 +1,6 @@
 package io.varve.worker.rewrite;
 
+import io.varve.base.Futures;
 import io.varve.schema.TableSchema;
 import io.varve.segment.Division;
 import io.varve.segment.Segment;
@@ -14,8 +15,10 @@ import io.varve.worker.env.WorkerPool;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Cuts each of some buckets' rows into pieces by key, and rewrites the pieces on a whole lane. */
 public final class Rewriter {
@@ -66,9 +69,26 @@ public final class Rewriter {
             .toList();
     return WorkerPool.inTurn(inputs, bucket -> resort(bucket, workspace))
         .thenCompose(_ -> lane.supply(() -> sharesOf(inputs)))
-        .thenCompose(shares ->
-            lane.forEachAsync(
-                shares, share -> lane.supply(() -> write(share)).thenCompose(sink::take)));
+        .thenCompose(shares -> writeAll(shares, sink));
+  }
+
+  /**
+   * A sink may need a commit, which takes as long as an upload. So each thread runs one share ahead
+   * of it.
+   */
+  private CompletableFuture<Void> writeAll(List<List<MergerOutput>> shares, Sink sink) {
+    Queue<CompletableFuture<?>> taking =
+        new ConcurrentLinkedQueue<>(
+            Collections.nCopies(lane.width(), CompletableFuture.completedFuture(null)));
+    return lane.forEachAsync(
+            shares,
+            share ->
+                lane.supply(() -> write(share))
+                    .thenCompose(segments -> {
+                      taking.add(sink.take(segments));
+                      return taking.remove();
+                    }))
+        .thenCompose(_ -> Futures.allOf(List.copyOf(taking)));
   }
 
   /** Sorts inputs that have another key, or each piece would have to search all their rows. */

@@ -98,7 +98,7 @@ class RowMappingTest {
     assertGivesPlainRows(
         rig,
         SampleRows.schema(List.of("key")),
-        "REPLACE INTO t OVERWRITE WHERE %s SELECT __time, \"key\", %s AS \"text\" FROM t WHERE amount > 0"
+        "REPLACE INTO t OVERWRITE WHERE %s SELECT __time, \"key\", %s AS \"text\", \"real\", flag, amount, wide, unset FROM t WHERE amount > 0"
             .formatted(HOURS, text));
   }
 
