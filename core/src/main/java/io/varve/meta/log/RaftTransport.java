@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -79,6 +80,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
   private final Candidacy candidacy;
   private final WitnessGate gate;
   private final DiskWatch disk;
+  private final Set<Thread> askingPreVotes = ConcurrentHashMap.newKeySet();
   private final AtomicLong voteRequests = new AtomicLong();
   private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
   private final Map<String, Contact> contacts = new ConcurrentHashMap<>();
@@ -119,8 +121,24 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     voteRequests.incrementAndGet();
     refuseIfDiskIsStuck();
-    RequestVoteReplyProto reply = call(request.getServerRequest(), RaftApi.VOTE, request, TIMEOUT);
-    return reply.getServerReply().getSuccess() ? candidacy.countVote(request, reply) : reply;
+    if (request.getPreVote()) {
+      askingPreVotes.add(Thread.currentThread());
+    }
+    try {
+      RequestVoteReplyProto reply =
+          call(request.getServerRequest(), RaftApi.VOTE, request, TIMEOUT);
+      return reply.getServerReply().getSuccess() ? candidacy.countVote(request, reply) : reply;
+    } finally {
+      askingPreVotes.remove(Thread.currentThread());
+    }
+  }
+
+  /**
+   * Ratis answers a rival's real vote only once its own round has ended, which with a silent peer
+   * takes as long as the rival waits. Each round has threads of its own.
+   */
+  void endPreVotes() {
+    askingPreVotes.forEach(Thread::interrupt);
   }
 
   @Override
@@ -165,9 +183,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         .thenApply(reply -> {
           if (reply.getResult() != AppendResult.NOT_LEADER) {
             contacts.merge(follower, contact, Contact::later);
-            Objects.requireNonNull(appenders.get(follower))
-                .getFollower()
-                .updateLastRpcResponseTime();
+            countAsPresent(follower);
           }
           return reply;
         });
@@ -175,13 +191,26 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
   /**
    * Ratis sends a follower nothing while it waits for that follower's sync, so a slow disk would
-   * pass for a lost majority. A bare heartbeat needs no disk.
+   * pass for a lost majority. A bare heartbeat needs no disk. Ratis also steps down when replies
+   * are one election timeout late, as on busy cores. Safety rests on the witness, so they get
+   * longer.
    */
   @SuppressWarnings("FutureReturnValueIgnored") // A reply notes the contact; silence needs nothing.
   private void keepInTouch(AppendEntriesRequestProto slow) {
+    String follower = nameOf(slow.getServerRequest());
+    Contact last = contacts.get(follower);
+    if (last != null
+        && last.term() == slow.getLeaderTerm()
+        && Clock.SYSTEM.nanos() - last.sentNanos() < TIMEOUT.toNanos()) {
+      countAsPresent(follower);
+    }
     if (slow.getEntriesCount() > 0) {
       append(slow.toBuilder().clearEntries().clearPreviousLog().setLeaderCommit(-1).build());
     }
+  }
+
+  private void countAsPresent(String follower) {
+    Objects.requireNonNull(appenders.get(follower)).getFollower().updateLastRpcResponseTime();
   }
 
   /** Ratis never resends what a follower has once acknowledged, but a new appender starts over. */

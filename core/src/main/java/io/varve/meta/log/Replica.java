@@ -15,6 +15,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -202,6 +204,13 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
             throw new VarveException(ErrorCode.NO_QUORUM, String.valueOf(reply.getException()));
           }
         });
+  }
+
+  RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+    if (!request.getPreVote()) {
+      transport.endPreVotes();
+    }
+    return server.requestVote(request);
   }
 
   AppendEntriesReplyProto receive(RaftApi.Append append) throws IOException {

@@ -61,7 +61,7 @@ public final class ReplicatedLog implements Log, AutoCloseable {
   /** Returns at once, and loads the log in the background. */
   public void start(LogStateMachine machine, RpcServer server) {
     serve(server, RaftApi.APPEND, Replica::receive);
-    serve(server, RaftApi.VOTE, (open, vote) -> open.server().requestVote(vote));
+    serve(server, RaftApi.VOTE, Replica::vote);
     serve(server, RaftApi.SNAPSHOT, (open, chunk) -> open.server().installSnapshot(chunk));
     server.serve(RaftApi.HOLDS, mark -> CompletableFuture.supplyAsync(() -> holds(mark), handlers));
     var storage = new WitnessStorage(witness, settings, peers);
