@@ -199,7 +199,8 @@ final class S3Bucket {
     if (page.size() == PAGE) {
       xml.append("<NextContinuationToken>" + page.getLast().getKey() + "</NextContinuationToken>");
     }
-    for (var entry : page) {
+    // S3 Express promises no order.
+    for (var entry : page.reversed()) {
       xml.append(
           "<Contents><Key>%s</Key><Size>%d</Size><LastModified>%s</LastModified></Contents>"
               .formatted(entry.getKey(), entry.getValue().size(), entry.getValue().modified()));
@@ -242,7 +243,7 @@ final class S3Bucket {
     return Reply.of(200, "<CompleteMultipartUploadResult></CompleteMultipartUploadResult>");
   }
 
-  private static Map<String, String> queryOf(HttpExchange exchange) {
+  static Map<String, String> queryOf(HttpExchange exchange) {
     Map<String, String> query = new HashMap<>();
     for (String pair :
         Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "").split("&", -1)) {

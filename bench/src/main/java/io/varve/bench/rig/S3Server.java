@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -42,6 +43,7 @@ public final class S3Server implements AutoCloseable {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<String, Long> requests = new ConcurrentHashMap<>();
   private volatile StorageLatency latency;
+  private volatile boolean express;
 
   // All guarded by this.
   private Predicate<Request> held = _ -> false;
@@ -67,7 +69,23 @@ public final class S3Server implements AutoCloseable {
 
   /** The value for a node's {@code objects}. */
   public String location() {
-    return "s3://" + S3Bucket.NAME + "?endpoint=http://127.0.0.1:" + server.getAddress().getPort();
+    return express
+        ? "s3://" + ExpressGate.BUCKET + "?region=us-east-1"
+        : "s3://" + S3Bucket.NAME + "?endpoint=" + url();
+  }
+
+  /** Plays Amazon's STS and an S3 Express bucket, for the clusters that start from now on. */
+  public void actAsExpress() throws IOException {
+    Files.writeString(podToken(), ExpressGate.POD_TOKEN);
+    express = true;
+  }
+
+  private Path podToken() {
+    return folder.resolveSibling("pod-token");
+  }
+
+  private String url() {
+    return "http://127.0.0.1:" + server.getAddress().getPort();
   }
 
   public Path folder() {
@@ -79,8 +97,23 @@ public final class S3Server implements AutoCloseable {
    */
   public void admit(Map<String, String> environment) {
     environment.keySet().removeIf(name -> name.startsWith("AWS_"));
-    environment.put("AWS_ACCESS_KEY_ID", "rig");
-    environment.put("AWS_SECRET_ACCESS_KEY", "rig");
+    String noFile = folder.resolveSibling("no-profile").toString();
+    environment.putAll(
+        express
+            ? Map.of(
+                "AWS_ENDPOINT_URL",
+                url(),
+                "AWS_REGION",
+                "us-east-1",
+                "AWS_ROLE_ARN",
+                "arn:aws:iam::1:role/varve",
+                "AWS_WEB_IDENTITY_TOKEN_FILE",
+                podToken().toString(),
+                "AWS_CONFIG_FILE",
+                noFile,
+                "AWS_SHARED_CREDENTIALS_FILE",
+                noFile)
+            : Map.of("AWS_ACCESS_KEY_ID", "rig", "AWS_SECRET_ACCESS_KEY", "rig"));
     environment.put("AWS_EC2_METADATA_DISABLED", "true");
     environment.merge("VARVE_JAVA_OPTS", "-Dsdk.ua.appId=%n", (a, b) -> a + " " + b);
   }
@@ -141,7 +174,9 @@ public final class S3Server implements AutoCloseable {
       Duration oneWay = latency.draw(ThreadLocalRandom.current()).dividedBy(2);
       byte[] body = S3Bucket.bodyOf(exchange);
       if (travels(request, oneWay)) {
-        try (S3Bucket.Reply reply = bucket.handle(exchange, request.key(), body)) {
+        S3Bucket.Reply stopped = express ? ExpressGate.intercept(exchange, body) : null;
+        try (S3Bucket.Reply reply =
+            stopped != null ? stopped : bucket.handle(exchange, request.key(), body)) {
           if (travels(request, oneWay)) {
             reply.sendTo(exchange);
           }
