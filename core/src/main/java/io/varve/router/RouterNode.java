@@ -44,7 +44,7 @@ public final class RouterNode implements RoleNode {
 
   @Override
   public boolean ready() {
-    return queries.serving() != null;
+    return queries.ready();
   }
 
   /** A router has no work to hand over, but one that says it is leaving is not reported lost. */

@@ -41,7 +41,10 @@ public final class Transport implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
   /** Unacknowledged this long, a link is dropped: a new one beats TCP's growing retry delays. */
-  private static final int DEAD_LINK_MILLIS = 10_000;
+  private static final int DEAD_LINK_MILLIS = 2_000;
+
+  /** It also counts time in which the peer reads nothing, as a busy one may with large messages. */
+  private static final int DEAD_BULK_LINK_MILLIS = 10_000;
 
   private static final int KEEP_ALIVE_SECONDS = 5;
   private static final int ACCEPTS_AT_ONCE = 1_024;
@@ -115,7 +118,9 @@ public final class Transport implements AutoCloseable {
             .handler(initializer(setUp));
     if (EPOLL) {
       bootstrap
-          .option(EpollChannelOption.TCP_USER_TIMEOUT, DEAD_LINK_MILLIS)
+          .option(
+              EpollChannelOption.TCP_USER_TIMEOUT,
+              bulk.contains(loop) ? DEAD_BULK_LINK_MILLIS : DEAD_LINK_MILLIS)
           .option(EpollChannelOption.TCP_KEEPIDLE, KEEP_ALIVE_SECONDS)
           .option(EpollChannelOption.TCP_KEEPINTVL, KEEP_ALIVE_SECONDS);
     }

@@ -17,6 +17,7 @@ import io.varve.router.scatter.QueryOptions;
 import io.varve.router.scatter.TableScan;
 import io.varve.schema.ShardRange;
 import io.varve.schema.Slots;
+import io.varve.timeline.Assignment;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.command.Command;
 import java.lang.ref.WeakReference;
@@ -46,6 +47,38 @@ final class ScatterTest {
     world.run(100);
 
     assertThat(requests).hasSize(1);
+  }
+
+  @Test
+  void aRouterThatIsCutOffFromEverythingFailsAtOnceAndComesBackWhole() {
+    Network.Gate cut =
+        cluster.network.hold(
+            message -> message.from().equals("router-1") || message.to().equals("router-1"));
+    world.run(2_200);
+    CompletableFuture<Answer> refused = script.router(1).ask(ONE_KEY);
+    world.run(10);
+    assertThat(refused).isCompletedExceptionally();
+
+    world.run(3_800);
+    cut.open();
+    world.run(200);
+    script.watch(1_000, 110);
+  }
+
+  @Test
+  void aStoreAnswersAtACommitThatARouterStillUsesHoweverItsShareHasChanged() {
+    script.holdFeedTo("router");
+    List<Assignment> first = cluster.meta.timeline().placement();
+    for (int turn = 1; turn <= 3; turn++) {
+      List<Assignment> next = new ArrayList<>();
+      for (int i = 0; i < first.size(); i++) {
+        next.add(
+            Assignment.of(first.get(i).store(), first.get((i + turn) % first.size()).wanted()));
+      }
+      cluster.apply(new Command.Place(turn, next));
+      world.run(150);
+    }
+    Script.assertWhole(script.ask(1, Question.EVERYTHING), 110);
   }
 
   @Test

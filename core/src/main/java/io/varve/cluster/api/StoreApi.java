@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What other nodes ask of a store. */
 public final class StoreApi {
@@ -84,26 +85,38 @@ public final class StoreApi {
    * The shards that a store has images of.
    *
    * @param current what it follows, and has at commit {@code since} and later
-   * @param earlier what it has at the commits before, on which routers plan for a moment longer
+   * @param earlier the same for the commits before, while it has any of them
    * @param warm those of the current whose segments it has loaded
    */
-  public record Holding(ShardRanges current, long since, ShardRanges earlier, ShardRanges warm) {
+  public record Holding(
+      ShardRanges current, long since, @Nullable Holding earlier, ShardRanges warm) {
     public static Holding of(ShardRanges ranges) {
-      return new Holding(ranges, 0, ranges, ranges);
+      return new Holding(ranges, 0, null, ranges);
     }
 
     public ShardRanges at(long commit) {
-      return commit >= since ? current : earlier;
+      return commit >= since || earlier == null ? current : earlier.at(commit);
+    }
+
+    /** Without what it had only before a commit. */
+    public Holding from(long commit) {
+      return earlier == null
+          ? this
+          : new Holding(current, since, commit >= since ? null : earlier.from(commit), warm);
     }
 
     void write(ByteBuf out) {
       write(current, out);
-      write(earlier, out.writeLong(since));
+      out.writeLong(since).writeBoolean(earlier != null);
+      if (earlier != null) {
+        earlier.write(out);
+      }
       write(warm, out);
     }
 
     static Holding read(ByteBuf in) {
-      return new Holding(readRanges(in), in.readLong(), readRanges(in), readRanges(in));
+      return new Holding(
+          readRanges(in), in.readLong(), in.readBoolean() ? read(in) : null, readRanges(in));
     }
 
     private static void write(ShardRanges ranges, ByteBuf out) {

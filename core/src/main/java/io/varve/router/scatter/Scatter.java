@@ -189,6 +189,11 @@ public final class Scatter implements QueryRunner {
     return snapshot == null ? null : snapshot.timeline();
   }
 
+  /** Whether it has a timeline, and is not cut off from the whole cluster. */
+  public boolean ready() {
+    return snapshots.serving() != null && !snapshots.cutOff();
+  }
+
   @Override
   public boolean stale() {
     return snapshots.staleFor(loop.nanos());
@@ -280,6 +285,10 @@ public final class Scatter implements QueryRunner {
     long millisLeft = Duration.ofNanos(deadline - loop.nanos()).toMillis() + 1;
     if (millisLeft <= 0) {
       throw timedOut(options);
+    }
+    if (snapshots.cutOff()) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE, "This router hears neither the stores nor metadata. Try another.");
     }
     TableScan scan = planner.apply(snapshot.timeline());
     TableView table = snapshot.timeline().requireTable(scan.table());

@@ -66,6 +66,7 @@ final class Snapshots {
   private volatile boolean wasFresh;
   private @Nullable Long behindSince;
   private volatile boolean overloaded;
+  private volatile boolean cutOff;
 
   Snapshots(Loop loop, Rpc rpc, TimelineFeed feed) {
     this.loop = loop;
@@ -85,6 +86,14 @@ final class Snapshots {
 
   @Nullable Snapshot serving() {
     return serving;
+  }
+
+  /**
+   * Whether it hears neither the leader nor any store. Queries that waited would only miss another
+   * router, and fall on the stores together later.
+   */
+  boolean cutOff() {
+    return cutOff;
   }
 
   /** How long ago the snapshot being served was last known to be current. */
@@ -122,8 +131,8 @@ final class Snapshots {
   }
 
   /**
-   * After a pause the leader has had no time to answer, or stores none to load. A new router may
-   * begin far behind, and waits for as long as a leader answers it.
+   * After a pause or a cut the leader has had no time to answer, or stores none to load. A new
+   * router may begin far behind, and waits for as long as a leader answers it.
    */
   private boolean mayCatchUp() {
     long now = loop.nanos();
@@ -144,7 +153,14 @@ final class Snapshots {
 
   private void tick() {
     long now = loop.nanos();
-    if (now - tickedAt > PAUSE.toNanos()) {
+    boolean wasCutOff = cutOff;
+    boolean paused = now - tickedAt > PAUSE.toNanos();
+    cutOff =
+        !paused
+            && now - awakeSince > STALE_AFTER.toNanos()
+            && now - feed.confirmedAtNanos() > STALE_AFTER.toNanos()
+            && stores.noneWorks();
+    if (paused || (wasCutOff && !cutOff)) {
       awakeSince = now;
     }
     tickedAt = now;

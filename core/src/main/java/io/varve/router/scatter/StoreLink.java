@@ -143,7 +143,7 @@ final class StoreLink {
   }
 
   /** Whether it has answered anything lately, however slowly. */
-  private boolean working() {
+  boolean working() {
     return loop.nanos() - heardAtNanos < WORKING_WITHIN.toNanos();
   }
 

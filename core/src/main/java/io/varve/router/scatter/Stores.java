@@ -109,6 +109,11 @@ final class Stores {
     return shards.slotsInAll(Shards.ALL_STRIPES);
   }
 
+  /** Whether it knows of stores, and none has answered lately. */
+  boolean noneWorks() {
+    return !links.isEmpty() && links.stream().noneMatch(StoreLink::working);
+  }
+
   /** Whether object storage keeps some store from newer commits. */
   boolean stalled() {
     return links.stream()

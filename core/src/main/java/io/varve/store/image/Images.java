@@ -69,7 +69,7 @@ public final class Images {
   private final Loop loop;
   private final NavigableMap<Long, Epoch> byCommit = new ConcurrentSkipListMap<>();
   private List<Waiter> waiters = new ArrayList<>();
-  private long listedFrom;
+
   private volatile Status status = Status.UNKNOWN;
   private volatile long expected = -1;
 
@@ -126,11 +126,6 @@ public final class Images {
     return answer;
   }
 
-  /** Leaves earlier commits out of the status, which no longer says what shards they have. */
-  public void listFrom(long commit) {
-    listedFrom = commit;
-  }
-
   /** {@code describe} is given the commits that are kept now, ascending. */
   public void publish(long commit, Map<Key, TableImage> tables, Function<long[], Status> describe) {
     long now = loop.nanos();
@@ -165,7 +160,7 @@ public final class Images {
         all.remove();
       }
     }
-    return kept.longStream().filter(commit -> commit >= listedFrom).toArray();
+    return kept.toLongArray();
   }
 
   private void offer(Waiter waiter) {

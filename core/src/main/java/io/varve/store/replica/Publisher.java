@@ -276,8 +276,8 @@ public final class Publisher {
     if (epoch.shards.equals(holding.current()) || commit == holding.since()) {
       holding = new StoreApi.Holding(epoch.shards, holding.since(), holding.earlier(), warm);
     } else {
-      images.listFrom(holding.since());
-      holding = new StoreApi.Holding(epoch.shards, commit, holding.current(), warm);
+
+      holding = new StoreApi.Holding(epoch.shards, commit, holding, warm);
     }
   }
 
@@ -305,11 +305,13 @@ public final class Publisher {
     images.publish(
         timeline.commit(),
         tables,
-        held ->
-            new StoreApi.Status(
-                new StoreApi.Epochs(held, progress(), strained.toLongArray()),
-                holding,
-                partial,
-                claim.draining()));
+        held -> {
+          holding = holding.from(held[0]);
+          return new StoreApi.Status(
+              new StoreApi.Epochs(held, progress(), strained.toLongArray()),
+              holding,
+              partial,
+              claim.draining());
+        });
   }
 }
