@@ -18,6 +18,7 @@ final class Leases {
   private final Duration writerLease;
   private final Duration otherLease;
   private Map<Long, Long> heardNanos = new HashMap<>();
+  private final Map<Long, String> problems = new HashMap<>();
   private long checkedNanos;
 
   /**
@@ -35,6 +36,15 @@ final class Leases {
 
   synchronized void heard(long session, long nanos) {
     heardNanos.put(session, nanos);
+  }
+
+  synchronized void noteProblem(long session, String problem) {
+    problems.compute(session, (_, _) -> problem.isEmpty() ? null : problem);
+  }
+
+  /** What nodes last said of themselves, by session. */
+  synchronized Map<Long, String> problems() {
+    return Map.copyOf(problems);
   }
 
   synchronized void renewAll() {
@@ -58,6 +68,7 @@ final class Leases {
       }
     }
     heardNanos = kept;
+    problems.keySet().retainAll(kept.keySet());
     return expired;
   }
 }

@@ -22,6 +22,7 @@ import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -144,11 +145,13 @@ final class MetaService {
         Thread::startVirtualThread);
   }
 
-  private CompletableFuture<Long> heartbeat(long session) {
+  private CompletableFuture<Long> heartbeat(MetaApi.Heartbeat beat) {
+    long session = beat.session();
     if (log.reign() == null) {
       throw Proposer.notLeading();
     }
     long lease = renew(session);
+    leases.noteProblem(session, beat.problem());
     // A deposed leader would not know of a session that its successor opened.
     return lease > 0
         ? CompletableFuture.completedFuture(lease)
@@ -202,7 +205,8 @@ final class MetaService {
         reign == null ? 0 : reign.term(),
         feed.commit(),
         problem(reign != null),
-        feed.commit() < 0 ? List.of() : feed.image().lost());
+        feed.commit() < 0 ? List.of() : feed.image().lost(),
+        reign == null ? Map.of() : leases.problems());
   }
 
   private @Nullable String problem(boolean leads) {

@@ -33,7 +33,7 @@ final class Keys {
         ErrorCode.UNAVAILABLE,
         "This node's disk is full or failing, so %s cannot be saved as %s: %s"
             .formatted(key, target, cause),
-        cause);
+        new LocalDiskException(cause));
   }
 
   static VarveException failed(String action, String key, Exception cause) {

@@ -137,7 +137,7 @@ final class Crowd {
       }
       default ->
           CompletableFuture.completedFuture(
-              new MetaStatus.Replica("meta", true, 0, 1, 0, null, List.of()));
+              new MetaStatus.Replica("meta", true, 0, 1, 0, null, List.of(), Map.of()));
     };
   }
 

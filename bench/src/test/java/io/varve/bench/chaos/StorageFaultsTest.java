@@ -104,9 +104,16 @@ class StorageFaultsTest {
     for (int i = 0; i < 20; i++) {
       assertThat(table.ids()).isEqualTo(Table.range(0, ROWS));
     }
+    Processes.await(
+        "status to tell", Table.PATIENCE, () -> problem().contains("store-1: Its disk is full"));
     setDiskFull(List.of(cluster.node("store-1")), false);
     cluster.kill("store-2");
     expectRecovery();
+    Processes.await("status to clear", Table.PATIENCE, () -> !problem().contains("disk"));
+  }
+
+  private String problem() {
+    return cluster.client().status().path("problem").asString("");
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +40,7 @@ final class LeasedSession implements Session {
   private final Outage outage;
   private volatile long id = NONE;
   private volatile boolean leaving;
+  private volatile Supplier<String> problem = () -> "";
   private volatile Runnable onHeartbeat = () -> {};
 
   /** While suspended, it completes when the next session may be opened. */
@@ -91,7 +93,7 @@ final class LeasedSession implements Session {
   private void heartbeat() {
     // Not through the loop: in an idle cluster, waking threads is most of the cost.
     var _ =
-        link.call(MetaApi.HEARTBEAT, id)
+        link.call(MetaApi.HEARTBEAT, new MetaApi.Heartbeat(id, problem.get()))
             .whenComplete((leaseMillis, failure) -> {
               if (failure != null) {
                 loop.schedule(RETRY, this::heartbeat);
@@ -118,6 +120,10 @@ final class LeasedSession implements Session {
   /** The listener runs on an I/O thread, and must not block. */
   void onHeartbeat(Runnable listener) {
     onHeartbeat = listener;
+  }
+
+  void report(Supplier<String> own) {
+    problem = own;
   }
 
   /** Ends the session, and opens no other until {@link #resume}. Call both on the loop. */

@@ -107,6 +107,14 @@ public final class MetaClient implements Metadata, AutoCloseable {
     return session.unlessSuspended(work);
   }
 
+  /**
+   * Has each heartbeat bring a problem, or the empty string, to the cluster's status. It must not
+   * block.
+   */
+  public void report(Supplier<String> problem) {
+    session.report(problem);
+  }
+
   private final class Storage implements Dependency {
     @Override
     public String name() {

@@ -53,7 +53,8 @@ public final class MetaApi {
       new Method<>("meta.cluster", Empty.CODEC, Codec.of(UUID.class));
 
   /** Renews a session's lease, and gives its length in milliseconds, or 0 if it has ended. */
-  public static final Method<Long, Long> HEARTBEAT = new Method<>("meta.heartbeat", LONG, LONG);
+  public static final Method<Heartbeat, Long> HEARTBEAT =
+      new Method<>("meta.heartbeat", Codec.of(Heartbeat::write, Heartbeat::read), LONG);
 
   public static final Method<Empty, Long> LATEST_COMMIT =
       new Method<>("meta.latestCommit", Empty.CODEC, LONG);
@@ -105,6 +106,17 @@ public final class MetaApi {
           "meta.poll", Codec.of(Poll::write, Poll::read), Codec.of(Changes::write, Changes::read));
 
   private MetaApi() {}
+
+  /** {@code problem} is what the node wants an operator to know, or empty. */
+  public record Heartbeat(long session, String problem) {
+    private void write(ByteBuf out) {
+      Wire.writeString(out.writeLong(session), problem);
+    }
+
+    private static Heartbeat read(ByteBuf in) {
+      return new Heartbeat(in.readLong(), Wire.readString(in));
+    }
+  }
 
   public record StreamName(String table, String stream) {}
 

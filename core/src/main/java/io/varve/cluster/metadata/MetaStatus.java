@@ -3,6 +3,7 @@ package io.varve.cluster.metadata;
 import io.varve.timeline.Node;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ public record MetaStatus(List<Replica> replicas) {
    * @param commit the latest commit that it knows to be acknowledged, or -1
    * @param problem what keeps it from its job, and what to do
    * @param lost the nodes that it knows to be dead
+   * @param reports on the leader, the problems that other nodes have, by session
    */
   public record Replica(
       String name,
@@ -24,12 +26,13 @@ public record MetaStatus(List<Replica> replicas) {
       long term,
       long commit,
       @Nullable String problem,
-      List<Node> lost) {
+      List<Node> lost,
+      Map<Long, String> reports) {
     public static final Comparator<Replica> BY_REIGN =
         Comparator.comparingLong(Replica::incarnation).thenComparingLong(Replica::term);
 
     public static Replica silent(String name) {
-      return new Replica(name, false, 0, 0, -1, null, List.of());
+      return new Replica(name, false, 0, 0, -1, null, List.of(), Map.of());
     }
 
     public boolean leads() {
@@ -51,6 +54,14 @@ public record MetaStatus(List<Replica> replicas) {
         .max(Comparator.comparingLong(Replica::commit))
         .map(Replica::lost)
         .orElse(List.of());
+  }
+
+  /** The problem that a node has reported, or null. */
+  public @Nullable String reportOf(Node node) {
+    return replicas.stream()
+        .max(Replica.BY_REIGN)
+        .map(leader -> leader.reports().get(node.session()))
+        .orElse(null);
   }
 
   public boolean quorum() {

@@ -29,6 +29,14 @@ final class Problems {
           "Dead, or cut off from metadata, object storage or Kafka: %s."
               .formatted(some(meta.lost().stream().map(Node::name).toList(), ", ")));
     }
+    List<String> reports =
+        timeline.nodes().stream()
+            .filter(node -> meta.reportOf(node) != null)
+            .map(node -> node.name() + ": " + meta.reportOf(node))
+            .toList();
+    if (!reports.isEmpty()) {
+      problems.add(some(reports, " "));
+    }
     List<String> streams = StreamProblems.of(timeline);
     if (!streams.isEmpty()) {
       problems.add(some(streams, " "));

@@ -41,8 +41,8 @@ record StatusRoutes(Supplier<CompletableFuture<MetaStatus>> replicas, TimelineFe
       @Nullable String http,
       @Nullable Boolean draining,
       @Nullable String problem) {
-    static NodeView of(Node node, boolean alive) {
-      return new NodeView(node.name(), node.role(), alive, node.http(), node.draining(), null);
+    static NodeView of(Node node, boolean alive, @Nullable String problem) {
+      return new NodeView(node.name(), node.role(), alive, node.http(), node.draining(), problem);
     }
 
     static NodeView of(MetaStatus.Replica replica) {
@@ -72,8 +72,10 @@ record StatusRoutes(Supplier<CompletableFuture<MetaStatus>> replicas, TimelineFe
   private HttpResponse status(MetaStatus meta) {
     Timeline timeline = Objects.requireNonNullElse(feed.current(), Timeline.EMPTY);
     Map<String, NodeView> nodes = new TreeMap<>();
-    meta.lost().forEach(node -> nodes.put(node.name(), NodeView.of(node, false)));
-    timeline.nodes().forEach(node -> nodes.put(node.name(), NodeView.of(node, true)));
+    meta.lost().forEach(node -> nodes.put(node.name(), NodeView.of(node, false, null)));
+    timeline
+        .nodes()
+        .forEach(node -> nodes.put(node.name(), NodeView.of(node, true, meta.reportOf(node))));
     meta.replicas().forEach(replica -> nodes.put(replica.name(), NodeView.of(replica)));
     return HttpResponse.json(
         new Status(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.objects.LocalDiskException;
 import io.varve.objects.ObjectStore;
 import io.varve.segment.Segment;
 import io.varve.segment.bytes.PagePool;
@@ -54,6 +55,9 @@ public final class DiskCopies implements LocalCopies {
   /** Files of an earlier run that this one has not asked for yet. */
   private final Set<Path> leftovers = ConcurrentHashMap.newKeySet();
 
+  /** Why the latest copy could not be written. */
+  private volatile @Nullable Throwable failure;
+
   public DiskCopies(ObjectStore objects, Path folder, PagePool pages) {
     this.pages = pages;
     this.objects = objects;
@@ -77,6 +81,7 @@ public final class DiskCopies implements LocalCopies {
       Segment segment = leftovers.remove(path) ? openLeftover(stored, copy) : null;
       if (segment == null) {
         copy.download();
+        failure = null;
         writeBehind.add(path, file.length());
         segment = paged(stored, copy);
       }
@@ -84,9 +89,13 @@ public final class DiskCopies implements LocalCopies {
       return segment;
     } catch (IOException e) {
       DiskCopy.delete(path);
+      failure = e;
       throw copy.cannotCache(e);
     } catch (VarveException e) {
       DiskCopy.delete(path);
+      if (e.getCause() instanceof LocalDiskException) {
+        failure = e.getCause();
+      }
       throw e;
     }
   }
@@ -145,6 +154,15 @@ public final class DiskCopies implements LocalCopies {
       removedBytes.set(0);
       System.gc();
     }
+  }
+
+  /** What keeps it from making copies, or the empty string. */
+  public String problem() {
+    Throwable latest = failure;
+    return latest == null
+        ? ""
+        : "Its disk is full or failing (%s). Free space in %s, or lower store.cacheBytes."
+            .formatted(latest.getMessage(), folder);
   }
 
   /** Deletes what an earlier run left and the timeline no longer names. */
