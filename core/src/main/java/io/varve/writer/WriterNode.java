@@ -62,7 +62,7 @@ public final class WriterNode implements RoleNode {
             decoders,
             new SecureRandom(),
             new Appender.Bounds(config.setting("writer.appendBytes", heap / 2)));
-    rejects = new RejectService(meta, env);
+    rejects = new RejectService(meta, env, node.streamKeys());
     tasks =
         new TaskRunner(
             env,

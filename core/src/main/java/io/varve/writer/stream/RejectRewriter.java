@@ -2,6 +2,7 @@ package io.varve.writer.stream;
 
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.cluster.api.WriterApi.Replayed;
+import io.varve.cluster.node.StreamKeys;
 import io.varve.input.RecordReader;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;
@@ -42,10 +43,12 @@ final class RejectRewriter {
   private static final int MAX_CELLS = 4 * StreamTask.MAX_CHUNK_CELLS;
 
   private final WriterEnv env;
+  private final StreamKeys keys;
   private final LongSupplier requests;
 
-  RejectRewriter(WriterEnv env, LongSupplier requests) {
+  RejectRewriter(WriterEnv env, StreamKeys keys, LongSupplier requests) {
     this.env = env;
+    this.keys = keys;
     this.requests = requests;
   }
 
@@ -83,7 +86,8 @@ final class RejectRewriter {
     List<RejectedRecord> records = read(inputs);
     TableSchema schema = table.schema();
     RecordReader reader = new RecordReader(schema);
-    var resolver = SchemaRegistry.resolverFor(Objects.requireNonNull(table.stream(stream)).spec());
+    var resolver =
+        SchemaRegistry.resolverFor(keys.open(Objects.requireNonNull(table.stream(stream)).spec()));
     int width = schema.columns().size();
     List<RowBatch> taken = new ArrayList<>(List.of(RowBatch.empty(schema.types())));
     List<RejectedRecord> left = new ArrayList<>();

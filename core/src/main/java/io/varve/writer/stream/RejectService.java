@@ -6,6 +6,7 @@ import io.varve.base.VarveException;
 import io.varve.cluster.api.WriterApi.Replay;
 import io.varve.cluster.api.WriterApi.Replayed;
 import io.varve.cluster.link.MetaClient;
+import io.varve.cluster.node.StreamKeys;
 import io.varve.timeline.RejectFile;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
@@ -34,9 +35,9 @@ public final class RejectService implements AutoCloseable {
   private final MetaClient meta;
   private final RejectRewriter rewriter;
 
-  public RejectService(MetaClient meta, WriterEnv env) {
+  public RejectService(MetaClient meta, WriterEnv env, StreamKeys keys) {
     this.meta = meta;
-    rewriter = new RejectRewriter(env, new SecureRandom()::nextLong);
+    rewriter = new RejectRewriter(env, keys, new SecureRandom()::nextLong);
     var _ =
         thread.scheduleWithFixedDelay(
             this::mergeOwn, MERGE_PERIOD_MILLIS, MERGE_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
@@ -79,7 +80,7 @@ public final class RejectService implements AutoCloseable {
                     + " was deleted: create it again, to say how its records are read");
           }
           return rewriter.replay(
-              table, replay.stream(), files, replay.after(), System.currentTimeMillis());
+              table, replay.stream(), files, replay.after(), meta.retentionMillis().join());
         },
         thread);
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.cluster.api.WriterApi.Replayed;
 import io.varve.cluster.metadata.CommandSink;
+import io.varve.cluster.node.StreamKeys;
 import io.varve.timeline.RejectFile;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.StreamView;
@@ -33,6 +34,7 @@ class RejectedRecordsTest {
         };
     return new RejectRewriter(
         new WriterEnv(env.background(), env.objects(), atOnce, env.objectKeys(), env.metrics()),
+        new StreamKeys(List.of()),
         rig::request);
   }
 
