@@ -81,97 +81,114 @@ public record Job(
   }
 
   public Job claimed(long bySession, long newLock) {
-    return unfinished(State.RUNNING, attempts + 1, bySession, newLock, 0, error);
+    Copy copy = new Copy(this);
+    copy.state = State.RUNNING;
+    copy.attempts++;
+    copy.session = bySession;
+    copy.lock = newLock;
+    copy.progress = 0;
+    return copy.toJob();
   }
 
   public Job progressed(double fraction) {
-    return unfinished(state, attempts, session, lock, fraction, error);
+    Copy copy = new Copy(this);
+    copy.progress = fraction;
+    return copy.toJob();
   }
 
   public Job stopped(State next, String why) {
-    return unfinished(next, attempts, session, lock, 0, why);
-  }
-
-  private Job unfinished(
-      State next, int tries, long worker, long held, double fraction, @Nullable String why) {
-    return new Job(
-        id,
-        spec,
-        next,
-        tries,
-        worker,
-        held,
-        fraction,
-        0,
-        0,
-        0,
-        0,
-        why,
-        submittedMillis,
-        0,
-        null,
-        null);
+    Copy copy = new Copy(this);
+    copy.state = next;
+    copy.progress = 0;
+    copy.error = why;
+    return copy.toJob();
   }
 
   public Job succeeded(
       long atCommit, long pending, long tasks, long appended, @Nullable Figures change) {
-    return new Job(
-        id,
-        spec,
-        State.SUCCEEDED,
-        attempts,
-        session,
-        lock,
-        1,
-        atCommit,
-        pending,
-        tasks,
-        appended,
-        null,
-        submittedMillis,
-        0,
-        change,
-        null);
+    Copy copy = new Copy(this);
+    copy.state = State.SUCCEEDED;
+    copy.progress = 1;
+    copy.commit = atCommit;
+    copy.upgraded = pending;
+    copy.upgradedTasks = tasks;
+    copy.carried = appended;
+    copy.error = null;
+    copy.figures = change;
+    return copy.toJob();
   }
 
   /** What is kept of a finished job. */
   public Job recorded(@Nullable String statement, @Nullable String why, long millis) {
-    return new Job(
-        id,
-        spec.withoutRequest(statement),
-        state,
-        attempts,
-        session,
-        lock,
-        progress,
-        commit,
-        upgraded,
-        upgradedTasks,
-        carried,
-        why,
-        submittedMillis,
-        millis,
-        figures,
-        erasure);
+    Copy copy = new Copy(this);
+    copy.spec = spec.withoutRequest(statement);
+    copy.error = why;
+    copy.finishedMillis = millis;
+    return copy.toJob();
   }
 
   public Job with(Erasure other) {
-    return new Job(
-        id,
-        spec,
-        state,
-        attempts,
-        session,
-        lock,
-        progress,
-        commit,
-        upgraded,
-        upgradedTasks,
-        carried,
-        error,
-        submittedMillis,
-        finishedMillis,
-        figures,
-        other);
+    Copy copy = new Copy(this);
+    copy.erasure = other;
+    return copy.toJob();
+  }
+
+  /** Lets each step name only what it changes. The record stays flat, since it is stored. */
+  private static final class Copy {
+    final long id;
+    JobSpec spec;
+    State state;
+    int attempts;
+    long session;
+    long lock;
+    double progress;
+    long commit;
+    long upgraded;
+    long upgradedTasks;
+    long carried;
+    @Nullable String error;
+    final long submittedMillis;
+    long finishedMillis;
+    @Nullable Figures figures;
+    @Nullable Erasure erasure;
+
+    Copy(Job job) {
+      id = job.id;
+      spec = job.spec;
+      state = job.state;
+      attempts = job.attempts;
+      session = job.session;
+      lock = job.lock;
+      progress = job.progress;
+      commit = job.commit;
+      upgraded = job.upgraded;
+      upgradedTasks = job.upgradedTasks;
+      carried = job.carried;
+      error = job.error;
+      submittedMillis = job.submittedMillis;
+      finishedMillis = job.finishedMillis;
+      figures = job.figures;
+      erasure = job.erasure;
+    }
+
+    Job toJob() {
+      return new Job(
+          id,
+          spec,
+          state,
+          attempts,
+          session,
+          lock,
+          progress,
+          commit,
+          upgraded,
+          upgradedTasks,
+          carried,
+          error,
+          submittedMillis,
+          finishedMillis,
+          figures,
+          erasure);
+    }
   }
 }
