@@ -54,8 +54,8 @@ public final class SqlRunner {
     String id = "cli-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
     Map<String, String> settings = new HashMap<>(context);
     settings.put("sqlQueryId", id);
-    if (Statements.isReplace(sql)) {
-      replace(Map.of("query", sql, "context", context, "requestId", id));
+    if (Statements.isWrite(sql)) {
+      runJob(Map.of("query", sql, "context", context, "requestId", id));
       return;
     }
     running = id;
@@ -115,7 +115,7 @@ public final class SqlRunner {
     marked |= reply.stale() || reply.partial();
   }
 
-  private void replace(Map<String, ?> request) {
+  private void runJob(Map<String, ?> request) {
     long id =
         api.patiently(() -> api.send("POST", "/v1/sql/task", request)).json().get("job").number();
     output.note("Job " + id + " is submitted, and goes on even if you leave.");
@@ -127,8 +127,18 @@ public final class SqlRunner {
     if (job.get("state").text().equals("failed")) {
       throw VarveException.badInput("Job " + id + " failed: " + job.get("error").text());
     }
+    String change = "segments of %s with %s".formatted(rowsIn(job, "before"), rowsIn(job, "after"));
+    if (Boolean.parseBoolean(job.get("dryRun").text())) {
+      output.result("Job " + id + " was a dry run, and would replace " + change);
+      return;
+    }
     context.put("minCommit", job.get("commit").text());
+    output.note("It replaced " + change + ".");
     output.result("Job " + id + " succeeded at commit " + job.get("commit").text());
+  }
+
+  private static String rowsIn(Json job, String side) {
+    return Output.rows(job.get(side).get("rows").number());
   }
 
   /** Cancels the running query, from another thread. */

@@ -15,9 +15,10 @@ record Statements(List<String> all, boolean finished) {
   private static final Pattern TOKEN =
       Pattern.compile(
           "(\\s++|" + COMMENT + ")|'[^']*+'?|\"[^\"]*+\"?|/\\*.*+|\\w++|.", Pattern.DOTALL);
-  private static final Pattern REPLACE =
+  private static final Pattern WRITE =
       Pattern.compile(
-          "(?>\\s++|" + COMMENT + ")*+REPLACE\\s", Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
+          "(?>\\s++|" + COMMENT + ")*+(?:REPLACE|DELETE|UPDATE)\\b",
+          Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
 
   static Statements split(String text) {
     List<String> all = new ArrayList<>();
@@ -40,7 +41,7 @@ record Statements(List<String> all, boolean finished) {
     return new Statements(all, blank);
   }
 
-  static boolean isReplace(String sql) {
-    return REPLACE.matcher(sql).lookingAt();
+  static boolean isWrite(String sql) {
+    return WRITE.matcher(sql).lookingAt();
   }
 }

@@ -25,7 +25,9 @@ class StatementsTest {
 
   @Test
   void aReplaceIsKnownByItsFirstWord() {
-    assertThat(Statements.isReplace("-- fix\n replace INTO t")).isTrue();
-    assertThat(Statements.isReplace("SELECT REPLACE (a, 'b', 'c')")).isFalse();
+    assertThat(Statements.isWrite("-- fix\n replace INTO t")).isTrue();
+    assertThat(Statements.isWrite("DELETE FROM t WHERE a = 1")).isTrue();
+    assertThat(Statements.isWrite("update/* all */t SET a = 1")).isTrue();
+    assertThat(Statements.isWrite("SELECT REPLACE (a, 'b', 'c')")).isFalse();
   }
 }

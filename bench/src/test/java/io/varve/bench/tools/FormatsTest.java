@@ -186,6 +186,24 @@ final class FormatsTest extends OnToolsCluster {
   }
 
   @Test
+  void sqlRunsEditsAsJobs() throws Exception {
+    createTable("edited", "millis");
+    client.append("edited", "{\"ts\": %1$d, \"id\": 1}\n{\"ts\": %1$d, \"id\": 2}".formatted(HOUR));
+    String delete = "DELETE FROM edited WHERE id = 1";
+
+    assertThat(varve("sql", "--set", "dryRun=true", delete).succeeded())
+        .contains("dry run, and would replace segments of 2 rows with 1 row");
+    assertThat(
+            varve(
+                    "sql",
+                    "-f",
+                    "csv",
+                    delete + "; UPDATE edited SET id = id + 5; SELECT id FROM edited")
+                .succeeded())
+        .endsWith("id\n7\n");
+  }
+
+  @Test
   void sqlPrintsEachFormat() throws Exception {
     String sql = "SELECT 'a;\033b' AS word, 12 AS number, CAST(NULL AS VARCHAR) AS z";
 
