@@ -4,8 +4,10 @@ import io.netty.buffer.Unpooled;
 import io.varve.base.Futures;
 import io.varve.query.exec.Scan;
 import io.varve.query.exec.read.Span;
+import io.varve.segment.RolledBatch;
 import io.varve.segment.RowSet;
 import io.varve.segment.Segment;
+import io.varve.segment.column.RowBatch;
 import io.varve.segment.rollup.Rollup;
 import io.varve.segment.rollup.RollupSet;
 import io.varve.store.cache.CachedSegment;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,13 +53,34 @@ final class Pieces {
 
   private record Missing(CachedSegment copy, Consumer<RowSet> use) {}
 
+  /** Puts a piece that prefetches them ahead of every so many things of one kind. */
+  private final class Upcoming<T> {
+    private final BiConsumer<Scan, List<T>> prefetch;
+    private @Nullable List<T> open;
+
+    Upcoming(BiConsumer<Scan, List<T>> prefetch) {
+      this.prefetch = prefetch;
+    }
+
+    void add(T next) {
+      if (open == null || open.size() == Scan.PREFETCH_SEGMENTS) {
+        List<T> batch = new ArrayList<>();
+        list.add(scan -> prefetch.accept(scan, batch));
+        open = batch;
+      }
+      open.add(next);
+    }
+  }
+
   private final Scan estimator;
   private final @Nullable Layout layout;
   private final int largeRows;
   private final List<Piece> list = new ArrayList<>();
   private final List<Missing> missing = new ArrayList<>();
-  private @Nullable List<RowSet> prefetched;
-  private @Nullable List<Rollup> prefetchedRollups;
+  private final Upcoming<RowSet> upcomingFiles = new Upcoming<>(Scan::prefetch);
+  private final Upcoming<RowSet> upcomingRolled = new Upcoming<>(Scan::prefetch);
+  private final Upcoming<Rollup> upcomingRollups = new Upcoming<>(Scan::prefetchBlocks);
+  private final Upcoming<RowBatch> upcomingBatches = new Upcoming<>(Scan::prefetchBlocks);
   private final AtomicInteger unread = new AtomicInteger();
   private volatile boolean satisfied;
   private int segments;
@@ -108,17 +132,22 @@ final class Pieces {
 
   void read(RowSet segment, Span times, long cost, @Nullable Recording into) {
     segments++;
-    if (prefetched == null || prefetched.size() == Scan.PREFETCH_SEGMENTS) {
-      List<RowSet> upcoming = new ArrayList<>(Scan.PREFETCH_SEGMENTS);
-      list.add(scan -> scan.prefetch(upcoming));
-      prefetched = upcoming;
-    }
-    prefetched.add(segment);
+    upcomingFiles.add(segment);
     knownRows += cost;
     int parts = 1 + (int) (cost / ROWS_PER_PART);
     for (int part = 0; part < parts; part++) {
       add(new Part(segment, times, part, parts), into);
     }
+  }
+
+  void read(FreshRead fresh, @Nullable Recording into) {
+    RolledBatch rolled = fresh.block().rolled();
+    if (rolled == null) {
+      upcomingBatches.add(fresh.block().rows());
+    } else {
+      upcomingRolled.add(rolled);
+    }
+    add(fresh, into);
   }
 
   /** Adds what a summary holds of some times, and hands on the spans that are too fine for it. */
@@ -138,12 +167,7 @@ final class Pieces {
   }
 
   private void read(RollupSet summary, Rollup rollup, Span span, @Nullable Recording into) {
-    if (prefetchedRollups == null || prefetchedRollups.size() == Scan.PREFETCH_SEGMENTS) {
-      List<Rollup> upcoming = new ArrayList<>(Scan.PREFETCH_SEGMENTS);
-      list.add(scan -> scan.prefetchBlocks(upcoming));
-      prefetchedRollups = upcoming;
-    }
-    prefetchedRollups.add(rollup);
+    upcomingRollups.add(rollup);
     long cost = layout != null && layout.seeks() ? 0 : estimator.cost(summary, rollup, span);
     knownRows += cost;
     int parts = 1 + (int) (cost / ROWS_PER_PART);

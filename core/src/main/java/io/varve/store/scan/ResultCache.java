@@ -24,6 +24,10 @@ public final class ResultCache {
 
   private static final int MIN_ENTRIES = 32;
   private static final long MAX_RESULT_BYTES = 16 << 20;
+
+  /** Making a result anew from an older one costs about as much as reading so many sources. */
+  private static final int RECORDING_COST_IN_SOURCES = 16;
+
   private static final int SIGHTINGS = 1 << 16;
 
   /** Past this many started scans, a store is overloaded. */
@@ -45,9 +49,10 @@ public final class ResultCache {
    */
   record Address(Question question, long source, long from, long to) {
     static final long WHOLE_WINDOW = -1;
-    static final long LASTING = -5;
+
     static final long BULK_RUN = -2;
     static final long EXTRA_RUN = -3;
+    static final long LASTING = -5;
 
     /** Rows of the tail. Its {@code from} and {@code to} are only a digest of its contents. */
     static final long FRESH = -4;
@@ -84,9 +89,31 @@ public final class ResultCache {
    *     place.
    * @param partial null if reading the files again is the better way
    */
-  record Entry(long[] contents, byte @Nullable [] partial, long segments, AtomicBoolean used) {
+  record Entry(
+      long[] contents,
+      byte @Nullable [] partial,
+      long segments,
+      AtomicBoolean used,
+      AtomicInteger readBeside) {
     Entry(long[] contents, byte @Nullable [] partial, long segments) {
-      this(contents, partial, segments, new AtomicBoolean());
+      this(contents, partial, segments, new AtomicBoolean(), new AtomicInteger());
+    }
+
+    /** If so, its successor probably will be too. */
+    boolean wasUsed() {
+      return used.getPlain();
+    }
+
+    /**
+     * Notes that a request reads so many sources beside it. Tells whether that one should add them
+     * to it.
+     */
+    boolean outgrownBy(int sources) {
+      if (sources == 0 || readBeside.addAndGet(sources) < RECORDING_COST_IN_SOURCES) {
+        return false;
+      }
+      readBeside.set(0);
+      return true;
     }
   }
 
@@ -136,25 +163,35 @@ public final class ResultCache {
     return Math.min(MAX_RESULT_BYTES, capacityBytes / MIN_ENTRIES);
   }
 
+  @Nullable Entry at(Address address) {
+    return entries.getIfPresent(address);
+  }
+
   @Nullable Entry find(Address address, long[] contents) {
-    Entry entry = entries.getIfPresent(address);
-    if (entry != null && !Arrays.equals(entry.contents, contents)) {
-      entry = null;
-    }
+    Entry entry = at(address);
+    return entry != null && Arrays.equals(entry.contents, contents) ? entry : null;
+  }
+
+  /**
+   * The result of an entry that fits its request, if there is one. It counts as a hit or a miss.
+   */
+  byte @Nullable [] take(@Nullable Entry entry) {
     if (entry == null || entry.partial == null) {
       misses.increment();
-    } else {
-      entry.used.setPlain(true);
-      hits.increment();
-      segmentsSpared.add(entry.segments);
+      return null;
     }
-    return entry;
+    if (!entry.wasUsed()) {
+      entry.used.setPlain(true);
+    }
+    hits.increment();
+    segmentsSpared.add(entry.segments);
+    return entry.partial;
   }
 
   /** Whether what is kept at an address was of use, as its successor then probably will be. */
   boolean wasUsed(Address address) {
     Entry entry = entries.policy().getIfPresentQuietly(address);
-    return entry != null && entry.used.getPlain();
+    return entry != null && entry.wasUsed();
   }
 
   /** Notes a miss, and tells whether the very same was missed a short while ago. */

@@ -8,8 +8,9 @@ import io.varve.segment.RowSet;
 import io.varve.store.image.HeldFile;
 import io.varve.store.layout.ShelfCover.Stretch;
 import io.varve.store.scan.ResultCache.Address;
+import io.varve.store.scan.Source.Kind;
 import io.varve.store.tail.TailBlock;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,9 +19,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which of one request's files are answered from the {@link ResultCache}, and which results
- * it adds to that. There are three sizes, each made from the smaller: all the window's files, a run
- * of a shelf, and one costly file.
+ * Decides which of one request's rows are answered from the {@link ResultCache}, and which results
+ * it adds to that. There are four sizes, each made from the smaller: all the window's {@link Source
+ * sources}, its lasting ones, a run of a shelf, and one costly file. The first two stay of use
+ * while sources are added, until one of their own goes.
  *
  * <p>Where an end of the window cuts a file, the file's core stops short of it, at a line of a
  * coarse grid, and the rest is read each time. So windows with nearby ends share results.
@@ -75,28 +77,45 @@ final class Reuse {
     return GRIDS[grid];
   }
 
-  /** Adds pieces that count each of the window's rows in files once. */
-  void addAll() {
-    LongArrayList names = namesOfLasting();
-    int lasting = names.size();
-    files.loose.forEach(file -> names.add(nameOf(file)));
-    Consumer<@Nullable Recording> addLasting =
-        into ->
-            addCached(
-                addressOf(Address.LASTING),
-                Arrays.copyOf(names.elements(), lasting),
-                into,
-                this::addLastingCores);
-    if (files.loose.isEmpty()) {
-      addLasting.accept(null);
+  /**
+   * Whether a block can be among the sources of {@link #addAll}: all of it counts, and will stay a
+   * while.
+   */
+  boolean takes(FreshRead read) {
+    TailBlock block = read.block();
+    return block.size() >= TailBlock.FINAL_ROWS
+        && Source.cutBy(window, block.minTime(), block.maxTime()) == 0
+        && !read.hidesAny();
+  }
+
+  /** Adds pieces that count each of the window's rows in files, and in these blocks, once. */
+  void addAll(List<FreshRead> blocks) {
+    List<Source> sources = new ArrayList<>(64);
+    files.stretches.forEach(stretch -> listCore(stretch, sources));
+    files.runs.forEach(run -> sources.add(sourceOf(run)));
+    files.singles.forEach(file -> listCore(file, sources));
+    int lasting = sources.size();
+    files.loose.forEach(file -> listCore(file, sources));
+    int inFiles = sources.size();
+    for (FreshRead read : blocks) {
+      sources.add(
+          new Source(Source.name(Kind.BLOCK, read.block().id()), into -> pieces.read(read, into)));
+    }
+
+    List<Source> old = sources.subList(0, lasting);
+    Consumer<@Nullable Recording> addOld =
+        into -> addGrowing(Address.LASTING, old, lasting, into, recording -> read(old, recording));
+    if (lasting == sources.size()) {
+      addOld.accept(null);
     } else {
-      addCached(
-          addressOf(Address.WHOLE_WINDOW),
-          names.toLongArray(),
+      addGrowing(
+          Address.WHOLE_WINDOW,
+          sources,
+          inFiles,
           null,
           into -> {
-            addLasting.accept(into);
-            files.loose.forEach(file -> addCore(file, into));
+            addOld.accept(into);
+            read(sources.subList(lasting, sources.size()), into);
           });
     }
     for (Stretch stretch : files.stretches) {
@@ -105,6 +124,52 @@ final class Reuse {
     }
     files.singles.forEach(this::addFringes);
     files.loose.forEach(this::addFringes);
+  }
+
+  /**
+   * Adds a cached result of some of the sources, and reads the others. If there is none, {@code
+   * readAll} adds the pieces of all.
+   *
+   * @param steady how many of the first sources tell whether this was asked a short while ago
+   */
+  private void addGrowing(
+      long tier,
+      List<Source> sources,
+      int steady,
+      @Nullable Recording into,
+      Consumer<@Nullable Recording> readAll) {
+    if (sources.size() < 2) {
+      readAll.accept(into);
+      return;
+    }
+    Address address = new Address(question, tier, core.start(), core.end());
+    ResultCache.Entry entry = cache.at(address);
+    List<Source> rest = entry == null ? null : Source.beyond(entry.contents(), sources);
+    byte[] partial = cache.take(rest == null ? null : entry);
+    boolean records;
+    if (entry != null && rest != null) {
+      records = partial != null && entry.outgrownBy(rest.size());
+    } else {
+      long sum = 0;
+      for (int i = 0; i < steady; i++) {
+        sum += HashCommon.mix(sources.get(i).name());
+      }
+      records = (entry != null && entry.wasUsed()) || cache.missedBefore(address, new long[] {sum});
+    }
+    Recording target =
+        records && scans != null
+            ? new Recording(cache, address, Source.sortedNames(sources), scans, into)
+            : into;
+    if (partial != null && rest != null) {
+      pieces.add(new Pieces.Known(partial), target);
+      read(rest, target);
+    } else {
+      readAll.accept(target);
+    }
+  }
+
+  private static void read(List<Source> sources, @Nullable Recording into) {
+    sources.forEach(source -> source.read().accept(into));
   }
 
   /**
@@ -133,62 +198,38 @@ final class Reuse {
     addCached(address, chunks, null, into -> reads.forEach(read -> pieces.add(read, into)));
   }
 
-  private Address addressOf(long source) {
-    return new Address(question, source, core.start(), core.end());
-  }
-
-  private LongArrayList namesOfLasting() {
-    LongArrayList names =
-        new LongArrayList(
-            2
-                + 3 * (files.stretches.size() + files.runs.size())
-                + files.singles.size()
-                + files.loose.size());
-    names.add(files.stretches.size());
-    names.add(files.runs.size());
-    for (Stretch stretch : files.stretches) {
-      names.add(nameOf(stretch.summary().id, stretch.minTime(), stretch.maxTime()));
-      names.add(stretch.buckets().start());
-      names.add(stretch.buckets().end());
+  private void listCore(Stretch stretch, List<Source> out) {
+    Span times = coreOf(stretch.minTime(), stretch.maxTime());
+    if (!times.isEmpty()) {
+      long name =
+          Source.name(Kind.SUMMARY, stretch.summary().id)
+              + Source.within(stretch.buckets(), files.bucket)
+              + Source.cutBy(window, stretch.minTime(), stretch.maxTime());
+      out.add(new Source(name, into -> summaries.add(stretch, times, into)));
     }
-    for (WindowFiles.Run run : files.runs) {
-      names.add(run.set().id);
-      names.add(run.from());
-      names.add(run.to());
-    }
-    files.singles.forEach(file -> names.add(nameOf(file)));
-    return names;
   }
 
-  private long nameOf(HeldFile file) {
-    return nameOf(file.copy().id, file.minTime(), file.maxTime());
-  }
-
-  /** An id, and which ends of the window cut its times. */
-  private long nameOf(long id, long minTime, long maxTime) {
-    return id << 2 | (minTime < window.start() ? 2 : 0) | (maxTime >= window.end() ? 1 : 0);
-  }
-
-  private void addLastingCores(@Nullable Recording into) {
-    for (Stretch stretch : files.stretches) {
-      summaries.add(stretch, coreOf(stretch.minTime(), stretch.maxTime()), into);
-    }
-    for (WindowFiles.Run run : files.runs) {
-      long source = run.bulk() ? Address.BULK_RUN : Address.EXTRA_RUN;
-      addCached(
-          new Address(question, source, run.buckets().start(), run.buckets().end()),
-          new long[] {run.set().id},
-          into,
-          recording -> files.filesOf(run).forEach(file -> addFile(file, Span.ALL, recording)));
-    }
-    files.singles.forEach(file -> addCore(file, into));
-  }
-
-  private void addCore(HeldFile file, @Nullable Recording into) {
+  private void listCore(HeldFile file, List<Source> out) {
     Span times = coreOf(file.minTime(), file.maxTime());
     if (!times.isEmpty()) {
-      addFile(file, times, into);
+      long name =
+          Source.name(Kind.FILES, file.copy().id)
+              + Source.cutBy(window, file.minTime(), file.maxTime());
+      out.add(new Source(name, into -> addFile(file, times, into)));
     }
+  }
+
+  private Source sourceOf(WindowFiles.Run run) {
+    long tier = run.bulk() ? Address.BULK_RUN : Address.EXTRA_RUN;
+    return new Source(
+        Source.name(Kind.FILES, run.set().id) + Source.within(run.buckets(), files.bucket),
+        into ->
+            addCached(
+                new Address(question, tier, run.buckets().start(), run.buckets().end()),
+                new long[] {run.set().id},
+                into,
+                recording ->
+                    files.filesOf(run).forEach(file -> addFile(file, Span.ALL, recording))));
   }
 
   private void addFile(HeldFile file, Span times, @Nullable Recording into) {
@@ -216,8 +257,9 @@ final class Reuse {
       @Nullable Recording into,
       Consumer<@Nullable Recording> read) {
     ResultCache.Entry entry = cache.find(address, contents);
-    if (entry != null && entry.partial() != null) {
-      pieces.add(new Pieces.Known(entry.partial()), into);
+    byte[] partial = cache.take(entry);
+    if (partial != null) {
+      pieces.add(new Pieces.Known(partial), into);
     } else if (entry == null && scans != null && likelyToRecur(address, contents)) {
       read.accept(new Recording(cache, address, contents, scans, into));
     } else {
@@ -225,13 +267,11 @@ final class Reuse {
     }
   }
 
-  /** A busy table's files change every second, and most questions are not asked that often. */
+  /** The tail changes many times a second, and most questions are not asked that often. */
   private boolean likelyToRecur(Address address, long[] contents) {
-    boolean fleeting =
-        address.source() == Address.WHOLE_WINDOW
-            || address.source() == Address.LASTING
-            || address.source() == Address.FRESH;
-    return !fleeting || cache.wasUsed(address) || cache.missedBefore(address, contents);
+    return address.source() != Address.FRESH
+        || cache.wasUsed(address)
+        || cache.missedBefore(address, contents);
   }
 
   private void addFringes(HeldFile file) {

@@ -7,13 +7,12 @@ import io.varve.query.exec.Scan;
 import io.varve.query.exec.read.Span;
 import io.varve.query.plan.Params;
 import io.varve.schema.Slots;
-import io.varve.segment.RolledBatch;
-import io.varve.segment.column.RowBatch;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.image.HeldFile;
 import io.varve.store.image.TableImage;
 import io.varve.store.layout.Ask;
 import io.varve.store.layout.Layout;
+import io.varve.store.tail.TailBlock;
 import io.varve.store.tail.TailSlice;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -67,15 +66,25 @@ final class ScanWork {
         caching.question == null
             ? null
             : new Reuse(caching.cache, caching.question, caching.scans, summaries);
+    List<FreshRead> fresh = visibleIn(image, request, times);
     if (reuse == null) {
       files.stretches.forEach(stretch -> summaries.add(stretch, Span.ALL, null));
       addUncached(files.all(), select);
     } else {
-      reuse.addAll();
+      // Under a cut, the result of the whole tail is shared instead.
+      List<FreshRead> taken = new ArrayList<>();
+      fresh.removeIf(read -> request.cut() == null && reuse.takes(read) && taken.add(read));
+      reuse.addAll(taken);
     }
     caching.cache.countRead(pieces.segments());
-    boolean wide = request.want() == ScanRequest.Want.PARTIAL || request.slots() == Slots.ALL;
-    addTail(image, request, wide ? reuse : null);
+    // A query on all keys reads every fresh row, so its total cost is the rate of queries times
+    // that of events.
+    if (reuse != null
+        && (request.want() == ScanRequest.Want.PARTIAL || request.slots() == Slots.ALL)) {
+      reuse.addFresh(fresh);
+    } else {
+      fresh.forEach(read -> pieces.read(read, null));
+    }
   }
 
   private void addUncached(List<HeldFile> files, CompiledSelect select) {
@@ -88,41 +97,22 @@ final class ScanWork {
     }
   }
 
-  /**
-   * A query on all keys reads every fresh row, so its total cost is the rate of queries times that
-   * of events. Only such a query is given {@code reuse}.
-   */
-  private void addTail(TableImage image, ScanRequest request, @Nullable Reuse reuse) {
-    ScanRequest.Query query = request.query();
+  /** The tail's blocks that may have rows for a request. It accounts for all of them. */
+  private List<FreshRead> visibleIn(TableImage image, ScanRequest request, Interval times) {
     long originSlots = image.schema().keyColumn() < 0 ? request.slots() : Slots.ALL;
-    List<RowBatch> plain = new ArrayList<>();
-    List<RolledBatch> rolled = new ArrayList<>();
-    List<FreshRead> reusable = new ArrayList<>();
-    pieces.add(scan -> scan.prefetchBlocks(plain), null);
-    pieces.add(scan -> scan.prefetch(rolled), null);
+    List<FreshRead> reads = new ArrayList<>(image.tail().size());
     coverage -= image.tailCoverage();
     for (TailSlice slice : image.tail()) {
       coverage += slice.coverage();
-      boolean[] visible = slice.visibleTags(query.live(), request.cut(), originSlots);
-      if (!showsAny(visible)) {
-        continue;
-      }
-      FreshRead read = new FreshRead(slice.block(), visible);
-      if (reuse == null) {
-        RolledBatch withRollups = slice.block().rolled();
-        if (withRollups != null) {
-          rolled.add(withRollups);
-        } else {
-          plain.add(slice.block().rows());
+      TailBlock block = slice.block();
+      if (block.maxTime() >= times.start() && block.minTime() < times.end()) {
+        boolean[] visible = slice.visibleTags(request.query().live(), request.cut(), originSlots);
+        if (showsAny(visible)) {
+          reads.add(new FreshRead(block, visible));
         }
-        pieces.add(read, null);
-      } else {
-        reusable.add(read);
       }
     }
-    if (reuse != null) {
-      reuse.addFresh(reusable);
-    }
+    return reads;
   }
 
   /** A store that is ahead of the cut has whole blocks that lie beyond it. */

@@ -11,16 +11,21 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fresh rows of many origins in one batch. Each row has a tag, by which a snapshot shows or hides
  * it.
  *
+ * @param id no other block of this process ever has it
  * @param bucket the start of the bucket that the block is kept for, or {@link #MIXED}
  * @param rolled the rows with their rollups, which answer while no tag is hidden
  */
 public record TailBlock(
+    long id,
+    long minTime,
+    long maxTime,
     RowBatch rows,
     int[] tagOfRow,
     List<Tag> tags,
@@ -32,6 +37,7 @@ public record TailBlock(
   static final long MIXED = Long.MIN_VALUE;
 
   private static final int TIME = 0;
+  private static final AtomicLong IDS = new AtomicLong();
 
   /** A bucket with this many rows in a merge gets a block of its own. */
   private static final int MIN_BUCKET_ROWS = 2_048;
@@ -52,7 +58,22 @@ public record TailBlock(
     for (int tag = 0, row = 0; tag < tags.size(); row += tags.get(tag++).rows()) {
       Arrays.fill(tagOfRow, row, row + tags.get(tag).rows(), tag);
     }
-    return new TailBlock(rows, tagOfRow, tags, MIXED, null, rows.heapBytes());
+    return of(rows, tagOfRow, tags, MIXED, null);
+  }
+
+  private static TailBlock of(
+      RowBatch rows, int[] tagOfRow, List<Tag> tags, long bucket, @Nullable RolledBatch rolled) {
+    long bytes = rows.heapBytes() + (rolled == null ? 0 : rolled.rollupBytes());
+    return new TailBlock(
+        IDS.incrementAndGet(),
+        rows.min(TIME),
+        rows.max(TIME),
+        rows,
+        tagOfRow,
+        tags,
+        bucket,
+        rolled,
+        bytes);
   }
 
   /**
@@ -143,14 +164,6 @@ public record TailBlock(
     return tags.stream().anyMatch(tag -> tag.origin.visibility == FreshOrigin.Visibility.LIVE);
   }
 
-  public long minTime() {
-    return rows.min(TIME);
-  }
-
-  public long maxTime() {
-    return rows.max(TIME);
-  }
-
   public void addTo(Scan scan, boolean[] visibleTags) {
     if (rolled == null) {
       scan.add(rows, tagOfRow, visibleTags);
@@ -190,8 +203,7 @@ public record TailBlock(
       RowBatch rows = source.sorted(schema, order);
       RolledBatch rolled =
           bucket != MIXED && size >= FINAL_ROWS ? new RolledBatch(schema, rows) : null;
-      long bytes = rows.heapBytes() + (rolled == null ? 0 : rolled.rollupBytes());
-      return new TailBlock(rows, tagOfRow, tags, bucket, rolled, bytes);
+      return of(rows, tagOfRow, tags, bucket, rolled);
     }
   }
 }

@@ -192,9 +192,59 @@ final class ResultCacheTest {
     store.append(START + 60 * HOUR, 300);
     IntStream.range(0, 3).forEach(_ -> store.ask(since(START), slots, true));
 
+    store.dropNewest(START + 60 * HOUR);
     store.append(START + 70 * HOUR, 300);
-    assertThat(store.segmentsReadBy(since(START), slots)).isEqualTo(2);
+    assertThat(store.segmentsReadBy(since(START), slots)).isEqualTo(1);
     assertThat(store.segmentsReadBy(since(START), slots)).isZero();
+  }
+
+  @Test
+  void aResultStaysOfUseBesideNewFilesAndInTimeTakesThemIn() {
+    StoreRig store = history(ROOMY);
+    long slots = Slots.ALL >>> 1;
+    store.append(START + 60 * HOUR, 300);
+    IntStream.range(0, 3).forEach(_ -> store.ask(since(START), slots, true));
+
+    store.append(START + 60 * HOUR, 300);
+    assertThat(store.segmentsReadBy(since(START), slots)).isEqualTo(1);
+    for (int repeat = 0; repeat < 20; repeat++) {
+      assertThat(store.ask(since(START), slots, true)).isEqualTo(store.truth(since(START), slots));
+    }
+    assertThat(store.segmentsReadBy(since(START), slots)).isZero();
+  }
+
+  @Test
+  void resultsThatHoldBlocksOfTheTailFollowThemAsTheyComeHideAndGo() {
+    StoreRig store = history(ROOMY);
+    List<TailBlock> blocks = new ArrayList<>();
+    for (int origin = 1; origin <= 6; origin++) {
+      long hour = START + origin % 2 * HOUR;
+      List<TailBlock.Tag> chunks =
+          List.of(
+              new TailBlock.Tag(new FreshOrigin(origin, 1), 1, TailBlock.FINAL_ROWS, hour),
+              new TailBlock.Tag(new FreshOrigin(origin, 1), 2, 500, hour));
+      TailBlock arrived =
+          TailBlock.ofRuns(SampleRows.random(random, TailBlock.FINAL_ROWS + 500, hour), chunks);
+      blocks.add(TailBlock.merge(List.of(arrived), store.schema()).getFirst());
+    }
+    for (int round = 0; round < 60; round++) {
+      List<TailSlice> tail = new ArrayList<>();
+      for (TailBlock block : blocks) {
+        boolean[] shown = {true, random.nextInt(12) > 0};
+        if (random.nextInt(12) > 0) {
+          tail.add(new TailSlice(block, shown, shown));
+        }
+      }
+      store.showFresh(tail);
+      for (long start : new long[] {START, START + HOUR / 2, START + HOUR / 2 + round}) {
+        String sql = since(start).replace("COUNT(*)", "SUM(amount)") + " AND \"key\" = -4";
+        Answer plain = store.ask(sql, Slots.ALL, false);
+        for (int repeat = 0; repeat < 4; repeat++) {
+          assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(plain);
+        }
+      }
+    }
+    assertThat(store.hits()).isGreaterThan(500);
   }
 
   @Test
