@@ -126,3 +126,23 @@ Eighteen runs at 75a8d56, each on a virtual machine of its own. Seventeen ended,
 | 203 | 8, the default | 104 | **Four queries got 429** in the half second in which the cluster was called healthy after all three stores had been wiped or killed. Not fixed. |
 | 102 | 3, the default | 43 | **Failed:** queries timed out before the first fault, and stale answers lacked rows 5 s old. The release fails it too. |
 | 425 | 4, the light load | | Stopped unfinished after 19 minutes, on a machine where a node took 25 s to start. Its answers were not checked. |
+
+## One injector
+
+Chaos runs and [the audit](the-audit.md) had grown apart. Each had its own code to strike nodes and copy disks, to wait for health, to try writes without quorum, to list promises and to report.
+Both had to keep every episode, and seeds 102, 203 and 207 their schedules, limits and load. These options were reasoned, and only the last was built:
+
+| Option | Verdict |
+| --- | --- |
+| Play the chaos script under the audit's own clients | The least code. But the load is no longer the one that those seeds failed under. |
+| Run the audit on the bench's load and checker | Loses the one model of the rows that shares nothing with the product's authors. |
+| Let the bench depend on the audit | The benchmarks and scripted tests need the rig's process control, so it would still exist twice. |
+| Let the audit depend on the bench, and move chaos into it | Chosen. A test keeps the audit's own clients and checks from importing more than the rig. |
+
+There is now one `Saboteur`, `Watch`, `Episodes`, `Promise`, `Verdict` and `Report`. Where the two differed, both got the union: health asks every router for its status, and without quorum both try
+a direct append and a lock. The audit's broker is now the rig's.
+
+Some things remain in two forms, because they are different tests. There are two loads, each with its model of the rows, and two decks. Links are cut by proxies that hold bytes, or by routing rules that
+refuse them; the proxies would have to carry a full load. Storage is the rig's stand-in or SeaweedFS. We did not put the audit's checks of marks on the bench's load, since that would change the seeds' limits.
+
+`Script` draws the same numbers in the same order. With stubs in place of the cluster, the old and the new script made the same calls and waits for 110 faults of each of the three seeds.

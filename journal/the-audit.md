@@ -37,6 +37,29 @@ connections work until they are seen.
 - A late lane moved the expected sum of a wider group, and was reported as a wrong sum. Bounds are now tried in order.
 - Two cores carry about 4% of the load. Even there, cold starts and elections break the checks on marks and delays.
 
+### Giving up on a job
+
+The audit stopped following a job after 120 s, and then did not know of its commit. We suspected that this explained 4,820 breaches of `OLD_OR_NEW` in a run whose logs were lost.
+So we ran `--seed 1 --scale 0.02` with five store episodes, and stopped both workers for 140 s from outside.
+
+| Audit | `OLD_OR_NEW` | `REPLACES_SUCCEED` |
+| --- | --- | --- |
+| At `49de1e4` | 1,909 breaches in 8,818 answers, starting after the workers resumed. The first ones show one job's number in that job's hours. | Broken, for two jobs and a replace from outside |
+| Following to the end | None | Broken, for two jobs that took over 120 s |
+
+That shows the mechanism, though not that it was the cause in the lost run. It also gave up on the parts of a replace, and then blamed the 409 of their commit on Varve.
+One loop now follows every job and write until it ends, or until two minutes after the load. Passing 120 s is a breach, as before. It is now one for undos and writes too.
+
+### A client that could not recover
+
+In the first wide run at full load, one router's answers took 2 to 7 s for six minutes after the storm, and the other's 15 ms. Four episodes missed `RECOVERS`. But that router's own log had
+almost no slow queries, and its answers arrived in bursts, up to a second apart.
+
+We sent `SELECT 1` 750 times a second with the JDK's `HttpClient`, and stopped the router for 12 s. Half a minute later the median was still 5 to 9 s, and 84% of the client's samples were in
+`ConnectionPool.ExpiryList.remove`, which walks a linked list of idle connections. The stall had opened 9,000, and the slowness kept them in use. With
+`jdk.httpclient.connectionPoolSize=256` the median was 1 ms 7 s after the stall. That bounds idle connections only, so the load is still an open loop.
+It may also be why a router that was cut off for 6 s took over 30 s to recover in earlier runs.
+
 ## Widening it
 
 The second release added split keys, admission, layouts, edits, undo and snapshots, and had to bear slow storage.
@@ -47,6 +70,7 @@ The second release added split keys, admission, layouts, edits, undo and snapsho
 | SeaweedFS behind a TCP relay, not the bench's S3 stand-in | A stand-in written beside the client may share its reading of the protocol. The relay knows a node by the name in its `User-Agent`. |
 | A small third table for `DELETE` | The checker of the large tables rests on prefixes, in which no row ever goes. The ledger is modelled row by row. Its `UPDATE` adds to a column, so running one twice would show. |
 | One prefix for all hours | A group's count allows a range of its lane's prefixes. The ranges must meet. The old check passed a record in which one hour lagged. |
+| A fourth table with one client, the archive | Retention and drops take a whole table away, which every concurrent reader would have to be excused for. One client that does a thing at a time knows each answer exactly. |
 
 - The audit resent a batch of any age and expected a duplicate. The API now promises that only for batch 0 and the latest 100, so
   139 right answers were reported. It now tries both ends of that window, and an old number with other rows.
@@ -54,6 +78,9 @@ The second release added split keys, admission, layouts, edits, undo and snapsho
   runs, and the audit's hardly pause. A wide run now starts them after the split. Even then moving whole slots was enough, since
   a slot also weighs by its bytes and scans. So the key now has two thirds of all rows.
 - The first wide run shared 24 cores with a load average of 180. Writers lost their leases, and answers were partial for 45 s with no fault made. No row was wrong.
+
+Reading the manual again for the second release's promises showed these gaps, now closed: undoing a retention step or a drop, a snapshot through a drop, a tenant on a snapshot, and `exportedAt`.
+Two checks could pass untested. A flood of which nothing was refused passed `FLOODS_GO_FIRST`, and a layout that was built but never read counted as met.
 
 ## The fault tests that changed with the product
 
@@ -105,3 +132,17 @@ its later commit would look like this. That is likely, and not shown. The audit 
 
 The runs on 8 cores were also of mixed code. Their jars had been replaced beside class caches of an earlier build, and the JVM used the old classes
 without a word. We knew because replicas wrote the old form of a file that the new jar writes differently. A checkout has a folder for each build, and is safe.
+
+### The first wide run at full load
+
+At `49de1e4`, on 28 cores of the 32. It checked 822,051 answers, and none lost, doubled or mixed a row. Edits, undos, snapshots and the tenant held. The machine was saturated, at a load average of up to 250,
+and the run had time for 9 of its 16 episodes.
+
+| Broken | What the record shows |
+| --- | --- |
+| `LIVE_IN_1_S`, 28 | 11 in half a second while shards moved to a new store, with no node down. 17 in 0.3 s, 1.4 s into the storm. Both routers each time. |
+| `CLEAN_COLD_START`, 19,946, and `KEEPS_UP`, 2,373 | Seven writers lost their sessions for want of CPU. 3,644 queries failed, and 15,874 were partial. |
+| `NO_FAILED_QUERY`, 2,965 | Refusals for two minutes, mostly on the hot key of the table without projections. Stores took 12 cores, a third of that to derive layouts. Afterwards the median was 14 ms. |
+| `PARTIAL_ONLY_FOR_WRITERS`, 3,171 | 2,838 of them while a store joined |
+| `REFUSED_NOT_TIMED_OUT`, 9; `SERVED_WITHOUT_STORAGE`, 37; `RETRIES_AND_CONFLICTS`, 1 | Queries of the flood that were admitted and starved; refusals on the hot key after the outage; a new batch called a duplicate |
+| `RECOVERS`, 5; `COMMITS_RESUME`, 2 | All but one were [the audit's own client](#a-client-that-could-not-recover). |
