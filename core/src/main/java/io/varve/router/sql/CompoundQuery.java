@@ -24,6 +24,7 @@ import java.util.function.Function;
 final class CompoundQuery implements PlanRunner {
   private final PinnedSnapshot snapshot;
   private final LookupCache lookups;
+  private final TenantCores.Share cores;
   private final Limits limits;
   private final Function<Source, RowBatch> systemTables;
 
@@ -33,18 +34,20 @@ final class CompoundQuery implements PlanRunner {
   CompoundQuery(
       PinnedSnapshot snapshot,
       LookupCache lookups,
+      TenantCores.Share cores,
       Limits limits,
       Function<Source, RowBatch> systemTables) {
     this.systemTables = systemTables;
     this.snapshot = snapshot;
     this.lookups = lookups;
+    this.cores = cores;
     this.limits = limits;
   }
 
   SqlResult answer(SqlPlanner planner, Lexed query, long startNanos) {
     PlannedQuery last =
         planner.resolve(query, SqlService.schemasOf(snapshot.timeline(), query.tenant()), this);
-    RowBatch rows = run(last, false).join();
+    RowBatch rows = await(run(last, false));
     boolean partial = parts.stream().anyMatch(part -> part.answer().partial());
     SqlResult result =
         new SqlResult(
@@ -81,9 +84,12 @@ final class CompoundQuery implements PlanRunner {
           parts.add(new Explanation.Part(plan, table.schema(), first, sent, System.nanoTime()));
           return LocalStages.run(plan, 1, first.rows(), limits);
         };
-    return plan.stages().size() == 1
-        ? answer.thenApply(rest)
-        : answer.thenApplyAsync(rest, Thread::startVirtualThread);
+    return plan.stages().size() == 1 ? answer.thenApply(rest) : answer.thenApplyAsync(rest, cores);
+  }
+
+  @Override
+  public RowBatch await(CompletableFuture<RowBatch> part) {
+    return cores.join(part);
   }
 
   @Override

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -27,13 +26,13 @@ final class QueryEndpoint {
 
   private final SqlService service;
   private final QueryMetrics metrics;
-  private final Executor pool;
+  private final TenantCores cores;
   private final RunningQueries running = new RunningQueries();
 
-  QueryEndpoint(SqlService service, QueryMetrics metrics, Executor pool) {
+  QueryEndpoint(SqlService service, QueryMetrics metrics, TenantCores cores) {
     this.service = service;
     this.metrics = metrics;
-    this.pool = pool;
+    this.cores = cores;
   }
 
   private record Call(
@@ -103,7 +102,8 @@ final class QueryEndpoint {
         (result, memory) ->
             (long) result.rows().rows() * result.columns().size() <= MAX_INLINE_CELLS
                 ? CompletableFuture.completedFuture(respond(call, result, memory))
-                : CompletableFuture.supplyAsync(() -> respond(call, result, memory), pool));
+                : CompletableFuture.supplyAsync(
+                    () -> respond(call, result, memory), cores.poolOf(call.tenant())));
   }
 
   private CompletableFuture<HttpResponse> executeNamed(

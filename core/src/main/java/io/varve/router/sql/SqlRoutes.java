@@ -34,18 +34,19 @@ public final class SqlRoutes {
   public static void install(
       NodeContext node, QueryRunner runner, TimelineFeed feed, Metadata metadata, Session session) {
     Executor pool = pool();
+    TenantCores cores = new TenantCores(pool);
     SqlService service =
         new SqlService(
             runner,
             feed,
-            pool,
+            cores,
             QueryLimits.pool(node, QUERIES_HEAP_PERCENT),
             new QueryLog(
                 Clock.SYSTEM,
                 Duration.ofMillis(node.config().setting("query.slowMillis", SLOW_MILLIS))));
     service.warmUp();
     QueryMetrics metrics = new QueryMetrics(node.metrics(), service);
-    QueryEndpoint queries = new QueryEndpoint(service, metrics, pool);
+    QueryEndpoint queries = new QueryEndpoint(service, metrics, cores);
     TaskEndpoint tasks = new TaskEndpoint(metadata, feed, session, node.objects(), pool);
     HttpRoutes routes = node.routes();
     routes.add("POST", "/v1/sql", Access.TENANT, http -> queries.query(http, ErrorStyle.VARVE));

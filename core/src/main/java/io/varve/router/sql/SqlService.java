@@ -27,7 +27,6 @@ import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +44,7 @@ final class SqlService {
   private final CompoundPermits compounds = new CompoundPermits();
   private final QueryRunner runner;
   private final TimelineFeed feed;
-  private final Executor pool;
+  private final TenantCores cores;
   private final MemoryPool memory;
   private final QueryLog log;
 
@@ -53,12 +52,12 @@ final class SqlService {
   final LongAdder planMisses = new LongAdder();
 
   SqlService(
-      QueryRunner runner, TimelineFeed feed, Executor pool, MemoryPool memory, QueryLog log) {
+      QueryRunner runner, TimelineFeed feed, TenantCores cores, MemoryPool memory, QueryLog log) {
     this.log = log;
     this.memory = memory;
     this.runner = runner;
     this.feed = feed;
-    this.pool = pool;
+    this.cores = cores;
   }
 
   /** Runs a query and then {@code use}, until the end of which the query is charged for memory. */
@@ -99,7 +98,9 @@ final class SqlService {
     if (known != null && known.source() instanceof Source.Compound) {
       return runCompound(execution);
     }
-    return snapshot(options).thenComposeAsync(timeline -> planAndRun(execution, timeline), pool);
+    return snapshot(options)
+        .thenComposeAsync(
+            timeline -> planAndRun(execution, timeline), cores.poolOf(query.tenant()));
   }
 
   private static boolean suffices(@Nullable Timeline serving, QueryOptions options) {
@@ -113,7 +114,7 @@ final class SqlService {
             + " WHERE datasource = '' AND size >= 0 GROUP BY 1 ORDER BY 2 DESC LIMIT 1";
     Lexed query = Lexed.of(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0));
     Execution execution = Execution.of(query, QueryOptions.within(Duration.ofMinutes(1)));
-    pool.execute(() -> planAndRun(execution, Timeline.EMPTY).join());
+    cores.poolOf(null).execute(() -> planAndRun(execution, Timeline.EMPTY).join());
   }
 
   /** Plans without running. */
@@ -121,7 +122,8 @@ final class SqlService {
       SqlQuery query, @Nullable Tenant tenant, QueryOptions options) {
     return snapshot(options)
         .thenApplyAsync(
-            timeline -> planner.plan(Lexed.of(query, tenant), schemasOf(timeline, tenant)), pool);
+            timeline -> planner.plan(Lexed.of(query, tenant), schemasOf(timeline, tenant)),
+            cores.poolOf(tenant));
   }
 
   private CompletableFuture<Timeline> snapshot(QueryOptions options) {
@@ -173,20 +175,21 @@ final class SqlService {
 
   private CompletableFuture<SqlResult> runCompound(Execution execution) {
     compounds.acquire(execution.query.tenant());
+    TenantCores.Share share = cores.shareOf(execution.query.tenant());
     return CompletableFuture.completedFuture(execution.options)
         .thenCompose(runner::pin)
-        .thenApplyAsync(
-            snapshot -> {
-              try (snapshot) {
-                return new CompoundQuery(
-                        snapshot,
-                        lookups,
-                        execution.limits(),
-                        table -> systemRows(table, snapshot.timeline(), execution))
-                    .answer(planner, execution.query, execution.startNanos);
-              }
-            },
-            Thread::startVirtualThread)
+        .thenCompose(snapshot -> {
+          CompoundQuery query =
+              new CompoundQuery(
+                  snapshot,
+                  lookups,
+                  share,
+                  execution.limits(),
+                  table -> systemRows(table, snapshot.timeline(), execution));
+          return CompletableFuture.completedFuture(execution.query)
+              .thenApplyAsync(lexed -> query.answer(planner, lexed, execution.startNanos), share)
+              .whenComplete((_, _) -> snapshot.close());
+        })
         .whenComplete((_, _) -> compounds.release(execution.query.tenant()));
   }
 
@@ -250,7 +253,7 @@ final class SqlService {
       CompletableFuture<Answer> answer = runner.run(execution.options, this::scanAt);
       return plan.stages().size() == 1 && !plan.explain()
           ? answer.thenApply(this::finish)
-          : answer.thenApplyAsync(this::finish, pool);
+          : answer.thenApplyAsync(this::finish, cores.poolOf(execution.query.tenant()));
     }
 
     private TableScan scanAt(Timeline timeline) {

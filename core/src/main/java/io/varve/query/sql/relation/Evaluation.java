@@ -65,7 +65,7 @@ public final class Evaluation {
   public RowBatch union(List<BoundQuery> queries) {
     List<CompletableFuture<RowBatch>> running =
         queries.stream().map(query -> start(query, false)).toList();
-    List<RowBatch> results = running.stream().map(Evaluation::await).toList();
+    List<RowBatch> results = running.stream().map(this::await).toList();
     Batches.checkSize(
         results.stream().mapToLong(RowBatch::rows).sum(), results.getFirst().width(), limits());
     RowBatch all = RowBatch.concat(results);
@@ -101,9 +101,9 @@ public final class Evaluation {
     return rows;
   }
 
-  private static RowBatch await(CompletableFuture<RowBatch> rows) {
+  private RowBatch await(CompletableFuture<RowBatch> rows) {
     try {
-      return rows.join();
+      return runner == null ? rows.join() : runner.await(rows);
     } catch (CompletionException e) {
       throw VarveException.of(e);
     }

@@ -14,6 +14,11 @@ public interface PlanRunner {
    */
   CompletableFuture<RowBatch> run(PlannedQuery plan, boolean lookup);
 
+  /** Waits for what {@link #run} gave. */
+  default RowBatch await(CompletableFuture<RowBatch> part) {
+    return part.join();
+  }
+
   /** For the joins and windows that are computed between the parts. */
   Limits limits();
 }
