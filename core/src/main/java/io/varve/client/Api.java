@@ -81,7 +81,15 @@ public final class Api {
 
   /** The table's time field, columns and buckets, which is all that reading and writing need. */
   TableSchema schema(String table) {
-    Json shown = get(tablePath(table));
+    return schema(table, null);
+  }
+
+  /** As it was in a named snapshot, if one is given. */
+  TableSchema schema(String table, @Nullable String snapshot) {
+    Json shown =
+        get(
+            tablePath(table)
+                + (snapshot == null ? "" : "?snapshot=" + URLEncoder.encode(snapshot, UTF_8)));
     List<Column> columns = new ArrayList<>(List.of(Column.TIME));
     for (Json column : shown.get("columns").list()) {
       Decimal decimal = Decimal.parse(column.get("type").text());

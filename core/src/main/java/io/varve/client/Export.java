@@ -25,16 +25,18 @@ public final class Export {
 
   private final Api api;
   private final String table;
+  private final @Nullable String snapshot;
   private final int parallel;
   private final Output output;
   private final TableSchema schema;
 
-  public Export(Api api, String table, int parallel, Output output) {
+  public Export(Api api, String table, @Nullable String snapshot, int parallel, Output output) {
+    this.snapshot = snapshot;
     this.api = api;
     this.table = table;
     this.parallel = parallel;
     this.output = output;
-    this.schema = api.schema(table);
+    this.schema = api.schema(table, snapshot);
   }
 
   /** Exports the rows that a lock will hide, and leaves the lock for their backfill. */
@@ -58,9 +60,11 @@ public final class Export {
   /** Exports without a lock, and fails if a replace could have mixed two versions into the file. */
   public void unlocked(@Nullable Interval asked, Path path) {
     try (ExportFile file = new ExportFile(path, schema)) {
-      Interval interval = asked == null ? span() : asked;
+      Map<String, Object> context =
+          snapshot == null ? Map.of("live", false) : Map.of("snapshot", snapshot);
+      Interval interval = asked == null ? span(context) : asked;
       List<String> before = versions(interval);
-      long rows = new Copy(Map.of("live", false), file).of(interval, false);
+      long rows = new Copy(context, file).of(interval, snapshot != null);
       if (!before.equals(versions(interval))) {
         throw new VarveException(
             ErrorCode.CONFLICT,
@@ -71,9 +75,9 @@ public final class Export {
     }
   }
 
-  private Interval span() {
+  private Interval span(Map<String, Object> context) {
     Json ends =
-        new TableQueries(api, table, Map.of("live", false))
+        new TableQueries(api, table, context)
             .select(
                 "TIMESTAMP_TO_MILLIS(MIN(__time)), TIMESTAMP_TO_MILLIS(MAX(__time))",
                 new Filter("TRUE", List.of()),
@@ -86,6 +90,19 @@ public final class Export {
 
   /** The buckets that have ever been replaced, each with its version. */
   private List<String> versions(Interval interval) {
+    try {
+      return snapshot == null ? currentVersions(interval) : List.of();
+    } catch (VarveException failure) {
+      throw failure.code() != ErrorCode.SQL_INVALID
+          ? failure
+          : new VarveException(
+              ErrorCode.FORBIDDEN,
+              "A tenant cannot see whether a replace mixes two versions into the file: give --snapshot",
+              failure);
+    }
+  }
+
+  private List<String> currentVersions(Interval interval) {
     String sql =
         "SELECT DISTINCT \"start\", \"end\", version FROM sys.segments"
             + " WHERE datasource = '"

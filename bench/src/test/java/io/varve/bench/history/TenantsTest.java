@@ -9,6 +9,9 @@ import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
 import io.varve.cli.admin.SecretsCommand;
+import io.varve.client.Api;
+import io.varve.client.Export;
+import io.varve.client.Output;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Tenants' tokens on a running cluster, while appends and replaces go on. */
 class TenantsTest {
@@ -251,6 +255,26 @@ class TenantsTest {
     assertThat(as("acme").get("/v1/tables/names")).isEqualTo(admin.get("/v1/tables/names"));
     assertThat(as("acme").send("GET", "/v1/tables/hidden", "").body())
         .isEqualTo(admin.send("GET", "/v1/tables/absent", "").body().replace("absent", "hidden"));
+  }
+
+  @Test
+  void aTenantExportsItsRowsOfASnapshotWithTheColumnsOfThatTime(@TempDir Path dir)
+      throws IOException {
+    admin.send("PUT", "/v1/snapshots/audited", "").orThrow();
+    ObjectNode wider = admin.get("/v1/tables/names").asObject();
+    wider.withArray("columns").addObject().put("name", "later").put("type", "long");
+    admin.putTable("names", wider.toString());
+    Api api = new Api(admin.base().toString(), tokenOf("acme"), null, Duration.ofMinutes(1));
+    Path file = dir.resolve("names.csv");
+    Output output = new Output(System.out, System.out, false);
+
+    new Export(api, "names", "audited", 2, output).unlocked(null, file);
+
+    assertThat(Files.readAllLines(file))
+        .map(line -> line.substring(line.indexOf(',') + 1))
+        .containsExactlyInAnyOrder("k,v", "2,name-2", "3,name-3", "4,name-4");
+    assertThatThrownBy(() -> new Export(api, "names", null, 2, output).unlocked(null, file))
+        .hasMessageContaining("--snapshot");
   }
 
   @Test

@@ -27,6 +27,12 @@ public final class ExportCommand implements Runnable {
   @Nullable String interval;
 
   @Option(
+      names = "--snapshot",
+      paramLabel = "NAME",
+      description = "Export a named snapshot's rows.")
+  @Nullable String snapshot;
+
+  @Option(
       names = "--lock",
       description = "Lock the interval for a backfill, and write FILE.lock. Appends go on.")
   boolean lock;
@@ -40,8 +46,13 @@ public final class ExportCommand implements Runnable {
   @Override
   public void run() {
     Interval asked = interval == null ? null : Intervals.parse(interval);
+    if (lock && snapshot != null) {
+      throw VarveException.badInput(
+          "A backfill starts from the current rows: give --lock or --snapshot, not both");
+    }
     Export export =
-        new Export(router.api(), transfer.table, transfer.parallel(), RouterOptions.output());
+        new Export(
+            router.api(), transfer.table, snapshot, transfer.parallel(), RouterOptions.output());
     if (!lock) {
       export.unlocked(asked, file);
     } else if (asked != null) {

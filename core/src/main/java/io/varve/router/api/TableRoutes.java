@@ -11,6 +11,7 @@ import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Creates, shows and drops tables. */
 record TableRoutes(CatalogLink catalog) {
@@ -37,9 +38,14 @@ record TableRoutes(CatalogLink catalog) {
   private CompletableFuture<HttpResponse> get(HttpRequest request) {
     String name = request.path("table");
     // To a tenant, another's table is missing in just the way that one which never existed is.
-    return catalog.show(timeline ->
-        TableDefinition.of(
-            (mayRead(request, name) ? timeline : Timeline.EMPTY).requireTable(name).schema()));
+    Function<Timeline, Object> view =
+        timeline ->
+            TableDefinition.of(
+                (mayRead(request, name) ? timeline : Timeline.EMPTY).requireTable(name).schema());
+    String snapshot = request.query("snapshot");
+    return snapshot == null
+        ? catalog.show(view)
+        : catalog.queries().named(snapshot).thenApply(view).thenApply(HttpResponse::json);
   }
 
   private static boolean mayRead(HttpRequest request, String table) {
