@@ -48,6 +48,7 @@ day, and stay when a design is replaced. The [manual](../README.md#manual) descr
 - [When to merge](merge-policy.md)
 - [Rewriting a big hour](big-rewrites.md)
 - [Compacting a bulk load](bulk-loads.md)
+- [Grouping a full hour](grouping-a-full-hour.md)
 - [Why a big rewrite delayed fresh rows](rewrites-and-fresh-rows.md)
 - [When the only worker is down](stand-in.md)
 

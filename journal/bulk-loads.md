@@ -62,3 +62,22 @@ The price is up to 33 runs in that hour while it loads, against 10.
 | After | 3.83 | 1.78 | 1.88 million |
 
 A load that is shorter than the grace cannot stay within twice its size: the appends themselves are one and a half times as large as merged segments.
+
+## The peak came after the load
+
+On `full`, object storage still peaked at 2.1 to 2.4 times its settled size. We had blamed the grace alone. Running the policy's test on past the
+load's end showed otherwise. At 5 million rows a second, each sweep makes a run of 5 million, and eight of those make 40. The next step would pass
+the largest merge, so the load ended with 27 such runs. They were then all merged at once, while the last minute's files were still kept.
+
+| Option | Verdict |
+| --- | --- |
+| Hold merges back while hidden files are over a budget | Reasoned only. Queries would meet thousands of unmerged appends for minutes after a load. |
+| A growth of 32 for every tier | Reasoned only. A steady stream of large pushes would keep 49 runs in its hour, against 27. |
+| A run of two outputs or more waits for a merge of 154 million rows, which no later merge can double | Built. |
+
+| On row counts, at 5 million rows a second | Times that a row is written during the load | After it | Most runs |
+| --- | --- | --- | --- |
+| Before | 1.9 | 1.0 | 33 |
+| After | 1.8 | 0.1 | 36 |
+
+A rewrite of a table's only hour cannot stay under twice its size, in storage or on a store: both versions must be whole at the switch.

@@ -74,8 +74,9 @@ and 53, and a new shape 163 and 302. That is one noisy pass (the release's own e
 
 - A lookup on an unclustered key costs 45 to 90 ns of elapsed time a row at first. It is a call for each row, and wants a kernel of its own.
 - Top 20 by name costs four times top 20 by id, because the router groups 50,000 strings.
-- Stores keep a commit's image for 2 s. A part that starts later reads committed files, and so may lack live rows and be marked partial.
-  Routers would have to name their pinned commits to stores.
+- Stores kept a commit's image for 2 s, so a later part was marked partial. Routers now name their pinned commits in each status request. That alone
+  would not do, since a store judged an image by when the scan arrived, so a scan also says how long ago its query began. A pin lasts 20 s at most,
+  because an old image keeps its fresh rows on the heap.
 - Windows, and joins with repeated keys, are bounded by the million rows of a result.
 
 The random queries of [sql-oracle.md](sql-oracle.md) also run with the table disguised as a union, five kinds of join and a window:

@@ -69,6 +69,8 @@ greps every file of a running cluster.
 
 ## Grouping a full hour
 
+This design has been [replaced](grouping-a-full-hour.md).
+
 A `REPLACE` that groups ran on one thread in memory, and failed at 600,000 rows. It still starts that way,
 since a roll-up to few groups is then fastest. On running out of memory it starts over, and writes the rows to
 scratch segments clustered by a hash of the group's keys, so that a range of hashes is a slice of each file and
