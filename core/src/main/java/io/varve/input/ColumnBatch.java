@@ -27,12 +27,19 @@ import java.util.function.Supplier;
  * Rows that a client has already fitted to a table's columns, so that nobody spells or parses them.
  *
  * <pre>
- * batch = "VRVC" version:u8 count:i32 (length:i32 name:utf8 scale:u8)* rows
+ * batch = "VRVC" version:u8 count:i32 (length:i32 name:utf8 scale:u8)* rows:i32 count:i32 column*
+ * column = type:u8 hasNulls:u8 [isNull:u8 * rows] [strings] least:i64 width:u8 offset * rows
+ * strings = count:i32 (length:i32 utf8)*
  * </pre>
  *
- * <p>The names are those of the table's first columns. A scale is 0 but for a decimal. {@code rows}
- * is what {@link RowBatch#write} writes. Reading trusts none of it: it applies the rules that text
- * is held to.
+ * <p>Integers are big-endian, but an offset is {@code width} bytes, from 0 to 8, little-endian. A
+ * value is {@code least} plus its offset, modulo 2^64. The types are 0 for a long, or a decimal in
+ * units of its last digit; 1 for a double's bits; 2 for an index into {@code strings}; 3 for a
+ * boolean, 0 or 1; and 4 for epoch milliseconds.
+ *
+ * <p>The names are those of the table's first columns, beginning with {@code __time}, whose width
+ * is at least 1. A scale is 0 but for a decimal. Reading trusts none of it: it applies the rules
+ * that text is held to.
  */
 public final class ColumnBatch {
   public static final String CONTENT_TYPE = "application/x-varve-columns";

@@ -80,7 +80,9 @@ final class JdbcConnections {
     }
     ContextKeys.checkQuery(properties.keySet());
     Map<String, String> settings = new HashMap<>(properties);
-    settings.keySet().retainAll(ContextKeys.OF_QUERY);
+    settings
+        .keySet()
+        .removeIf(key -> !ContextKeys.OF_QUERY.contains(key) && !key.equals(JdbcMeta.REFUSE_STALE));
     connections.put(
         new Key(tenant, id),
         new Connection(new QueryContext(settings), ConcurrentHashMap.newKeySet()));

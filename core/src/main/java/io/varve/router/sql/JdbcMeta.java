@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers one request of a JDBC driver. Catalog calls that are not overridden give no rows. */
 final class JdbcMeta extends MetaImpl {
+  static final String REFUSE_STALE = "refuseStale";
+
   private final JdbcConnections connections;
   private final SqlService service;
   private final QueryMetrics metrics;
@@ -165,7 +167,7 @@ final class JdbcMeta extends MetaImpl {
     if (result.partial()) {
       result = ask(query, options.withoutLiveRows());
     }
-    if (result.stale() && context.isOn("refuseStale")) {
+    if (context.isOn(REFUSE_STALE) && result.stale()) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE, "The answer may lack recent commits. See /v1/status.");
     }

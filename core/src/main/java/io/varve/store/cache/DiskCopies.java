@@ -10,6 +10,7 @@ import io.varve.segment.Segment;
 import io.varve.segment.bytes.PagePool;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredSegment;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -115,7 +116,10 @@ public final class DiskCopies implements LocalCopies {
       copy.checkLabel();
       return paged(stored, copy);
     } catch (IOException | VarveException damage) {
-      LOG.warn("The cached copy {} is damaged, and will be fetched again", pathOf(file));
+      // The label comes last, so a copy without one is only unfinished, or from 0.1.0.
+      if (!(damage instanceof EOFException)) {
+        LOG.warn("The cached copy {} is damaged, and will be fetched again", pathOf(file));
+      }
       DiskCopy.delete(pathOf(file));
       return null;
     }
