@@ -6,6 +6,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.LiveApi;
+import io.varve.cluster.api.LivePace;
 import io.varve.cluster.api.ScanReply;
 import io.varve.cluster.api.ScanRequest;
 import io.varve.cluster.api.StoreApi;
@@ -90,6 +91,32 @@ final class ScatterTest {
     wide.world.run(1_000);
 
     assertThat(answers).allSatisfy(answer -> assertThat(answer.join().nodes()).hasSize(9));
+  }
+
+  @Test
+  void queriesShareACutForAMomentAndThenSeeNewRows() {
+    outlastSharedCuts();
+    List<Network.Message> requests = record(SCAN);
+    int legs = script.ask(1, Question.EVERYTHING).nodes().size();
+    assertThat(requests).hasSize(2 * legs);
+
+    requests.clear();
+    int rows = script.ask(1, Question.EVERYTHING).rows().rows();
+    assertThat(requests).hasSize(legs);
+
+    script.stream(5);
+    world.run(500);
+    Script.assertWhole(script.ask(1, Question.EVERYTHING), rows + 5);
+  }
+
+  @Test
+  void aSharedCutDoesNotOutliveItsStoresWordForIt() {
+    script.hold(LiveApi.POLL.name(), Network.Message::reply);
+    script.holdFeedTo("");
+    long cutOff = world.now();
+    while (!script.ask(1, Question.EVERYTHING).partial()) {
+      assertThat(millisSince(cutOff)).isLessThan(LivePace.USUAL.silence().toMillis() + 20);
+    }
   }
 
   @Test
@@ -227,6 +254,7 @@ final class ScatterTest {
 
   @Test
   void aQueryEndsAtItsDeadlineEvenIfItsCutTookMostOfIt() {
+    outlastSharedCuts();
     Network.Gate cuts = script.hold(SCAN, Network.Message::reply);
     long asked = world.now();
     CompletableFuture<Answer> answer = script.router(1).ask(Question.EVERYTHING, within(1_000, 0));
@@ -440,6 +468,10 @@ final class ScatterTest {
 
   private List<CompletableFuture<Answer>> burst(int queries) {
     return Stream.generate(() -> script.router(1).ask(Question.EVERYTHING)).limit(queries).toList();
+  }
+
+  private void outlastSharedCuts() {
+    world.run(LivePace.USUAL.chunkPeriod().toMillis());
   }
 
   private void restartStores() {

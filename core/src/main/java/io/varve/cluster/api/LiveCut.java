@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.varve.rpc.Wire;
 import io.varve.schema.Shards;
 import io.varve.timeline.Stripes;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -20,6 +22,11 @@ public record LiveCut(int stripes, long[] tasks, long[] seqs) {
   public long seqOf(long task) {
     int index = Arrays.binarySearch(tasks, task);
     return index < 0 ? 0 : seqs[index];
+  }
+
+  /** {@link #seqOf} for a caller that asks many times. */
+  public LongUnaryOperator indexed() {
+    return new Long2LongOpenHashMap(tasks, seqs);
   }
 
   /** The latest cut that both have reached. */

@@ -15,9 +15,9 @@ public sealed interface ScanReply {
   /**
    * How far the store has followed each task.
    *
-   * @param partial whether that may fall short of some live rows
+   * @param wholeForNanos for how long after the query began answers at that cut need no mark, or negative
    */
-  record Cut(LiveCut cut, boolean partial) implements ScanReply {}
+  record Cut(LiveCut cut, long wholeForNanos) implements ScanReply {}
 
   /**
    * The scan's outcome.
@@ -52,9 +52,9 @@ public sealed interface ScanReply {
   static void write(ScanReply reply, ByteBuf out) {
     switch (reply) {
       case NeedsView _ -> out.writeByte(0);
-      case Cut(LiveCut cut, boolean partial) -> {
+      case Cut(LiveCut cut, long wholeForNanos) -> {
         cut.write(out.writeByte(1));
-        out.writeBoolean(partial);
+        out.writeLong(wholeForNanos);
       }
       case Scanned(long coverage, boolean partial, ScanStats stats, byte[] result) -> {
         stats.write(out.writeByte(2).writeLong(coverage).writeBoolean(partial));
@@ -66,7 +66,7 @@ public sealed interface ScanReply {
   static ScanReply read(ByteBuf in) {
     return switch (in.readByte()) {
       case 0 -> new NeedsView();
-      case 1 -> new Cut(LiveCut.read(in), in.readBoolean());
+      case 1 -> new Cut(LiveCut.read(in), in.readLong());
       default ->
           new Scanned(in.readLong(), in.readBoolean(), ScanStats.read(in), Wire.readBytes(in));
     };

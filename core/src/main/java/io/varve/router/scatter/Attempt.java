@@ -75,25 +75,40 @@ final class Attempt {
    * The future fails only for lack of memory or when merging does, which another attempt would not
    * change.
    */
-  CompletableFuture<Result> run(Executor mergers) {
+  CompletableFuture<Result> run(SharedCuts cuts, Executor mergers) {
     if (legs.size() == 1) {
       ask(Want.ROWS, null, Scanned.class, replies -> finish(replies, rowsOf(replies.getFirst())));
     } else if (plan.query().live() && !plan.table().tasks().isEmpty() && legsShareTasks()) {
-      // Stores follow writers at their own pace, and only a cut common to all is a prefix.
-      ask(
-          Want.CUT,
-          null,
-          ScanReply.Cut.class,
-          cuts -> {
-            LiveCut cut =
-                cuts.stream().map(ScanReply.Cut::cut).reduce(LiveCut::earliest).orElseThrow();
-            cutFallsShort = cuts.stream().anyMatch(ScanReply.Cut::partial);
-            gather(cut, mergers);
-          });
+      gatherAtOneCut(cuts, mergers);
     } else {
       gather(null, mergers);
     }
     return result;
+  }
+
+  /** Stores follow writers at their own pace, and only a cut common to all is a prefix. */
+  private void gatherAtOneCut(SharedCuts cuts, Executor mergers) {
+    LiveCut shared = adHoc.isEmpty() ? cuts.find(plan, legs) : null;
+    if (shared != null) {
+      gather(shared, mergers);
+      return;
+    }
+    long beganAt = plan.query().beganAt(cuts.nanos());
+    ask(
+        Want.CUT,
+        null,
+        ScanReply.Cut.class,
+        replies -> {
+          LiveCut cut =
+              replies.stream().map(ScanReply.Cut::cut).reduce(LiveCut::earliest).orElseThrow();
+          long wholeFor =
+              replies.stream().mapToLong(ScanReply.Cut::wholeForNanos).min().orElseThrow();
+          cutFallsShort = wholeFor < 0;
+          if (adHoc.isEmpty()) {
+            cuts.offer(plan, legs, cut, beganAt + wholeFor);
+          }
+          gather(cut, mergers);
+        });
   }
 
   /** The legs of one key have different stripes, and so the live rows of different tasks. */

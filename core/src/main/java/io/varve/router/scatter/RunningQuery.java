@@ -39,7 +39,13 @@ final class RunningQuery {
               "The stores have too many queries waiting for this key, table or kind of query. Try again shortly."));
 
   /** What all of a router's queries share. */
-  record Means(Loop loop, Stores stores, Executor mergers, RetryBudget budget, Runnable onHedge) {}
+  record Means(
+      Loop loop,
+      Stores stores,
+      SharedCuts cuts,
+      Executor mergers,
+      RetryBudget budget,
+      Runnable onHedge) {}
 
   private final Means means;
   private final Supplier<Plan> planner;
@@ -198,7 +204,7 @@ final class RunningQuery {
     attempts.add(attempt);
     var _ =
         attempt
-            .run(means.mergers)
+            .run(means.cuts, means.mergers)
             .whenComplete((result, failure) -> ended(attempt, result, failure));
     means.stores.watch();
   }

@@ -70,7 +70,12 @@ public final class Scatter implements QueryRunner {
     Counter hedges = metrics.counter("varve.query.hedges");
     means =
         new RunningQuery.Means(
-            loop, snapshots.stores(), mergers, new RetryBudget(), hedges::increment);
+            loop,
+            snapshots.stores(),
+            new SharedCuts(loop),
+            mergers,
+            new RetryBudget(),
+            hedges::increment);
   }
 
   @Override

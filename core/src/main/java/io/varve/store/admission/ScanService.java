@@ -137,7 +137,7 @@ public final class ScanService {
       ScanRequest request, TableImage image, long arrivedAt, boolean onIoThread) {
     if (request.want() == ScanRequest.Want.CUT) {
       return CompletableFuture.completedFuture(
-          new ScanReply.Cut(image.cut(), image.partialAt(request.query().beganAt(arrivedAt))));
+          new ScanReply.Cut(image.cut(), image.wholeForNanos(request.query().beganAt(arrivedAt))));
     }
     ScanRequest.Query query = request.query();
     RunQueue.Flow flow =

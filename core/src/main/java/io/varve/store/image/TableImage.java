@@ -22,6 +22,7 @@ public record TableImage(
     long tailCoverage,
     LiveCut cut,
     long wholeUntilNanos) {
+  private static final long FAR_NANOS = 1L << 60;
 
   /**
    * This image, known to be whole for as long as a later one that has no other live rows. If its
@@ -38,6 +39,11 @@ public record TableImage(
     return confirmed || woken
         ? new TableImage(schema, slots, shelves, tail, tailCoverage, cut, later.wholeUntilNanos)
         : this;
+  }
+
+  /** For how much longer it is whole. That is negative if it is partial. */
+  public long wholeForNanos(long now) {
+    return Math.clamp(wholeUntilNanos, now - 1, now + FAR_NANOS) - now;
   }
 
   public boolean partialAt(long nanos) {

@@ -2,9 +2,9 @@ package io.varve.store.scan;
 
 import io.varve.query.exec.Scan;
 import io.varve.query.exec.read.Tags;
+import io.varve.store.tail.TagNames;
 import io.varve.store.tail.TailBlock;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -35,19 +35,25 @@ record FreshRead(TailBlock block, boolean[] visibleTags) implements ScanWork.Pie
     return runs;
   }
 
-  /** The origin and the chunk of each visible tag, which name its rows wherever they lie. */
-  static long[] namesOf(List<FreshRead> reads) {
-    LongArrayList names = new LongArrayList();
+  /** About how many rows a scan would read without rollups, judged by the largest such block. */
+  static long rawRows(List<FreshRead> reads, Scan scan) {
+    TailBlock largest = null;
+    long rows = 0;
     for (FreshRead read : reads) {
-      for (int i = 0; i < read.visibleTags.length; i++) {
-        if (read.visibleTags[i]) {
-          TailBlock.Tag tag = read.block.tags().get(i);
-          names.add(tag.origin().origin);
-          names.add(tag.seq());
-        }
+      if (read.block.rolled() == null || read.hidesAny()) {
+        rows += read.block.size();
+        largest = largest == null || read.block.size() > largest.size() ? read.block : largest;
       }
     }
-    return names.toLongArray();
+    return largest == null ? 0 : rows * scan.cost(largest.rows()) / largest.size();
+  }
+
+  static TagNames.Digest digestOf(List<FreshRead> reads) {
+    TagNames.Digest sum = TagNames.Digest.NONE;
+    for (FreshRead read : reads) {
+      sum = sum.plus(read.block.names().digest(read.visibleTags));
+    }
+    return sum;
   }
 
   @Override

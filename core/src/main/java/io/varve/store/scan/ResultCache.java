@@ -54,7 +54,7 @@ public final class ResultCache {
     static final long EXTRA_RUN = -3;
     static final long LASTING = -5;
 
-    /** Rows of the tail. Its {@code from} and {@code to} are only a digest of its contents. */
+    /** Rows of the tail. Its {@code from} and {@code to} are the digest that names them. */
     static final long FRESH = -4;
   }
 

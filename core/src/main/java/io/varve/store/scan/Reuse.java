@@ -1,4 +1,5 @@
 package io.varve.store.scan;
+import java.util.Arrays;
 
 import io.varve.base.Interval;
 import io.varve.query.exec.Scan;
@@ -11,8 +12,9 @@ import io.varve.store.scan.ResultCache.Address;
 import io.varve.store.scan.Source.Kind;
 import io.varve.store.tail.TailBlock;
 import it.unimi.dsi.fastutil.HashCommon;
+import io.varve.store.tail.TagNames;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -82,11 +84,9 @@ final class Reuse {
    * while.
    */
   boolean takes(FreshRead read) {
-    TailBlock block = read.block();
-    return block.size() >= TailBlock.FINAL_ROWS
-        && Source.cutBy(window, block.minTime(), block.maxTime()) == 0
-        && !read.hidesAny();
-  }
+    return read.block().size() >= TailBlock.FINAL_ROWS && encloses(read.block()) && !read.hidesAny(); }
+
+ private boolean encloses(TailBlock block) { return Source.cutBy(window, block.minTime(), block.maxTime()) == 0; }
 
   /** Adds pieces that count each of the window's rows in files, and in these blocks, once. */
   void addAll(List<FreshRead> blocks) {
@@ -173,29 +173,52 @@ final class Reuse {
   }
 
   /**
-   * Adds the tail's visible rows. One block's result is hardly smaller than its rollup, so blocks
-   * are cached in runs. One with hidden rows stays out, since the next cut or merge will change it.
+   * Adds the tail's visible rows. Queries that share a cut share one result for all the blocks that
+   * the window encloses.
    */
   void addFresh(List<FreshRead> reads) {
+    List<FreshRead> enclosed = new ArrayList<>();
+    for (FreshRead read : reads) {
+      if (encloses(read.block())) {
+        enclosed.add(read);
+      } else {
+        pieces.add(read, null);
+      }
+    }
+    if (!enclosed.isEmpty()) {
+      addCached(addressOf(enclosed), NAMED_BY_ADDRESS, null, into -> addInRuns(enclosed, into));
+    }
+  }
+
+  /**
+   * One block's result is hardly smaller than its rollup, so blocks are cached in runs. One with
+   * hidden rows stays out, since the next cut or merge will change it.
+   */
+  private void addInRuns(List<FreshRead> reads, @Nullable Recording into) {
     List<FreshRead> whole = new ArrayList<>();
     for (FreshRead read : reads) {
-      TailBlock block = read.block();
-      boolean inside = block.minTime() >= window.start() && block.maxTime() < window.end();
-      if (!inside || block.size() < COSTLY_FRESH_ROWS) {
-        pieces.add(read, null);
+      if (read.block().size() < COSTLY_FRESH_ROWS) {
+        pieces.add(read, into);
       } else if (read.hidesAny()) {
-        addTogether(List.of(read));
+        addTogether(List.of(read), into);
       } else {
         whole.add(read);
       }
     }
-    FreshRead.inRuns(whole).forEach(this::addTogether);
+    FreshRead.inRuns(whole).forEach(run -> addTogether(run, into));
   }
 
-  private void addTogether(List<FreshRead> reads) {
-    long[] chunks = FreshRead.namesOf(reads);
-    Address address = new Address(question, Address.FRESH, chunks[0], Arrays.hashCode(chunks));
-    addCached(address, chunks, null, into -> reads.forEach(read -> pieces.add(read, into)));
+  private void addTogether(List<FreshRead> reads, @Nullable Recording into) {
+    addCached(
+        addressOf(reads),
+        NAMED_BY_ADDRESS,
+        into,
+        recording -> reads.forEach(read -> pieces.add(read, recording)));
+  }
+
+  private Address addressOf(List<FreshRead> reads) {
+    TagNames.Digest digest = FreshRead.digestOf(reads);
+    return new Address(question, Address.FRESH, digest.high(), digest.low());
   }
 
   private void listCore(Stretch stretch, List<Source> out) {

@@ -1,4 +1,5 @@
 package io.varve.store.scan;
+import java.util.function.LongUnaryOperator;
 
 import io.varve.base.Interval;
 import io.varve.cluster.api.ScanRequest;
@@ -37,7 +38,10 @@ final class ScanWork {
   record Caching(
       ResultCache cache, ResultCache.@Nullable Question question, @Nullable Supplier<Scan> scans) {}
 
-  private final Pieces pieces;
+  /** Reading so many takes several times as long as naming them and merging their result. */
+ private static final long COSTLY_FRESH_ROWS = 16_384;
+
+private final Pieces pieces;
   private long coverage;
 
   /** {@code scan} only estimates here. */
@@ -77,10 +81,9 @@ final class ScanWork {
       reuse.addAll(taken);
     }
     caching.cache.countRead(pieces.segments());
-    // A query on all keys reads every fresh row, so its total cost is the rate of queries times
-    // that of events.
-    if (reuse != null
-        && (request.want() == ScanRequest.Want.PARTIAL || request.slots() == Slots.ALL)) {
+    boolean wide = request.want() == ScanRequest.Want.PARTIAL || request.slots() == Slots.ALL;
+// On all keys or a large one, the total cost would be the rate of queries times that of events.
+if (reuse != null && (wide || FreshRead.rawRows(fresh, scan) >= COSTLY_FRESH_ROWS)) {
       reuse.addFresh(fresh);
     } else {
       fresh.forEach(read -> pieces.read(read, null));
@@ -100,13 +103,14 @@ final class ScanWork {
   /** The tail's blocks that may have rows for a request. It accounts for all of them. */
   private List<FreshRead> visibleIn(TableImage image, ScanRequest request, Interval times) {
     long originSlots = image.schema().keyColumn() < 0 ? request.slots() : Slots.ALL;
-    List<FreshRead> reads = new ArrayList<>(image.tail().size());
+    LongUnaryOperator cut = request.cut() == null ? null : request.cut().indexed();
+List<FreshRead> reads = new ArrayList<>(image.tail().size());
     coverage -= image.tailCoverage();
     for (TailSlice slice : image.tail()) {
       coverage += slice.coverage();
       TailBlock block = slice.block();
       if (block.maxTime() >= times.start() && block.minTime() < times.end()) {
-        boolean[] visible = slice.visibleTags(request.query().live(), request.cut(), originSlots);
+        boolean[] visible = slice.visibleTags(request.query().live(), cut, originSlots);
         if (showsAny(visible)) {
           reads.add(new FreshRead(block, visible));
         }

@@ -1,7 +1,7 @@
 package io.varve.store.tail;
 
-import io.varve.cluster.api.LiveCut;
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +59,7 @@ final class ResidentBlock {
   }
 
   /** The block as an epoch sees it, or null if none of it shows. */
-  @Nullable TailSlice slice(LiveCut cut) {
+  @Nullable TailSlice slice(LongUnaryOperator cut) {
     if (!sliced) {
       slice = TailSlice.of(block(), cut);
       // The next cut may show more live rows.

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -191,8 +192,9 @@ public final class Tail {
   /** Freezes what is visible now, with each task's live rows up to a cut. */
   public List<TailSlice> freeze(TableSchema schema, LiveCut cut) {
     List<TailSlice> slices = new ArrayList<>();
+    LongUnaryOperator lastSeqs = cut.indexed();
     for (ResidentBlock block : blocks.tidy(schema)) {
-      TailSlice slice = block.slice(cut);
+      TailSlice slice = block.slice(lastSeqs);
       if (slice != null) {
         slices.add(slice);
       }

@@ -155,7 +155,6 @@ final class ResultCacheTest {
       tail.add(new TailSlice(block, shown, shown));
     }
     String sum = since(START).replace("COUNT(*)", "SUM(amount)");
-    long runs = 0;
 
     for (int round = 0; round < 5; round++) {
       store.showFresh(tail);
@@ -166,9 +165,8 @@ final class ResultCacheTest {
         assertThat(store.ask(sum, Slots.ALL >>> 1, true)).isEqualTo(plain);
         hits[repeat] = store.hits() - before;
       }
-      assertThat(hits[0]).isGreaterThanOrEqualTo(runs - 2);
-      runs = hits[2];
-      assertThat(runs).isBetween(3L, 12L);
+      assertThat(hits[0]).as("runs of the last round").isBetween(round == 0 ? 0L : 2L, 12L);
+      assertThat(hits[2]).as("one result for all").isOne();
       tail.remove(random.nextInt(tail.size()));
       Collections.shuffle(tail, random);
     }

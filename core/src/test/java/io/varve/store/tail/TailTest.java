@@ -271,7 +271,12 @@ class TailTest {
     model.stream().filter(view::shows).forEach(run -> plain.add(run.rows));
     Scan scan = stage.open(plan.params(), Limits.NONE);
     for (TailSlice slice : slices) {
-      slice.block().addTo(scan, slice.visibleTags(view.live, view.cut, Slots.ALL));
+      slice
+          .block()
+          .addTo(
+              scan,
+              slice.visibleTags(
+                  view.live, view.cut == null ? null : view.cut.indexed(), Slots.ALL));
     }
     assertThat(SampleRows.cells(scan.finish()))
         .as("%s: %s", where, sql)
