@@ -3,6 +3,7 @@ package io.varve.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.cluster.api.LiveApi;
+import io.varve.router.scatter.Answer;
 import io.varve.schema.Shards;
 import io.varve.timeline.command.Command;
 import java.util.List;
@@ -91,6 +92,24 @@ final class SlotMovesTest {
 
     assertThat(copiesOf("store-1", "store-2")).isEqualTo(ALL_COPIES);
     script.watch(100, 110);
+  }
+
+  @Test
+  void storesThatAreSlowToLoadTheirNewSharesMarkNoAnswer() {
+    script.hold(Command.Merge.class.getSimpleName(), _ -> true);
+    script.commitLiveRows();
+    script.world.run(7_000); // The writer frees its chunks, so they must come from storage.
+    List<Long> before = slotsOf("store-1", "store-2");
+    script.cluster.all(StoreMember.class).forEach(store -> store.host.slownessMillis = 2_000);
+    script.cluster.start("store-5");
+
+    for (int step = 0; step < 100; step++) {
+      script.cluster.broker.produce(0, Script.HOUR + 1 + step / 3, 1);
+      script.world.run(100);
+      Answer answer = script.ask(1, Question.EVERYTHING);
+      assertThat(answer.partial() || answer.stale()).as("marked at step %d", step).isFalse();
+    }
+    assertThat(slotsOf("store-1", "store-2")).isNotEqualTo(before);
   }
 
   @Test

@@ -15,7 +15,8 @@ public sealed interface ScanReply {
   /**
    * How far the store has followed each task.
    *
-   * @param wholeForNanos for how long after the query began answers at that cut need no mark, or negative
+   * @param wholeForNanos for how long after the query began answers at that cut need no mark, or
+   *     negative
    */
   record Cut(LiveCut cut, long wholeForNanos) implements ScanReply {}
 

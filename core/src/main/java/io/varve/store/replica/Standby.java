@@ -9,24 +9,61 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Replicas for a store's next set of shards. They copy live rows while the present ones still
- * serve.
+ * Replicas for a store's next set of shards. While the present ones still serve, these follow the
+ * timeline unseen, until taking over costs no more than any other epoch.
  *
- * <p>A replica that served at once would have to fetch each fresh origin's whole file, and those
- * fetches would hold up the very chunks that make them needless.
+ * <p>One that served sooner would hold its store at an old epoch while it loaded files, and make
+ * queries read seconds of unsorted rows. Both copies of a shard often change their sets together.
  */
 final class Standby {
-  /** A writer that has not answered by now is not worth waiting for. */
+  /** A writer or a file that has not come by now is not worth waiting for. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(5);
 
   private record Key(long table, Share share) {}
 
+  private record Loading(TableView table, Timeline epoch, CompletableFuture<?> loaded) {}
+
+  /** A replica whose images nobody reads yet. */
+  private static final class Trainee {
+    final TableReplica replica;
+    private @Nullable Loading loading;
+    private boolean late = true;
+
+    Trainee(TableReplica replica) {
+      this.replica = replica;
+    }
+
+    /** Tells whether it keeps up: it has loaded this epoch, or had loaded the one before. */
+    boolean follow(TableView table, Timeline epoch) {
+      replica.followWriters(table, epoch::node);
+      // Before that it would fetch whole files for the rows that writers are about to send.
+      if (replica.firstAnswerDueSince(Long.MIN_VALUE) || !finishLoading()) {
+        late = true;
+        return false;
+      }
+      loading = new Loading(table, epoch, replica.prepare(table, epoch));
+      boolean keepsUp = finishLoading() || !late;
+      late = false;
+      return keepsUp && replica.sorted();
+    }
+
+    private boolean finishLoading() {
+      if (loading != null && loading.loaded.isDone()) {
+        var _ = replica.publish(loading.table, loading.epoch.commit(), loading.epoch.nextOrigin());
+        loading = null;
+      }
+      return loading == null;
+    }
+  }
+
   private final Clock clock;
   private final Function<Share, TableReplica> newReplica;
-  private final Map<Key, TableReplica> replicas = new LinkedHashMap<>();
+  private final Map<Key, Trainee> trainees = new LinkedHashMap<>();
   private ShardRanges shards = ShardRanges.NONE;
   private long sinceNanos;
 
@@ -35,36 +72,35 @@ final class Standby {
     this.newReplica = newReplica;
   }
 
-  /** Follows an epoch's writers for the ranges that are new, and tells whether to take over. */
+  /** Follows an epoch for the ranges that are new, and tells whether to take over. */
   boolean follow(Timeline timeline, ShardRanges wanted, ShardRanges present) {
-    if (replicas.isEmpty() || !wanted.equals(shards)) {
+    if (trainees.isEmpty() || !wanted.equals(shards)) {
       close();
       shards = wanted;
       sinceNanos = clock.nanos();
     }
-    boolean answered = true;
+    boolean ready = true;
     for (ShardRange range : wanted.ranges()) {
       for (TableView table :
           present.ranges().contains(range) ? List.<TableView>of() : timeline.tables()) {
-        TableReplica replica =
-            replicas.computeIfAbsent(
+        Trainee trainee =
+            trainees.computeIfAbsent(
                 new Key(table.id(), new Share(table.schema().keyColumn(), range)),
-                key -> newReplica.apply(key.share));
-        replica.followWriters(table, timeline::node);
-        answered &= !replica.firstAnswerDueSince(Long.MIN_VALUE);
+                key -> new Trainee(newReplica.apply(key.share)));
+        ready &= trainee.follow(table, timeline);
       }
     }
-    return answered || clock.nanos() - sinceNanos >= MAX_WAIT.toNanos();
+    return ready || clock.nanos() - sinceNanos >= MAX_WAIT.toNanos();
   }
 
   /** The replica that is standing by with this share, or else a new one. */
   TableReplica take(long table, Share share) {
-    TableReplica ready = replicas.remove(new Key(table, share));
-    return ready != null ? ready : newReplica.apply(share);
+    Trainee ready = trainees.remove(new Key(table, share));
+    return ready != null ? ready.replica : newReplica.apply(share);
   }
 
   void close() {
-    replicas.values().forEach(TableReplica::close);
-    replicas.clear();
+    trainees.values().forEach(trainee -> trainee.replica.close());
+    trainees.clear();
   }
 }

@@ -41,6 +41,7 @@ public final class TableReplica {
   private FileTiers tiers;
   private @Nullable TableView followed;
   private @Nullable TableView prepared;
+  private CompletableFuture<?> loaded = CompletableFuture.completedFuture(true);
   private @Nullable TableView published;
   private @Nullable TableImage latest;
 
@@ -93,10 +94,14 @@ public final class TableReplica {
     return tail.strained();
   }
 
+  boolean sorted() {
+    return tail.sorted();
+  }
+
   /** Starts to load what an epoch adds. The future never fails. */
   CompletableFuture<?> prepare(TableView table, Timeline epoch) {
     if (table == prepared) {
-      return CompletableFuture.completedFuture(true);
+      return loaded;
     }
     followWriters(table, epoch::node);
     List<Entry> added = new ArrayList<>();
@@ -106,7 +111,8 @@ public final class TableReplica {
     added.removeIf(entry -> entry.data() == null || !share.overlaps(entry));
     boolean cold = prepared == null;
     prepared = table;
-    return loader.load(added, epoch, cold);
+    loaded = loader.load(added, epoch, cold);
+    return loaded;
   }
 
   /** Starts to copy the live rows of an epoch's tasks. */
@@ -154,8 +160,10 @@ public final class TableReplica {
    * cached for files that both have then stay in use.
    */
   void succeed(TableReplica predecessor) {
+    places.touch(tiers.buckets());
     tiers = predecessor.tiers;
     places.touch(tiers.buckets());
+    latest = null;
   }
 
   /** Moves origins that no merge has taken from the tail to their files, and shelves files. */

@@ -1,5 +1,4 @@
 package io.varve.store.scan;
-import java.util.Arrays;
 
 import io.varve.base.Interval;
 import io.varve.query.exec.Scan;
@@ -10,10 +9,9 @@ import io.varve.store.image.HeldFile;
 import io.varve.store.layout.ShelfCover.Stretch;
 import io.varve.store.scan.ResultCache.Address;
 import io.varve.store.scan.Source.Kind;
+import io.varve.store.tail.TagNames;
 import io.varve.store.tail.TailBlock;
 import it.unimi.dsi.fastutil.HashCommon;
-import io.varve.store.tail.TagNames;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -84,9 +82,14 @@ final class Reuse {
    * while.
    */
   boolean takes(FreshRead read) {
-    return read.block().size() >= TailBlock.FINAL_ROWS && encloses(read.block()) && !read.hidesAny(); }
+    return read.block().size() >= TailBlock.FINAL_ROWS
+        && encloses(read.block())
+        && !read.hidesAny();
+  }
 
- private boolean encloses(TailBlock block) { return Source.cutBy(window, block.minTime(), block.maxTime()) == 0; }
+  private boolean encloses(TailBlock block) {
+    return Source.cutBy(window, block.minTime(), block.maxTime()) == 0;
+  }
 
   /** Adds pieces that count each of the window's rows in files, and in these blocks, once. */
   void addAll(List<FreshRead> blocks) {

@@ -1,5 +1,4 @@
 package io.varve.store.scan;
-import java.util.function.LongUnaryOperator;
 
 import io.varve.base.Interval;
 import io.varve.cluster.api.ScanRequest;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +39,9 @@ final class ScanWork {
       ResultCache cache, ResultCache.@Nullable Question question, @Nullable Supplier<Scan> scans) {}
 
   /** Reading so many takes several times as long as naming them and merging their result. */
- private static final long COSTLY_FRESH_ROWS = 16_384;
+  private static final long COSTLY_FRESH_ROWS = 16_384;
 
-private final Pieces pieces;
+  private final Pieces pieces;
   private long coverage;
 
   /** {@code scan} only estimates here. */
@@ -82,8 +82,8 @@ private final Pieces pieces;
     }
     caching.cache.countRead(pieces.segments());
     boolean wide = request.want() == ScanRequest.Want.PARTIAL || request.slots() == Slots.ALL;
-// On all keys or a large one, the total cost would be the rate of queries times that of events.
-if (reuse != null && (wide || FreshRead.rawRows(fresh, scan) >= COSTLY_FRESH_ROWS)) {
+    // On all keys or a large one, the total cost would be the rate of queries times that of events.
+    if (reuse != null && (wide || FreshRead.rawRows(fresh, scan) >= COSTLY_FRESH_ROWS)) {
       reuse.addFresh(fresh);
     } else {
       fresh.forEach(read -> pieces.read(read, null));
@@ -104,7 +104,7 @@ if (reuse != null && (wide || FreshRead.rawRows(fresh, scan) >= COSTLY_FRESH_ROW
   private List<FreshRead> visibleIn(TableImage image, ScanRequest request, Interval times) {
     long originSlots = image.schema().keyColumn() < 0 ? request.slots() : Slots.ALL;
     LongUnaryOperator cut = request.cut() == null ? null : request.cut().indexed();
-List<FreshRead> reads = new ArrayList<>(image.tail().size());
+    List<FreshRead> reads = new ArrayList<>(image.tail().size());
     coverage -= image.tailCoverage();
     for (TailSlice slice : image.tail()) {
       coverage += slice.coverage();

@@ -65,6 +65,11 @@ public final class Tail {
     return shortOfRoom() || blocks.rowsMerging() > MAX_ROWS_MERGING;
   }
 
+  /** Whether no more rows are being sorted than one merge takes. */
+  public boolean sorted() {
+    return blocks.rowsMerging() <= TailBlocks.MERGE_ROWS;
+  }
+
   /** About how many more rows it can take. */
   public long roomInRows() {
     return memory.roomFor(charged) / USUAL_ROW_BYTES;

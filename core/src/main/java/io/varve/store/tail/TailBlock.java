@@ -29,8 +29,10 @@ public record TailBlock(
     RowBatch rows,
     int[] tagOfRow,
     List<Tag> tags,
- TagNames names,
- long bucket, @Nullable RolledBatch rolled, long bytes) {
+    TagNames names,
+    long bucket,
+    @Nullable RolledBatch rolled,
+    long bytes) {
 
   /** In place of a bucket, for a block that takes the rows of any. */
   static final long MIXED = Long.MIN_VALUE;
@@ -68,7 +70,12 @@ public record TailBlock(
         rows.min(TIME),
         rows.max(TIME),
         rows,
-        tagOfRow, tags, TagNames.of(tags), bucket, rolled, bytes);
+        tagOfRow,
+        tags,
+        TagNames.of(tags),
+        bucket,
+        rolled,
+        bytes);
   }
 
   /**

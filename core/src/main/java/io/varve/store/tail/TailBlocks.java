@@ -23,6 +23,9 @@ public final class TailBlocks {
   /** Blocks of like size are merged when there are this many. */
   private static final int FAN_IN = 4;
 
+  /** A merge takes blocks until it has so many rows. */
+  static final int MERGE_ROWS = FAN_IN * TailBlock.FINAL_ROWS;
+
   /** Blocks up to this size all count as alike. */
   private static final int SMALL_ROWS = 1_280;
 
@@ -117,7 +120,7 @@ public final class TailBlocks {
   private void mergeInGroups(List<ResidentBlock> parts, TableSchema schema) {
     for (int from = 0, to = 0, rows = 0; to < parts.size(); ) {
       rows += parts.get(to++).block().size();
-      if (rows >= FAN_IN * TailBlock.FINAL_ROWS || to == parts.size()) {
+      if (rows >= MERGE_ROWS || to == parts.size()) {
         merge(List.copyOf(parts.subList(from, to)), schema);
         from = to;
         rows = 0;
