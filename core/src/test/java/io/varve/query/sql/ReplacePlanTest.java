@@ -13,6 +13,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplacePlanTest {
   /** As a worker gets it: by way of JSON. */
@@ -39,6 +40,20 @@ class ReplacePlanTest {
     assertThat(plan.query().stages()).hasSize(1);
     assertThat(SampleSql.run(plan.query()))
         .containsExactly(Arrays.asList(START + 2_400_000, null, null, 2.0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PARTITIONED BY 'P1D'",
+        "partitioned by TIME_FLOOR(__time, 'PT1H') clustered by 2,LOWER(TRIM(s)) , \"a b\" ASC",
+        "PARTITIONED BY FLOOR (__time TO DAY)",
+        "CLUSTERED BY t.k, k % 10"
+      })
+  void skipsDruidsLayoutClauses(String clauses) {
+    String replace = "REPLACE INTO t OVERWRITE ALL SELECT __time, k, k AS x, s FROM t ";
+    assertThat(SampleSql.run(plan(replace + clauses).query()))
+        .isEqualTo(SampleSql.run(plan(replace).query()));
   }
 
   @Test
@@ -69,6 +84,10 @@ class ReplacePlanTest {
           REPLACE INTO t OVERWRITE WHERE __time BETWEEN '2027-01-05' AND '2027-01-06' SELECT * FROM t => not whole segment buckets
           REPLACE INTO t OVERWRITE WHERE __time < '2027' OR __time >= '2028' SELECT * FROM t => one range of __time
           REPLACE INTO t OVERWRITE WHERE k = 1 SELECT * FROM t => Column k not found
+          REPLACE INTO t OVERWRITE ALL SELECT * FROM t PARTITIONED BY DAY WHERE k = 1 => must end the statement
+          REPLACE INTO t OVERWRITE ALL SELECT * FROM t CLUSTERED BY k UNION ALL SELECT * FROM t => must end the statement
+          REPLACE INTO t OVERWRITE ALL SELECT * FROM t CLUSTERED BY ABS(k) LIMIT (1) => must end the statement
+          EXPLAIN DELETE FROM t => EXPLAIN of a write, which takes dryRun in its context, is not
           """)
   void refusesAndNamesTheCause(String sql, String cause) {
     assertThatThrownBy(() -> plan(sql)).hasMessageContaining(cause);

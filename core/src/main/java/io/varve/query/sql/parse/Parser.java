@@ -29,9 +29,15 @@ public final class Parser {
       Pattern.compile(
           "REPLACE INTO ?(?<target>[^ ]+?) ?OVERWRITE (?:ALL|WHERE(?<range>.+?))"
               + "(?<query>[( ]*+\\b(?:SELECT|WITH)\\b.*?)"
-              + "(?:\\b(?:PARTITIONED|CLUSTERED) BY\\b.+)?",
+              + "(?<layout>\\b(?:PARTITIONED|CLUSTERED) BY\\b.+)?",
           CASE_INSENSITIVE | DOTALL);
+  private static final Pattern QUERY_WORD =
+      Pattern.compile(
+          "\\b(?:SELECT|JOIN|WHERE|AND|OR|GROUP|HAVING|QUALIFY|UNION|ORDER|LIMIT|OFFSET|FETCH)\\b",
+          CASE_INSENSITIVE);
   private static final Pattern EDIT = Pattern.compile("(DELETE|UPDATE)\\b", CASE_INSENSITIVE);
+  private static final Pattern WRITE =
+      Pattern.compile(" (REPLACE|DELETE|UPDATE)\\b", CASE_INSENSITIVE);
   private static final Pattern OTHER_STATEMENT =
       Pattern.compile(
           "(INSERT|UPSERT|MERGE|CREATE|ALTER|DROP|TRUNCATE|SET|SHOW|DESCRIBE|CALL)\\b",
@@ -68,15 +74,27 @@ public final class Parser {
     }
     Matcher explain = EXPLAIN.matcher(text);
     int start = explain.lookingAt() ? explain.end() : 0;
+    if (WRITE.matcher(text).region(start, text.length()).lookingAt()) {
+      throw SqlErrors.unsupported("EXPLAIN of a write, which takes dryRun in its context,");
+    }
     return new Statement.Query(part(start, text.length(), SqlParser::parseQuery), start > 0);
   }
 
-  /** The table's own settings lay out its segments, so the last two clauses are only skipped. */
+  /**
+   * The table's own settings lay out its segments, so the last two clauses are skipped. No part of
+   * the query may be skipped with them.
+   */
   private Statement replace() {
     String masked = QUOTED_NAME.matcher(text).replaceAll(name -> "#".repeat(name.group().length()));
     Matcher parts = REPLACE.matcher(masked);
     if (!parts.matches()) {
       throw syntax(0, "expected REPLACE INTO table OVERWRITE (ALL | WHERE range) SELECT ...");
+    }
+    if (parts.group("layout") != null) {
+      Matcher stray = QUERY_WORD.matcher(masked).region(parts.start("layout"), masked.length());
+      if (stray.find()) {
+        throw syntax(stray.start(), "PARTITIONED BY and CLUSTERED BY must end the statement");
+      }
     }
     return new Statement.Replace(
         part(parts.start("target"), parts.end("target"), SqlParser::parseExpression),
