@@ -1,5 +1,6 @@
 package io.varve.bench.scan;
 
+import io.varve.bench.rig.VarveClient;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.Scan;
@@ -13,7 +14,9 @@ import io.varve.segment.column.RowBatch;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.net.URI;
 import java.nio.file.Path;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -24,13 +27,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Times {@link HitsQueries} on the engine and on DuckDB, both in this process, from SQL text to
- * rows. It fails if an answer differs.
+ * Times {@link HitsQueries} on the engine and on DuckDB, from SQL text to rows. It fails if an
+ * answer differs. Both run in this process, unless {@code -Durl} names a cluster to load and ask.
  *
  * <p>Arguments: a folder for the data, the threads for each engine, and optionally query numbers.
  */
@@ -46,12 +50,21 @@ public final class HitsBench {
   private final HitsData data;
   private final Statement duckDb;
   private final int threads;
+  private final Function<String, List<List<String>>> varve;
 
-  private HitsBench(HitsData data, int threads) throws SQLException {
+  private HitsBench(HitsData data, int threads) throws IOException, SQLException {
     this.data = data;
     this.threads = threads;
     duckDb = data.duckDb.createStatement();
     duckDb.execute("SET threads = " + threads);
+    String url = System.getProperty("url");
+    if (url == null) {
+      varve = sql -> rowsOf(run(sql));
+    } else {
+      HitsCluster cluster = new HitsCluster(new VarveClient(URI.create(url)));
+      cluster.load(data, ROWS);
+      varve = cluster::ask;
+    }
   }
 
   public static void main(String[] args) throws IOException, SQLException {
@@ -102,7 +115,7 @@ public final class HitsBench {
     double[] best = {Double.MAX_VALUE, Double.MAX_VALUE};
     for (int round = 0; round < ROUNDS; round++) {
       long start = System.nanoTime();
-      run(ours(query));
+      var _ = varve.apply(ours(query));
       long middle = System.nanoTime();
       duckDb.executeQuery(theirs(query)).close();
       best[0] = Math.min(best[0], (middle - start) / 1e6);
@@ -148,13 +161,13 @@ public final class HitsBench {
 
   /** DuckDB is told to break ties as the engine does. Without an order, any of its rows will do. */
   private void check(String template) throws SQLException {
-    RowBatch answer = run(ours(template));
+
     String query = theirs(template);
-    List<List<String>> found = rowsOf(answer);
+    List<List<String>> found = varve.apply(ours(template));
     List<List<String>> expected = new ArrayList<>();
     if (query.contains(" ORDER BY ")) {
       String ties =
-          IntStream.rangeClosed(1, answer.width())
+          IntStream.rangeClosed(1, width(query))
               .mapToObj(column -> ", " + column)
               .collect(Collectors.joining());
       ask(query.replaceFirst("( LIMIT .*)?$", ties + "$1"), expected::add);
@@ -170,6 +183,12 @@ public final class HitsBench {
     }
     if (!found.equals(expected)) {
       throw new IllegalStateException(query + " gave " + found + " instead of " + expected);
+    }
+  }
+
+  private int width(String query) throws SQLException {
+    try (PreparedStatement prepared = data.duckDb.prepareStatement(query)) {
+      return prepared.getMetaData().getColumnCount();
     }
   }
 
@@ -213,7 +232,7 @@ public final class HitsBench {
     return Long.toString(time.toInstant(ZoneOffset.UTC).toEpochMilli());
   }
 
-  private static String rounded(double number) {
+  static String rounded(double number) {
     return new BigDecimal(number, COMPARED_DIGITS).toString();
   }
 }
