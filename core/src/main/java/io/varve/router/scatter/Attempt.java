@@ -11,7 +11,6 @@ import io.varve.cluster.api.ScanRequest;
 import io.varve.cluster.api.ScanRequest.Want;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.QueryMemory;
-import io.varve.query.exec.Scan;
 import io.varve.query.exec.ScanStats;
 import io.varve.schema.Shards;
 import io.varve.segment.column.RowBatch;
@@ -138,7 +137,7 @@ final class Attempt {
         Want.PARTIAL,
         cut,
         Scanned.class,
-        replies -> mergers.execute(() -> guarded(() -> finish(replies, merge(replies)))));
+        replies -> mergers.execute(() -> guarded(() -> merge(replies, mergers))));
   }
 
   /** Asks every leg, and goes on once all have replied as expected. */
@@ -195,12 +194,21 @@ final class Attempt {
     return RowBatch.read(encoded);
   }
 
-  private RowBatch merge(List<Scanned> replies) {
-    Scan merged = plan.select().open(plan.query().params(), limits);
-    replies.forEach(reply -> merged.mergePartial(Unpooled.wrappedBuffer(reply.result())));
-    RowBatch rows = merged.finish();
-    limits.memory().hold(rows.heapBytes());
-    return rows;
+  private void merge(List<Scanned> replies, Executor mergers) {
+    var _ =
+        PartialResults.merge(
+                replies.stream().map(Scanned::result).toList(),
+                () -> plan.select().open(plan.query().params(), limits),
+                mergers)
+            .thenAccept(merged -> {
+              RowBatch rows = merged.finish();
+              limits.memory().hold(rows.heapBytes());
+              finish(replies, rows);
+            })
+            .exceptionally(failure -> {
+              result.completeExceptionally(VarveException.of(failure));
+              return null;
+            });
   }
 
   private void finish(List<Scanned> replies, RowBatch rows) {

@@ -27,9 +27,6 @@ public interface Dictionary {
   /** A hint that the strings of these codes, a few dozen, are about to be read. */
   void prefetch(int[] codes, int from, int to);
 
-  /** A hint that a good share of its strings are about to be read, in no order. */
-  void prefetchAll();
-
   /** The string's code, or -1. */
   int codeOf(String value);
 

@@ -57,9 +57,6 @@ public final class HeapDictionary implements Dictionary {
   public void prefetch(int[] codes, int from, int to) {}
 
   @Override
-  public void prefetchAll() {}
-
-  @Override
   public int codeOf(String value) {
     DictionaryBuilder built = index;
     if (built == null) {

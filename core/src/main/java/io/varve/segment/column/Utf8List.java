@@ -16,6 +16,7 @@ public final class Utf8List {
   /** How much of a string a {@link #sortWord} covers. */
   public static final int SORT_WORD_BYTES = Long.BYTES - 1;
 
+  private static final int SHORT_BYTES = 32;
   private static final int FIRST_STRINGS = 32;
   private static final int FIRST_BYTES = 512;
 
@@ -76,11 +77,15 @@ public final class Utf8List {
     System.arraycopy(utf8, 0, bytes, at, utf8.length);
   }
 
-  /** It copies whole words, which for a short string is quicker than a call. */
+  /** It copies a short string in whole words, which is quicker than a call. */
   public void add(Utf8List other, int index) {
     int length = other.lengthOf(index);
     int from = other.starts[index];
     int at = reserve(length);
+    if (length > SHORT_BYTES) {
+      System.arraycopy(other.bytes, from, bytes, at, length);
+      return;
+    }
     for (int done = 0; done < length; done += Long.BYTES) {
       Bits.LONGS.set(bytes, at + done, (long) Bits.LONGS.get(other.bytes, from + done));
     }
@@ -102,7 +107,11 @@ public final class Utf8List {
   /** The same from a segment, whose trailer leaves a word to spare after any string. */
   public void add(SegmentBytes file, long from, int length) {
     int at = reserve(length);
-    file.copyWords(from, bytes, at, length);
+    if (length > SHORT_BYTES) {
+      file.copy(from, bytes, at, length);
+    } else {
+      file.copyWords(from, bytes, at, length);
+    }
   }
 
   /**

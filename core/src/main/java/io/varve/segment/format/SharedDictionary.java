@@ -60,9 +60,6 @@ final class SharedDictionary implements Dictionary {
   public void prefetch(int[] codes, int from, int to) {}
 
   @Override
-  public void prefetchAll() {}
-
-  @Override
   public int codeOf(String value) {
     return lookup.codeOf(value);
   }

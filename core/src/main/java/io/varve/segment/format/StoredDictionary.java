@@ -29,11 +29,6 @@ public final class StoredDictionary implements Dictionary {
   /** Caches of long strings would fill the heap until a full collection dropped them. */
   private static final int MAX_CACHED_BYTES = 1 << 20;
 
-  /** More would not stay in the processor's cache. */
-  private static final int MAX_PREFETCHED_BYTES = 8 << 20;
-
-  private static final int CACHE_LINE_BYTES = 64;
-
   private static final int MAX_SHARED = 512;
   private static final int MAX_SHARED_BYTES = 16 << 10;
   private static final int MIN_ROWS_PER_SHARED = 16;
@@ -135,9 +130,6 @@ public final class StoredDictionary implements Dictionary {
 
   @Override
   public void prefetch(int[] codes, int from, int to) {
-    if (size <= MAX_CACHED) {
-      return;
-    }
     long sum = 0;
     for (int i = from; i < to; i++) {
       sum += file.peek(offset + (long) codes[i] * Integer.BYTES);
@@ -148,26 +140,7 @@ public final class StoredDictionary implements Dictionary {
           file.peek(startAndEnd & Bits.mask(Integer.SIZE))
               + file.peek(startAndEnd >>> Integer.SIZE);
     }
-    keep(sum);
-  }
-
-  /** Memory gives lines in order some ten times faster than at random. */
-  @Override
-  public void prefetchAll() {
-    if (size <= MAX_CACHED) {
-      return;
-    }
-    int first = start(0);
-    int end = start(size);
-    long sum = 0;
-    for (long at = first; at < end && end - first <= MAX_PREFETCHED_BYTES; at += CACHE_LINE_BYTES) {
-      sum += file.peek(at);
-    }
-    keep(sum);
-  }
-
-  /** Hardly ever writes, so threads share no writes, but the compiler must keep the reads. */
-  private void keep(long sum) {
+    // Hardly ever true, so threads share no writes, but the compiler must keep the reads.
     if (sum == Long.MIN_VALUE) {
       unused = sum;
     }

@@ -42,7 +42,7 @@ public final class KeptStrings<P extends StringIds> {
 
   private int keep(int id) {
     if (known[id] == 0) {
-      known[id] = kept.idOf(passing.text(id)) + 1;
+      known[id] = passing.idIn(kept, id) + 1;
     }
     return known[id] - 1;
   }

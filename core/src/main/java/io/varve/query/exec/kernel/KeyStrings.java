@@ -47,8 +47,17 @@ public final class KeyStrings implements KeyIds {
 
   @Override
   public int idOf(String text) {
-    int[] id = new int[1];
     sought.add(text);
+    return idOfSought();
+  }
+
+  int idOf(Utf8List texts, int index) {
+    sought.add(texts, index);
+    return idOfSought();
+  }
+
+  private int idOfSought() {
+    int[] id = new int[1];
     number(sought, id, 0);
     return id[0];
   }

@@ -75,7 +75,7 @@ public final class StringPool implements StringIds {
     String[] fetched = new String[Math.min(count, FETCH_AT_ONCE)];
     for (int from = 0; from < count; from += FETCH_AT_ONCE) {
       int length = Math.min(count - from, FETCH_AT_ONCE);
-      dictionary.prefetch(codes, from, from + length);
+
       for (int i = 0; i < length; i++) {
         fetched[i] = dictionary.get(codes[from + i]);
       }
@@ -160,6 +160,13 @@ public final class StringPool implements StringIds {
       bytes += bytesOf(text);
     }
     return text;
+  }
+
+  /** The same string's id in another numbering. */
+  int idIn(StringIds other, int id) {
+    return texts[id] == null && other instanceof KeyStrings keys
+        ? keys.idOf(copies, places[id] - 1)
+        : other.idOf(text(id));
   }
 
   /** In UTF-16 units. */

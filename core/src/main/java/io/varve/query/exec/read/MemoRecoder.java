@@ -15,11 +15,6 @@ final class MemoRecoder implements ScanRecoder {
   /** An entry for every code is worth its memory once a row was read for this many codes. */
   private static final int CODES_PER_ROW = 16;
 
-  /**
-   * Once a string was fetched for this many codes, that has cost as much as fetching all in order.
-   */
-  private static final int CODES_PER_FETCHED = 16;
-
   private final int column;
   private final StringIds strings;
   private final CodeMemo memo;
@@ -29,7 +24,6 @@ final class MemoRecoder implements ScanRecoder {
   private int epoch;
   private long base;
   private long rowsRead;
-  private long fetched;
 
   /** Stands in for the memo while a dictionary too large for that is read at length. */
   private int @Nullable [] whole;
@@ -45,9 +39,7 @@ final class MemoRecoder implements ScanRecoder {
   @Override
   @SuppressWarnings("ReferenceEquality") // Codes mean the same only in the very same dictionary.
   public void recode(Dictionary dictionary, Cells cells, int from, int to) {
-    if (current != dictionary) {
-      fetched = 0;
-    }
+
     if (current != dictionary || epoch != strings.epoch()) {
       current = dictionary;
       epoch = strings.epoch();
@@ -66,11 +58,6 @@ final class MemoRecoder implements ScanRecoder {
       return;
     }
     int count = listNew(cells, firstNew, to);
-    long many = dictionary.size() / CODES_PER_FETCHED;
-    if (fetched <= many && fetched + count > many) {
-      dictionary.prefetchAll();
-    }
-    fetched += count;
     System.arraycopy(newCodes, 0, newIds, 0, count);
     strings.replaceCodes(dictionary, newIds, count);
     for (int i = 0; i < count; i++) {
