@@ -100,6 +100,8 @@ first eighth of each second.
 | One that holds a single slot | That slot's worker |
 | The rest, which includes the outputs of merges under a sixteenth of an output | The bucket's worker |
 
+An output holds at most 24 million cells. A worker reads appends 32 at a time.
+
 ## Jobs
 
 A piece is a few small buckets, or some slots of a large one, and reads at most 64 million rows. Segments that hold every slot,

@@ -1,5 +1,6 @@
 package io.varve;
 
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A package may use those in earlier rows, and none beside or after it. */
 final class PackageOrderTest {
@@ -54,6 +57,19 @@ final class PackageOrderTest {
   @Test
   void siblingSubpackagesHaveNoCycles() {
     slices().matching("io.varve.(*).(*)..").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  /** Their classes are public only so that the packages beside them can use them. */
+  @ParameterizedTest
+  @CsvSource({"segment, format", "segment, sort", "query.sql, bind"})
+  void innerPartsStayWithinTheirParent(String parent, String part) {
+    classes()
+        .that()
+        .resideInAPackage("io.varve." + parent + "." + part)
+        .should()
+        .onlyHaveDependentClassesThat()
+        .resideInAPackage("io.varve." + parent + "..")
+        .check(PRODUCT);
   }
 
   private static boolean mayUse(String user, String used) {

@@ -70,12 +70,12 @@ public final class NettyRpc implements Rpc {
     return result;
   }
 
-  private ClientConnection connection(ConnectionKey lane, boolean bulk) {
-    ClientConnection connection = connections.get(lane);
+  private ClientConnection connection(ConnectionKey which, boolean bulk) {
+    ClientConnection connection = connections.get(which);
     if (connection == null) {
       connection =
-          new ClientConnection(lane.loop(), lane.address(), key, () -> connections.remove(lane));
-      connections.put(lane, connection);
+          new ClientConnection(which.loop(), which.address(), key, () -> connections.remove(which));
+      connections.put(which, connection);
       connection.open(transport, bulk, cluster.get());
     }
     return connection;

@@ -61,10 +61,10 @@ final class WorkerResources {
         meta.session(),
         node.objects(),
         this::warm,
-        lane(Pools::fixed, "merge", shares.promptThreads()),
-        lane(Pools::fixed, "tier", tiers).within(room),
-        lane(Pools::patient, "job", jobs).within(room),
-        lane(Pools::fixed, "fetch", FETCH_THREADS),
+        newPool(Pools::fixed, "merge", shares.promptThreads()),
+        newPool(Pools::fixed, "tier", tiers).within(room),
+        newPool(Pools::patient, "job", jobs).within(room),
+        newPool(Pools::fixed, "fetch", FETCH_THREADS),
         new ScratchFolder(scratch, scratch.toFile()::getUsableSpace, heap / HEAP_TO_PAGES),
         shares.capacity(),
         WorkerMetrics.in(node.metrics()));
@@ -80,7 +80,7 @@ final class WorkerResources {
     return StoreApi.warm(node.rpc(), timeline, segments);
   }
 
-  private WorkerPool lane(
+  private WorkerPool newPool(
       BiFunction<String, Integer, ExecutorService> kind, String name, int threads) {
     ExecutorService pool = kind.apply(name, threads);
     pools.add(pool);

@@ -15,7 +15,7 @@ public final class ApiRoutes {
     new JobRoutes(catalog).addTo(node.routes());
     new HistoryRoutes(catalog, meta).addTo(node.routes());
     new ReplaceRoutes(catalog).addTo(node.routes());
-    new PartRoutes(catalog, meta.session(), new WorkerPool(meta.feed(), node.rpc()))
+    new PartRoutes(catalog, meta.session(), new PartForwarder(meta.feed(), node.rpc()))
         .addTo(node.routes());
     new StatusRoutes(meta::status, meta.feed()).addTo(node.routes());
     new LayoutRoutes(catalog, node.rpc()).addTo(node.routes());

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * Takes the rows of a replace and hands them to a worker. A part is announced to the catalog with
  * its first byte, so that no commit, through any router, overtakes it.
  */
-record PartRoutes(CatalogLink catalog, Session session, WorkerPool workers) {
+record PartRoutes(CatalogLink catalog, Session session, PartForwarder workers) {
   private record Stored(long part, long rows, boolean duplicate) {}
 
   void addTo(HttpRoutes routes) {

@@ -7,8 +7,8 @@ import io.varve.schema.Granularity;
 import io.varve.segment.RowSet;
 import io.varve.store.image.HeldFile;
 import io.varve.store.layout.ShelfCover.Stretch;
+import io.varve.store.scan.NamedRows.Kind;
 import io.varve.store.scan.ResultCache.Address;
-import io.varve.store.scan.Source.Kind;
 import io.varve.store.tail.TagNames;
 import io.varve.store.tail.TailBlock;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of one request's rows are answered from the {@link ResultCache}, and which results
- * it adds to that. There are four sizes, each made from the smaller: all the window's {@link Source
- * sources}, its lasting ones, a run of a shelf, and one costly file. The first two stay of use
- * while sources are added, until one of their own goes.
+ * it adds to that. There are four sizes, each made from the smaller: all the window's {@link
+ * NamedRows sources}, its lasting ones, a run of a shelf, and one costly file. The first two stay
+ * of use while sources are added, until one of their own goes.
  *
  * <p>Where an end of the window cuts a file, the file's core stops short of it, at a line of a
  * coarse grid, and the rest is read each time. So windows with nearby ends share results.
@@ -88,12 +88,12 @@ final class Reuse {
   }
 
   private boolean encloses(TailBlock block) {
-    return Source.cutBy(window, block.minTime(), block.maxTime()) == 0;
+    return NamedRows.cutBy(window, block.minTime(), block.maxTime()) == 0;
   }
 
   /** Adds pieces that count each of the window's rows in files, and in these blocks, once. */
   void addAll(List<FreshRead> blocks) {
-    List<Source> sources = new ArrayList<>(64);
+    List<NamedRows> sources = new ArrayList<>(64);
     files.stretches.forEach(stretch -> listCore(stretch, sources));
     files.runs.forEach(run -> sources.add(sourceOf(run)));
     files.singles.forEach(file -> listCore(file, sources));
@@ -102,10 +102,11 @@ final class Reuse {
     int inFiles = sources.size();
     for (FreshRead read : blocks) {
       sources.add(
-          new Source(Source.name(Kind.BLOCK, read.block().id()), into -> pieces.read(read, into)));
+          new NamedRows(
+              NamedRows.name(Kind.BLOCK, read.block().id()), into -> pieces.read(read, into)));
     }
 
-    List<Source> old = sources.subList(0, lasting);
+    List<NamedRows> old = sources.subList(0, lasting);
     Consumer<@Nullable Recording> addOld =
         into -> addGrowing(Address.LASTING, old, lasting, into, recording -> read(old, recording));
     if (lasting == sources.size()) {
@@ -137,7 +138,7 @@ final class Reuse {
    */
   private void addGrowing(
       long tier,
-      List<Source> sources,
+      List<NamedRows> sources,
       int steady,
       @Nullable Recording into,
       Consumer<@Nullable Recording> readAll) {
@@ -147,7 +148,7 @@ final class Reuse {
     }
     Address address = new Address(question, tier, core.start(), core.end());
     ResultCache.Entry entry = cache.at(address);
-    List<Source> rest = entry == null ? null : Source.beyond(entry.contents(), sources);
+    List<NamedRows> rest = entry == null ? null : NamedRows.beyond(entry.contents(), sources);
     byte[] partial = cache.take(rest == null ? null : entry);
     boolean records;
     if (entry != null && rest != null) {
@@ -161,7 +162,7 @@ final class Reuse {
     }
     Recording target =
         records && scans != null
-            ? new Recording(cache, address, Source.sortedNames(sources), scans, into)
+            ? new Recording(cache, address, NamedRows.sortedNames(sources), scans, into)
             : into;
     if (partial != null && rest != null) {
       pieces.add(new Pieces.Known(partial), target);
@@ -171,7 +172,7 @@ final class Reuse {
     }
   }
 
-  private static void read(List<Source> sources, @Nullable Recording into) {
+  private static void read(List<NamedRows> sources, @Nullable Recording into) {
     sources.forEach(source -> source.read().accept(into));
   }
 
@@ -224,31 +225,31 @@ final class Reuse {
     return new Address(question, Address.FRESH, digest.high(), digest.low());
   }
 
-  private void listCore(Stretch stretch, List<Source> out) {
+  private void listCore(Stretch stretch, List<NamedRows> out) {
     Span times = coreOf(stretch.minTime(), stretch.maxTime());
     if (!times.isEmpty()) {
       long name =
-          Source.name(Kind.SUMMARY, stretch.summary().id)
-              + Source.within(stretch.buckets(), files.bucket)
-              + Source.cutBy(window, stretch.minTime(), stretch.maxTime());
-      out.add(new Source(name, into -> summaries.add(stretch, times, into)));
+          NamedRows.name(Kind.SUMMARY, stretch.summary().id)
+              + NamedRows.within(stretch.buckets(), files.bucket)
+              + NamedRows.cutBy(window, stretch.minTime(), stretch.maxTime());
+      out.add(new NamedRows(name, into -> summaries.add(stretch, times, into)));
     }
   }
 
-  private void listCore(HeldFile file, List<Source> out) {
+  private void listCore(HeldFile file, List<NamedRows> out) {
     Span times = coreOf(file.minTime(), file.maxTime());
     if (!times.isEmpty()) {
       long name =
-          Source.name(Kind.FILES, file.copy().id)
-              + Source.cutBy(window, file.minTime(), file.maxTime());
-      out.add(new Source(name, into -> addFile(file, times, into)));
+          NamedRows.name(Kind.FILES, file.copy().id)
+              + NamedRows.cutBy(window, file.minTime(), file.maxTime());
+      out.add(new NamedRows(name, into -> addFile(file, times, into)));
     }
   }
 
-  private Source sourceOf(WindowFiles.Run run) {
+  private NamedRows sourceOf(WindowFiles.Run run) {
     long tier = run.bulk() ? Address.BULK_RUN : Address.EXTRA_RUN;
-    return new Source(
-        Source.name(Kind.FILES, run.set().id) + Source.within(run.buckets(), files.bucket),
+    return new NamedRows(
+        NamedRows.name(Kind.FILES, run.set().id) + NamedRows.within(run.buckets(), files.bucket),
         into ->
             addCached(
                 new Address(question, tier, run.buckets().start(), run.buckets().end()),

@@ -47,12 +47,12 @@ public final class CatalogImage {
    * DAMAGED}.
    */
   public static CatalogImage readFrom(InputStream in) throws IOException {
-    return new CatalogImage(Snapshots.read(in));
+    return new CatalogImage(StateCodec.read(in));
   }
 
   /** Writes a snapshot, and leaves the stream open. */
   public void writeTo(OutputStream out) throws IOException {
-    Snapshots.write(thaw(), out);
+    StateCodec.write(thaw(), out);
   }
 
   /**
@@ -67,7 +67,7 @@ public final class CatalogImage {
 
   /** A checksum of the whole state, for replicas to compare. It costs as much as a snapshot. */
   public long digest() {
-    return Snapshots.digest(thaw());
+    return StateCodec.digest(thaw());
   }
 
   /** The lease clock, which reads the same on every replica at one commit. */

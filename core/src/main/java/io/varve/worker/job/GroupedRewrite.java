@@ -50,7 +50,7 @@ final class GroupedRewrite {
   private static final double MAX_REFETCHING = 1.5;
 
   private final WorkerContext context;
-  private final WorkerPool lane;
+  private final WorkerPool pool;
   private final TableSchema source;
   private final PlannedQuery query;
   private final CompiledSelect grouping;
@@ -79,8 +79,8 @@ final class GroupedRewrite {
     this.grouping = grouping;
     this.results = results;
     this.sink = sink;
-    lane = context.jobs();
-    passes = new Passes(context, lane, context.fetches(), source.keyColumn(), false);
+    pool = context.jobs();
+    passes = new Passes(context, pool, context.fetches(), source.keyColumn(), false);
     Capacity capacity = context.capacity();
     whole = capacity.queryLimits(cancelled);
     share = capacity.threadLimits(cancelled);
@@ -101,9 +101,8 @@ final class GroupedRewrite {
     if (passes.takesOne(region.piece())) {
       return passes.runInOne(
           region.piece(),
-          (_, fetched, workspace) ->
-              lane.forEachAsync(
-                  region.parts(outputRows), part -> rewrite(part, fetched, workspace)));
+          (_, fetched, buffers) ->
+              pool.forEachAsync(region.parts(outputRows), part -> rewrite(part, fetched, buffers)));
     }
     for (List<Region> halves : region.halvings()) {
       long rows = halves.stream().mapToLong(half -> Run.rowsOf(half.entries())).sum();
@@ -114,7 +113,7 @@ final class GroupedRewrite {
     return shuffle(region);
   }
 
-  private CompletableFuture<?> rewrite(Region region, Inputs fetched, TaskBuffers workspace) {
+  private CompletableFuture<?> rewrite(Region region, Inputs fetched, TaskBuffers buffers) {
     List<Region> crowded = new ArrayList<>();
     return write(
             result -> region.parts(stepRows).forEach(part -> group(part, fetched, result, crowded)))
@@ -125,7 +124,7 @@ final class GroupedRewrite {
                     shuffle(
                         part,
                         Spill.Range.ALL,
-                        spill -> spill.add(part.piece(), fetched, workspace))));
+                        spill -> spill.add(part.piece(), fetched, buffers))));
   }
 
   private void group(Region region, Inputs fetched, ReplaceWriter result, List<Region> crowded) {
@@ -159,7 +158,7 @@ final class GroupedRewrite {
         new Spill(context, source, grouping.select(), query.params(), region.times(), round, share);
     return fill.apply(spill)
         .thenCompose(_ ->
-            lane.forEachAsync(
+            pool.forEachAsync(
                 BinPacking.of(spill.ranges(stepRows), spill::rowsOf, outputRows),
                 ranges -> write(result -> ranges.forEach(range -> group(spill, range, result)))))
         .whenComplete((_, _) -> spill.close());
@@ -200,7 +199,7 @@ final class GroupedRewrite {
   }
 
   private CompletableFuture<?> write(Consumer<ReplaceWriter> rows) {
-    return lane.supply(
+    return pool.supply(
             () -> {
               Packer packer = new Packer(context);
               ReplaceWriter result = results.apply(packer);

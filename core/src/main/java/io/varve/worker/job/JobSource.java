@@ -41,7 +41,7 @@ interface JobSource {
 
   /** Takes some buckets of the input, and uploads the rows that come of them. */
   CompletableFuture<?> process(
-      List<Rewriter.Input> buckets, TaskBuffers workspace, Rewriter.Sink sink);
+      List<Rewriter.Input> buckets, TaskBuffers buffers, Rewriter.Sink sink);
 
   /** Uploads the rows that could only be known once all input was seen. */
   default CompletableFuture<?> finish(Rewriter.Sink sink) {
@@ -79,8 +79,8 @@ interface JobSource {
 
     @Override
     public CompletableFuture<?> process(
-        List<Rewriter.Input> buckets, TaskBuffers workspace, Rewriter.Sink sink) {
-      return rewriter.rewrite(buckets, workspace, sink);
+        List<Rewriter.Input> buckets, TaskBuffers buffers, Rewriter.Sink sink) {
+      return rewriter.rewrite(buckets, buffers, sink);
     }
   }
 }

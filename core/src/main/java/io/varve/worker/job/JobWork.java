@@ -103,7 +103,7 @@ final class JobWork {
     return new Passes(context, context.jobs(), context.fetches(), from.keyColumn(), false)
         .run(
             piece,
-            (pass, fetched, workspace) -> {
+            (pass, fetched, buffers) -> {
               checkLock();
               List<Rewriter.Input> buckets = new ArrayList<>();
               for (List<Entry> bucket : pass.buckets()) {
@@ -113,7 +113,7 @@ final class JobWork {
                         bucket.stream().map(fetched::get).toList(),
                         new Division(pass.slots(), apart)));
               }
-              return from.process(buckets, workspace, sink);
+              return from.process(buckets, buffers, sink);
             });
   }
 
@@ -133,7 +133,7 @@ final class JobWork {
   }
 
   /**
-   * Planning waits for any subqueries, which need the lane's threads, so it then leaves the lane.
+   * Planning waits for any subqueries, which need the pool's threads, so it then leaves the pool.
    */
   private <T> CompletableFuture<T> planned(BiFunction<Timeline, ReplacePlan, T> use) {
     return pinned.thenComposeAsync(

@@ -128,18 +128,18 @@ final class SegmentEditor {
   }
 
   private CompletableFuture<Void> rewrite(InputSplit piece, Predicate<Segment> changes, Sink sink) {
-    WorkerPool lane = context.jobs();
-    return new Passes(context, lane, context.fetches(), -1, false)
+    WorkerPool pool = context.jobs();
+    return new Passes(context, pool, context.fetches(), -1, false)
         .run(
             piece,
             (pass, fetched, _) ->
-                lane.forEachAsync(
+                pool.forEachAsync(
                     pass.entries(),
                     entry ->
-                        lane.supply(() -> changes.test(fetched.get(entry)))
+                        pool.supply(() -> changes.test(fetched.get(entry)))
                             .thenCompose(changed ->
                                 changed
-                                    ? lane.supply(() -> rewrite(entry, fetched.get(entry)))
+                                    ? pool.supply(() -> rewrite(entry, fetched.get(entry)))
                                         .thenCompose(sink::take)
                                     : CompletableFuture.completedFuture(null))));
   }

@@ -70,7 +70,7 @@ final class Spill {
   }
 
   private final WorkerContext context;
-  private final TaskBuffers workspace;
+  private final TaskBuffers buffers;
   private final TableSchema source;
   private final TableSchema schema;
   private final int width;
@@ -94,7 +94,7 @@ final class Spill {
     this.source = source;
     this.kept = kept;
     this.limits = limits;
-    workspace = new TaskBuffers(context);
+    buffers = new TaskBuffers(context);
     width = source.columns().size();
     List<Column> columns = new ArrayList<>(source.columns());
     columns.add(PARTITION);
@@ -195,7 +195,7 @@ final class Spill {
             schema,
             held,
             capacity.bytesPerThread() - capacity.heldBytes(),
-            written -> keep(workspace.keep(written.bytes())));
+            written -> keep(buffers.keep(written.bytes())));
       }
       held.clear();
       heldBytes = 0;
@@ -284,6 +284,6 @@ final class Spill {
   }
 
   void close() {
-    workspace.close();
+    buffers.close();
   }
 }

@@ -120,7 +120,7 @@ final class SqlSource implements JobSource {
 
   @Override
   public CompletableFuture<?> process(
-      List<Rewriter.Input> buckets, TaskBuffers workspace, Rewriter.Sink sink) {
+      List<Rewriter.Input> buckets, TaskBuffers buffers, Rewriter.Sink sink) {
     Scan scan = gathered;
     if (scan != null) {
       List<Segment> segments =
@@ -142,7 +142,7 @@ final class SqlSource implements JobSource {
             source,
             pieceRows,
             (rows, packer) -> stream(mapping, rows, packer))
-        .rewrite(buckets, workspace, sink);
+        .rewrite(buckets, buffers, sink);
   }
 
   private void stream(RowMapping mapping, List<BlockView> parts, Packer packer) {

@@ -183,15 +183,15 @@ public final class MergeScheduler {
     }
   }
 
-  /** One lane's tasks. Each sweep replaces those that have not started. */
+  /** One pool's tasks. Each sweep replaces those that have not started. */
   private final class Queue {
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private final List<MergeTask> running = new ArrayList<>();
-    private final WorkerPool lane;
+    private final WorkerPool pool;
     private final Duration warmWait;
 
-    Queue(WorkerPool lane, Duration warmWait) {
-      this.lane = lane;
+    Queue(WorkerPool pool, Duration warmWait) {
+      this.pool = pool;
       this.warmWait = warmWait;
     }
 
@@ -202,7 +202,7 @@ public final class MergeScheduler {
     }
 
     void pump() {
-      while (running.size() < TASKS_PER_THREAD * lane.width() && !waiting.isEmpty()) {
+      while (running.size() < TASKS_PER_THREAD * pool.width() && !waiting.isEmpty()) {
         Waiting next = waiting.remove();
         if (next.inputs().stream().allMatch(entry -> !isBusy(entry))) {
           run(next);
@@ -215,7 +215,7 @@ public final class MergeScheduler {
       inputs.forEach(entry -> busyOrigins.add(entry.origin()));
       long thin = task.plans().stream().filter(MergeScheduler::isThin).count();
       thinDueAt = Math.max(thinDueAt, lastSweep) + thin * GAP_PER_THIN_MERGE.toNanos();
-      MergeTask merge = new MergeTask(context, lane, warmWait, task.table(), task.plans());
+      MergeTask merge = new MergeTask(context, pool, warmWait, task.table(), task.plans());
       running.add(merge);
       loop.await(
           merge.run(),

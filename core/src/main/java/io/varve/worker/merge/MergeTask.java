@@ -60,7 +60,7 @@ final class MergeTask {
   record Result(long commit, List<Entry> faulty) {}
 
   private final WorkerContext context;
-  private final WorkerPool lane;
+  private final WorkerPool pool;
   private final Duration warmWait;
   private final String table;
   private final TableSchema schema;
@@ -75,12 +75,12 @@ final class MergeTask {
   /** Takes plans for different buckets. */
   MergeTask(
       WorkerContext context,
-      WorkerPool lane,
+      WorkerPool pool,
       Duration warmWait,
       TableView table,
       List<Plan> plans) {
     this.context = context;
-    this.lane = lane;
+    this.pool = pool;
     this.warmWait = warmWait;
     this.table = table.name();
     schema = table.schema();
@@ -90,13 +90,13 @@ final class MergeTask {
   }
 
   CompletableFuture<Result> run() {
-    Rewriter rewriter = Rewriter.merging(context, lane, schema);
+    Rewriter rewriter = Rewriter.merging(context, pool, schema);
     WorkerPool fetches = context.fetches().charging(context.metrics().mergeCpu());
-    return new Passes(context, lane, fetches, schema.keyColumn(), takesNewRows())
+    return new Passes(context, pool, fetches, schema.keyColumn(), takesNewRows())
         .run(
             new InputSplit(List.copyOf(inputs.values()), Slots.ALL),
-            (pass, fetched, workspace) ->
-                rewriter.rewrite(readable(pass, fetched), workspace, this::collect))
+            (pass, fetched, buffers) ->
+                rewriter.rewrite(readable(pass, fetched), buffers, this::collect))
         .thenCompose(_ -> context.warm(new StoreApi.Warm(table, outputs, takesNewRows()), warmWait))
         .thenCompose(_ -> commit());
   }

@@ -37,25 +37,25 @@ public final class Inputs {
     }
   }
 
-  private final TaskBuffers workspace;
+  private final TaskBuffers buffers;
   private final Map<Long, Segment> segments = new ConcurrentHashMap<>();
   private final Map<Long, VarveException> damage = new ConcurrentHashMap<>();
 
-  private Inputs(TaskBuffers workspace) {
-    this.workspace = workspace;
+  private Inputs(TaskBuffers buffers) {
+    this.buffers = buffers;
   }
 
   /**
    * Fails only if storage does. A missing or damaged segment is the caller's to judge.
    *
-   * @param lane for large spans, whose copying and checking keep a core busy
+   * @param pool for large spans, whose copying and checking keep a core busy
    * @param fetches for the others
    */
   static CompletableFuture<Inputs> fetch(
-      List<Span> spans, TaskBuffers workspace, WorkerPool lane, WorkerPool fetches) {
-    Inputs inputs = new Inputs(workspace);
+      List<Span> spans, TaskBuffers buffers, WorkerPool pool, WorkerPool fetches) {
+    Inputs inputs = new Inputs(buffers);
     return CompletableFuture.allOf(
-            lane.forEach(spans.stream().filter(Span::isLarge).toList(), inputs::read),
+            pool.forEach(spans.stream().filter(Span::isLarge).toList(), inputs::read),
             fetches.forEach(spans.stream().filter(span -> !span.isLarge()).toList(), inputs::read))
         .thenApply(_ -> inputs);
   }
@@ -105,7 +105,7 @@ public final class Inputs {
   private void read(Span span) {
     FileRef range = span.range();
     try {
-      TaskBuffers.Fetched bytes = workspace.fetch(range);
+      TaskBuffers.Fetched bytes = buffers.fetch(range);
       for (Entry entry : span.entries()) {
         open(entry, bytes, fileOf(entry).offset() - range.offset());
       }

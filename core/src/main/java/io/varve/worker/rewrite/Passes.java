@@ -12,11 +12,11 @@ import java.util.concurrent.CompletableFuture;
 public final class Passes {
   /** What is done with each pass, before its files are deleted. */
   public interface Step {
-    CompletableFuture<?> take(InputSplit pass, Inputs fetched, TaskBuffers workspace);
+    CompletableFuture<?> take(InputSplit pass, Inputs fetched, TaskBuffers buffers);
   }
 
   private final WorkerContext context;
-  private final WorkerPool lane;
+  private final WorkerPool pool;
   private final WorkerPool fetches;
   private final int keyColumn;
   private final boolean urgent;
@@ -26,29 +26,29 @@ public final class Passes {
    * @param urgent whether the piece is small, and must not wait for others' room
    */
   public Passes(
-      WorkerContext context, WorkerPool lane, WorkerPool fetches, int keyColumn, boolean urgent) {
+      WorkerContext context, WorkerPool pool, WorkerPool fetches, int keyColumn, boolean urgent) {
     this.context = context;
-    this.lane = lane;
+    this.pool = pool;
     this.fetches = fetches;
     this.keyColumn = keyColumn;
     this.urgent = urgent;
   }
 
   public CompletableFuture<Void> run(InputSplit piece, Step step) {
-    InputSplitter cutter = cutter();
-    return WorkerPool.inTurn(cutter.cut(piece), pass -> run(pass, cutter.most(), step));
+    InputSplitter splitter = splitter();
+    return WorkerPool.inTurn(splitter.cut(piece), pass -> run(pass, splitter.most(), step));
   }
 
   /** Whether a piece can be fetched at once, as things stand. */
   public boolean takesOne(InputSplit piece) {
-    return cutter().cut(piece).size() <= 1;
+    return splitter().cut(piece).size() <= 1;
   }
 
   public CompletableFuture<?> runInOne(InputSplit piece, Step step) {
-    return run(piece, cutter().most(), step);
+    return run(piece, splitter().most(), step);
   }
 
-  private InputSplitter cutter() {
+  private InputSplitter splitter() {
     long onHeap = context.capacity().heapBytes();
     long disk = Math.max(onHeap, context.scratch().passBytes());
     double scarcity =
@@ -68,11 +68,11 @@ public final class Passes {
         .scratch()
         .reserve(bytes <= context.capacity().heapBytes() ? 0 : bytes, urgent)
         .thenCompose(room -> {
-          TaskBuffers workspace = new TaskBuffers(context);
-          return Inputs.fetch(spans, workspace, lane, fetches)
-              .thenCompose(fetched -> step.take(pass, fetched, workspace))
+          TaskBuffers buffers = new TaskBuffers(context);
+          return Inputs.fetch(spans, buffers, pool, fetches)
+              .thenCompose(fetched -> step.take(pass, fetched, buffers))
               .whenComplete((_, _) -> {
-                workspace.close();
+                buffers.close();
                 room.release();
               });
         });

@@ -20,7 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
-/** Cuts each of some buckets' rows into pieces by key, and rewrites the pieces on a whole lane. */
+/** Cuts each of some buckets' rows into pieces by key, and rewrites the pieces on a whole pool. */
 public final class Rewriter {
   /** Turns one of a merger's outputs into segments. */
   public interface Step {
@@ -38,28 +38,28 @@ public final class Rewriter {
   private record MergerOutput(SegmentMerger merger, int output, long weight) {}
 
   private final WorkerContext context;
-  private final WorkerPool lane;
+  private final WorkerPool pool;
   private final TableSchema schema;
   private final int maxRows;
   private final Step step;
 
   /** A rewriter of inputs with this schema, in pieces of at most {@code maxRows} ordinary rows. */
   public Rewriter(
-      WorkerContext context, WorkerPool lane, TableSchema schema, int maxRows, Step step) {
+      WorkerContext context, WorkerPool pool, TableSchema schema, int maxRows, Step step) {
     this.context = context;
-    this.lane = lane;
+    this.pool = pool;
     this.schema = schema;
     this.maxRows = maxRows;
     this.step = step;
   }
 
   /** A rewriter that keeps the rows as they are. */
-  public static Rewriter merging(WorkerContext context, WorkerPool lane, TableSchema schema) {
+  public static Rewriter merging(WorkerContext context, WorkerPool pool, TableSchema schema) {
     Step merge = (rows, packer) -> packer.write(schema, rows, 0);
-    return new Rewriter(context, lane, schema, context.capacity().outputRows(schema), merge);
+    return new Rewriter(context, pool, schema, context.capacity().outputRows(schema), merge);
   }
 
-  public CompletableFuture<Void> rewrite(List<Input> buckets, TaskBuffers workspace, Sink sink) {
+  public CompletableFuture<Void> rewrite(List<Input> buckets, TaskBuffers buffers, Sink sink) {
     List<Input> inputs =
         buckets.stream()
             .map(each ->
@@ -67,8 +67,8 @@ public final class Rewriter {
                     Collections.synchronizedList(new ArrayList<>(each.segments())),
                     each.division()))
             .toList();
-    return WorkerPool.inTurn(inputs, bucket -> resort(bucket, workspace))
-        .thenCompose(_ -> lane.supply(() -> sharesOf(inputs)))
+    return WorkerPool.inTurn(inputs, bucket -> resort(bucket, buffers))
+        .thenCompose(_ -> pool.supply(() -> sharesOf(inputs)))
         .thenCompose(shares -> writeAll(shares, sink));
   }
 
@@ -79,11 +79,11 @@ public final class Rewriter {
   private CompletableFuture<Void> writeAll(List<List<MergerOutput>> shares, Sink sink) {
     Queue<CompletableFuture<?>> taking =
         new ConcurrentLinkedQueue<>(
-            Collections.nCopies(lane.width(), CompletableFuture.completedFuture(null)));
-    return lane.forEachAsync(
+            Collections.nCopies(pool.width(), CompletableFuture.completedFuture(null)));
+    return pool.forEachAsync(
             shares,
             share ->
-                lane.supply(() -> write(share))
+                pool.supply(() -> write(share))
                     .thenCompose(segments -> {
                       taking.add(sink.take(segments));
                       return taking.remove();
@@ -92,7 +92,7 @@ public final class Rewriter {
   }
 
   /** Sorts inputs that have another key, or each piece would have to search all their rows. */
-  private CompletableFuture<Void> resort(Input bucket, TaskBuffers workspace) {
+  private CompletableFuture<Void> resort(Input bucket, TaskBuffers buffers) {
     List<Segment> inputs = bucket.segments();
     int key = schema.keyColumn();
     boolean split =
@@ -102,14 +102,14 @@ public final class Rewriter {
     List<Segment> unsorted =
         inputs.stream().filter(input -> split && input.raw().sortColumn(0) != key).toList();
     inputs.removeAll(Set.copyOf(unsorted));
-    return lane.forEach(
+    return pool.forEach(
         unsorted,
         input ->
             SegmentWriter.write(
                 schema,
                 List.of(input.raw()),
                 context.capacity().bytesPerThread(),
-                sorted -> inputs.add(workspace.keep(sorted.bytes()))));
+                sorted -> inputs.add(buffers.keep(sorted.bytes()))));
   }
 
   /** The pieces, with small ones grouped to share a thread and an object. */

@@ -46,7 +46,7 @@ final class Fetcher implements AutoCloseable {
   record Pace(int holdMillis, int bytes) {}
 
   private record Request(
-      Map<Integer, PartitionCursor> lanes,
+      Map<Integer, PartitionCursor> cursors,
       long sentAtNanos,
       Pace pace,
       CompletableFuture<ClientResponse> answer) {
@@ -62,26 +62,26 @@ final class Fetcher implements AutoCloseable {
   private final Map<Integer, Request> open = new HashMap<>();
 
   /** In the order of their turns, since a full reply or chunk leaves the last ones out. */
-  private final List<PartitionCursor> lanes = new ArrayList<>();
+  private final List<PartitionCursor> cursors = new ArrayList<>();
 
   Fetcher(KafkaLink link, Map<Integer, LogPosition> from) {
     this.link = link;
     topicId = link.topicId();
     from.forEach((partition, position) ->
-        lanes.add(new PartitionCursor(partition, position, link, buffers)));
+        cursors.add(new PartitionCursor(partition, position, link, buffers)));
   }
 
-  List<PartitionCursor> lanes() {
-    return lanes;
+  List<PartitionCursor> cursors() {
+    return cursors;
   }
 
   boolean standsAt(Map<Integer, LogPosition> from) {
-    for (PartitionCursor lane : lanes) {
-      if (!lane.position().equals(from.get(lane.partition()))) {
+    for (PartitionCursor cursor : cursors) {
+      if (!cursor.position().equals(from.get(cursor.partition()))) {
         return false;
       }
     }
-    return lanes.size() == from.size();
+    return cursors.size() == from.size();
   }
 
   /** Asks for what is not asked for yet, and waits at most this long for any broker's answer. */
@@ -107,14 +107,14 @@ final class Fetcher implements AutoCloseable {
   /** Whether, as of the last exchange, a broker is slow to answer or out of reach. */
   boolean struggles() {
     return open.values().stream().anyMatch(request -> request.patience().isNegative())
-        || lanes.stream().anyMatch(PartitionCursor::lacksBroker);
+        || cursors.stream().anyMatch(PartitionCursor::lacksBroker);
   }
 
   /** A broker that has frozen would keep its partitions until a timeout, if only as a follower. */
   private void dropIfDeposed(int broker, Request request) {
     if (System.nanoTime() - request.sentAtNanos() > SLOW_ANSWER.toNanos()
         && (link.broker(broker) == null
-            || request.lanes().values().stream().anyMatch(PartitionCursor::hasNewLeader))) {
+            || request.cursors().values().stream().anyMatch(PartitionCursor::hasNewLeader))) {
       link.hangUp(broker);
     }
   }
@@ -122,13 +122,13 @@ final class Fetcher implements AutoCloseable {
   private boolean ask(Pace pace) {
     boolean allAsked = true;
     Map<Node, List<PartitionCursor>> byBroker = new HashMap<>();
-    for (PartitionCursor lane : lanes) {
-      if (!isAsked(lane)) {
-        Node broker = lane.broker();
+    for (PartitionCursor cursor : cursors) {
+      if (!isAsked(cursor)) {
+        Node broker = cursor.broker();
         if (broker == null || open.containsKey(broker.id()) || !link.isReady(broker)) {
           allAsked = false;
         } else {
-          byBroker.computeIfAbsent(broker, _ -> new ArrayList<>()).add(lane);
+          byBroker.computeIfAbsent(broker, _ -> new ArrayList<>()).add(cursor);
         }
       }
     }
@@ -136,9 +136,9 @@ final class Fetcher implements AutoCloseable {
     return allAsked;
   }
 
-  private boolean isAsked(PartitionCursor lane) {
+  private boolean isAsked(PartitionCursor cursor) {
     for (Request request : open.values()) {
-      if (request.lanes().containsKey(lane.partition())) {
+      if (request.cursors().containsKey(cursor.partition())) {
         return true;
       }
     }
@@ -149,12 +149,12 @@ final class Fetcher implements AutoCloseable {
   private void send(Node broker, List<PartitionCursor> served, Pace pace) {
     Map<Integer, PartitionCursor> asked = new HashMap<>();
     boolean check = false;
-    for (PartitionCursor lane : served) {
-      if (lane.hasRecords() || lane.loss() != null) {
+    for (PartitionCursor cursor : served) {
+      if (cursor.hasRecords() || cursor.loss() != null) {
         return;
       }
-      check |= lane.needsCheck();
-      asked.put(lane.partition(), lane);
+      check |= cursor.needsCheck();
+      asked.put(cursor.partition(), cursor);
     }
     long now = System.nanoTime();
     var answer =
@@ -163,21 +163,21 @@ final class Fetcher implements AutoCloseable {
             : link.send(broker, fetchOf(served, pace), pace.holdMillis());
     open.put(broker.id(), new Request(asked, now, pace, answer));
     // Whichever was first in this request is last in the next.
-    lanes.remove(served.getFirst());
-    lanes.add(served.getFirst());
+    cursors.remove(served.getFirst());
+    cursors.add(served.getFirst());
   }
 
   private AbstractRequest.Builder<?> checkOf(List<PartitionCursor> served) {
     OffsetForLeaderTopic topic = new OffsetForLeaderTopic().setTopic(link.topic());
-    for (PartitionCursor lane : served) {
-      if (lane.needsCheck()) {
+    for (PartitionCursor cursor : served) {
+      if (cursor.needsCheck()) {
         topic
             .partitions()
             .add(
                 new OffsetForLeaderPartition()
-                    .setPartition(lane.partition())
-                    .setLeaderEpoch(lane.position().epoch())
-                    .setCurrentLeaderEpoch(lane.leaderEpoch().orElseThrow()));
+                    .setPartition(cursor.partition())
+                    .setLeaderEpoch(cursor.position().epoch())
+                    .setCurrentLeaderEpoch(cursor.leaderEpoch().orElseThrow()));
       }
     }
     OffsetForLeaderTopicCollection topics = new OffsetForLeaderTopicCollection();
@@ -188,14 +188,14 @@ final class Fetcher implements AutoCloseable {
   private AbstractRequest.Builder<?> fetchOf(List<PartitionCursor> served, Pace pace) {
     ConsumerConfig config = link.config();
     FetchTopic topic = new FetchTopic().setTopic(link.topic()).setTopicId(topicId);
-    for (PartitionCursor lane : served) {
+    for (PartitionCursor cursor : served) {
       topic
           .partitions()
           .add(
               new FetchPartition()
-                  .setPartition(lane.partition())
-                  .setFetchOffset(lane.position().offset())
-                  .setCurrentLeaderEpoch(lane.leaderEpoch().orElse(LogPosition.NO_EPOCH))
+                  .setPartition(cursor.partition())
+                  .setFetchOffset(cursor.position().offset())
+                  .setCurrentLeaderEpoch(cursor.leaderEpoch().orElse(LogPosition.NO_EPOCH))
                   .setPartitionMaxBytes(
                       config.getInt(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG)));
     }
@@ -220,10 +220,10 @@ final class Fetcher implements AutoCloseable {
   }
 
   private static void receive(Request request, @Nullable AbstractResponse answer) {
-    Map<Integer, PartitionCursor> asked = request.lanes();
+    Map<Integer, PartitionCursor> asked = request.cursors();
     switch (answer) {
       case FetchResponse fetch when fetch.error() != Errors.NONE ->
-          asked.values().forEach(lane -> lane.onError(fetch.error()));
+          asked.values().forEach(cursor -> cursor.onError(fetch.error()));
       case FetchResponse fetch -> {
         for (var topic : fetch.data().responses()) {
           for (var each : topic.partitions()) {
@@ -236,7 +236,8 @@ final class Fetcher implements AutoCloseable {
           topic.partitions().forEach(each -> laneOf(asked, each.partition()).onChecked(each));
         }
       }
-      case null, default -> asked.values().forEach(lane -> lane.onError(Errors.NETWORK_EXCEPTION));
+      case null, default ->
+          asked.values().forEach(cursor -> cursor.onError(Errors.NETWORK_EXCEPTION));
     }
   }
 
@@ -246,7 +247,7 @@ final class Fetcher implements AutoCloseable {
 
   @Override
   public void close() {
-    lanes.forEach(PartitionCursor::close);
+    cursors.forEach(PartitionCursor::close);
     buffers.close();
   }
 }

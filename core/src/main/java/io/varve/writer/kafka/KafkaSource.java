@@ -151,7 +151,7 @@ public final class KafkaSource implements RecordSource {
       // The extra moment lets a held fetch and this read end in one wake-up.
       fetcher.exchange(pace(brokers), Duration.ofNanos(left).plus(KafkaLink.RETRY));
       struggling = fetcher.struggles();
-      ends.hear(fetcher.lanes(), !quiet);
+      ends.hear(fetcher.cursors(), !quiet);
     }
     disconnect();
     return new TopicChanged();
@@ -168,18 +168,18 @@ public final class KafkaSource implements RecordSource {
 
   /** What has arrived, or null if nothing has. */
   private @Nullable Fetch collect(KafkaLink brokers, Topic topic, Fetcher open) {
-    for (PartitionCursor lane : open.lanes()) {
-      if (lane.loss() != null) {
-        return explain(brokers, topic, lane);
+    for (PartitionCursor cursor : open.cursors()) {
+      if (cursor.loss() != null) {
+        return explain(brokers, topic, cursor);
       }
     }
     long start = System.nanoTime();
-    Records records = harvest(open.lanes());
+    Records records = harvest(open.cursors());
     if (records.next().isEmpty()) {
       return null;
     }
     readAtNanos = start;
-    if (open.lanes().stream().anyMatch(lane -> lane.position().offset() < lane.end())) {
+    if (open.cursors().stream().anyMatch(cursor -> cursor.position().offset() < cursor.end())) {
       // On a backlog, the broker works on the next fetch while the task decodes this one.
       open.exchange(pace(brokers), Duration.ZERO);
     }
@@ -187,32 +187,32 @@ public final class KafkaSource implements RecordSource {
   }
 
   /** A damaged batch fails the next read, so that what came before it, or beside it, is kept. */
-  private Records harvest(List<PartitionCursor> lanes) {
+  private Records harvest(List<PartitionCursor> cursors) {
     Harvest harvest = new Harvest();
     Map<Integer, LogPosition> next = new TreeMap<>();
     Map<Integer, Long> ends = new TreeMap<>();
-    for (PartitionCursor lane : lanes) {
-      LogPosition before = lane.position();
+    for (PartitionCursor cursor : cursors) {
+      LogPosition before = cursor.position();
       try {
-        lane.readInto(harvest);
+        cursor.readInto(harvest);
       } catch (KafkaException failure) {
         damage = failure;
       }
-      if (!lane.position().equals(before)) {
-        next.put(lane.partition(), lane.position());
-        ends.put(lane.partition(), Math.max(lane.end(), lane.position().offset()));
+      if (!cursor.position().equals(before)) {
+        next.put(cursor.partition(), cursor.position());
+        ends.put(cursor.partition(), Math.max(cursor.end(), cursor.position().offset()));
       }
     }
     return new Records(harvest.records(), next, ends);
   }
 
   /** Epochs and ranges are asked for by the topic's name, so its id is confirmed afterwards. */
-  private Fetch explain(KafkaLink brokers, Topic topic, PartitionCursor lane) {
+  private Fetch explain(KafkaLink brokers, Topic topic, PartitionCursor cursor) {
     TopicWatch watch = new TopicWatch(brokers);
     Fetch loss =
-        lane.loss() instanceof PartitionCursor.CutBack cut
-            ? new Diverged(Map.of(lane.partition(), cut.offset()))
-            : new OutOfRange(watch.ranges(List.of(lane.partition())));
+        cursor.loss() instanceof PartitionCursor.CutBack cut
+            ? new Diverged(Map.of(cursor.partition(), cut.offset()))
+            : new OutOfRange(watch.ranges(List.of(cursor.partition())));
     brokers.awaitRefresh();
     boolean same = watch.matches(topic);
     disconnect();
@@ -221,7 +221,7 @@ public final class KafkaSource implements RecordSource {
 
   private @Nullable String whyUnserved(KafkaLink brokers, Fetcher open) {
     OptionalInt first =
-        open.lanes().stream()
+        open.cursors().stream()
             .filter(PartitionCursor::isUnserved)
             .mapToInt(PartitionCursor::partition)
             .min();

@@ -61,24 +61,24 @@ final class LogEnds implements AutoCloseable {
    *
    * @param busy whether more fetches will be answered soon
    */
-  void hear(List<PartitionCursor> lanes, boolean busy) {
+  void hear(List<PartitionCursor> cursors, boolean busy) {
     for (Question question :
-        takeAnswerable(lanes, busy && lanes.stream().allMatch(PartitionCursor::readsLeader))) {
+        takeAnswerable(cursors, busy && cursors.stream().allMatch(PartitionCursor::readsLeader))) {
       Map<Integer, Long> ends = new HashMap<>();
-      lanes.forEach(lane -> ends.put(lane.partition(), lane.end()));
+      cursors.forEach(cursor -> ends.put(cursor.partition(), cursor.end()));
       question.answer().complete(ends);
     }
   }
 
-  private synchronized List<Question> takeAnswerable(List<PartitionCursor> lanes, boolean busy) {
+  private synchronized List<Question> takeAnswerable(List<PartitionCursor> cursors, boolean busy) {
     long now = System.nanoTime();
     busyUntilNanos = busy ? now + busyFor.toNanos() : now;
-    busyPartitions = lanes.size();
+    busyPartitions = cursors.size();
     List<Question> answerable = new ArrayList<>();
     while (!waiting.isEmpty()) {
       Question first = waiting.getFirst();
-      if (lanes.stream()
-          .allMatch(lane -> lane.readsLeader() && lane.knowsEndSince(first.atNanos()))) {
+      if (cursors.stream()
+          .allMatch(cursor -> cursor.readsLeader() && cursor.knowsEndSince(first.atNanos()))) {
         answerable.add(first);
       } else if (busy && now - first.atNanos() < MAX_WAIT.toNanos()) {
         break;

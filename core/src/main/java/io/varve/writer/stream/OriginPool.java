@@ -62,7 +62,7 @@ final class OriginPool {
     boolean recurring;
   }
 
-  private final SortedMap<Long, BucketOrigins> lanes = new TreeMap<>();
+  private final SortedMap<Long, BucketOrigins> byBucket = new TreeMap<>();
   private final List<Long> unused = new ArrayList<>();
   private int openCount;
   private long allocatedThrough;
@@ -83,12 +83,12 @@ final class OriginPool {
   }
 
   private boolean hasNoSpare(long bucket) {
-    BucketOrigins lane = lanes.get(bucket);
-    return lane == null || lane.spares.isEmpty();
+    BucketOrigins own = byBucket.get(bucket);
+    return own == null || own.spares.isEmpty();
   }
 
   private int spares() {
-    return lanes.values().stream().mapToInt(lane -> lane.spares.size()).sum();
+    return byBucket.values().stream().mapToInt(own -> own.spares.size()).sum();
   }
 
   /** Learns how long reading had to wait for an allocation. */
@@ -100,23 +100,23 @@ final class OriginPool {
   }
 
   private boolean canFill(long bucket) {
-    BucketOrigins lane = lanes.get(bucket);
-    return lane != null && (lane.open != NONE || !lane.spares.isEmpty());
+    BucketOrigins own = byBucket.get(bucket);
+    return own != null && (own.open != NONE || !own.spares.isEmpty());
   }
 
   void add(List<Long> buckets, Allocated allocated, long nowNanos) {
     allocatedThrough = Math.max(allocatedThrough, allocated.commit());
     for (int i = 0; i < buckets.size(); i++) {
-      BucketOrigins lane = lane(buckets.get(i));
-      lane.busyAtNanos = nowNanos;
+      BucketOrigins own = own(buckets.get(i));
+      own.busyAtNanos = nowNanos;
       long origin = allocated.origin(i);
       // A commit's reply can be overtaken by that of a later allocation.
-      (origin > lane.lastFilled ? lane.spares : unused).add(origin);
+      (origin > own.lastFilled ? own.spares : unused).add(origin);
     }
   }
 
-  private BucketOrigins lane(long bucket) {
-    return lanes.computeIfAbsent(bucket, _ -> new BucketOrigins());
+  private BucketOrigins own(long bucket) {
+    return byBucket.computeIfAbsent(bucket, _ -> new BucketOrigins());
   }
 
   /** The origin of each run. No bucket may be {@link #lacking}. */
@@ -124,16 +124,16 @@ final class OriginPool {
     filledAtNanos = nowNanos;
     long[] origins = new long[rows.buckets().length];
     for (int run = 0; run < origins.length; run++) {
-      BucketOrigins lane = lane(rows.buckets()[run]);
-      if (lane.open == NONE) {
-        lane.recurring = lane.lastFilled != NONE;
-        lane.open = lane.spares.remove();
-        lane.lastFilled = lane.open;
+      BucketOrigins own = own(rows.buckets()[run]);
+      if (own.open == NONE) {
+        own.recurring = own.lastFilled != NONE;
+        own.open = own.spares.remove();
+        own.lastFilled = own.open;
         openCount++;
       }
-      lane.rows += rows.size(run);
-      lane.busyAtNanos = nowNanos;
-      origins[run] = lane.open;
+      own.rows += rows.size(run);
+      own.busyAtNanos = nowNanos;
+      origins[run] = own.open;
     }
     return origins;
   }
@@ -150,14 +150,14 @@ final class OriginPool {
   /** Ends the open origins. The previous commit's successors must have been added. */
   Cut cut(long nowNanos) {
     wary &= nowNanos - slowAtNanos < WARY_FOR.toNanos();
-    dropIdleLanes(nowNanos);
+    dropIdleBuckets(nowNanos);
     List<Long> successors = successors();
     List<Long> filled = new ArrayList<>();
-    for (BucketOrigins lane : lanes.values()) {
-      if (lane.open != NONE) {
-        filled.add(lane.open);
-        lane.open = NONE;
-        lane.rows = 0;
+    for (BucketOrigins own : byBucket.values()) {
+      if (own.open != NONE) {
+        filled.add(own.open);
+        own.open = NONE;
+        own.rows = 0;
       }
     }
     openCount = 0;
@@ -166,12 +166,12 @@ final class OriginPool {
     return cut;
   }
 
-  private void dropIdleLanes(long nowNanos) {
+  private void dropIdleBuckets(long nowNanos) {
     Duration idle = wary && nowNanos - filledAtNanos < IDLE.toNanos() ? WARY_IDLE : IDLE;
-    for (var each = lanes.values().iterator(); each.hasNext(); ) {
-      BucketOrigins lane = each.next();
-      if (lane.open == NONE && nowNanos - lane.busyAtNanos >= idle.toNanos()) {
-        lane.spares.stream().sorted().forEach(unused::add);
+    for (var each = byBucket.values().iterator(); each.hasNext(); ) {
+      BucketOrigins own = each.next();
+      if (own.open == NONE && nowNanos - own.busyAtNanos >= idle.toNanos()) {
+        own.spares.stream().sorted().forEach(unused::add);
         each.remove();
       }
     }
@@ -183,15 +183,15 @@ final class OriginPool {
    */
   private List<Long> successors() {
     List<Long> buckets = new ArrayList<>();
-    lanes.entrySet().stream()
+    byBucket.entrySet().stream()
         .filter(each -> each.getValue().open != NONE)
         .sorted(
             Comparator.comparingLong(
                 (Map.Entry<Long, BucketOrigins> each) -> -each.getValue().rows))
         .forEachOrdered(each -> {
-          BucketOrigins lane = each.getValue();
-          int wanted = wary || lane.rows >= BUSY_ROWS ? BUSY_SPARES : lane.recurring ? 1 : 0;
-          int missing = Math.max(0, wanted - lane.spares.size());
+          BucketOrigins own = each.getValue();
+          int wanted = wary || own.rows >= BUSY_ROWS ? BUSY_SPARES : own.recurring ? 1 : 0;
+          int missing = Math.max(0, wanted - own.spares.size());
           buckets.addAll(Collections.nCopies(missing, each.getKey()));
         });
     int room = Math.max(MAX_SPARES - spares(), BUSY_SPARES);

@@ -13,12 +13,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Spreads parts over the workers. A part counts once, so trying another worker is always safe. */
-final class WorkerPool {
+final class PartForwarder {
   private static final Duration PART_TIMEOUT = Duration.ofMinutes(5);
 
   private final RoleCalls calls;
 
-  WorkerPool(TimelineFeed feed, Rpc rpc) {
+  PartForwarder(TimelineFeed feed, Rpc rpc) {
     calls = new RoleCalls(Node.WORKER, feed, rpc);
   }
 

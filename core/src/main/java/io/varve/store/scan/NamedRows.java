@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param read adds its pieces
  */
-record Source(long name, Consumer<@Nullable Recording> read) {
+record NamedRows(long name, Consumer<@Nullable Recording> read) {
   /** Whose ids a name has. */
   enum Kind {
     FILES,
@@ -40,7 +40,7 @@ record Source(long name, Consumer<@Nullable Recording> read) {
     return (minTime < window.start() ? 2 : 0) | (maxTime >= window.end() ? 1 : 0);
   }
 
-  static long[] sortedNames(List<Source> sources) {
+  static long[] sortedNames(List<NamedRows> sources) {
     long[] names = new long[sources.size()];
     Arrays.setAll(names, i -> sources.get(i).name);
     Arrays.sort(names);
@@ -48,9 +48,9 @@ record Source(long name, Consumer<@Nullable Recording> read) {
   }
 
   /** The sources that some sorted names leave out, or null if they name any other. */
-  static @Nullable List<Source> beyond(long[] names, List<Source> sources) {
-    List<Source> rest = new ArrayList<>();
-    for (Source source : sources) {
+  static @Nullable List<NamedRows> beyond(long[] names, List<NamedRows> sources) {
+    List<NamedRows> rest = new ArrayList<>();
+    for (NamedRows source : sources) {
       if (Arrays.binarySearch(names, source.name) < 0) {
         rest.add(source);
       }

@@ -27,10 +27,10 @@ import tools.jackson.databind.SerializationFeature;
  * Writes, reads and digests a {@link State}. One method lists the fields for all three. New fields
  * go at its end, and those that an earlier release did not write keep their initial values.
  */
-final class Snapshots {
+final class StateCodec {
   private static final int MAGIC = 0x56564341; // "VVCA"
 
-  private Snapshots() {}
+  private StateCodec() {}
 
   /** Writes a value and gives it back, or reads one in its place. */
   private interface Channel {
@@ -59,7 +59,7 @@ final class Snapshots {
   static long digest(State state) {
     // How a pinned timeline is written depends on which objects it shares. Its commit says it all.
     state.pinned =
-        Index.of(state.pinned.order(), state.pinned.stream().map(Snapshots::emptied).toList());
+        Index.of(state.pinned.order(), state.pinned.stream().map(StateCodec::emptied).toList());
     state.named = Index.empty(state.named.order());
     CRC32C checksum = new CRC32C();
     try (JsonGenerator generator =
