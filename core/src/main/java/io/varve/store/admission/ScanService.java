@@ -145,14 +145,10 @@ public final class ScanService {
             query.tenant(),
             query.table(),
             query.key(),
-            nanos -> meter.addScan(request.slots(), nanos));
+            nanos -> meter.addScan(request.slots(), nanos)).until(arrivedAt + patience(query).toNanos());
     Supplier<CompletableFuture<ScanReply>> scan =
         () ->
-            waitedTooLong(query, arrivedAt)
-                ? CompletableFuture.failedFuture(
-                    new VarveException(
-                        ErrorCode.OVERLOADED,
-                        "The query waited for half of its time at a store. Try again shortly."))
+            flow.overdue() ? CompletableFuture.failedFuture(RunQueue.Flow.refusal())
                 : scanner.scan(request, image, arrivedAt, flow);
     return (onIoThread ? inline.start(flow, scan) : InlineStart.queued(flow, scan))
         .exceptionallyCompose(failure ->
@@ -161,10 +157,9 @@ public final class ScanService {
                 : CompletableFuture.failedFuture(failure));
   }
 
-  /** Begun now, it would probably be stopped half done. A short timeout is left to end in 504. */
-  private boolean waitedTooLong(ScanRequest.Query query, long arrivedAt) {
-    long millis = (clock.nanos() - arrivedAt) / 1_000_000;
-    return millis > Math.max(LONG_WAIT.toMillis(), query.timeoutMillis() / 2);
+  /** Begun later, it would probably be stopped half done. A short timeout is left to end in 504. */
+  private static Duration patience(ScanRequest.Query query) {
+ return Duration.ofMillis(Math.max(LONG_WAIT.toMillis(), query.timeoutMillis() / 2));
   }
 
   private @Nullable TableImage heldFor(ScanRequest request) {

@@ -1,4 +1,7 @@
 package io.varve.store.scheduler;
+import io.varve.base.VarveException;
+import io.varve.base.ErrorCode;
+import java.util.function.BooleanSupplier;
 
 import io.varve.base.Clock;
 import io.varve.base.ThreadLoop;
@@ -47,9 +50,29 @@ public final class RunQueue {
 
     private final LongConsumer spent;
 
-    private Flow(List<?> path, LongConsumer spent) {
+    private final BooleanSupplier overdue;
+
+    private Flow(List<?> path, LongConsumer spent, BooleanSupplier overdue) {
       this.path = path;
       this.spent = spent;
+      this.overdue = overdue;
+    }
+
+    /** The same flow, for a scan that is not worth beginning in earnest after a time. */
+    public Flow until(long nanos) {
+      return new Flow(path, spent, () -> clock.nanos() - nanos > 0);
+    }
+
+    /** Whether that time has passed. */
+    public boolean overdue() {
+      return overdue.getAsBoolean();
+    }
+
+    /** How a scan ends that was still waiting then. */
+    public static VarveException refusal() {
+      return new VarveException(
+          ErrorCode.OVERLOADED,
+          "The query waited for half of its time at a store. Try again shortly.");
     }
 
     /** Reports the time since some of this flow's work began. */
@@ -109,7 +132,7 @@ public final class RunQueue {
 
   /** {@code spent} is told the nanoseconds that each of its tasks took. */
   public Flow flow(String tenant, long table, long key, LongConsumer spent) {
-    return new Flow(List.of(tenant, table, key), spent);
+    return new Flow(List.of(tenant, table, key), spent, () -> false);
   }
 
   /**
