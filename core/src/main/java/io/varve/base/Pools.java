@@ -12,6 +12,7 @@ public final class Pools {
   private static final Duration PROMPT_SLICE = Duration.ofMillis(1);
 
   private static final int PATIENT_NICENESS = 5;
+  private static final int YIELDING_NICENESS = 10;
 
   private Pools() {}
 
@@ -29,6 +30,12 @@ public final class Pools {
   public static ExecutorService patient(String name, int threads) {
     return Executors.newFixedThreadPool(
         Math.max(1, threads), TimeSlices.nice(PATIENT_NICENESS, named(name)));
+  }
+
+  /** A pool that gives way to its own node's other threads, even where those are patient. */
+  public static ExecutorService yielding(String name, int threads) {
+    return Executors.newFixedThreadPool(
+        Math.max(1, threads), TimeSlices.nice(YIELDING_NICENESS, named(name)));
   }
 
   /** A pool that grows as needed, for work whose callers already bound it. */

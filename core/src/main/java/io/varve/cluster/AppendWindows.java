@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * refused one. Else a flood would pile up each time that the writer has caught up, and be answered
  * seconds late.
  *
- * <p>A refusal sets the bound to what was lately acknowledged in {@link #QUEUE}. It then doubles
- * every second, and is soon none at all.
+ * <p>Each refusal, a writer's or its own, sets the bound to what was lately acknowledged in {@link
+ * #QUEUE}, or in twice the quickest batch's time. It then doubles every second, and is soon none.
  */
 public final class AppendWindows {
   private static final Duration QUEUE = Duration.ofMillis(400);
@@ -31,6 +31,7 @@ public final class AppendWindows {
     /** Acknowledged bytes, fading over a second, and so about a second's worth. */
     double acknowledged;
 
+    long quickestNanos = FORGOTTEN_AFTER.toNanos();
     long atNanos;
 
     Window(long nowNanos) {
@@ -39,7 +40,16 @@ public final class AppendWindows {
 
     boolean hasRoom(long bytes, long nowNanos) {
       advanceTo(nowNanos);
-      return inFlight == 0 || (double) (inFlight + bytes) <= bound;
+      boolean room = inFlight == 0 || (double) (inFlight + bytes) <= bound;
+      if (!room) {
+        narrow();
+      }
+      return room;
+    }
+
+    void narrow() {
+      long queue = Math.max(QUEUE.toNanos(), 2 * quickestNanos);
+      bound = Math.max(MIN_BYTES, acknowledged * (double) queue / NANOS_A_SECOND);
     }
 
     void advanceTo(long nowNanos) {
@@ -78,13 +88,14 @@ public final class AppendWindows {
     if (window == null) {
       return CompletableFuture.failedFuture(refusal(table));
     }
+    long start = clock.nanos();
     return CompletableFuture.completedFuture(send)
         .thenCompose(Supplier::get)
         .whenComplete((_, failure) -> {
           if (failure != null && VarveException.of(failure).code() == ErrorCode.OVERLOADED) {
             refused(table);
           }
-          leave(window, bytes, failure == null);
+          leave(window, bytes, failure == null, start);
         });
   }
 
@@ -92,8 +103,7 @@ public final class AppendWindows {
     Window window = tables.get(table);
     if (window != null) {
       window.advanceTo(clock.nanos());
-      window.bound =
-          Math.max(MIN_BYTES, window.acknowledged * (double) QUEUE.toNanos() / NANOS_A_SECOND);
+      window.narrow();
     }
   }
 
@@ -112,9 +122,13 @@ public final class AppendWindows {
     return window;
   }
 
-  private synchronized void leave(Window window, long bytes, boolean acknowledged) {
+  private synchronized void leave(
+      Window window, long bytes, boolean acknowledged, long startNanos) {
     window.advanceTo(clock.nanos());
     window.inFlight -= bytes;
-    window.acknowledged += acknowledged ? (double) bytes : 0;
+    if (acknowledged) {
+      window.acknowledged += (double) bytes;
+      window.quickestNanos = Math.min(window.quickestNanos, window.atNanos - startNanos);
+    }
   }
 }

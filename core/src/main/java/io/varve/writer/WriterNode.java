@@ -36,7 +36,9 @@ public final class WriterNode implements RoleNode {
   /** It needs no bound: each task has one upload in flight, and each table's appends have two. */
   private final ExecutorService uploaders = Pools.growing("upload");
 
-  private final ExecutorService decoders = Pools.fixed("decode", Math.max(2, Pools.CORES));
+  /** In a flood they would starve the threads that refuse it, and those that commit. */
+  private final ExecutorService decoders = Pools.yielding("decode", Math.max(2, Pools.CORES));
+
   private final MetaClient meta;
   private final Appender appender;
   private final TaskRunner tasks;

@@ -39,6 +39,23 @@ final class AppendWindowsTest {
     assertThat(send("flooded")).isNotDone();
   }
 
+  @Test
+  void theBoundDoesNotGrowWhileTheFloodLasts() {
+    var _ =
+        windows.pass(
+            "flooded",
+            BATCH,
+            () -> CompletableFuture.failedFuture(new VarveException(ErrorCode.OVERLOADED, "busy")));
+
+    int admitted = 0;
+    for (int batch = 0; batch < 500; batch++) {
+      admitted += send("flooded").isDone() ? 0 : 1;
+      clock.run(10);
+    }
+
+    assertThat(admitted).isLessThan(5);
+  }
+
   private CompletableFuture<Boolean> send(String table) {
     return windows.pass(table, BATCH, CompletableFuture::new);
   }

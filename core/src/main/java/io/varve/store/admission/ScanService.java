@@ -141,14 +141,17 @@ public final class ScanService {
     }
     ScanRequest.Query query = request.query();
     RunQueue.Flow flow =
-        queue.flow(
-            query.tenant(),
-            query.table(),
-            query.key(),
-            nanos -> meter.addScan(request.slots(), nanos)).until(arrivedAt + patience(query).toNanos());
+        queue
+            .flow(
+                query.tenant(),
+                query.table(),
+                query.key(),
+                nanos -> meter.addScan(request.slots(), nanos))
+            .until(arrivedAt + patience(query).toNanos());
     Supplier<CompletableFuture<ScanReply>> scan =
         () ->
-            flow.overdue() ? CompletableFuture.failedFuture(RunQueue.Flow.refusal())
+            flow.overdue()
+                ? CompletableFuture.failedFuture(RunQueue.Flow.refusal())
                 : scanner.scan(request, image, arrivedAt, flow);
     return (onIoThread ? inline.start(flow, scan) : InlineStart.queued(flow, scan))
         .exceptionallyCompose(failure ->
@@ -159,7 +162,7 @@ public final class ScanService {
 
   /** Begun later, it would probably be stopped half done. A short timeout is left to end in 504. */
   private static Duration patience(ScanRequest.Query query) {
- return Duration.ofMillis(Math.max(LONG_WAIT.toMillis(), query.timeoutMillis() / 2));
+    return Duration.ofMillis(Math.max(LONG_WAIT.toMillis(), query.timeoutMillis() / 2));
   }
 
   private @Nullable TableImage heldFor(ScanRequest request) {

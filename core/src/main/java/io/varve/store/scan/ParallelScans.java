@@ -80,16 +80,16 @@ final class ParallelScans {
   private synchronized void admitLong(Lane lane) {
     if (runningLong < maxLanes) {
       runningLong++;
- lane.run.admitted = true;
- lane.run.flow.fork(lane);
+      lane.run.admitted = true;
+      lane.run.flow.fork(lane);
     } else {
       waitingLong.add(lane);
     }
   }
 
   private synchronized void releaseLong() {
- runningLong--;
- waitingLong.removeIf(Lane::refuseIfOverdue);
+    runningLong--;
+    waitingLong.removeIf(Lane::refuseIfOverdue);
     if (!waitingLong.isEmpty()) {
       admitLong(waitingLong.removeFirst());
     }
@@ -109,8 +109,8 @@ final class ParallelScans {
     private int lanes = 1;
     private int working = 1;
 
- /** Whether any of its lanes has gone on as a long one. Guarded by the outer object. */
- private boolean admitted;
+    /** Whether any of its lanes has gone on as a long one. Guarded by the outer object. */
+    private boolean admitted;
 
     private @Nullable Scan finished;
 
@@ -230,16 +230,16 @@ final class ParallelScans {
     }
 
     /** A scan that has yet to get under way is refused, rather than left to time out. */
- boolean refuseIfOverdue() {
- boolean refused = !run.admitted && run.flow.overdue();
- if (refused) {
- runningLanes.decrementAndGet();
- run.flow.fork(() -> run.fail(RunQueue.Flow.refusal()));
- }
- return refused;
- }
+    boolean refuseIfOverdue() {
+      boolean refused = !run.admitted && run.flow.overdue();
+      if (refused) {
+        runningLanes.decrementAndGet();
+        run.flow.fork(() -> run.fail(RunQueue.Flow.refusal()));
+      }
+      return refused;
+    }
 
- private boolean work() {
+    private boolean work() {
       Scan own = scan == null ? run.more.get() : scan;
       scan = own;
       boolean done = run.slice(own, share, RunQueue.SLICE);

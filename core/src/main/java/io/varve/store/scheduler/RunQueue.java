@@ -1,10 +1,9 @@
 package io.varve.store.scheduler;
-import io.varve.base.VarveException;
-import io.varve.base.ErrorCode;
-import java.util.function.BooleanSupplier;
 
 import io.varve.base.Clock;
+import io.varve.base.ErrorCode;
 import io.varve.base.ThreadLoop;
+import io.varve.base.VarveException;
 import io.varve.store.scheduler.FairQueue.Turn;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
