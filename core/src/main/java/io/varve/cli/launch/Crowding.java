@@ -23,6 +23,10 @@ record Crowding(int cores, int nodes, int writers, int stores) {
   /** Fetching a chunk, and its part of a commit, cost about as much as this many polls. */
   private static final int POLLS_FOR_A_CHUNK = 8;
 
+  /** On so few cores every node that a chunk or a log entry wakes finds the caches cold. */
+  private static final int TINY_CORES = 3;
+
+  private static final long TINY_CHUNK_MILLIS = 320;
   private static final long MAX_CHUNK_MILLIS = 1_500;
   private static final long MAX_COMMIT_MILLIS = 4_000;
 
@@ -69,7 +73,9 @@ record Crowding(int cores, int nodes, int writers, int stores) {
    */
   private Map<String, Long> pace() {
     long polls = (long) writers * (stores + POLLS_FOR_A_CHUNK);
-    long chunk = Math.min(MAX_CHUNK_MILLIS, 1_000 * polls / cores / LIVE_POLLS_A_CORE_SECOND);
+    long least = cores <= TINY_CORES ? TINY_CHUNK_MILLIS : 0;
+    long chunk =
+        Math.clamp(1_000 * polls / cores / LIVE_POLLS_A_CORE_SECOND, least, MAX_CHUNK_MILLIS);
     if (chunk <= LivePace.USUAL.chunkPeriod().toMillis()) {
       return Map.of();
     }

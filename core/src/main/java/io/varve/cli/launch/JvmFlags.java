@@ -60,6 +60,12 @@ public record JvmFlags(
           "-XX:AsyncDeflationInterval=30000",
           "-XX:ArchiveRelocationMode=0");
 
+  /**
+   * Compiles what the class cache's training run did, before any query comes. Those methods stay
+   * with the quick compiler, so this is only for nodes that have no other.
+   */
+  private static final String COMPILE_AT_START = "-XX:+AOTReplayTraining";
+
   /** A commit's code runs once a second, and would be interpreted for minutes. */
   private static final String EAGER_COMPILER = "-XX:CompileThresholdScaling=0.1";
 
@@ -148,6 +154,9 @@ public record JvmFlags(
     if (compilesLightly) {
       options.add("-XX:TieredStopAtLevel=1");
     }
+    if (compilesLightly && (role == Role.STORE || role == Role.ROUTER)) {
+      options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", COMPILE_AT_START));
+    }
     if (compilesLightly && role == Role.WRITER) {
       options.add(EAGER_COMPILER);
       options.addAll(crowded ? LITTLE_INLINING : MUCH_INLINING);
@@ -166,8 +175,8 @@ public record JvmFlags(
    */
   private List<String> heap() {
     String max = "-Xmx" + heapMebibytes + "m";
-    if (isSmallStore()) {
-      return List.of(max, "-Xms128m");
+    if (isSmall()) {
+      return List.of(max, "-Xms192m");
     }
     String working = Math.max(MIN_WORKING_MEBIBYTES, heapMebibytes / WORKING_FRACTION) + "m";
     return switch (role) {
@@ -193,9 +202,12 @@ public record JvmFlags(
     };
   }
 
-  /** One of a crowd. Its pauses are short, and no core is spare for collecting beside it. */
-  private boolean isSmallStore() {
-    return role == Role.STORE && compilesLightly;
+  /**
+   * One of a crowd, or on a few cores. Its pauses are short, no core is spare for collecting beside
+   * it, and the class cache holds linked classes only for this collector.
+   */
+  private boolean isSmall() {
+    return compilesLightly && role != Role.WRITER && role != Role.WORKER;
   }
 
   private boolean isSmallWriter() {
@@ -203,7 +215,7 @@ public record JvmFlags(
   }
 
   private List<String> collector() {
-    if (isSmallStore()) {
+    if (isSmall()) {
       return List.of("-XX:+UseSerialGC", "-Xmn64m");
     }
     return switch (role) {

@@ -23,7 +23,7 @@ final class CrowdingTest {
         .containsEntry("meta.electionMillis", "1000")
         .containsEntry("warmUpMillis", "0")
         .containsAllEntriesOf(OWN)
-        .doesNotContainKey("writer.chunkMillis");
+        .containsEntry("writer.chunkMillis", "320");
   }
 
   @Test

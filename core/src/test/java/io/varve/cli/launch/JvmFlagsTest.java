@@ -68,6 +68,14 @@ final class JvmFlagsTest {
     assertThat(JvmFlags.sharing(Role.META, 3, BIG).options("m", Map.of())).doesNotContain(light);
   }
 
+  @Test
+  void nodesWithOnlyTheQuickCompilerCompileTheQueryPathAsTheyStart() {
+    assertThat(JvmFlags.sharing(Role.ROUTER, 1, SMALL).options("r", Map.of()))
+        .contains("-XX:+AOTReplayTraining", "-XX:+UseSerialGC");
+    assertThat(JvmFlags.sharing(Role.ROUTER, 1, BIG).options("r", Map.of()))
+        .doesNotContain("-XX:+AOTReplayTraining");
+  }
+
   private static long heaps(Machine machine, int writers, int stores) {
     return Map.of(
             Role.META, 3, Role.WRITER, writers, Role.STORE, stores, Role.ROUTER, 1, Role.WORKER, 1)
