@@ -69,14 +69,19 @@ waits up to 0.25 ms for every hour that they touch together.
 A store has one queue for its cores, in slices of 1 ms. Tenants get equal time, then each tenant's tables, and then each
 table's keys. Queries that name no key share by shape. A scan that cannot end its slice gives its core away and goes on later.
 
-A router holds 4,096 *credits* for each store. Once they run out or a reply takes 250 ms, and until neither has happened for 250 ms,
-each reply that took over 25 ms removes two, down to 128, and 200 come back each second. A query needs one credit for each call
-that is waiting there, and more for those of its own table (½), shape (1) and key (2). A flood therefore runs out before its neighbours do.
+A router lets a store have as many calls waiting as it answers in 20 ms, plus a least number, plus what is left of a slack. So it does for each table, shape and key.
 
-Heavy queries can queue for long with few replies, so three more rules bound the wait. A key or shape with 16 calls waiting is refused if they
-would take over 2 s at its own pace, while others are answered promptly. A call that fails after 2 s removes 256 credits. And a store refuses a scan that has waited for half its time.
+| Level | Least | Slack |
+| --- | --- | --- |
+| Store | 64 | 6,144 |
+| Table | 32 | 3,072 |
+| Shape | 8 | 2,048 |
+| Key | 4 | 1,024 |
 
-Each I/O thread of a router has credits too, for 256 to 768 queries in one round of its connections, and 256 more for connections that have not been refused lately.
+A refusal takes half a call of slack. An answer later than 20 ms takes a half to two, while over 128 wait besides those 20 ms and their number is not falling. After 250 ms
+with neither, the slack is whole. While other answers are prompt, a shape or key may have only 2 s of its own answers waiting, plus 12 times its least. A store refuses a scan that has waited for half its time.
+
+An I/O thread of a router reads at most 768 queries in one round of its connections. After 3 ms of a round it refuses unread those of connections with five more refusals than answers.
 
 ## Sharing a machine
 

@@ -65,19 +65,25 @@ public final class StoreApi {
    *
    * @param held the commits of which it has images, ascending. A late store skips some.
    * @param strainedTables those of which it can hardly take more fresh rows
+   * @param busy whether it has more scans than cores
    */
-  public record Epochs(long[] held, Progress progress, long[] strainedTables) {
+  public record Epochs(long[] held, Progress progress, long[] strainedTables, boolean busy) {
     public static Epochs of(long... held) {
-      return new Epochs(held, Progress.CURRENT, new long[0]);
+      return new Epochs(held, Progress.CURRENT, new long[0], false);
     }
 
     void write(ByteBuf out) {
       Wire.writeLongs(out, held);
       Wire.writeLongs(out.writeByte(progress.ordinal()), strainedTables);
+      out.writeBoolean(busy);
     }
 
     static Epochs read(ByteBuf in) {
-      return new Epochs(Wire.readLongs(in), Progress.values()[in.readByte()], Wire.readLongs(in));
+      return new Epochs(
+          Wire.readLongs(in),
+          Progress.values()[in.readByte()],
+          Wire.readLongs(in),
+          in.readBoolean());
     }
   }
 

@@ -29,7 +29,10 @@ final class Backlog {
   /** Below one, or each refusal would cause the next. */
   private static final double CALLS_FOR_A_REFUSAL = 0.5;
 
-  /** So a store that is cold, and gives few answers, keeps its slack for longer. */
+  /**
+   * An answer from a standing queue takes a call for each second that the queue is long, up to
+   * this. So a store that is cold, and gives few answers, keeps its slack for longer.
+   */
   private static final double MOST_CALLS_FOR_AN_ANSWER = 2;
 
   /** {@code least} calls may always wait, and {@code slack} more while all is well. */
@@ -37,6 +40,7 @@ final class Backlog {
 
   private final Bounds bounds;
   private int waiting;
+  private double waitingLately;
 
   /** These two fade over a second. The time starts above 0, since it is a divisor. */
   private double answers;
@@ -96,8 +100,10 @@ final class Backlog {
       answeredAtNanos = nowNanos;
       answers = answers * (1 - gap) + 1;
       seconds = seconds * (1 - gap) + gap;
-      if (late && exceeds(STANDING_CALLS, PROMPT, nowNanos)) {
-        take(Math.min(MOST_CALLS_FOR_AN_ANSWER, waiting * gap), nowNanos);
+      waitingLately += (waiting - waitingLately) / STANDING_CALLS;
+      boolean shrinking = waiting + bounds.least / 4.0 < waitingLately;
+      if (late && !shrinking && exceeds(STANDING_CALLS, PROMPT, nowNanos)) {
+        take(Math.clamp(waiting * gap, CALLS_FOR_A_REFUSAL, MOST_CALLS_FOR_AN_ANSWER), nowNanos);
       }
     }
   }

@@ -62,6 +62,7 @@ public final class Publisher {
   private final SegmentCache cache;
   private final SlotClaim claim;
   private final Images images;
+  private final BooleanSupplier scansQueue;
   private final StagedFiles staged;
   private final Standby standby;
   private final StorageReads storage;
@@ -88,6 +89,7 @@ public final class Publisher {
     this.loop = around.loop();
     newsSpacing = around.pace().gathering();
     this.cache = cache;
+    this.scansQueue = scansQueue;
     this.claim = claim;
     this.images = images;
     storage = new StorageReads(around, () -> current != null, this::republishSoon);
@@ -308,7 +310,8 @@ public final class Publisher {
         held -> {
           holding = holding.from(held[0]);
           return new StoreApi.Status(
-              new StoreApi.Epochs(held, progress(), strained.toLongArray()),
+              new StoreApi.Epochs(
+                  held, progress(), strained.toLongArray(), scansQueue.getAsBoolean()),
               holding,
               partial,
               claim.draining());

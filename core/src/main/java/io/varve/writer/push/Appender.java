@@ -173,7 +173,7 @@ public final class Appender {
   private CompletableFuture<Appended> append(
       Append append, Timeline timeline, MemoryBudget.Share share, Elsewhere other) {
     TableView table = timeline.requireTable(append.table());
-    throttle.admit(table, timeline);
+    throttle.admit(table, append.body().length, timeline);
     CompletableFuture<Long> now =
         table.schema().retention() == null
             ? CompletableFuture.completedFuture(0L)

@@ -13,6 +13,7 @@ import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses pushes while stores are not showing those that were acknowledged, so that what they
- * cannot take yet stays with its producer.
+ * cannot take yet stays with its producer. While they are busy with queries, it holds each table to
+ * its {@link UsualRate}.
  *
  * <p>Just the best store of each slot counts, so one that is slow, paused or dead holds up nothing.
  * Stores are asked only while pushes come.
@@ -55,6 +57,7 @@ final class PushThrottle {
   private final long minWindowBytes;
   private final Deque<Acknowledged> unshown = new ArrayDeque<>();
   private final Map<String, Status> statuses = new LinkedHashMap<>();
+  private final Map<Long, UsualRate> rates = new HashMap<>();
   private final Set<String> asking = new HashSet<>();
   private List<String> stores = List.of();
   private long unshownBytes;
@@ -73,21 +76,25 @@ final class PushThrottle {
   }
 
   /** Throws {@code OVERLOADED} if a table should take no more rows for now. */
-  synchronized void admit(TableView table, Timeline timeline) {
+  synchronized void admit(TableView table, long bytes, Timeline timeline) {
     usedAtNanos = loop.nanos();
     stores = StoreApi.stores(timeline).stream().map(Node::rpc).toList();
     if (!watching) {
+      rates.keySet().retainAll(timeline.tables().stream().map(TableView::id).toList());
       watching = true;
       loop.execute(this::watch);
     }
     boolean hasRoom =
         coveredBy(status ->
             LongStream.of(status.epochs().strainedTables()).noneMatch(id -> id == table.id()));
-    if (!hasRoom || isBehind()) {
+    UsualRate rate = rates.computeIfAbsent(table.id(), _ -> new UsualRate(loop.nanos()));
+    boolean inTurn = rate.allowsBatch(loop.nanos()) || coveredBy(status -> !status.epochs().busy());
+    if (!hasRoom || !inTurn || isBehind()) {
       throw new VarveException(
           ErrorCode.OVERLOADED,
           "Stores are behind with the rows of table %s: retry shortly".formatted(table.name()));
     }
+    rate.take(bytes);
   }
 
   private boolean isBehind() {
