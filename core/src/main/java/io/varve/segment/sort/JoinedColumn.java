@@ -111,8 +111,17 @@ public final class JoinedColumn implements AutoCloseable {
       }
     }
     table[0] = 0;
-    for (int code = 1; code < table.length; code++) {
-      table[code] = table[code] == 0 ? 0 : union.add(dictionary, code - 1);
+    int[] batch = new int[StringUnion.AT_ONCE];
+    for (int from = 1, to = 1; from < table.length; from = to) {
+      int count = 0;
+      for (; to < table.length && count < batch.length; to++) {
+        batch[count] = to - 1;
+        count += table[to];
+      }
+      union.replaceCodes(dictionary, batch, count);
+      for (int code = from, next = 0; code < to; code++) {
+        table[code] = table[code] == 0 ? 0 : batch[next++];
+      }
     }
     for (int[] own : codes) {
       for (int row = 0; row < own.length; row++) {

@@ -13,12 +13,17 @@ final class StringUnion {
   /** Sorting needs a word and an id for each string, and as much to spare. */
   private static final int SORT_BYTES_PER_STRING = 32;
 
+  static final int AT_ONCE = 64;
+
   private final Utf8List strings = new Utf8List();
   private final Utf8List probe = new Utf8List();
   private final HeapBudget budget;
 
   /** Open addressing, at most half full. An entry is a hash above an id plus one, and 0 is free. */
   private long[] table = new long[8];
+
+  /** Entries are summed here only so that the compiler keeps the early reads. */
+  long unused;
 
   /** Takes over a scope of a budget. */
   StringUnion(HeapBudget budget) {
@@ -28,23 +33,48 @@ final class StringUnion {
   /** The id of a dictionary's string. Ids count up from 0 as strings come. */
   int add(Dictionary dictionary, int code) {
     probe.clear();
+    copy(dictionary, code);
+    return idOf(0, probe.hash(0));
+  }
+
+  /** Replaces up to {@link #AT_ONCE} codes by their strings' ids. Their cache misses overlap. */
+  void replaceCodes(Dictionary dictionary, int[] codes, int count) {
+    probe.clear();
+    for (int i = 0; i < count; i++) {
+      copy(dictionary, codes[i]);
+      codes[i] = probe.hash(i);
+    }
+    for (int i = 0; i < count; i++) {
+      unused += table[home(codes[i])];
+    }
+    for (int i = 0; i < count && strings.size() > 0; i++) {
+      unused += strings.touch(Math.max(0, (int) table[home(codes[i])] - 1));
+    }
+    for (int i = 0; i < count; i++) {
+      codes[i] = idOf(i, codes[i]);
+    }
+  }
+
+  private void copy(Dictionary dictionary, int code) {
     if (dictionary instanceof HeapDictionary) {
       probe.add(dictionary.get(code)); // It would otherwise keep a second copy of every string.
     } else {
       dictionary.copyTo(code, probe);
     }
-    int hash = probe.hash(0);
+  }
+
+  private int idOf(int probed, int hash) {
     int at = home(hash);
     for (; table[at] != 0; at = next(at)) {
       int id = (int) table[at] - 1;
-      if ((int) (table[at] >>> Integer.SIZE) == hash && strings.same(id, probe, 0)) {
+      if ((int) (table[at] >>> Integer.SIZE) == hash && strings.same(id, probe, probed)) {
         return id;
       }
     }
     if (!strings.hasRoomFor(probe.totalBytes())) {
       charge(3 * strings.heapBytes() + probe.totalBytes());
     }
-    strings.add(probe, 0);
+    strings.add(probe, probed);
     table[at] = (long) hash << Integer.SIZE | strings.size();
     if (2 * strings.size() > table.length) {
       grow();

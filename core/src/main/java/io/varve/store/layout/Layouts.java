@@ -10,6 +10,7 @@ import io.varve.cluster.api.StoreApi;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.Scan;
 import io.varve.query.exec.read.RollupNeed;
+import io.varve.query.plan.Params;
 import io.varve.schema.Column;
 import io.varve.schema.ShardRange;
 import io.varve.schema.TableSchema;
@@ -23,9 +24,11 @@ import io.varve.store.layout.JobQueue.Rank;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -164,17 +167,21 @@ public final class Layouts {
     }
     // Sliding windows on all keys cannot wait for a rewrite's hundreds of files.
     Rank rank = !keeper.layout.seeks() ? Rank.SLIDING : lacking.isEmpty() ? Rank.SOON : Rank.LATER;
-    var _ = jobs.add(rank, keeper, () -> summarize(keeper));
+    var _ = jobs.add(rank, keeper, () -> summarize(keeper, rank));
   }
 
-  private void summarize(Keeper keeper) {
+  private void summarize(Keeper keeper, Rank rank) {
     Keeper.Goal goal = Objects.requireNonNull(keeper.goal());
-    keeper.summarizer.update(
-        goal,
-        () -> {
-          recount();
-          return hasRoomForMore();
-        });
+    List<Runnable> due =
+        keeper.summarizer.update(
+            goal,
+            () -> {
+              recount();
+              return hasRoomForMore();
+            });
+    for (Runnable work : due) {
+      var _ = jobs.add(rank, work, work);
+    }
   }
 
   private void recount() {
@@ -223,22 +230,29 @@ public final class Layouts {
     rowsRead.add(deriver.rowsRead());
   }
 
-  /** Brings in the pages that the next queries are likely to read. */
+  /**
+   * Brings in the pages that the next queries are likely to read. It reads no more than the file's
+   * rows.
+   */
   private void rehearse(Keeper keeper, CachedSegment copy) {
     Segment segment = copy.segment;
-    if (segment == null) {
+    Keeper.Goal goal = keeper.goal();
+    if (segment == null || goal == null) {
       return;
     }
     RowSet file = keeper.layout.rowsOf(copy, segment);
-    Keeper.Goal goal = keeper.goal();
-    for (Ask ask :
-        goal == null ? List.<Ask>of() : goal.recent().stream().limit(REHEARSED).toList()) {
-      if (ask.window().overlaps(new Interval(file.minTime(), file.maxTime() + 1))) {
-        Limits limits = Limits.within(REVIEW_EVERY);
+    Interval times = new Interval(file.minTime(), file.maxTime() + 1);
+    Set<Params> seen = new HashSet<>();
+    long rowsLeft = segment.rows();
+    for (Ask ask : goal.recent().subList(0, Math.min(REHEARSED, goal.recent().size()))) {
+      if (rowsLeft > 0
+          && ask.window().overlaps(times)
+          && seen.add(ask.select().paramsBesidesWindow(ask.params()))) {
         try {
-          Scan scan = ask.select().open(ask.params(), limits);
+          Scan scan = ask.select().open(ask.params(), Limits.within(REVIEW_EVERY));
           scan.add(file);
           scan.finish();
+          rowsLeft -= scan.stats().rawRows();
         } catch (VarveException e) {
           LOG.debug("A query failed in rehearsal, as it may when it is asked", e);
         }

@@ -26,7 +26,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one layout's {@link Summary summaries} in step with the table's files. For one thread.
+ * Keeps one layout's {@link Summary summaries} in step with the table's files. One thread at a time
+ * plans, and others write the summaries.
  *
  * <p>A shelf is halved until each part's buckets need one grain and are small enough to summarize
  * at once. Queries read from their files whatever no summary stands for. A part is summarized, or
@@ -71,11 +72,14 @@ final class Summarizer {
   /** For each part: the rows that queries have read for want of its summary. */
   private final Map<Place, Long> waste = new HashMap<>();
 
+  /** The parts whose summaries are being written, or wait for a thread. */
+  private final List<Part> underWay = new ArrayList<>();
+
   private long queriesSeen;
   private final SettledFiles settled;
 
   /** Rows mostly shrink, so more may be read than kept. It falls when a summary comes out large. */
-  private long maxInputRows;
+  private volatile long maxInputRows;
 
   /** {@code maxBytes} bounds the heap that it works in. */
   Summarizer(Layout layout, Clock clock, long maxBytes) {
@@ -86,8 +90,11 @@ final class Summarizer {
     maxInputRows = HOPED_SHRINK * SummaryWriter.maxRows(layout, maxBytes);
   }
 
-  /** Makes the summaries that are due, newest first, while {@code hasRoom} agrees. */
-  void update(Keeper.Goal goal, BooleanSupplier hasRoom) {
+  /**
+   * Gives the work of making each summary that is due, newest first. Each must be run, and does
+   * nothing new unless {@code hasRoom} agrees by then.
+   */
+  synchronized List<Runnable> update(Keeper.Goal goal, BooleanSupplier hasRoom) {
     TableFiles table = goal.table();
     Granularity bucket = table.schema().segmentGranularity();
     SummaryWriter writer = new SummaryWriter(layout, table.schema(), maxBytes);
@@ -106,7 +113,11 @@ final class Summarizer {
     queriesSeen = goal.queries();
     List<Sample> samples =
         goal.recent().stream().limit(SAMPLES).map(ask -> new Sample(ask, table.schema())).toList();
+    List<Runnable> due = new ArrayList<>();
     for (Part part : parts.reversed()) {
+      if (underWay.stream().anyMatch(part::overlaps)) {
+        continue;
+      }
       List<Made> olds = made.stream().filter(old -> old.part.overlaps(part)).toList();
       List<HeldFile> unserved = unserved(part, olds, bucket);
       long each = samples.stream().mapToLong(sample -> sample.cost(unserved)).sum();
@@ -114,19 +125,41 @@ final class Summarizer {
           waste.merge(part.place(), each * queries / Math.max(1, samples.size()), Long::sum);
       boolean wholly = unserved.size() == part.files.size();
       long cost = part.rows * (wholly ? FIRST_COST_PER_ROW : COST_PER_ROW);
-      if (wasted > cost && (!olds.isEmpty() || hasRoom.getAsBoolean())) {
-        Summary summary = writer.write(part.span, part.grain, part.files);
-        if (summary == null) {
-          maxInputRows =
-              Math.clamp(part.rows - 1, SummaryWriter.maxRows(layout, maxBytes), maxInputRows);
-        }
-        waste.remove(part.place());
-        made.removeAll(olds);
-        made.add(new Made(part, summary));
-        publish(FileTiers.spanOf(part.span.start(), bucket), bucket);
-        refine(ends, writer);
+      if (wasted > cost) {
+        underWay.add(part);
+        due.add(() -> make(part, writer, ends, olds.isEmpty() ? hasRoom : () -> true));
       }
     }
+    return due;
+  }
+
+  private void make(Part part, SummaryWriter writer, SlidingEnds ends, BooleanSupplier mayGrow) {
+    try {
+      // One that came out too large meanwhile says that this would too.
+      if (part.rows <= maxInputRows && mayGrow.getAsBoolean()) {
+        Summary summary = writer.write(part.span, part.grain, part.files);
+        if (summary != null) {
+          ends.refine(summary, writer);
+        }
+        install(new Made(part, summary), writer.schema().segmentGranularity());
+      }
+    } finally {
+      synchronized (this) {
+        underWay.remove(part);
+      }
+    }
+  }
+
+  private synchronized void install(Made next, Granularity bucket) {
+    Part part = next.part;
+    if (next.summary == null) {
+      maxInputRows =
+          Math.clamp(part.rows - 1, SummaryWriter.maxRows(layout, maxBytes), maxInputRows);
+    }
+    waste.remove(part.place());
+    made.removeIf(old -> old.part.overlaps(part));
+    made.add(next);
+    publish(FileTiers.spanOf(part.span.start(), bucket), bucket);
   }
 
   private void refine(SlidingEnds ends, SummaryWriter writer) {

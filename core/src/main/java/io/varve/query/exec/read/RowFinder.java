@@ -108,6 +108,9 @@ final class RowFinder {
     if (filter.low == filter.high) {
       seek(block, position + 1, rowsOf(block, position, range, filter.low), rest);
     } else if (members != null && members.length <= RowRange.size(range) / MIN_SEARCH_ROWS + 1) {
+      for (int i = 0; position == 0 && i < members.length; i++) {
+        filter.unused += block.touchKey(members[i]);
+      }
       for (long member : members) {
         seek(block, position + 1, rowsOf(block, position, range, member), rest);
       }

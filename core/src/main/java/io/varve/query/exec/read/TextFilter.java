@@ -73,6 +73,11 @@ final class TextFilter extends ValueFilter {
   }
 
   private void lookUp(String[] sought, Dictionary dictionary) {
+    for (int step = 0; sought.length > 1 && step < Dictionary.TOUCH_STEPS; step++) {
+      for (String text : sought) {
+        unused += dictionary.touch(text, step);
+      }
+    }
     long[] codes = new long[sought.length];
     int found = 0;
     for (String text : sought) {

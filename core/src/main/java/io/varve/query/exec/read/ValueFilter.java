@@ -30,6 +30,11 @@ abstract class ValueFilter extends ColumnFilter {
 
   private long @Nullable [] bitmap;
 
+  /**
+   * Early reads, whose cache misses overlap, are summed here only so that the compiler keeps them.
+   */
+  long unused;
+
   ValueFilter(int column) {
     super(column);
   }
