@@ -65,8 +65,8 @@ final class TextBuffer {
   /** A backslash is written by its number, as pydruid loses rows at a string that ends in two. */
   void putJson(String text) {
     put('"');
-    int plain = 0;
-    for (int i = 0; i < text.length(); i++) {
+    int plain = putPlainAscii(text);
+    for (int i = plain; i < text.length(); i++) {
       char c = text.charAt(i);
       if (c < ' ' || c == '"' || c == '\\') {
         put(text.substring(plain, i));
@@ -74,8 +74,28 @@ final class TextBuffer {
         plain = i + 1;
       }
     }
-    put(text.substring(plain));
+    if (plain < text.length()) {
+      put(text.substring(plain));
+    }
     put('"');
+  }
+
+  /**
+   * Copies as much of a text's start as needs no escape or encoding and has room, and tells how
+   * much.
+   */
+  private int putPlainAscii(String text) {
+    int most = Math.min(text.length(), piece.length - length);
+    int count = 0;
+    for (; count < most; count++) {
+      char c = text.charAt(count);
+      if (c < ' ' || c == '"' || c == '\\' || c > '~') {
+        break;
+      }
+      piece[length + count] = (byte) c;
+    }
+    length += count;
+    return count;
   }
 
   /** The empty string is quoted, because an empty cell is null. */
@@ -87,7 +107,11 @@ final class TextBuffer {
   }
 
   ByteBuf finish() {
-    full.add(Unpooled.wrappedBuffer(piece, 0, length));
+    ByteBuf last = Unpooled.wrappedBuffer(piece).writerIndex(length);
+    if (full.isEmpty()) {
+      return last;
+    }
+    full.add(last);
     return Unpooled.wrappedBuffer(full.toArray(ByteBuf[]::new));
   }
 

@@ -33,7 +33,11 @@ final class TimestampWriter {
     field(out, ':', ofDay / 60_000 % 60, 2);
     field(out, ':', ofDay / 1000 % 60, 2);
     field(out, '.', ofDay % 1000, 3);
-    out.put(offset.getId());
+    if (offset.getTotalSeconds() == 0) {
+      out.put('Z');
+    } else {
+      out.put(offset.getId());
+    }
   }
 
   private static void field(TextBuffer out, char before, int value, int width) {

@@ -176,24 +176,27 @@ public final class InputReader {
 
   /**
    * Warms the processor's cache for segments that are about to be read. It helps only a query on
-   * one key, and guesses that each segment is read from the same source as the middle one.
+   * one key.
    */
   public void prefetch(List<? extends RowSet> segments) {
     if (segments.isEmpty() || !hasEquality()) {
       return;
     }
-    Source source = lastSource(segments.get(segments.size() / 2));
-    List<Block> blocks = new ArrayList<>(segments.size());
+    List<Block> raws = new ArrayList<>(segments.size());
+    List<Block> rollups = new ArrayList<>(segments.size());
+    SegmentCover.Spans collect =
+        (set, rollup, _, _) -> (rollup == null ? raws : rollups).add(blockOf(set, rollup));
     for (RowSet segment : segments) {
-      blocks.add(blockLike(segment, source.shape));
+      cover(segment, Span.ALL, collect);
     }
     // A projection interleaves the columns that are most read, so one stands for all.
-    prefetch(blocks, source.shape == null ? plan.raw().sources() : ROW_COUNT_ONLY);
+    prefetch(rollups, ROW_COUNT_ONLY);
+    prefetch(raws, plan.raw().sources());
   }
 
   /** The same for blocks that are read as they are. */
   public void prefetchBlocks(List<? extends Block> blocks) {
-    if (!blocks.isEmpty() && hasEquality()) {
+    if (hasEquality()) {
       prefetch(new ArrayList<>(blocks), plan.raw().sources());
     }
   }
@@ -208,6 +211,9 @@ public final class InputReader {
   }
 
   private void prefetch(List<Block> blocks, int[] columns) {
+    if (blocks.isEmpty()) {
+      return;
+    }
     int keyColumn = blocks.getFirst().sortColumn(0);
     blocks.removeIf(block -> block.sortColumn(0) != keyColumn);
     for (ValueFilter filter : valueFilters) {
@@ -215,23 +221,6 @@ public final class InputReader {
         prefetcher.touch(blocks, filter, columns);
       }
     }
-  }
-
-  private Source lastSource(RowSet segment) {
-    Source[] found = {raw};
-    cover(segment, Span.ALL, (_, rollup, _, _) -> found[0] = sourceOf(rollup));
-    return found[0];
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Equal shapes are one object.
-  private static Block blockLike(RowSet segment, @Nullable RollupShape shape) {
-    List<Rollup> rollups = segment.projections();
-    for (int i = 0; shape != null && i < rollups.size(); i++) {
-      if (rollups.get(i).shape() == shape) {
-        return rollups.get(i);
-      }
-    }
-    return segment.raw();
   }
 
   /** How many rows reading a segment would look at. */
