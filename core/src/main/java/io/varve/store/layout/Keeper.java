@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +42,9 @@ final class Keeper {
   private final AtomicLong queries = new AtomicLong();
   private volatile long usedAtNanos;
 
-  Keeper(Layout layout, Clock clock, long workBytes) {
+  Keeper(Layout layout, Clock clock, long workBytes, BooleanSupplier backlog) {
     this.layout = layout;
-    summarizer = new Summarizer(layout, clock, workBytes);
+    summarizer = new Summarizer(layout, clock, workBytes, backlog);
     usedAtNanos = clock.nanos();
   }
 

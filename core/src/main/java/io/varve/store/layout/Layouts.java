@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,10 @@ public final class Layouts {
   private final Map<Layout.Key, Keeper> keepers = new ConcurrentHashMap<>();
   private final AtomicBoolean reviewing = new AtomicBoolean();
   private final AtomicLong bytes = new AtomicLong();
+
+  /** The summaries of all layouts that are being written, or wait for a thread. */
+  private final AtomicInteger unwritten = new AtomicInteger();
+
   private final AtomicLong ids = new AtomicLong();
   private final LongAdder freedBytes = new LongAdder();
   private final LongAdder rowsRead = new LongAdder();
@@ -96,7 +101,13 @@ public final class Layouts {
     if (keeper == null && bounds.bytes > 0 && keepers.size() < MAX_LAYOUTS) {
       keeper =
           keepers.computeIfAbsent(
-              key, _ -> new Keeper(new Layout(key, freedBytes, ids), loop, bounds.workBytes));
+              key,
+              _ ->
+                  new Keeper(
+                      new Layout(key, freedBytes, ids),
+                      loop,
+                      bounds.workBytes,
+                      () -> unwritten.get() > bounds.threads));
       reviewSoon();
     }
     return keeper == null ? null : keeper.layout;
@@ -179,8 +190,9 @@ public final class Layouts {
               recount();
               return hasRoomForMore();
             });
+    unwritten.addAndGet(due.size());
     for (Runnable work : due) {
-      var _ = jobs.add(rank, work, work);
+      var _ = jobs.add(rank, work, work).thenRun(unwritten::decrementAndGet);
     }
   }
 

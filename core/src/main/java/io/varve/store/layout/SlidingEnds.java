@@ -75,7 +75,9 @@ final class SlidingEnds {
             summary.members().stream()
                 .filter(file -> file.minTime() < span.end() && start <= file.maxTime())
                 .toList();
-        detail = writer.write(span, grain > Grains.SECOND ? Grains.SECOND : Grains.EXACT, files);
+        Summary fine =
+            writer.write(span, grain > Grains.SECOND ? Grains.SECOND : Grains.EXACT, files);
+        detail = fine == null ? null : writer.coarsened(fine);
       }
       if (detail != null) {
         summary.addDetail(detail);

@@ -61,12 +61,13 @@ final class Summarizer {
 
   private record Place(Layer layer, Interval span) {}
 
-  /** It has no summary if that failed. */
-  private record Made(Part part, @Nullable Summary summary) {}
+  /** It has no summary if that failed. One that is not {@code whole} lacks its coarser grains. */
+  private record Made(Part part, @Nullable Summary summary, boolean whole) {}
 
   private final Layout layout;
   private final Clock clock;
   private final long maxBytes;
+  private final BooleanSupplier backlog;
   private final List<Made> made = new ArrayList<>();
 
   /** For each part: the rows that queries have read for want of its summary. */
@@ -81,8 +82,12 @@ final class Summarizer {
   /** Rows mostly shrink, so more may be read than kept. It falls when a summary comes out large. */
   private volatile long maxInputRows;
 
-  /** {@code maxBytes} bounds the heap that it works in. */
-  Summarizer(Layout layout, Clock clock, long maxBytes) {
+  /**
+   * {@code maxBytes} bounds the heap for one summary, and {@code backlog} tells whether work waits
+   * for a thread.
+   */
+  Summarizer(Layout layout, Clock clock, long maxBytes, BooleanSupplier backlog) {
+    this.backlog = backlog;
     this.layout = layout;
     this.clock = clock;
     settled = new SettledFiles(!layout.seeks());
@@ -126,27 +131,44 @@ final class Summarizer {
       boolean wholly = unserved.size() == part.files.size();
       long cost = part.rows * (wholly ? FIRST_COST_PER_ROW : COST_PER_ROW);
       if (wasted > cost) {
-        underWay.add(part);
-        due.add(() -> make(part, writer, ends, olds.isEmpty() ? hasRoom : () -> true));
+        due.add(begin(part, () -> make(part, writer, ends, olds.isEmpty() ? hasRoom : () -> true)));
+      }
+    }
+    for (Made old : backlog.getAsBoolean() ? List.<Made>of() : made) {
+      Summary fine = old.summary;
+      if (fine != null && !old.whole && underWay.stream().noneMatch(old.part::overlaps)) {
+        due.add(
+            begin(
+                old.part, () -> install(new Made(old.part, writer.coarsened(fine), true), bucket)));
       }
     }
     return due;
   }
 
-  private void make(Part part, SummaryWriter writer, SlidingEnds ends, BooleanSupplier mayGrow) {
-    try {
-      // One that came out too large meanwhile says that this would too.
-      if (part.rows <= maxInputRows && mayGrow.getAsBoolean()) {
-        Summary summary = writer.write(part.span, part.grain, part.files);
-        if (summary != null) {
-          ends.refine(summary, writer);
+  private Runnable begin(Part part, Runnable work) {
+    underWay.add(part);
+    return () -> {
+      try {
+        work.run();
+      } finally {
+        synchronized (this) {
+          underWay.remove(part);
         }
-        install(new Made(part, summary), writer.schema().segmentGranularity());
       }
-    } finally {
-      synchronized (this) {
-        underWay.remove(part);
+    };
+  }
+
+  private void make(Part part, SummaryWriter writer, SlidingEnds ends, BooleanSupplier mayGrow) {
+    // One that came out too large meanwhile says that this would too.
+    if (part.rows <= maxInputRows && mayGrow.getAsBoolean()) {
+      Summary summary = writer.write(part.span, part.grain, part.files);
+      // A query that seeks gains most from the finest grain, so every part gets that first.
+      boolean whole = summary == null || !layout.seeks() || !backlog.getAsBoolean();
+      if (summary != null && whole) {
+        summary = writer.coarsened(summary);
+        ends.refine(summary, writer);
       }
+      install(new Made(part, summary, whole), writer.schema().segmentGranularity());
     }
   }
 

@@ -23,13 +23,13 @@ public final class Summary {
   private record Levels(long minTime, long maxTime, List<Rollup> projections)
       implements RollupSet {}
 
-  /** No other summary of this store ever has it. */
+  /** No summary of other rows in this store ever has it. */
   public final long id;
 
   private final Interval span;
   private final List<HeldFile> members;
   private final FileSet files;
-  private final long bytes;
+  private final List<DerivedRollup> rollups;
   private final NavigableMap<Long, Summary> details = new ConcurrentSkipListMap<>();
 
   /** The first has every rollup, and each next one lacks the coarsest of the one before. */
@@ -41,7 +41,7 @@ public final class Summary {
     this.span = span;
     this.members = List.copyOf(members);
     files = new FileSet(0, members);
-    bytes = rollups.stream().mapToLong(DerivedRollup::bytes).sum();
+    this.rollups = List.copyOf(rollups);
     long minTime =
         Math.max(span.start(), members.stream().mapToLong(HeldFile::minTime).min().orElseThrow());
     long maxTime =
@@ -102,7 +102,12 @@ public final class Summary {
     return members;
   }
 
+  List<DerivedRollup> rollups() {
+    return rollups;
+  }
+
   long bytes() {
-    return bytes + details.values().stream().mapToLong(Summary::bytes).sum();
+    return rollups.stream().mapToLong(DerivedRollup::bytes).sum()
+        + details.values().stream().mapToLong(Summary::bytes).sum();
   }
 }

@@ -30,7 +30,7 @@ record SummaryWriter(Layout layout, TableSchema schema, long maxBytes) {
   }
 
   /**
-   * The summary of some files' rows within a span, from one grain up. Null if it has no rows or too
+   * The summary of some files' rows within a span, at one grain. Null if it has no rows or too
    * many, or a file is no longer loaded.
    */
   @Nullable Summary write(Interval span, long finestGrain, List<HeldFile> files) {
@@ -43,15 +43,18 @@ record SummaryWriter(Layout layout, TableSchema schema, long maxBytes) {
       inputs.add(layout.rowsOf(file.copy(), segment));
     }
     DerivedRollup finest = rollUp(inputs, span, finestGrain);
-    if (finest == null) {
-      return null;
-    }
-    List<DerivedRollup> rollups = new ArrayList<>(List.of(finest));
+    return finest == null ? null : new Summary(layout.nextId(), span, files, List.of(finest));
+  }
+
+  /** The same summary with the coarser grains that pay. Those take as long to make as the first. */
+  Summary coarsened(Summary summary) {
+    Interval span = summary.span();
+    List<DerivedRollup> rollups = new ArrayList<>(summary.rollups());
     long bucket = schema.segmentGranularity().millis();
     long length = span.end() - span.start();
     // The summary above one of less than a bucket has the grain of its whole span.
     long coarsest = length < bucket ? length - 1 : length;
-    for (long grain = above(finestGrain); grain <= coarsest; grain = above(grain)) {
+    for (long grain = above(summary.finestGrain()); grain <= coarsest; grain = above(grain)) {
       Rollup source = rollups.getFirst().rollup();
       long[] all = {RowRange.of(0, source.rows())};
       // The large keys, which are asked for most, shrink far more than all do together.
@@ -62,7 +65,7 @@ record SummaryWriter(Layout layout, TableSchema schema, long maxBytes) {
         rollups.addFirst(coarser);
       }
     }
-    return new Summary(layout.nextId(), span, files, rollups);
+    return new Summary(summary.id, span, summary.members(), rollups);
   }
 
   private @Nullable DerivedRollup rollUp(List<RowSet> files, Interval span, long grain) {

@@ -102,7 +102,11 @@ final class LayoutsTest {
     ScanStats read = store.readBy(sql);
     assertThat(read.segments()).isLessThanOrEqualTo(4);
     assertThat(read.rawRows()).isZero();
-    assertThat(read.projectionRows()).isLessThan(100);
+    assertThat(read.projectionRows()).as("while other summaries wait").isGreaterThan(HOURS);
+
+    choose(store, sql);
+    assertThat(store.readBy(sql).projectionRows()).isLessThan(100);
+    assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(store.truth(sql, Slots.ALL));
   }
 
   @Test
