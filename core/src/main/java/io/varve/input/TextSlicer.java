@@ -1,5 +1,6 @@
 package io.varve.input;
 
+import io.varve.segment.bytes.Bits;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class TextSlicer {
   private static final int FIRST_BUFFER_BYTES = 64 << 10;
   private static final int READ_BYTES = 256 << 10;
+  private static final long EACH_BYTE = 0x0101010101010101L;
 
   /** A row that runs on for this long is too long in any script, which the parser will say. */
   private static final int MAX_BYTES = RowFile.SLICE_BYTES + 4 * BatchReader.MAX_ROW_BYTES;
@@ -61,11 +63,8 @@ final class TextSlicer {
 
   private int findEnd(int from, int to) {
     byte[] text = buffer;
-    for (int at = from; at < to; at++) {
+    for (int at = skipPlain(from, to); at < to; at = skipPlain(at + 1, to)) {
       byte next = text[at];
-      if (next > '"') {
-        continue;
-      }
       if (next == '"' && csv != null) {
         onQuote(at, csv);
       } else if (next == '\n' || (next == '\r' && text[at + 1] != '\n')) {
@@ -76,6 +75,24 @@ final class TextSlicer {
       }
     }
     return -1;
+  }
+
+  /** Passes bytes that are no quote and no line's end, eight at a time. It may stop early. */
+  private int skipPlain(int from, int to) {
+    int at = from;
+    for (; at + Long.BYTES <= to; at += Long.BYTES) {
+      long word = (long) Bits.LONGS.get(buffer, at);
+      long found = below(word, '\r' + 1) | below(word ^ (EACH_BYTE * '"'), 1);
+      if (found != 0) {
+        return at + Long.numberOfTrailingZeros(found) / Byte.SIZE;
+      }
+    }
+    return at;
+  }
+
+  /** Its lowest bit that is set lies in the first byte below the bound. */
+  private static long below(long word, int bound) {
+    return (word - EACH_BYTE * bound) & ~word & (EACH_BYTE << 7);
   }
 
   /** A quote opens a cell only at its start. Two in a row close it and open it again. */
