@@ -29,7 +29,8 @@ public final class Corrections {
     DISTINCT,
     ROLL_UP,
     DELETE_MANY,
-    GROUP_BY_ID
+    GROUP_BY_ID,
+    ROW_NUMBER
   }
 
   private static final Duration LIMIT = Duration.ofMinutes(15);
@@ -94,6 +95,13 @@ public final class Corrections {
       case DELETE_FEW -> delete(step, 8);
       case DELETE_MANY -> delete(step, 50_000);
       case DISTINCT -> correct(step, replace("DISTINCT *", ""), all.plus(repeats, -1));
+      case ROW_NUMBER ->
+          correct(
+              step,
+              replace(
+                  "*",
+                  "QUALIFY ROW_NUMBER() OVER (PARTITION BY advertiser_id, __time, event_id) = 1"),
+              all.plus(repeats, -1));
       case GROUP_BY_ID -> {
         String others =
             Stream.of("__time, publisher, user_id, spend_micros, gen, ".concat(KEYS).split(", "))

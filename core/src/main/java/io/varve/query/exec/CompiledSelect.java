@@ -129,7 +129,12 @@ public final class CompiledSelect {
    * column then hold whole groups, and may use {@link Scan#writeWholeGroups}.
    */
   public boolean groupsBy(int column) {
-    for (Expr key : select.groupBy()) {
+    return includes(select.groupBy(), column);
+  }
+
+  /** Whether rows with equal keys share one value of a column. */
+  public static boolean includes(List<Expr> keys, int column) {
+    for (Expr key : keys) {
       Expr.ColumnRef plainKey = ExprShapes.asColumn(key);
       // The two zeros of a double are one group, but lie in different slots.
       if (plainKey != null && plainKey.index() == column && key.type() != ColumnType.DOUBLE) {

@@ -160,10 +160,8 @@ final class JobAttempt {
   }
 
   private CompletableFuture<Void> rewrite(JobSource source, List<Node> helpers) {
-    inputRows = new InputSplit(source.input(), Slots.ALL).rowsRead();
-    if (source.readsItsInput()) {
-      return source.finish(sink(false)).thenApply(_ -> null);
-    }
+    inputRows = source.rows();
+
     for (boolean early : List.of(true, false)) {
       List<List<Entry>> side =
           source.input().stream().filter(entries -> source.isEarly(entries) == early).toList();

@@ -34,9 +34,9 @@ interface JobSource {
     return false;
   }
 
-  /** Whether {@link #finish} fetches the input in an order of its own, and nothing is processed. */
-  default boolean readsItsInput() {
-    return false;
+  /** How many rows it reads. */
+  default long rows() {
+    return input().stream().mapToLong(Run::rowsOf).sum();
   }
 
   /** Takes some buckets of the input, and uploads the rows that come of them. */

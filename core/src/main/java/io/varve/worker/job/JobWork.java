@@ -51,16 +51,33 @@ final class JobWork {
       source =
           spec.compaction()
               ? pinned.thenApplyAsync(this::compaction, context.jobs().executor())
-              : planned((tables, plan) ->
-                  new SqlSource(context, tables, spec, plan.query(), () -> cancelled));
+              : planned(this::windowed, this::sourceOf);
     }
     return source;
   }
 
+  private @Nullable JobSource windowed(Timeline tables, SqlQuery request) {
+    PartitionedQuery query =
+        PartitionedQuery.ofWindows(
+            runner -> SqlPlanner.planReplace(request, tables, runner).query());
+    return query == null
+        ? null
+        : new PartitionedSource(context, tables, spec, query, () -> cancelled);
+  }
+
+  private JobSource sourceOf(Timeline tables, ReplacePlan plan) {
+    PartitionedQuery query = PartitionedQuery.ofGroups(plan.query());
+    return query == null
+        ? new SqlSource(context, tables, spec, plan.query(), () -> cancelled)
+        : new PartitionedSource(context, tables, spec, query, () -> cancelled);
+  }
+
   /** For a DELETE or an UPDATE. */
   CompletableFuture<SegmentEditor> editor() {
-    return planned((tables, plan) ->
-        new SegmentEditor(context, tables.requireTable(spec.table()), plan, () -> cancelled));
+    return planned(
+        (_, _) -> null,
+        (tables, plan) ->
+            new SegmentEditor(context, tables.requireTable(spec.table()), plan, () -> cancelled));
   }
 
   /** Stops the work soon. It is for a lock that has ended, so nothing could be committed anyway. */
@@ -134,20 +151,27 @@ final class JobWork {
 
   /**
    * Planning waits for any subqueries, which need the pool's threads, so it then leaves the pool.
+   *
+   * @param withoutParts what to make of a compound statement whose parts need not be run first
    */
-  private <T> CompletableFuture<T> planned(BiFunction<Timeline, ReplacePlan, T> use) {
+  private <T> CompletableFuture<T> planned(
+      BiFunction<Timeline, SqlQuery, @Nullable T> withoutParts,
+      BiFunction<Timeline, ReplacePlan, T> use) {
     return pinned.thenComposeAsync(
         tables -> {
           SqlQuery request = request();
           ReplacePlan plan = SqlPlanner.planReplace(request, tables, null);
           var runner = new SubqueryRunner(context, tables, () -> cancelled);
           return requireNoValueLost(plan, runner)
-              .thenCompose(_ ->
-                  plan.compound()
-                      ? CompletableFuture.supplyAsync(
-                          () -> use.apply(tables, runParts(request, tables, runner)),
-                          Thread::startVirtualThread)
-                      : CompletableFuture.completedFuture(use.apply(tables, plan)));
+              .thenCompose(_ -> {
+                T ready =
+                    plan.compound() ? withoutParts.apply(tables, request) : use.apply(tables, plan);
+                return ready != null
+                    ? CompletableFuture.completedFuture(ready)
+                    : CompletableFuture.supplyAsync(
+                        () -> use.apply(tables, runParts(request, tables, runner)),
+                        Thread::startVirtualThread);
+              });
         },
         context.jobs().executor());
   }
@@ -178,7 +202,7 @@ final class JobWork {
           ? failure
           : new VarveException(
               ErrorCode.TOO_LARGE,
-              "A job holds a window's input, a union and a subquery in memory, up to %,d rows each, and this one's is too large. To remove duplicates, use DISTINCT or GROUP BY, which take any size"
+              "A job holds a union or a subquery in memory, up to %,d rows, and this one's is too large. So it does a window's input, unless the window has a PARTITION BY and the statement no join, subquery or grouping"
                   .formatted(runner.limits().maxRows()),
               failure);
     }

@@ -34,9 +34,9 @@ record Region(Axes axes, List<Entry> entries, long slots, Interval times) {
   record Axes(int keyColumn, @Nullable TimeBuckets periods, Granularity buckets) {
     private static final TimeBuckets MILLISECONDS = TimeBuckets.of("PT0.001S", null, "UTC");
 
-    static Axes of(CompiledSelect grouping, TableSchema schema) {
+    static Axes of(List<Expr> keys, TableSchema schema) {
       TimeBuckets periods = null;
-      for (Expr key : grouping.select().groupBy()) {
+      for (Expr key : keys) {
         if (ExprShapes.isTime(key)) {
           periods = MILLISECONDS;
         } else if (periods == null
@@ -46,7 +46,8 @@ record Region(Axes axes, List<Entry> entries, long slots, Interval times) {
         }
       }
       int key = schema.keyColumn();
-      return new Axes(grouping.groupsBy(key) ? key : -1, periods, schema.segmentGranularity());
+      return new Axes(
+          CompiledSelect.includes(keys, key) ? key : -1, periods, schema.segmentGranularity());
     }
   }
 

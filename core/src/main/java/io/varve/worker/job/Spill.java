@@ -5,7 +5,6 @@ import io.varve.query.exec.Limits;
 import io.varve.query.exec.read.ExprShapes;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Expr.Compare.Op;
-import io.varve.query.plan.Params;
 import io.varve.query.plan.Select;
 import io.varve.query.plan.Value;
 import io.varve.schema.Column;
@@ -85,8 +84,7 @@ final class Spill {
   Spill(
       WorkerContext context,
       TableSchema source,
-      Select grouping,
-      Params params,
+      PartitionedQuery query,
       Interval times,
       Range kept,
       Limits limits) {
@@ -106,8 +104,12 @@ final class Spill {
             List.of(PARTITION.name()),
             List.of(),
             null);
-    withKeys = new RowMapping(withKeys(grouping, times), source.types(), params);
-    List<Expr> exprs = new ArrayList<>(grouping.groupBy());
+    Select grouping = query.scan().stages().getFirst();
+    withKeys =
+        new RowMapping(
+            withKeys(grouping, query.keys(), times), source.types(), query.scan().params());
+    List<Expr> exprs =
+        new ArrayList<>(grouping.grouped() ? grouping.groupBy() : grouping.outputs());
     exprs.add(TIME);
     Optional.ofNullable(grouping.filter()).ifPresent(exprs::add);
     grouping.aggregates().forEach(aggregate -> exprs.addAll(aggregate.exprs()));
@@ -115,10 +117,10 @@ final class Spill {
   }
 
   /** The source's columns, followed by the keys. */
-  private Select withKeys(Select grouping, Interval times) {
+  private Select withKeys(Select grouping, List<Expr> keys, Interval times) {
     List<Expr> outputs = new ArrayList<>();
     source.types().forEach(type -> outputs.add(new Expr.ColumnRef(outputs.size(), type)));
-    outputs.addAll(grouping.groupBy());
+    outputs.addAll(keys);
     List<Expr> terms = new ArrayList<>();
     terms.add(new Expr.Compare(Op.GE, TIME, new Expr.Literal(Value.ofTimestamp(times.start()))));
     terms.add(new Expr.Compare(Op.LT, TIME, new Expr.Literal(Value.ofTimestamp(times.end()))));

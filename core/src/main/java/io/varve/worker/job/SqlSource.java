@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of a REPLACE's query. One that maps rows to rows streams on every thread, at any size.
  * Its input is cut by key first, so that unless it changes keys or buckets, each piece becomes one
- * finished segment in one pass. One that groups is a {@link GroupedRewrite}. Any other, such as one
- * with a limit, runs on one thread, in memory.
+ * finished segment in one pass. Any other that is no {@link PartitionedQuery}, such as one with a
+ * limit, runs on one thread, in memory.
  */
 final class SqlSource implements JobSource {
   private final WorkerContext context;
@@ -45,8 +45,6 @@ final class SqlSource implements JobSource {
   private final CompiledSelect first;
   private final Limits limits;
   private final List<List<Entry>> input;
-
-  private final boolean groups;
 
   /** What a query that can't be divided has seen so far. */
   private final @Nullable Scan gathered;
@@ -66,36 +64,31 @@ final class SqlSource implements JobSource {
             query.stages().getFirst(),
             query.input().stream().map(Column::type).toList(),
             Functions.LIBRARY);
-    // The planner folds nested queries that map rows into one stage.
-    boolean streams =
-        query.source() instanceof Source.Table
-            && query.stages().size() == 1
-            && mapsRows(first.select());
-    groups = query.source() instanceof Source.Table && groupsApart(query.stages());
+    boolean streams = streams(query);
     limits =
         streams
             ? context.capacity().threadLimits(cancelled)
             : context.capacity().queryLimits(cancelled);
-    gathered = streams || groups ? null : first.open(query.params(), limits);
+    gathered = streams ? null : first.open(query.params(), limits);
     TableView read =
         query.source() instanceof Source.Table(String name) ? pinned.requireTable(name) : null;
     source = read == null ? target : read.schema();
     input = read == null ? List.of() : JobSource.committedIn(read, first.timeRange(query.params()));
   }
 
-  /** Whether each group's rows come out the same whatever the other groups are. */
-  private static boolean groupsApart(List<Select> stages) {
-    return !stages.getFirst().groupBy().isEmpty()
-        && stages.stream().allMatch(SqlSource::keepsAll)
-        && stages.stream().skip(1).noneMatch(Select::grouped);
+  /** The planner folds nested queries that map rows into one stage. */
+  static boolean streams(PlannedQuery query) {
+    return query.source() instanceof Source.Table
+        && query.stages().size() == 1
+        && mapsRows(query.stages().getFirst());
   }
 
-  private static boolean keepsAll(Select stage) {
+  static boolean keepsAll(Select stage) {
     return stage.offset() == 0 && stage.limit() == Select.NO_LIMIT;
   }
 
-  private static boolean mapsRows(Select stage) {
-    return !stage.grouped() && stage.order().isEmpty() && keepsAll(stage);
+  static boolean mapsRows(Select stage) {
+    return !stage.grouped() && keepsAll(stage);
   }
 
   @Override
@@ -105,17 +98,12 @@ final class SqlSource implements JobSource {
 
   @Override
   public boolean divisible() {
-    return gathered == null && !groups;
+    return gathered == null;
   }
 
   @Override
   public List<List<Entry>> input() {
     return input;
-  }
-
-  @Override
-  public boolean readsItsInput() {
-    return groups;
   }
 
   @Override
@@ -153,11 +141,6 @@ final class SqlSource implements JobSource {
 
   @Override
   public CompletableFuture<?> finish(Rewriter.Sink sink) {
-    if (groups) {
-      return new GroupedRewrite(
-              context, source, query, first, limits.cancelled(), this::resultWriter, sink)
-          .run(input.stream().flatMap(List::stream).toList());
-    }
     return context.jobs().supply(this::writeRemainder).thenCompose(sink::take);
   }
 

@@ -6,6 +6,13 @@ import static io.varve.segment.SampleRows.cells;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
+import io.varve.query.exec.Limits;
+import io.varve.query.sql.SqlPlanner;
+import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.relation.LocalStages;
+import io.varve.query.sql.relation.PlanRunner;
+import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.schema.Granularity;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
@@ -20,6 +27,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JobsTest {
   private static final int AMOUNT = 5;
@@ -229,6 +238,47 @@ class JobsTest {
     assertThat(rowsLeftBy(select)).isEqualTo(expected);
     rig.diskBytes = rig.storedBytes();
     assertThat(rowsLeftBy(select)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"amount, wide, \"text\"", "\"key\", __time", "TIME_FLOOR(__time, 'PT1M'), flag"})
+  void windowsComeOutTheSameHoweverLittleMemoryAndDiskThereIs(String partition) {
+    rig.append(List.copyOf(rig.appended.subList(0, 2)));
+    String select =
+        """
+        SELECT __time, "key", "text", "real", flag, amount, n AS wide, unset FROM (
+          SELECT *, COUNT(*) OVER (PARTITION BY %1$s) AS n FROM t WHERE %2$s AND amount <> 7
+          QUALIFY RANK() OVER (PARTITION BY %1$s, "real" ORDER BY __time DESC) = 1)
+        """
+            .formatted(partition, FIRST_TWO_HOURS);
+    RowBatch all = RowBatch.concat(rig.appended);
+    SqlQuery whole =
+        new SqlQuery("REPLACE INTO t OVERWRITE ALL " + select, List.of(), SqlQuery.DEFAULT_ZONE, 0);
+    RowBatch kept =
+        LocalStages.runAll(
+            SqlPlanner.planReplace(whole, rig.timeline(), runnerOver(all)).query(), Limits.NONE);
+    List<String> expected =
+        bag(RowBatch.concat(List.of(kept, all.byBucket(Granularity.HOUR).get(2 * HOUR))));
+
+    rig.queryBytes = 40_000;
+    assertThat(rowsLeftBy(select)).isEqualTo(expected);
+    rig.diskBytes = rig.storedBytes();
+    assertThat(rowsLeftBy(select)).isEqualTo(expected);
+  }
+
+  private static PlanRunner runnerOver(RowBatch table) {
+    return new PlanRunner() {
+      @Override
+      public CompletableFuture<RowBatch> run(PlannedQuery plan, boolean lookup) {
+        return CompletableFuture.completedFuture(LocalStages.run(plan, 0, table, limits()));
+      }
+
+      @Override
+      public Limits limits() {
+        return Limits.NONE;
+      }
+    };
   }
 
   /** Runs a REPLACE on a new worker, and takes it back. */

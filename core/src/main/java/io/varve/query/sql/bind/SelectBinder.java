@@ -88,7 +88,8 @@ final class SelectBinder {
             : windowing.apply(
                 stage,
                 qualify,
-                first -> evaluation.rows(withSets.apply(first).query()),
+                first ->
+                    evaluation.forWindows(withSets.apply(first).query(), windowing.partition()),
                 evaluation.limits());
     return last.from()
         .then(select.isDistinct() ? distinct(last.stage()) : List.of(last.stage()), items.names());

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlWindow;
@@ -62,6 +63,15 @@ final class Windowing {
 
   boolean isEmpty() {
     return windows.isEmpty();
+  }
+
+  /** The inputs by which every window is partitioned. */
+  public List<Integer> partition() {
+    return IntStream.range(0, windows.isEmpty() ? 0 : inputs.size())
+        .boxed()
+        .filter(
+            input -> windows.stream().allMatch(each -> each.ordering().partition().contains(input)))
+        .toList();
   }
 
   /** The column in which windows will find an expression. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,11 @@ public final class Evaluation {
     return await(start(query, true));
   }
 
+  /** The rows for windows that are all partitioned by some of their columns. */
+  public RowBatch forWindows(BoundQuery query, List<Integer> columns) {
+    return await(start(query, (parts, plan) -> parts.runForWindows(plan, columns)));
+  }
+
   /** Runs queries of the same types side by side, and gives all their rows. */
   public RowBatch union(List<BoundQuery> queries) {
     List<CompletableFuture<RowBatch>> running =
@@ -85,6 +91,11 @@ public final class Evaluation {
   }
 
   private CompletableFuture<RowBatch> start(BoundQuery query, boolean lookup) {
+    return start(query, (parts, plan) -> parts.run(plan, lookup));
+  }
+
+  private CompletableFuture<RowBatch> start(
+      BoundQuery query, BiFunction<PlanRunner, PlannedQuery, CompletableFuture<RowBatch>> run) {
     if (++parts > MAX_PARTS) {
       throw SqlErrors.pastLimit("number of subqueries, joins and unions", MAX_PARTS);
     }
@@ -95,7 +106,7 @@ public final class Evaluation {
           runner == null
               ? CompletableFuture.completedFuture(
                   RowBatch.empty(plan.columns().stream().map(Column::type).toList()))
-              : runner.run(plan, lookup);
+              : run.apply(runner, plan);
       started.put(query, rows);
     }
     return rows;

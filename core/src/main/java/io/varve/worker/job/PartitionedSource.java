@@ -7,13 +7,17 @@ import io.varve.query.exec.Limits;
 import io.varve.query.exec.Scan;
 import io.varve.query.exec.read.Span;
 import io.varve.query.plan.Expr;
-import io.varve.query.sql.relation.LocalStages;
-import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.plan.Params;
+import io.varve.query.plan.Select;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Entry;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
 import io.varve.worker.env.Capacity;
 import io.varve.worker.env.Run;
 import io.varve.worker.env.TaskBuffers;
@@ -34,13 +38,13 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a REPLACE that groups, on every thread, in bounded memory and disk.
+ * Runs a {@link PartitionedQuery} on every thread, in bounded memory and disk.
  *
  * <p>As far as the query groups by the table's key or by time, its input is divided into {@link
  * Region regions}, which are grouped where they lie. A region that has too many groups and cannot
  * be divided goes through a {@link Spill}.
  */
-final class GroupedRewrite {
+final class PartitionedSource implements JobSource {
   /** Guesses at what a group takes. Rows that turn out to need more are halved. */
   private static final int BYTES_PER_NUMBER = 48;
 
@@ -52,10 +56,11 @@ final class GroupedRewrite {
   private final WorkerContext context;
   private final WorkerPool pool;
   private final TableSchema source;
-  private final PlannedQuery query;
+  private final PartitionedQuery query;
+  private final Params params;
   private final CompiledSelect grouping;
   private final Function<Packer, ReplaceWriter> results;
-  private final Rewriter.Sink sink;
+  private final List<Entry> entries;
   private final Passes passes;
   private final Limits share;
   private final Limits whole;
@@ -65,58 +70,95 @@ final class GroupedRewrite {
 
   private final long outputRows;
 
-  GroupedRewrite(
+  PartitionedSource(
       WorkerContext context,
-      TableSchema source,
-      PlannedQuery query,
-      CompiledSelect grouping,
-      BooleanSupplier cancelled,
-      Function<Packer, ReplaceWriter> results,
-      Rewriter.Sink sink) {
+      Timeline pinned,
+      JobSpec job,
+      PartitionedQuery query,
+      BooleanSupplier cancelled) {
     this.context = context;
-    this.source = source;
     this.query = query;
-    this.grouping = grouping;
-    this.results = results;
-    this.sink = sink;
+    params = query.scan().params();
+    grouping = query.compile();
+    TableView table = pinned.requireTable(query.table());
+    source = table.schema();
+    entries =
+        JobSource.committedIn(table, grouping.timeRange(params)).stream()
+            .flatMap(List::stream)
+            .toList();
+    TableSchema target = pinned.requireTable(job.table()).schema();
+    results =
+        packer -> new ReplaceWriter(target, job.interval(), context.capacity().heldBytes(), packer);
     pool = context.jobs();
     passes = new Passes(context, pool, context.fetches(), source.keyColumn(), false);
     Capacity capacity = context.capacity();
     whole = capacity.queryLimits(cancelled);
     share = capacity.threadLimits(cancelled);
-    long groupBytes = (1L + grouping.select().aggregates().size()) * BYTES_PER_NUMBER;
-    for (Expr key : grouping.select().groupBy()) {
-      groupBytes += key.type() == ColumnType.STRING ? BYTES_PER_STRING : BYTES_PER_NUMBER;
+    Select first = grouping.select();
+    long groupBytes = (1L + first.aggregates().size()) * BYTES_PER_NUMBER;
+    for (Expr held : first.grouped() ? first.groupBy() : first.outputs()) {
+      groupBytes += held.type() == ColumnType.STRING ? BYTES_PER_STRING : BYTES_PER_NUMBER;
     }
     outputRows = capacity.outputRows(source);
     stepRows = Math.clamp(share.maxBytes() / groupBytes, 1, outputRows);
   }
 
-  CompletableFuture<?> run(List<Entry> input) {
-    Region.Axes axes = Region.Axes.of(grouping, source);
-    return rewrite(Region.of(axes, input, Slots.ALL, grouping.timeRange(query.params())));
+  @Override
+  public TableSchema schema() {
+    return source;
   }
 
-  private CompletableFuture<?> rewrite(Region region) {
+  @Override
+  public boolean divisible() {
+    return false;
+  }
+
+  /** It fetches its rows itself, in an order of its own. */
+  @Override
+  public List<List<Entry>> input() {
+    return List.of();
+  }
+
+  @Override
+  public long rows() {
+    return Run.rowsOf(entries);
+  }
+
+  @Override
+  public CompletableFuture<?> process(
+      List<Rewriter.Input> buckets, TaskBuffers buffers, Rewriter.Sink sink) {
+    throw new IllegalStateException("It has no input");
+  }
+
+  @Override
+  public CompletableFuture<?> finish(Rewriter.Sink sink) {
+    Region.Axes axes = Region.Axes.of(query.keys(), source);
+    return rewrite(Region.of(axes, entries, Slots.ALL, grouping.timeRange(params)), sink);
+  }
+
+  private CompletableFuture<?> rewrite(Region region, Rewriter.Sink sink) {
     if (passes.takesOne(region.piece())) {
       return passes.runInOne(
           region.piece(),
           (_, fetched, buffers) ->
-              pool.forEachAsync(region.parts(outputRows), part -> rewrite(part, fetched, buffers)));
+              pool.forEachAsync(
+                  region.parts(outputRows), part -> rewrite(part, fetched, buffers, sink)));
     }
     for (List<Region> halves : region.halvings()) {
       long rows = halves.stream().mapToLong(half -> Run.rowsOf(half.entries())).sum();
       if ((double) rows <= MAX_REFETCHING * (double) Run.rowsOf(region.entries())) {
-        return WorkerPool.inTurn(halves, this::rewrite);
+        return WorkerPool.inTurn(halves, half -> rewrite(half, sink));
       }
     }
-    return shuffle(region);
+    return shuffle(region, sink);
   }
 
-  private CompletableFuture<?> rewrite(Region region, Inputs fetched, TaskBuffers buffers) {
+  private CompletableFuture<?> rewrite(
+      Region region, Inputs fetched, TaskBuffers buffers, Rewriter.Sink sink) {
     List<Region> crowded = new ArrayList<>();
     return write(
             result -> region.parts(stepRows).forEach(part -> group(part, fetched, result, crowded)))
+        .thenCompose(sink::take)
         .thenCompose(_ ->
             WorkerPool.inTurn(
                 crowded,
@@ -124,6 +166,7 @@ final class GroupedRewrite {
                     shuffle(
                         part,
                         Spill.Range.ALL,
+                        sink,
                         spill -> spill.add(part.piece(), fetched, buffers))));
   }
 
@@ -144,23 +187,27 @@ final class GroupedRewrite {
   }
 
   /** Reads a region that is too large to fetch at once, once for each round that the disk needs. */
-  private CompletableFuture<?> shuffle(Region region) {
+  private CompletableFuture<?> shuffle(Region region, Rewriter.Sink sink) {
     long bytes = region.entries().stream().mapToLong(each -> each.stored().file().length()).sum();
     long rounds = Math.ceilDiv(bytes, Math.max(1, context.scratch().spillBytes()));
     return WorkerPool.inTurn(
         Spill.Range.ALL.parts(rounds),
-        round -> shuffle(region, round, spill -> passes.run(region.piece(), spill::add)));
+        round -> shuffle(region, round, sink, spill -> passes.run(region.piece(), spill::add)));
   }
 
   private CompletableFuture<?> shuffle(
-      Region region, Spill.Range round, Function<Spill, CompletableFuture<?>> fill) {
-    Spill spill =
-        new Spill(context, source, grouping.select(), query.params(), region.times(), round, share);
+      Region region,
+      Spill.Range round,
+      Rewriter.Sink sink,
+      Function<Spill, CompletableFuture<?>> fill) {
+    Spill spill = new Spill(context, source, query, region.times(), round, share);
     return fill.apply(spill)
         .thenCompose(_ ->
             pool.forEachAsync(
                 BinPacking.of(spill.ranges(stepRows), spill::rowsOf, outputRows),
-                ranges -> write(result -> ranges.forEach(range -> group(spill, range, result)))))
+                ranges ->
+                    write(result -> ranges.forEach(range -> group(spill, range, result)))
+                        .thenCompose(sink::take)))
         .whenComplete((_, _) -> spill.close());
   }
 
@@ -193,20 +240,18 @@ final class GroupedRewrite {
   }
 
   private RowBatch groups(Consumer<Scan> input, Limits limits) {
-    Scan scan = grouping.open(query.params(), limits);
+    Scan scan = grouping.open(params, limits);
     input.accept(scan);
-    return LocalStages.run(query, 1, scan.finish(), limits);
+    return query.rest().apply(scan.finish(), limits);
   }
 
-  private CompletableFuture<?> write(Consumer<ReplaceWriter> rows) {
-    return pool.supply(
-            () -> {
-              Packer packer = new Packer(context);
-              ReplaceWriter result = results.apply(packer);
-              rows.accept(result);
-              result.flush();
-              return packer.finish();
-            })
-        .thenCompose(sink::take);
+  private CompletableFuture<List<StoredSegment>> write(Consumer<ReplaceWriter> rows) {
+    return pool.supply(() -> {
+      Packer packer = new Packer(context);
+      ReplaceWriter result = results.apply(packer);
+      rows.accept(result);
+      result.flush();
+      return packer.finish();
+    });
   }
 }
