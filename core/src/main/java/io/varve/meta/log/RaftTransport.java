@@ -151,10 +151,23 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
       throw new IOException("This replica has given up its term");
     }
     AppendEntriesReplyProto reply = await(append(request), () -> keepInTouch(request));
-    if (reply.getResult() == AppendResult.INCONSISTENCY) {
+    if (reply.getResult() == AppendResult.NOT_LEADER) {
+      stepDownFor(nameOf(request.getServerRequest()), reply.getTerm());
+    } else if (reply.getResult() == AppendResult.INCONSISTENCY) {
       forgetProgressIfLost(nameOf(request.getServerRequest()), reply.getNextIndex());
     }
     return reply;
+  }
+
+  /**
+   * Given this reply, Ratis's appender would take the server's lock. A leader that is already
+   * stepping down holds that while it waits, for 5 s, for the appender to end.
+   */
+  private void stepDownFor(String follower, long term) throws IOException {
+    LogAppender appender = Objects.requireNonNull(appenders.get(follower));
+    if (appender.getLeaderState().onFollowerTerm(appender.getFollower(), term)) {
+      throw new IOException(follower + " is in the later term " + term);
+    }
   }
 
   private void compareDisks() {
