@@ -1,10 +1,14 @@
 package io.varve.worker.env;
 
 import io.micrometer.core.instrument.Counter;
+import io.varve.base.Futures;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -54,6 +58,28 @@ public record WorkerPool(Executor executor, int width) {
   public <T> CompletableFuture<Void> forEachAsync(
       List<T> items, Function<T, CompletableFuture<?>> step) {
     return new Pump<>(items, step).start(width);
+  }
+
+  /**
+   * Makes something of each item, and hands it on. That may need a commit, which takes as long as
+   * an upload, so each thread runs one item ahead.
+   */
+  public <T, R> CompletableFuture<Void> pipe(
+      List<T> items,
+      Function<T, CompletableFuture<R>> make,
+      Function<R, CompletableFuture<?>> take) {
+    Queue<CompletableFuture<?>> taking =
+        new ConcurrentLinkedQueue<>(
+            Collections.nCopies(width, CompletableFuture.completedFuture(null)));
+    return forEachAsync(
+            items,
+            item ->
+                make.apply(item)
+                    .thenCompose(made -> {
+                      taking.add(take.apply(made));
+                      return taking.remove();
+                    }))
+        .thenCompose(_ -> Futures.allOf(List.copyOf(taking)));
   }
 
   public static <T> CompletableFuture<Void> inTurn(

@@ -47,7 +47,7 @@ final class JobAttempt {
 
   private static final int SMALLEST_PIECES_PER_WAVE = 16;
 
-  /** A helper downloads one piece while it rewrites another. */
+  /** A helper downloads one piece while it rewrites another, as the job's own worker does. */
   private static final int PIECES_PER_HELPER = 2;
 
   /** Once idle, this worker waits for helpers so many times as long as its own work took. */
@@ -169,7 +169,10 @@ final class JobAttempt {
     }
     long start = context.loop().nanos();
     CompletableFuture<?> own =
-        workHere(source).whenCompleteAsync((_, _) -> limitWait(start), context.loop());
+        CompletableFuture.allOf(
+                workHere(source),
+                source.divisible() ? workHere(source) : CompletableFuture.completedFuture(null))
+            .whenCompleteAsync((_, _) -> limitWait(start), context.loop());
     List<CompletableFuture<?>> strands = new ArrayList<>(List.of(own));
     for (int round = 0; round < PIECES_PER_HELPER; round++) {
       helpers.forEach(helper -> strands.add(workAt(source, helper)));

@@ -30,6 +30,7 @@ import io.varve.worker.rewrite.ReplaceWriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -133,15 +134,17 @@ final class SegmentEditor {
         .run(
             piece,
             (pass, fetched, _) ->
-                pool.forEachAsync(
+                pool.pipe(
                     pass.entries(),
                     entry ->
-                        pool.supply(() -> changes.test(fetched.get(entry)))
-                            .thenCompose(changed ->
-                                changed
-                                    ? pool.supply(() -> rewrite(entry, fetched.get(entry)))
-                                        .thenCompose(sink::take)
-                                    : CompletableFuture.completedFuture(null))));
+                        pool.supply(() ->
+                            changes.test(fetched.get(entry))
+                                ? Optional.of(rewrite(entry, fetched.get(entry)))
+                                : Optional.<Command.Edit>empty()),
+                    edit ->
+                        edit.isPresent()
+                            ? sink.take(edit.get())
+                            : CompletableFuture.completedFuture(null)));
   }
 
   private boolean hasMatch(Segment segment) {

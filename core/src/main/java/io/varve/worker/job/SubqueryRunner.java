@@ -13,7 +13,6 @@ import io.varve.segment.column.RowBatch;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.worker.env.WorkerContext;
-import io.varve.worker.env.WorkerPool;
 import io.varve.worker.rewrite.InputSplit;
 import io.varve.worker.rewrite.Passes;
 import java.util.concurrent.CompletableFuture;
@@ -53,11 +52,9 @@ record SubqueryRunner(WorkerContext context, Timeline tables, BooleanSupplier ca
         .run(
             new InputSplit(JobSource.committedIn(table, first.timeRange(plan.params())), Slots.ALL),
             (pass, fetched, _) ->
-                WorkerPool.inTurn(
-                    pass.entries(),
-                    entry ->
-                        CompletableFuture.runAsync(
-                            () -> scan.add(fetched.get(entry)), context.jobs().executor())))
+                CompletableFuture.runAsync(
+                    () -> pass.entries().forEach(entry -> scan.add(fetched.get(entry))),
+                    context.jobs().executor()))
         .thenApplyAsync(
             _ -> LocalStages.run(plan, 1, scan.finish(), limits()), context.jobs().executor());
   }

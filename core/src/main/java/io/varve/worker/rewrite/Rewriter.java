@@ -1,6 +1,5 @@
 package io.varve.worker.rewrite;
 
-import io.varve.base.Futures;
 import io.varve.schema.TableSchema;
 import io.varve.segment.Division;
 import io.varve.segment.Segment;
@@ -15,10 +14,8 @@ import io.varve.worker.env.WorkerPool;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Cuts each of some buckets' rows into pieces by key, and rewrites the pieces on a whole pool. */
 public final class Rewriter {
@@ -69,26 +66,8 @@ public final class Rewriter {
             .toList();
     return WorkerPool.inTurn(inputs, bucket -> resort(bucket, buffers))
         .thenCompose(_ -> pool.supply(() -> sharesOf(inputs)))
-        .thenCompose(shares -> writeAll(shares, sink));
-  }
-
-  /**
-   * A sink may need a commit, which takes as long as an upload. So each thread runs one share ahead
-   * of it.
-   */
-  private CompletableFuture<Void> writeAll(List<List<MergerOutput>> shares, Sink sink) {
-    Queue<CompletableFuture<?>> taking =
-        new ConcurrentLinkedQueue<>(
-            Collections.nCopies(pool.width(), CompletableFuture.completedFuture(null)));
-    return pool.forEachAsync(
-            shares,
-            share ->
-                pool.supply(() -> write(share))
-                    .thenCompose(segments -> {
-                      taking.add(sink.take(segments));
-                      return taking.remove();
-                    }))
-        .thenCompose(_ -> Futures.allOf(List.copyOf(taking)));
+        .thenCompose(
+            shares -> pool.pipe(shares, share -> pool.supply(() -> write(share)), sink::take));
   }
 
   /** Sorts inputs that have another key, or each piece would have to search all their rows. */
