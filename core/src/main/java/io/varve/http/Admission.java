@@ -56,6 +56,7 @@ record Admission(HttpRoutes routes, Tokens tokens, Semaphore bodyBudget) {
     } catch (IllegalArgumentException e) {
       throw VarveException.badInput("Malformed URL: " + e.getMessage());
     }
+    route.checkQuery(request.queryParameters().keySet());
     var body = new RequestBody(bodyBudget, HttpUtil.getContentLength(head, -1L));
     try {
       return new Exchange(route, request, body, route.opener().apply(request));

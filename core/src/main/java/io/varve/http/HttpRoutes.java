@@ -1,9 +1,12 @@
 package io.varve.http;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.varve.base.VarveException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -20,7 +23,23 @@ public final class HttpRoutes {
   public interface Handler extends Function<HttpRequest, CompletableFuture<HttpResponse>> {}
 
   record Route(
-      String verb, List<String> parts, Access access, Function<HttpRequest, Handler> opener) {
+      String verb,
+      List<String> parts,
+      Set<String> queryNames,
+      Access access,
+      Function<HttpRequest, Handler> opener) {
+
+    /** A write that ignored {@code ?dryRun} or a misspelled {@code ?producer} would do harm. */
+    void checkQuery(Set<String> given) {
+      if (access.includes(Access.WRITE) && !queryNames.containsAll(given)) {
+        throw VarveException.badInput(
+            "This write does not honour the URL parameters %s. It takes %s"
+                .formatted(
+                    new TreeSet<>(given)
+                        .stream().filter(name -> !queryNames.contains(name)).toList(),
+                    queryNames.isEmpty() ? "none" : new TreeSet<>(queryNames)));
+      }
+    }
 
     boolean matches(String[] path) {
       if (path.length != parts.size()) {
@@ -51,8 +70,9 @@ public final class HttpRoutes {
   }
 
   /**
-   * Serves a pattern such as {@code /v1/tables/{table}}, with or without a trailing slash. The
-   * handler runs on an I/O thread and must not block. It may throw or fail its future.
+   * Serves a pattern such as {@code /v1/tables/{table}}, with or without a trailing slash. A write
+   * names the URL parameters that it takes, as in {@code /append?producer&seq}, and refuses others.
+   * The handler runs on an I/O thread and must not block. It may throw or fail its future.
    */
   public void add(
       String verb,
@@ -69,7 +89,9 @@ public final class HttpRoutes {
    */
   public void addUpload(
       String verb, String pattern, Access access, Function<HttpRequest, Handler> opener) {
-    routes.add(new Route(verb, List.of(split(pattern)), access, opener));
+    var uri = new QueryStringDecoder(pattern);
+    routes.add(
+        new Route(verb, List.of(split(uri.rawPath())), uri.parameters().keySet(), access, opener));
   }
 
   /**

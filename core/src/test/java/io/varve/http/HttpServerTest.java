@@ -44,6 +44,7 @@ final class HttpServerTest {
     routes.add("GET", "/things/{id}", Access.READ, r -> text(r.path("id") + " " + r.query("q")));
     routes.add("POST", "/hash", Access.WRITE, r -> text("" + Arrays.hashCode(r.body())));
     routes.add("POST", "/order", Access.WRITE, r -> text(r.json(Order.class).item()));
+    routes.add("DELETE", "/things?through", Access.WRITE, r -> text("" + r.query("through")));
     routes.add("GET", "/open", Access.OPEN, _ -> text("hello"));
     routes.add(
         "POST",
@@ -76,6 +77,15 @@ final class HttpServerTest {
     assertThat(client.ask("GET /things/x?q=1&q=2", "").status()).isEqualTo(400);
     assertThat(client.ask("GET /open", "", "Connection: close").body()).isEqualTo("hello");
     assertThat(client.closedByServer()).isTrue();
+  }
+
+  @Test
+  void aWriteRefusesUrlParametersThatItWouldIgnore() throws IOException {
+    assertThat(client.ask("DELETE /things?through=5", "").body()).isEqualTo("5");
+    assertThat(client.ask("DELETE /things?thru=5", "").body())
+        .contains("BAD_INPUT", "[thru]", "[through]");
+    assertThat(client.ask("POST /hash?dryRun=true", "x").status()).isEqualTo(400);
+    assertThat(client.ask("GET /things/x?pretty", "").status()).isEqualTo(200);
   }
 
   @Test

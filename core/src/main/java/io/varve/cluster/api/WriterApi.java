@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What routers ask of writers. */
 public final class WriterApi {
-  public static final String APPEND_PATH = "/v1/tables/{table}/append";
+  public static final String APPEND_PATH = "/v1/tables/{table}/append?producer&seq";
 
   /** Answers once the batch is committed. */
   public static final Method<Append, Appended> APPEND =
@@ -56,14 +56,11 @@ public final class WriterApi {
       long sending,
       InputFormat format,
       byte[] body) {
-    private static final Set<String> PARAMETERS = Set.of("producer", "seq");
+
     private static final Set<String> ENCODINGS = Set.of("gzip", "x-gzip", "identity");
 
     public static Append of(HttpRequest request) {
-      // A misspelled "producer" must not quietly turn a retry into a second batch.
-      if (!PARAMETERS.containsAll(request.queryParameters().keySet())) {
-        throw VarveException.badInput("An append takes only the parameters 'producer' and 'seq'");
-      }
+
       String producer = request.query("producer");
       Long seq = request.queryNumber("seq");
       if ((producer == null) != (seq == null)) {

@@ -23,7 +23,7 @@ record PartRoutes(CatalogLink catalog, Session session, PartForwarder workers) {
   private record Stored(long part, long rows, boolean duplicate) {}
 
   void addTo(HttpRoutes routes) {
-    routes.addUpload("POST", "/v1/replaces/{id}/data", Access.WRITE, this::open);
+    routes.addUpload("POST", "/v1/replaces/{id}/data?part", Access.WRITE, this::open);
   }
 
   private HttpRoutes.Handler open(HttpRequest head) {

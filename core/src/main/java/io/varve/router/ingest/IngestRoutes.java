@@ -47,7 +47,7 @@ public final class IngestRoutes {
     routes.add("DELETE", STREAM, Access.ADMIN, streams::delete);
     RejectedActions rejected = new RejectedActions(meta, node.rpc(), observe);
     routes.add("POST", STREAM + "/rejected/replay", Access.ADMIN, rejected::replay);
-    routes.add("DELETE", STREAM + "/rejected", Access.ADMIN, rejected::discard);
+    routes.add("DELETE", STREAM + "/rejected?through", Access.ADMIN, rejected::discard);
     routes.add("POST", STREAM + "/reset", Access.ADMIN, streams::reset);
     routes.add(
         "GET", STREAM + "/rejected", Access.READ, new RejectedListing(meta, node.objects())::get);

@@ -95,7 +95,7 @@ record SqlRequest(
     SqlRequest request = of(http);
     ContextKeys.checkWrite(request.queryContext().values().keySet());
     Set<String> strays = new TreeSet<>(request.others.keySet());
-    strays.addAll(http.queryParameters().keySet());
+
     if (!strays.isEmpty()) {
       throw VarveException.badInput(
           "A write does not honour " + strays + ": its settings go in the body's \"context\"");
