@@ -13,7 +13,7 @@ import org.apache.kafka.common.config.ConfigException;
 /** Which of a Kafka consumer's settings a stream may choose, and which may be shown again. */
 public final class KafkaSettings {
   /** How streams always read, since counting each record once rests on it. */
-  public static final Map<String, String> FIXED =
+  private static final Map<String, String> FIXED =
       Map.of(
           "isolation.level", "read_committed",
           "enable.auto.commit", "false",

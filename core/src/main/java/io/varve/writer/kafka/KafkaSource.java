@@ -1,80 +1,92 @@
 package io.varve.writer.kafka;
 
+import io.varve.base.ErrorCode;
 import io.varve.base.Pools;
+import io.varve.base.VarveException;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.command.LogPosition;
-import io.varve.writer.kafka.KafkaClients.Pace;
+import io.varve.writer.kafka.Fetcher.Pace;
 import io.varve.writer.source.RecordSource;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
-import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.LogTruncationException;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A Kafka topic, read on a thread of its own with no consumer group.
  *
- * <p>When a topic is recreated, the consumer silently goes on at the old offsets in the new log,
- * and it never tells a record's topic id. But it fetches by the id in its metadata, so it can only
- * cross over after a metadata update. After each one, records are held back until a broker has
- * confirmed the id.
+ * <p>It sends its own fetches, because Kafka's consumer inflates each record whole before anyone
+ * can refuse it. After any failure it starts again from new connections.
  */
 public final class KafkaSource implements RecordSource {
-  private static final Duration MAX_IDLE_WAIT = Duration.ofSeconds(1);
-  private static final Duration PROBE_PERIOD = Duration.ofSeconds(3);
-  private static final Duration WAITING_PROBE_PERIOD = Duration.ofSeconds(8);
-  private static final int MAX_CHUNK_RECORDS = 16_000;
-  private static final int MAX_CHUNK_BYTES = 2 << 20;
+  private static final Duration MAX_SILENCE = Duration.ofSeconds(1);
 
-  /** After this many, the consumer is exchanged for one that costs less while nothing arrives. */
-  private static final int MAX_EMPTY_READS = 10;
+  /** More than a lightly loaded task gets in a chunk period, so that the period sets the pace. */
+  private static final int MIN_FETCH_BYTES = 512 << 10;
+
+  /**
+   * After a read that found nothing, the broker answers with the first record, and seldom before.
+   */
+  private static final Duration QUIET_HOLD = Duration.ofSeconds(4);
+
+  /** How soon new partitions are noticed. */
+  private static final Duration REFRESH_PERIOD = Duration.ofSeconds(6);
+
+  private static final String ALLOWED_URLS = "org.apache.kafka.sasl.oauthbearer.allowed.urls";
 
   private final StreamSpec spec;
   private final Duration chunkPeriod;
-  private final TopicWatch watch;
   private final ExecutorService thread;
+  private final LogEnds ends;
 
-  /** Where the consumer stands, or nothing if a failure has left that in doubt. */
-  private final SortedMap<Integer, LogPosition> positions = new TreeMap<>();
-
-  private @Nullable Consumer<byte[], byte[]> consumer;
-  private boolean idInDoubt;
+  private @Nullable KafkaLink link;
+  private @Nullable Fetcher fetcher;
+  private @Nullable KafkaException damage;
+  private @Nullable String toldUnserved;
   private volatile boolean struggling;
-  private Pace pace;
-  private long emptyReads;
-
-  /** Notices new partitions and absent brokers, of which an idle consumer says nothing. */
-  private CompletableFuture<Boolean> probe = CompletableFuture.completedFuture(true);
-
-  private long probedAtNanos = System.nanoTime();
-
-  public KafkaSource(ExecutorService thread, StreamSpec spec, Duration chunkPeriod) {
-    this.spec = spec;
-    this.chunkPeriod = chunkPeriod;
-    pace = Pace.reading(chunkPeriod);
-    watch = new TopicWatch(spec);
-    this.thread = thread;
-  }
+  private boolean quiet;
+  private long readAtNanos = System.nanoTime();
 
   /** Kafka's client asks for OAuth tokens only at URLs that the process has listed, with commas. */
   public static void allowOauthUrls(String urls) {
-    System.setProperty(KafkaClients.ALLOWED_URLS, urls);
+    System.setProperty(ALLOWED_URLS, urls);
+  }
+
+  /** Takes over an executor of one thread. */
+  public KafkaSource(ExecutorService thread, StreamSpec spec, Duration chunkPeriod) {
+    this.spec = spec;
+    this.chunkPeriod = chunkPeriod;
+    this.thread = thread;
+    ends = new LogEnds(spec, chunkPeriod);
+  }
+
+  @Override
+  public CompletableFuture<Topic> describe() {
+    return onThread(() -> new TopicWatch(link()).describe());
+  }
+
+  @Override
+  public CompletableFuture<Fetch> fetch(Topic topic, SortedMap<Integer, LogPosition> from) {
+    return onThread(() -> read(topic, from));
+  }
+
+  /**
+   * Where partitions end, no earlier than now. If Kafka does not tell, the future may never
+   * complete, so the caller must complete it in the end.
+   */
+  public CompletableFuture<Map<Integer, Long>> ends(Collection<Integer> partitions) {
+    return ends.ask(partitions);
   }
 
   /** Whether some broker failed to answer when last asked. Any thread may call it. */
@@ -84,186 +96,176 @@ public final class KafkaSource implements RecordSource {
 
   /** Succeeds if the leader of each of the topic's partitions answers on a new connection. */
   public static CompletableFuture<?> probe(StreamSpec spec) {
-    var source = new KafkaSource(Pools.fixed("kafka-probe", 1), spec, MAX_IDLE_WAIT);
+    var source = new KafkaSource(Pools.fixed("kafka-probe", 1), spec, MAX_SILENCE);
     return source.describe().whenComplete((_, _) -> source.close());
-  }
-
-  @Override
-  public CompletableFuture<Topic> describe() {
-    return onThread(watch::describe);
-  }
-
-  @Override
-  public CompletableFuture<Fetch> fetch(Topic topic, SortedMap<Integer, LogPosition> from) {
-    return onThread(() -> probeAgrees(topic) ? read(topic, from) : new TopicChanged());
-  }
-
-  /** Asks the brokers where partitions end now, beside any fetch. */
-  public CompletableFuture<Map<Integer, Long>> ends(Collection<Integer> partitions) {
-    return CompletableFuture.completedFuture(partitions)
-        .thenComposeAsync(watch::ends)
-        .exceptionally(_ -> Map.of());
   }
 
   private <T> CompletableFuture<T> onThread(Supplier<T> work) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            T result = work.get();
-            struggling = false;
-            return result;
+            return work.get();
           } catch (RuntimeException | LinkageError failure) {
             struggling = true;
-            positions.clear();
-            throw KafkaClients.explain(spec, failure);
+            disconnect();
+            // The cause is left out, because the client's messages can quote a login's settings.
+            throw new VarveException(ErrorCode.UNAVAILABLE, complaint(why(failure)));
           }
         },
         thread);
   }
 
-  /** Reading doesn't wait for a probe, unless the one before has failed or disagreed. */
-  private boolean probeAgrees(Topic topic) {
-    if (!probe.isDone()) {
-      return true;
+  private KafkaLink link() {
+    if (link == null) {
+      link = new KafkaLink(spec);
     }
-    boolean agreed = !probe.isCompletedExceptionally() && probe.join();
-    Duration period = waiting() ? WAITING_PROBE_PERIOD : PROBE_PERIOD;
-    if (!agreed || System.nanoTime() - probedAtNanos >= period.toNanos()) {
-      probedAtNanos = System.nanoTime();
-      probe = watch.matches(topic);
-    }
-    return agreed || probe.join();
+    return link;
   }
 
   private Fetch read(Topic topic, SortedMap<Integer, LogPosition> from) {
-    if (from.isEmpty()) {
-      LockSupport.parkNanos(MAX_IDLE_WAIT.toNanos());
-      return new Records(List.of(), Map.of(), Map.of());
+    if (fetcher != null && !fetcher.standsAt(from)) {
+      disconnect();
     }
-    setPace(emptyReads < MAX_EMPTY_READS ? Pace.reading(chunkPeriod) : Pace.WAITING);
-    Fetch found = pollOrFindRanges(seek(from));
-    boolean nothing = found instanceof Records records && records.next().isEmpty();
-    emptyReads = nothing ? emptyReads + 1 : 0;
-    if (idInDoubt && !nothing) {
-      if (!watch.matches(topic).join()) {
-        positions.clear();
-        return new TopicChanged();
+    KafkaLink brokers = link();
+    long deadline =
+        System.nanoTime() + (quiet ? QUIET_HOLD : MAX_SILENCE.plus(chunkPeriod)).toNanos();
+    while (new TopicWatch(brokers).matches(topic)) {
+      if (damage != null) {
+        throw damage;
       }
-      idInDoubt = false;
-    }
-    return found;
-  }
-
-  private boolean waiting() {
-    return pace.equals(Pace.WAITING);
-  }
-
-  private void setPace(Pace wanted) {
-    if (!wanted.equals(pace)) {
-      closeConsumer();
-      pace = wanted;
-    }
-  }
-
-  private void closeConsumer() {
-    Consumer<byte[], byte[]> open = consumer;
-    consumer = null;
-    positions.clear();
-    if (open != null) {
-      open.close(CloseOptions.timeout(Duration.ZERO));
-    }
-  }
-
-  private Consumer<byte[], byte[]> seek(SortedMap<Integer, LogPosition> from) {
-    if (consumer == null) {
-      consumer = KafkaClients.consumer(spec, pace, () -> idInDoubt = true);
-    }
-    Consumer<byte[], byte[]> open = consumer;
-    if (!positions.equals(from)) {
-      open.assign(from.keySet().stream().map(this::partition).toList());
-      from.forEach((number, position) -> open.seek(partition(number), toKafka(position)));
-      positions.clear();
-      positions.putAll(from);
-    }
-    return open;
-  }
-
-  private Fetch pollOrFindRanges(Consumer<byte[], byte[]> open) {
-    try {
-      return poll(open);
-    } catch (OffsetOutOfRangeException lost) {
-      positions.clear();
-      idInDoubt = true;
-      if (lost instanceof LogTruncationException cut && !cut.divergentOffsets().isEmpty()) {
-        Map<Integer, Long> from = new TreeMap<>();
-        cut.divergentOffsets()
-            .forEach((partition, at) -> from.put(partition.partition(), at.offset()));
-        return new Diverged(from);
+      if (fetcher == null) {
+        fetcher = new Fetcher(brokers, from);
       }
-      return new OutOfRange(
-          watch.ranges(lost.partitions().stream().map(TopicPartition::partition).toList()).join());
+      String unserved = whyUnserved(brokers, fetcher);
+      if (!Objects.equals(unserved, toldUnserved)) {
+        toldUnserved = unserved;
+        return new Unserved(unserved);
+      }
+      Fetch found = collect(brokers, topic, fetcher);
+      long left = deadline - System.nanoTime();
+      if (found != null || left <= 0) {
+        quiet = found == null;
+        return found == null ? new Records(List.of(), Map.of(), Map.of()) : found;
+      }
+      brokers.refreshIfOlderThan(REFRESH_PERIOD);
+      // The extra moment lets a held fetch and this read end in one wake-up.
+      fetcher.exchange(pace(brokers), Duration.ofNanos(left).plus(KafkaLink.RETRY));
+      struggling = fetcher.struggles();
+      ends.hear(fetcher.cursors(), !quiet);
     }
+    disconnect();
+    return new TopicChanged();
   }
 
-  /** Takes what one response holds, in small polls, since compression hides how big it is. */
-  private Records poll(Consumer<byte[], byte[]> open) {
-    List<SourceRecord> records = new ArrayList<>();
+  /** The time that the task took since the last chunk counts towards the next one's period. */
+  private Pace pace(KafkaLink brokers) {
+    Duration rest = chunkPeriod.minusNanos(System.nanoTime() - readAtNanos);
+    Duration hold = quiet ? QUIET_HOLD : rest.isPositive() ? rest : chunkPeriod;
+    return new Pace(
+        brokers.chosen(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, (int) Math.max(1, hold.toMillis())),
+        brokers.chosen(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, quiet ? 1 : MIN_FETCH_BYTES));
+  }
+
+  /** What has arrived, or null if nothing has. */
+  private @Nullable Fetch collect(KafkaLink brokers, Topic topic, Fetcher open) {
+    for (PartitionCursor cursor : open.cursors()) {
+      if (cursor.loss() != null) {
+        return explain(brokers, topic, cursor);
+      }
+    }
+    long start = System.nanoTime();
+    Records records = harvest(open.cursors());
+    if (records.next().isEmpty()) {
+      return null;
+    }
+    readAtNanos = start;
+    if (open.cursors().stream().anyMatch(cursor -> cursor.position().offset() < cursor.end())) {
+      // On a backlog, the broker works on the next fetch while the task decodes this one.
+      open.exchange(pace(brokers), Duration.ZERO);
+    }
+    return records;
+  }
+
+  /** A damaged batch fails the next read, so that what came before it, or beside it, is kept. */
+  private Records harvest(List<PartitionCursor> cursors) {
+    Harvest harvest = new Harvest();
     Map<Integer, LogPosition> next = new TreeMap<>();
-    long bytes = 0;
-    Duration firstWait = waiting() ? pace.hold() : MAX_IDLE_WAIT;
-    ConsumerRecords<byte[], byte[]> polled;
-    do {
-      polled = open.poll(records.isEmpty() ? firstWait : Duration.ZERO);
-      for (ConsumerRecord<byte[], byte[]> record : polled) {
-        byte[] value = record.value();
-        if (value == null) {
-          continue;
-        }
-        int size = Math.max(0, record.serializedValueSize());
-        int epoch = record.leaderEpoch().orElse(LogPosition.NO_EPOCH);
-        records.add(new SourceRecord(record.partition(), record.offset(), epoch, value, size));
-        bytes += value.length;
-      }
-      polled
-          .nextOffsets()
-          .forEach(
-              (partition, at) -> next.put(partition.partition(), move(partition.partition(), at)));
-    } while (polled.count() == KafkaClients.MAX_POLL_RECORDS
-        && records.size() < MAX_CHUNK_RECORDS
-        && bytes < MAX_CHUNK_BYTES);
     Map<Integer, Long> ends = new TreeMap<>();
-    next.forEach((number, position) ->
-        open.currentLag(partition(number))
-            .ifPresent(lag -> ends.put(number, position.offset() + lag)));
-    return new Records(records, next, ends);
+    for (PartitionCursor cursor : cursors) {
+      LogPosition before = cursor.position();
+      try {
+        cursor.readInto(harvest);
+      } catch (KafkaException failure) {
+        damage = failure;
+      }
+      if (!cursor.position().equals(before)) {
+        next.put(cursor.partition(), cursor.position());
+        ends.put(cursor.partition(), Math.max(cursor.end(), cursor.position().offset()));
+      }
+    }
+    return new Records(harvest.records(), next, ends);
   }
 
-  /** The client also lists partitions that have not moved, and then leaves their epoch out. */
-  private LogPosition move(int partition, OffsetAndMetadata to) {
-    return positions.merge(
-        partition,
-        new LogPosition(to.offset(), to.leaderEpoch().orElse(LogPosition.NO_EPOCH)),
-        (before, after) -> before.offset() == after.offset() ? before : after);
+  /** Epochs and ranges are asked for by the topic's name, so its id is confirmed afterwards. */
+  private Fetch explain(KafkaLink brokers, Topic topic, PartitionCursor cursor) {
+    TopicWatch watch = new TopicWatch(brokers);
+    Fetch loss =
+        cursor.loss() instanceof PartitionCursor.CutBack cut
+            ? new Diverged(Map.of(cursor.partition(), cut.offset()))
+            : new OutOfRange(watch.ranges(List.of(cursor.partition())));
+    brokers.awaitRefresh();
+    boolean same = watch.matches(topic);
+    disconnect();
+    return same ? loss : new TopicChanged();
   }
 
-  /** Given an epoch, the client asks the leader whether the log still leads to this offset. */
-  private static OffsetAndMetadata toKafka(LogPosition position) {
-    Optional<Integer> epoch =
-        Optional.of(position.epoch()).filter(known -> known != LogPosition.NO_EPOCH);
-    return new OffsetAndMetadata(position.offset(), epoch, "");
+  private @Nullable String whyUnserved(KafkaLink brokers, Fetcher open) {
+    OptionalInt first =
+        open.cursors().stream()
+            .filter(PartitionCursor::isUnserved)
+            .mapToInt(PartitionCursor::partition)
+            .min();
+    return first.isEmpty() ? null : complaint(brokers.whyUnserved(first.getAsInt()));
   }
 
-  private TopicPartition partition(int number) {
-    return new TopicPartition(spec.topic(), number);
+  private String complaint(String why) {
+    return "Topic " + spec.topic() + " can't be read: " + why;
   }
 
-  /** Returns at once. The clients close when any fetch has ended. */
+  private String why(Throwable failure) {
+    Throwable deeper = failure.getCause();
+    if (failure instanceof UnknownTopicOrPartitionException) {
+      return "it does not exist.";
+    }
+    if (String.valueOf(failure.getMessage()).contains(ALLOWED_URLS)) {
+      return "its OAuth URL is not in the writers' setting writer.oauthUrls.";
+    }
+    if (deeper != null) {
+      return why(deeper);
+    }
+    boolean aboutLogin =
+        spec.consumer().containsKey("sasl.jaas.config")
+            && failure instanceof IllegalArgumentException;
+    return aboutLogin
+        ? "the setting sasl.jaas.config is not valid."
+        : String.valueOf(failure.getMessage());
+  }
+
+  private void disconnect() {
+    try (KafkaLink _ = link;
+        Fetcher _ = fetcher) {
+      link = null;
+      fetcher = null;
+      damage = null;
+      quiet = false;
+    }
+  }
+
+  /** Returns at once. The connections close when any fetch has ended. */
   @Override
   public void close() {
-    thread.execute(() -> {
-      watch.close();
-      closeConsumer();
-    });
+    ends.close();
+    thread.execute(this::disconnect);
     thread.shutdown();
   }
 }

@@ -1,127 +1,137 @@
 package io.varve.writer.kafka;
 
-import io.varve.timeline.StreamSpec;
 import io.varve.timeline.command.Command.OffsetRange;
 import io.varve.timeline.command.LogPosition;
 import io.varve.writer.source.RecordSource.Topic;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.Metadata.LeaderAndEpoch;
 import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.KafkaFuture;
-import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
 
-/** Asks brokers what a consumer can't tell: a topic's id, and its partitions' ranges. */
-final class TopicWatch implements AutoCloseable {
-  private final StreamSpec spec;
-  private @Nullable Admin admin;
-  private boolean closed;
-
-  TopicWatch(StreamSpec spec) {
-    this.spec = spec;
-  }
-
-  /** Made on first use, because making it can fail, as on a host name that does not resolve yet. */
-  private synchronized Admin admin() {
-    if (closed) {
-      throw new IllegalStateException("the task has ended");
-    }
-    if (admin == null) {
-      admin = KafkaClients.admin(spec);
-    }
-    return admin;
-  }
-
-  /** Blocks. The id is read on both sides of the ranges, so that they are known to be its own. */
+/** Asks brokers for a topic's id and its partitions' ranges. Every call blocks. */
+record TopicWatch(KafkaLink link) {
+  /** The id is read on both sides of the ranges, so that they are known to be its own. */
   Topic describe() {
-    TopicDescription found = description().join();
-    List<Integer> partitions = IntStream.range(0, found.partitions().size()).boxed().toList();
-    Topic topic =
-        new Topic(found.topicId().toString(), List.copyOf(ranges(partitions).join().values()));
-    if (!matches(topic).join()) {
+    link.awaitRefresh();
+    Uuid id = link.topicId();
+    List<Integer> partitions = IntStream.range(0, link.partitionCount()).boxed().toList();
+    Topic topic = new Topic(id.toString(), List.copyOf(ranges(partitions).values()));
+    link.awaitRefresh();
+    if (!matches(topic)) {
       throw new IllegalStateException("it is being changed.");
     }
     return topic;
   }
 
-  CompletableFuture<Boolean> matches(Topic topic) {
-    return description()
-        .thenApply(found ->
-            found.topicId().toString().equals(topic.id())
-                && found.partitions().size() <= topic.ranges().size());
+  /** Goes by what the link last heard. */
+  boolean matches(Topic topic) {
+    return link.partitionCount() <= topic.ranges().size()
+        && link.topicId().toString().equals(topic.id());
   }
 
-  private CompletableFuture<TopicDescription> description() {
-    return plain(admin().describeTopics(List.of(spec.topic())).allTopicNames())
-        .thenApply(topics -> topics.values().iterator().next());
-  }
-
-  CompletableFuture<Map<Integer, OffsetRange>> ranges(Collection<Integer> partitions) {
-    return offsets(partitions, OffsetSpec.earliest())
-        .thenCombine(
-            offsets(partitions, OffsetSpec.latest()),
-            (starts, ends) -> {
-              Map<Integer, OffsetRange> ranges = new TreeMap<>();
-              starts.forEach((partition, start) -> {
-                var end = ends.getOrDefault(partition, start);
-                ranges.put(
-                    partition,
-                    new OffsetRange(
-                        start.offset(),
-                        Math.max(start.offset(), end.offset()),
-                        end.leaderEpoch().orElse(LogPosition.NO_EPOCH)));
-              });
-              return ranges;
-            });
+  Map<Integer, OffsetRange> ranges(Collection<Integer> partitions) {
+    Map<Integer, LogPosition> starts = offsets(partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+    Map<Integer, LogPosition> ends = offsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP);
+    Map<Integer, OffsetRange> ranges = new TreeMap<>();
+    starts.forEach((partition, start) -> {
+      LogPosition end = ends.getOrDefault(partition, start);
+      ranges.put(
+          partition,
+          new OffsetRange(start.offset(), Math.max(start.offset(), end.offset()), end.epoch()));
+    });
+    return ranges;
   }
 
   /** A partition ends before its first open transaction, which is as far as a stream can read. */
-  CompletableFuture<Map<Integer, Long>> ends(Collection<Integer> partitions) {
-    return offsets(partitions, OffsetSpec.latest())
-        .thenApply(found ->
-            found.entrySet().stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, each -> each.getValue().offset())));
+  Map<Integer, Long> ends(Collection<Integer> partitions) {
+    Map<Integer, Long> ends = new TreeMap<>();
+    offsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP)
+        .forEach((partition, end) -> ends.put(partition, end.offset()));
+    return ends;
   }
 
-  private CompletableFuture<Map<Integer, ListOffsetsResultInfo>> offsets(
-      Collection<Integer> partitions, OffsetSpec which) {
-    Map<TopicPartition, OffsetSpec> wanted =
-        partitions.stream()
-            .collect(
-                Collectors.toMap(number -> new TopicPartition(spec.topic(), number), _ -> which));
-    return plain(
-            admin()
-                .listOffsets(wanted, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
-                .all())
-        .thenApply(found ->
-            found.entrySet().stream()
-                .collect(Collectors.toMap(each -> each.getKey().partition(), Map.Entry::getValue)));
-  }
-
-  private static <T> CompletableFuture<T> plain(KafkaFuture<T> future) {
-    return future.toCompletionStage().toCompletableFuture();
-  }
-
-  @Override
-  public void close() {
-    Admin open;
-    synchronized (this) {
-      closed = true;
-      open = admin;
+  private Map<Integer, LogPosition> offsets(Collection<Integer> partitions, long which) {
+    long deadline = System.nanoTime() + KafkaLink.TIMEOUT.toNanos();
+    Map<Integer, LogPosition> found = new TreeMap<>();
+    List<Integer> missing = new ArrayList<>(partitions);
+    while (!missing.isEmpty()) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new KafkaException(link.whyUnserved(missing.getFirst()));
+      }
+      for (var answer : ask(missing, which)) {
+        while (!answer.isDone() && System.nanoTime() - deadline <= 0) {
+          link.poll(KafkaLink.RETRY);
+        }
+        if (answer.isDone() && answer.join().responseBody() instanceof ListOffsetsResponse reply) {
+          addOffsets(reply, found);
+        }
+      }
+      missing.removeAll(found.keySet());
+      if (!missing.isEmpty()) {
+        link.refresh();
+        link.poll(KafkaLink.RETRY);
+      }
     }
-    if (open != null) {
-      open.close(Duration.ZERO);
+    return found;
+  }
+
+  /** Asks those leaders that can be reached now. */
+  private List<CompletableFuture<ClientResponse>> ask(List<Integer> partitions, long which) {
+    Map<Node, ListOffsetsTopic> requests = new HashMap<>();
+    for (int partition : partitions) {
+      LeaderAndEpoch leader = link.leaderOf(partition);
+      ListOffsetsPartition question =
+          new ListOffsetsPartition()
+              .setPartitionIndex(partition)
+              .setCurrentLeaderEpoch(leader.epoch.orElse(LogPosition.NO_EPOCH))
+              .setTimestamp(which);
+      leader
+          .leader
+          .filter(link::isReady)
+          .ifPresent(broker ->
+              requests
+                  .computeIfAbsent(broker, _ -> new ListOffsetsTopic().setName(link.topic()))
+                  .partitions()
+                  .add(question));
+    }
+    return requests.entrySet().stream()
+        .map(each ->
+            link.send(
+                each.getKey(),
+                ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_COMMITTED)
+                    .setTargetTimes(List.of(each.getValue())),
+                0))
+        .toList();
+  }
+
+  private static void addOffsets(ListOffsetsResponse response, Map<Integer, LogPosition> found) {
+    for (var topic : response.topics()) {
+      for (var partition : topic.partitions()) {
+        Errors error = Errors.forCode(partition.errorCode());
+        if (error == Errors.NONE) {
+          found.put(
+              partition.partitionIndex(),
+              new LogPosition(partition.offset(), partition.leaderEpoch()));
+        } else if (!(error.exception() instanceof RetriableException)) {
+          throw error.exception();
+        }
+      }
     }
   }
 }

@@ -1,0 +1,253 @@
+package io.varve.writer.kafka;
+
+import io.varve.timeline.command.LogPosition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one request open at each broker for the partitions that it serves, so that a broker which
+ * is down holds up no other. Fetches name the topic by its id, and never reach a recreated one.
+ */
+final class Fetcher implements AutoCloseable {
+  /** Earlier ones name the topic, so a recreated one would be read from the old one's offsets. */
+  private static final short FIRST_VERSION_BY_ID = 13;
+
+  private static final Duration SLOW_ANSWER = Duration.ofSeconds(1);
+
+  /** How long a broker holds a fetch, unless it has that many bytes. */
+  record Pace(int holdMillis, int bytes) {}
+
+  private record Request(
+      Map<Integer, PartitionCursor> cursors,
+      long sentAtNanos,
+      Pace pace,
+      CompletableFuture<ClientResponse> answer) {
+    /** How much longer its broker may take before it counts as slow. */
+    Duration patience() {
+      return SLOW_ANSWER.plusMillis(pace.holdMillis()).minusNanos(System.nanoTime() - sentAtNanos);
+    }
+  }
+
+  private final KafkaLink link;
+  private final Uuid topicId;
+  private final BufferSupplier buffers = BufferSupplier.create();
+  private final Map<Integer, Request> open = new HashMap<>();
+
+  /** In the order of their turns, since a full reply or chunk leaves the last ones out. */
+  private final List<PartitionCursor> cursors = new ArrayList<>();
+
+  Fetcher(KafkaLink link, Map<Integer, LogPosition> from) {
+    this.link = link;
+    topicId = link.topicId();
+    from.forEach((partition, position) ->
+        cursors.add(new PartitionCursor(partition, position, link, buffers)));
+  }
+
+  List<PartitionCursor> cursors() {
+    return cursors;
+  }
+
+  boolean standsAt(Map<Integer, LogPosition> from) {
+    for (PartitionCursor cursor : cursors) {
+      if (!cursor.position().equals(from.get(cursor.partition()))) {
+        return false;
+      }
+    }
+    return cursors.size() == from.size();
+  }
+
+  /** Asks for what is not asked for yet, and waits at most this long for any broker's answer. */
+  void exchange(Pace pace, Duration wait) {
+    open.forEach(this::dropIfDeposed);
+    boolean allAsked = ask(pace);
+    Duration longest = allAsked ? wait : KafkaLink.RETRY;
+    for (Request request : open.values()) {
+      longest =
+          Collections.min(
+              List.of(longest, Collections.max(List.of(request.patience(), KafkaLink.RETRY))));
+    }
+    link.poll(wait.compareTo(longest) < 0 ? wait : longest);
+    for (var each = open.values().iterator(); each.hasNext(); ) {
+      Request request = each.next();
+      if (request.answer().isDone()) {
+        each.remove();
+        receive(request, request.answer().join().responseBody());
+      }
+    }
+  }
+
+  /** Whether, as of the last exchange, a broker is slow to answer or out of reach. */
+  boolean struggles() {
+    return open.values().stream().anyMatch(request -> request.patience().isNegative())
+        || cursors.stream().anyMatch(PartitionCursor::lacksBroker);
+  }
+
+  /** A broker that has frozen would keep its partitions until a timeout, if only as a follower. */
+  private void dropIfDeposed(int broker, Request request) {
+    if (System.nanoTime() - request.sentAtNanos() > SLOW_ANSWER.toNanos()
+        && (link.broker(broker) == null
+            || request.cursors().values().stream().anyMatch(PartitionCursor::hasNewLeader))) {
+      link.hangUp(broker);
+    }
+  }
+
+  private boolean ask(Pace pace) {
+    boolean allAsked = true;
+    Map<Node, List<PartitionCursor>> byBroker = new HashMap<>();
+    for (PartitionCursor cursor : cursors) {
+      if (!isAsked(cursor)) {
+        Node broker = cursor.broker();
+        if (broker == null || open.containsKey(broker.id()) || !link.isReady(broker)) {
+          allAsked = false;
+        } else {
+          byBroker.computeIfAbsent(broker, _ -> new ArrayList<>()).add(cursor);
+        }
+      }
+    }
+    byBroker.forEach((broker, served) -> send(broker, served, pace));
+    return allAsked;
+  }
+
+  private boolean isAsked(PartitionCursor cursor) {
+    for (Request request : open.values()) {
+      if (request.cursors().containsKey(cursor.partition())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A broker is not asked while its last answer is being read, which bounds memory. */
+  private void send(Node broker, List<PartitionCursor> served, Pace pace) {
+    Map<Integer, PartitionCursor> asked = new HashMap<>();
+    boolean check = false;
+    for (PartitionCursor cursor : served) {
+      if (cursor.hasRecords() || cursor.loss() != null) {
+        return;
+      }
+      check |= cursor.needsCheck();
+      asked.put(cursor.partition(), cursor);
+    }
+    long now = System.nanoTime();
+    var answer =
+        check
+            ? link.send(broker, checkOf(served), 0)
+            : link.send(broker, fetchOf(served, pace), pace.holdMillis());
+    open.put(broker.id(), new Request(asked, now, pace, answer));
+    // Whichever was first in this request is last in the next.
+    cursors.remove(served.getFirst());
+    cursors.add(served.getFirst());
+  }
+
+  private AbstractRequest.Builder<?> checkOf(List<PartitionCursor> served) {
+    OffsetForLeaderTopic topic = new OffsetForLeaderTopic().setTopic(link.topic());
+    for (PartitionCursor cursor : served) {
+      if (cursor.needsCheck()) {
+        topic
+            .partitions()
+            .add(
+                new OffsetForLeaderPartition()
+                    .setPartition(cursor.partition())
+                    .setLeaderEpoch(cursor.position().epoch())
+                    .setCurrentLeaderEpoch(cursor.leaderEpoch().orElseThrow()));
+      }
+    }
+    OffsetForLeaderTopicCollection topics = new OffsetForLeaderTopicCollection();
+    topics.add(topic);
+    return OffsetsForLeaderEpochRequest.Builder.forConsumer(topics);
+  }
+
+  private AbstractRequest.Builder<?> fetchOf(List<PartitionCursor> served, Pace pace) {
+    ConsumerConfig config = link.config();
+    FetchTopic topic = new FetchTopic().setTopic(link.topic()).setTopicId(topicId);
+    for (PartitionCursor cursor : served) {
+      topic
+          .partitions()
+          .add(
+              new FetchPartition()
+                  .setPartition(cursor.partition())
+                  .setFetchOffset(cursor.position().offset())
+                  .setCurrentLeaderEpoch(cursor.leaderEpoch().orElse(LogPosition.NO_EPOCH))
+                  .setPartitionMaxBytes(
+                      config.getInt(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG)));
+    }
+    FetchRequestData request =
+        new FetchRequestData()
+            .setMaxWaitMs(pace.holdMillis())
+            .setMinBytes(pace.bytes())
+            .setMaxBytes(config.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG))
+            .setIsolationLevel(IsolationLevel.READ_COMMITTED.id())
+            .setRackId(config.getString(ConsumerConfig.CLIENT_RACK_CONFIG))
+            .setTopics(List.of(topic));
+    if (topicId.equals(Uuid.ZERO_UUID)) {
+      throw new KafkaException("its brokers give it no id, as Kafka 3.1 and later do.");
+    }
+    return new AbstractRequest.Builder<FetchRequest>(
+        ApiKeys.FETCH, FIRST_VERSION_BY_ID, ApiKeys.FETCH.latestVersion()) {
+      @Override
+      public FetchRequest build(short version) {
+        return new FetchRequest(request, version);
+      }
+    };
+  }
+
+  private static void receive(Request request, @Nullable AbstractResponse answer) {
+    Map<Integer, PartitionCursor> asked = request.cursors();
+    switch (answer) {
+      case FetchResponse fetch when fetch.error() != Errors.NONE ->
+          asked.values().forEach(cursor -> cursor.onError(fetch.error()));
+      case FetchResponse fetch -> {
+        for (var topic : fetch.data().responses()) {
+          for (var each : topic.partitions()) {
+            laneOf(asked, each.partitionIndex()).onFetched(each, request.sentAtNanos());
+          }
+        }
+      }
+      case OffsetsForLeaderEpochResponse check -> {
+        for (var topic : check.data().topics()) {
+          topic.partitions().forEach(each -> laneOf(asked, each.partition()).onChecked(each));
+        }
+      }
+      case null, default ->
+          asked.values().forEach(cursor -> cursor.onError(Errors.NETWORK_EXCEPTION));
+    }
+  }
+
+  private static PartitionCursor laneOf(Map<Integer, PartitionCursor> asked, int partition) {
+    return Objects.requireNonNull(asked.get(partition), "a broker answered for another partition");
+  }
+
+  @Override
+  public void close() {
+    cursors.forEach(PartitionCursor::close);
+    buffers.close();
+  }
+}

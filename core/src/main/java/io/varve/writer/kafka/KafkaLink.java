@@ -1,0 +1,227 @@
+package io.varve.writer.kafka;
+
+import io.varve.input.KafkaSettings;
+import io.varve.timeline.StreamSpec;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.Cluster;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.internals.ClusterResourceListeners;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connections to the brokers of one topic, and what they last said about it. Kafka's own network
+ * client does the logins, versions and reconnects. Nothing happens outside {@link #poll}, and all
+ * calls must come from one thread.
+ */
+final class KafkaLink implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofSeconds(5);
+  static final Duration RETRY = Duration.ofMillis(100);
+
+  private static final int MAX_FETCH_BYTES = 2 << 20;
+
+  private final String topic;
+  private final ConsumerConfig config;
+  private final Set<String> chosen;
+  private final Metadata metadata;
+  private final Metrics metrics = new Metrics();
+  private final ReplyLimit limit = new ReplyLimit();
+  private final NetworkClient client;
+
+  private boolean refreshing;
+
+  /** Time in polls only, since a task that has paused gives the brokers no chance to answer. */
+  private long waitedMillis;
+
+  /** How long a broker may hold the latest request, behind which others wait. */
+  private int lastHoldMillis;
+
+  KafkaLink(StreamSpec spec) {
+    topic = spec.topic();
+    config = configOf(spec);
+    chosen = spec.consumer().keySet();
+    LogContext log = new LogContext("[" + topic + "] ");
+    metadata =
+        new Metadata(
+            config.getLong(ConsumerConfig.RETRY_BACKOFF_MS_CONFIG),
+            config.getLong(ConsumerConfig.RETRY_BACKOFF_MAX_MS_CONFIG),
+            config.getLong(ConsumerConfig.METADATA_MAX_AGE_CONFIG),
+            log,
+            new ClusterResourceListeners()) {
+          @Override
+          protected MetadataRequest.Builder newMetadataRequestBuilder() {
+            return new MetadataRequest.Builder(List.of(spec.topic()), false);
+          }
+        };
+    metadata.addClusterUpdateListener(_ -> refreshing = false);
+    client = NetworkClients.open(config, metadata, metrics, limit, log);
+  }
+
+  private static ConsumerConfig configOf(StreamSpec spec) {
+    Map<String, Object> config = new HashMap<>();
+    config.put("client.id", "varve");
+    config.put("key.deserializer", ByteArrayDeserializer.class);
+    config.put("value.deserializer", ByteArrayDeserializer.class);
+    config.put("fetch.max.bytes", MAX_FETCH_BYTES);
+    config.put("max.partition.fetch.bytes", MAX_FETCH_BYTES);
+    config.put("receive.buffer.bytes", -1);
+    config.putAll(KafkaSettings.chosen(spec.consumer()));
+    return new ConsumerConfig(config);
+  }
+
+  String topic() {
+    return topic;
+  }
+
+  ConsumerConfig config() {
+    return config;
+  }
+
+  /** The stream's own value of a setting, or else the given one. */
+  int chosen(String setting, int otherwise) {
+    return chosen.contains(setting) ? config.getInt(setting) : otherwise;
+  }
+
+  /** All zeros with brokers that have no topic ids. */
+  Uuid topicId() {
+    return cluster().topicId(topic);
+  }
+
+  int partitionCount() {
+    Integer count = cluster().partitionCountForTopic(topic);
+    if (count == null) {
+      throw new UnknownTopicOrPartitionException();
+    }
+    return count;
+  }
+
+  /** The client knows nothing at first, and forgets all when it has lost every broker. */
+  private Cluster cluster() {
+    while (metadata.fetch().isBootstrapConfigured()) {
+      awaitRefresh();
+    }
+    return metadata.fetch();
+  }
+
+  Metadata.LeaderAndEpoch leaderOf(int partition) {
+    return metadata.currentLeader(new TopicPartition(topic, partition));
+  }
+
+  /** What to tell of a partition about which no broker answers. */
+  String whyUnserved(int partition) {
+    Node leader = cluster().leaderFor(new TopicPartition(topic, partition));
+    return leader == null || leader.isEmpty()
+        ? "partition %d has no leader.".formatted(partition)
+        : "the leader of partition %d does not answer at %s:%d."
+            .formatted(partition, leader.host(), leader.port());
+  }
+
+  @Nullable Node broker(int id) {
+    return metadata.fetch().nodeById(id);
+  }
+
+  /** Asks about the topic anew. Polls fail if no broker answers in time. */
+  void refresh() {
+    if (!refreshing) {
+      refreshing = true;
+      metadata.requestUpdate(false);
+      waitedMillis = 0;
+    }
+  }
+
+  void refreshIfOlderThan(Duration age) {
+    if (Time.SYSTEM.milliseconds() - metadata.lastSuccessfulUpdate() >= age.toMillis()) {
+      refresh();
+    }
+  }
+
+  void awaitRefresh() {
+    refresh();
+    while (refreshing) {
+      poll(RETRY);
+    }
+  }
+
+  /** The next poll ends the broker's open requests, as if the connection had broken. */
+  void hangUp(int broker) {
+    client.disconnect(Integer.toString(broker));
+  }
+
+  boolean hasFailed(Node broker) {
+    return client.connectionFailed(broker);
+  }
+
+  /** Whether a request can be sent now. If not, it starts to connect. */
+  boolean isReady(Node broker) {
+    return client.ready(broker, Time.SYSTEM.milliseconds());
+  }
+
+  /**
+   * Sends to a broker that {@link #isReady}. A poll completes the answer, which has no body if the
+   * connection broke.
+   *
+   * @param holdMillis how long the request lets the broker wait
+   */
+  CompletableFuture<ClientResponse> send(
+      Node broker, AbstractRequest.Builder<?> request, int holdMillis) {
+    CompletableFuture<ClientResponse> answer = new CompletableFuture<>();
+    long now = Time.SYSTEM.milliseconds();
+    int timeout =
+        Math.clamp(
+            (long) config.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG) + holdMillis,
+            0,
+            Integer.MAX_VALUE);
+    client.send(
+        client.newClientRequest(broker.idString(), request, now, true, timeout, answer::complete),
+        now);
+    lastHoldMillis = holdMillis;
+    return answer;
+  }
+
+  /** Waits until something arrives, at most this long. */
+  void poll(Duration wait) {
+    long start = Time.SYSTEM.milliseconds();
+    for (ClientResponse answer : client.poll(wait.toMillis(), start)) {
+      if (answer.versionMismatch() != null) {
+        throw answer.versionMismatch();
+      }
+    }
+    limit.check();
+    metadata.maybeThrowAnyException();
+    if (!refreshing) {
+      return;
+    }
+    waitedMillis += Math.clamp(Time.SYSTEM.milliseconds() - start, 0, wait.toMillis());
+    if (waitedMillis > TIMEOUT.toMillis() + lastHoldMillis) {
+      throw new KafkaException(
+          "Kafka does not answer at %s, with security.protocol %s."
+              .formatted(
+                  String.join(",", config.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG)),
+                  NetworkClients.protocolOf(config)));
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    metrics.close();
+  }
+}
