@@ -116,6 +116,16 @@ public record JvmFlags(
         || (role == Role.STORE && count > Math.max(machine.cores(), MAX_UNCROWDED_STORES));
   }
 
+  /**
+   * On two cores, two stores' optimizing compilers take so much for a minute that a second router's
+   * load times out. Without them a long scan is six times slower, so the default cluster keeps
+   * them.
+   */
+  JvmFlags besideRouters(int routers, Machine machine) {
+    boolean starved = role == Role.STORE && routers > 1 && machine.cores() <= 2;
+    return new JvmFlags(role, heapMebibytes, cores, compilesLightly || starved, crowded);
+  }
+
   /** For a node with a machine to itself. */
   public static JvmFlags alone(Role role, Machine machine) {
     Share share = Share.of(role);

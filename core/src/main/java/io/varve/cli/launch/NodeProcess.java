@@ -62,7 +62,9 @@ public final class NodeProcess {
 
   /** An attached node ends when this process does, however that happens. */
   static ProcessHandle spawn(ClusterFile cluster, Member node, Path log, boolean attached) {
-    var flags = JvmFlags.sharing(node.role(), cluster.nodes(node.role()).size(), Machine.current());
+    var flags =
+        JvmFlags.sharing(node.role(), cluster.nodes(node.role()).size(), Machine.current())
+            .besideRouters(cluster.nodes(Role.ROUTER).size(), Machine.current());
     List<String> command =
         command(
             Crowding.of(cluster, Machine.current()).suit(cluster.configOf(node)), flags, attached);

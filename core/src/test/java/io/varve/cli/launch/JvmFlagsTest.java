@@ -65,6 +65,9 @@ final class JvmFlagsTest {
     assertThat(JvmFlags.sharing(Role.META, 3, SMALL).options("m", Map.of())).contains(light);
     assertThat(JvmFlags.sharing(Role.STORE, 2, SMALL).options("s", Map.of())).doesNotContain(light);
     assertThat(JvmFlags.sharing(Role.STORE, 3, SMALL).options("s", Map.of())).contains(light);
+    JvmFlags store = JvmFlags.sharing(Role.STORE, 2, SMALL);
+    assertThat(store.besideRouters(1, SMALL)).isEqualTo(store);
+    assertThat(store.besideRouters(2, SMALL).options("s", Map.of())).contains(light);
     assertThat(JvmFlags.sharing(Role.META, 3, BIG).options("m", Map.of())).doesNotContain(light);
   }
 
