@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 
 /**
  * Starts a scan on the I/O thread that read its request, since most take less time than waking
- * another thread would. That is done only while nothing waits for a core or for that thread.
+ * another thread would. That is done only while a core is free and little waits for that thread.
  *
  * <p>Such a thread cannot be suspended. A scan that holds it for too long is dropped and queued,
  * and for a while none starts here, so that this wastes at most 2% of one core.
@@ -23,11 +23,26 @@ public final class InlineStart {
     }
   }
 
-  private record Loan(Clock clock, long endNanos) implements Checkpoint.Lender {
+  /** It is extended once, since on a busy machine the time mostly went in waiting for a core. */
+  private static final class Loan implements Checkpoint.Lender {
+    private final Clock clock;
+    private long endNanos;
+    private boolean extended;
+
+    Loan(Clock clock, long endNanos) {
+      this.clock = clock;
+      this.endNanos = endNanos;
+    }
+
     @Override
     public void stillRunning() {
-      if (clock.nanos() - endNanos > 0) {
-        throw new Overrun();
+      long now = clock.nanos();
+      if (now - endNanos > 0) {
+        if (extended) {
+          throw new Overrun();
+        }
+        extended = true;
+        endNanos = now + RunQueue.SLICE.toNanos();
       }
     }
 
@@ -50,9 +65,7 @@ public final class InlineStart {
   /** Starts a scan here or in its flow's turn. {@code scan} fails its future, and never throws. */
   public <T> CompletableFuture<T> start(RunQueue.Flow flow, Supplier<CompletableFuture<T>> scan) {
     long now = clock.nanos();
-    if (queue.waiting() > 0
-        || now - restUntilNanos < 0
-        || IoTurn.nanos() > RunQueue.SLICE.toNanos()) {
+    if (queue.full() || now - restUntilNanos < 0 || IoTurn.nanos() > RunQueue.SLICE.toNanos()) {
       return queued(flow, scan);
     }
     CompletableFuture<T> result = Checkpoint.under(new Loan(clock, now + LONGEST_NANOS), scan);

@@ -92,18 +92,23 @@ public final class RunQueue {
 
     /** Queues a scan's first task. A flow's scans start in order, and a few at a time. */
     public void start(Runnable work) {
-      add(task(work), false, true);
+      add(task(work), false);
+      wakeUnlessWaking();
     }
 
     /** Queues a task to run beside the caller. */
     public void fork(Runnable work) {
-      add(task(work), true, true);
+      add(task(work), true);
+      wake();
     }
 
     /** Queues the rest of the calling task, which is about to return. */
     public void proceed(Runnable work) {
       boolean freesCore = Checkpoint.lender() instanceof Worker worker && worker.turn != null;
-      add(task(work), true, !freesCore);
+      add(task(work), true);
+      if (!freesCore) {
+        wakeUnlessWaking();
+      }
     }
   }
 
@@ -115,6 +120,10 @@ public final class RunQueue {
   private final Deque<Runnable> background = new ArrayDeque<>();
   private volatile int waiting;
   private int busyCores;
+
+  /** The threads that have been woken, and have yet to look for work. */
+  private int waking;
+
   private int inBackground;
   private int suspended;
 
@@ -153,14 +162,32 @@ public final class RunQueue {
     return waiting;
   }
 
-  private void add(Task task, boolean started, boolean wake) {
+  /** Whether a task waits and no core is free for it. */
+  public boolean full() {
+    if (waiting == 0) {
+      return false;
+    }
     synchronized (this) {
-      queue.add(task.flow, task, started);
-      waiting = queue.size();
+      return busyCores >= cores;
     }
-    if (wake) {
-      wake();
+  }
+
+  private synchronized void add(Task task, boolean started) {
+    queue.add(task.flow, task, started);
+    waiting = queue.size();
+  }
+
+  /**
+   * A wake-up costs as much as a small scan, and a running thread often takes the task first. So
+   * one thread is woken at a time, and wakes the next if work is left.
+   */
+  private void wakeUnlessWaking() {
+    synchronized (this) {
+      if (waking > 0 || waiting == 0) {
+        return;
+      }
     }
+    wake();
   }
 
   private void wake() {
@@ -169,6 +196,7 @@ public final class RunQueue {
         return;
       }
       busyCores++;
+      waking++;
     }
     threads.execute(new Worker());
   }
@@ -188,7 +216,12 @@ public final class RunQueue {
     }
 
     private boolean drain() {
-      for (Runnable work = next(); work != null; work = next()) {
+      synchronized (RunQueue.this) {
+        waking--;
+      }
+      Runnable first = next();
+      wakeUnlessWaking();
+      for (Runnable work = first; work != null; work = next()) {
         ThreadLoop.run(work);
       }
       return true;

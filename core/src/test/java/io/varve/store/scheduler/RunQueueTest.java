@@ -95,6 +95,20 @@ class RunQueueTest implements Clock {
   }
 
   @Test
+  void oneThreadIsWokenAtATimeAndWakesTheNextWhileTasksAreLeft() {
+    RunQueue wide = new RunQueue(this, threads::add, 4, 0);
+    List<Integer> wokenMeanwhile = new ArrayList<>();
+    IntStream.range(0, 3)
+        .forEach(
+            key -> wide.flow("", 1, key, _ -> {}).start(() -> wokenMeanwhile.add(threads.size())));
+
+    assertThat(threads).hasSize(1);
+    assertThat(wide.full()).isFalse();
+    runAll();
+    assertThat(wokenMeanwhile).containsExactly(1, 1, 1);
+  }
+
+  @Test
   void backgroundWorkWaitsForEveryScan() {
     List<Long> ranAt = new ArrayList<>();
     queue.background().execute(() -> ranAt.add(millis));
