@@ -73,11 +73,14 @@ the largest merge, so the load ended with 27 such runs. They were then all merge
 | --- | --- |
 | Hold merges back while hidden files are over a budget | Reasoned only. Queries would meet thousands of unmerged appends for minutes after a load. |
 | A growth of 32 for every tier | Reasoned only. A steady stream of large pushes would keep 49 runs in its hour, against 27. |
-| A run of two outputs or more waits for a merge of 154 million rows, which no later merge can double | Built. |
+| A run of 4 million rows or more waits for a merge of 154 million rows, which no later merge can double | Built. |
 
 | On row counts, at 5 million rows a second | Times that a row is written during the load | After it | Most runs |
 | --- | --- | --- | --- |
 | Before | 1.9 | 1.0 | 33 |
 | After | 1.8 | 0.1 | 36 |
+
+One run of `full` at true size, at `fba11f2` on 32 cores, then peaked at 1.87 times in object storage and 1.25 on the store. The threshold was
+first two outputs, which for a narrow table is more than a sweep's rows, and brought the third tier back.
 
 A rewrite of a table's only hour cannot stay under twice its size, in storage or on a store: both versions must be whole at the switch.

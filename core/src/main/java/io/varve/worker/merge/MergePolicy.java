@@ -44,6 +44,9 @@ final class MergePolicy {
   /** Two runs of this size cannot be merged, so the end of a load does not rewrite it all. */
   private static final long FINAL_ROWS = MAX_TIER_ROWS / 5 * 3;
 
+  /** So many runs may wait for the merge that makes one of that size. */
+  private static final int MAX_FINAL_GROWTH = 40;
+
   private static final Duration ACTIVE = Duration.ofSeconds(3);
 
   /** After this long without an append, a bucket is merged further than its tiers call for. */
@@ -122,7 +125,7 @@ final class MergePolicy {
   }
 
   /** As many of the smallest runs as are worth merging, with each other and with some new rows. */
-  private List<Entry> smallest(
+  private static List<Entry> smallest(
       List<Run> runs, long newRows, long maxRows, Duration sinceAppend, boolean loading) {
     List<Entry> entries = new ArrayList<>();
     int worthwhile = 0;
@@ -142,9 +145,11 @@ final class MergePolicy {
     return entries.subList(0, worthwhile);
   }
 
-  /** A run of several outputs goes straight to its final size: see journal/bulk-loads.md. */
-  private double bulkTarget(long rows) {
-    return rows < 2L * outputRows ? rows * BULK_GROWTH : Math.max(FINAL_ROWS, 2 * rows);
+  /** A large run goes straight to its final size: see journal/bulk-loads.md. */
+  private static double bulkTarget(long rows) {
+    return rows * MAX_FINAL_GROWTH < FINAL_ROWS
+        ? rows * BULK_GROWTH
+        : Math.max(FINAL_ROWS, 2 * rows);
   }
 
   private static boolean repays(long largest, long total, int runs, Duration sinceAppend) {
