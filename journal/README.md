@@ -11,6 +11,7 @@ day, and stay when a design is replaced. The [manual](../README.md#manual) descr
 - [Object storage witnesses the metadata log](witness.md)
 - [Stores whose work follows change](epochs.md)
 - [Admission: credits at the router, one fair queue at the store](admission.md)
+- [Admission by pace and slack](pace-and-slack.md)
 - [Layouts that a store chooses](chosen-layouts.md)
 
 ## Metadata

@@ -6,6 +6,8 @@ answers. A scan that overran its thread was thrown away and started again, up to
 
 ## Credits
 
+These were later replaced by [pace and slack](pace-and-slack.md).
+
 The aims pull apart. Under overload, answers must stay under 100 ms, so the queue must be short. On a cold or starved machine no query may be
 refused, although the queue is seconds long. The rules below were reasoned against both, and only the last was built.
 
@@ -96,7 +98,7 @@ We suspect its I/O threads, which we had doubled to 16, since each then sends fe
 
 ## A cold start on two or three cores
 
-Still missed. Before the changes in the last table, `RollingRestartTest` on 2 cores had about 1,000 timeouts, half of them in its first 10 s, and seed 102 on 3 cores about 1,600. The host was overloaded, so a core was
+[Later work](cold-starts.md#two-cores-again) took this further. Before the changes in the last table, `RollingRestartTest` on 2 cores had about 1,000 timeouts, half of them in its first 10 s, and seed 102 on 3 cores about 1,600. The host was overloaded, so a core was
 slower than in [the earlier runs](cold-starts.md). Each thread's CPU time shows why no rule of admission cures it: in about the first 24 s, scan threads got 4 of 72 CPU seconds, and waited 78 s for a core.
 Compilers, Raft, merges, loading and the generator took the rest.
 

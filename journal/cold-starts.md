@@ -111,3 +111,39 @@ slowly would probably pass, but would test less.
 
 `bin/varve chaos --seed 102 --faults 40` at 7aea4ea fails in the same way on three cores, here shared with another cluster at full load.
 Seven queries timed out before the first fault, and every other check held through 43 faults. It was not run again on four.
+
+## Two cores again
+
+Each thread's CPU time showed that the test never has a spare moment: one node is always starting, and a query costs a router 1.7 ms, against 0.15 on a busy one, because every wake-up finds the caches cold.
+The profile is flat. So the question is who gets the two cores.
+
+These are single runs, four side by side on two reserved cores each, of a 32-core virtual machine whose other cores had a load of 50 to 290. That makes a core up to twice as slow, and the runs noisy.
+All have the quick compiler and the Serial collector on every node, unless they say otherwise.
+
+| The whole test | Failed queries |
+| --- | --- |
+| Fewer chunks and log entries | 1,000 |
+| The cluster in the caller's session | 98 |
+| Both | 287 |
+| Both, and no layouts | 1 |
+
+Every failure was in the first 35 s. So the rest ran only until the new nodes had joined, always in the caller's session.
+
+| Change | Failed | Slowest |
+| --- | --- | --- |
+| None | 38 | |
+| No layouts, fewer chunks and entries | 14 | |
+| The warm-up, which adds 13 s to each start | 0 | 5.6 s |
+| **Stores and routers replay the class cache's profiles** | 0 | 6.5 s |
+| Every node does | 0 | 8.0 s |
+| **Stores and routers do, with fewer chunks and entries** | 0, and 20 on a later build | 4.9 s |
+| Stores keep the optimizing compiler | 953; 2,011 with ZGC | |
+| That, with everything that the training ran held at the quick compiler | 344 | |
+| That, but for the scan's kernels, which the training left uncompiled | 386 | |
+
+- **Sessions.** Linux gives each session an equal share, so nine nodes got as much as the four that were joining, or as one that had been restarted. On up to four cores `up` and `start` now stay in the caller's session, and leave only its process group.
+- **The profiles** had been turned off because a method that the training compiled quickly is never optimized. For a node with no optimizing compiler that costs nothing, and those methods are compiled while it starts.
+- **ZGC** cannot use the cache's linked classes and lambdas in JDK 25. Routers and replicas on few cores now have the Serial collector, as small stores did.
+- **A router has four I/O threads** however few the cores, since a session's share is divided by thread. Its two had been runnable all the time.
+- **Stores' optimizing compilers** are what the test cannot bear. Without one, two group-bys over 4 million rows took 310 ms of CPU each, against 52, and against 85 in the last row of the table. That is too much to take from the default cluster. So stores lose it on two cores only
+  beside a second router, a shape that is for trying out faults. This rule was chosen with the test in view.

@@ -1,0 +1,58 @@
+# Admission by pace and slack
+
+**Problem.** [Credits](admission.md) had grown five rules: late replies took credits, a very late one counted as a refusal, a late failure took 256, each flow paid a
+surcharge, and a second class predicted each flow's wait. They still refused 1 to 7% of 20,000 queries a second on a cluster that could answer 27,000, and 77 at a cold start.
+
+We read the first cause from the code. One reply over 250 ms began an "overload". In one, every reply over 25 ms took two credits while 200 came back each second. So
+half a percent of slow replies held a store at its least, which after surcharges was about 67 calls: 3 ms of work at 20,000 a second. The refusals that followed kept the overload going.
+The second cause was the prediction, which judged a flow with no history by its first 16 calls.
+
+## The rule
+
+A backlog may hold what its store answers in 20 ms, by Little's law, plus a slack. Refusals and a standing queue use the slack up, and a quarter of a second with neither restores it.
+The store, each table, each shape and each key is such a backlog. [The numbers](thresholds.md#admission) are with the other thresholds.
+
+| Option | Verdict |
+| --- | --- |
+| Count late replies, as before | Last in 49de1e4. Its floor does not follow the machine's speed. |
+| Charge each call by its age | Reasoned. It needs no rate. But ages start at zero, so a flood gets in whenever the gate opens, and a client with 1,000 connections is never refused. |
+| One window, with heavier surcharges for a key | Reasoned. While a flood holds the window small, a 100 ms stall refuses its neighbours. |
+| Drop the oldest at the store, or serve the newest first | Reasoned. It turns late answers into late refusals. |
+| **A backlog at each level, none with more slack left than a wider one** | Built. A flood uses up its own level's slack only. In a general overload every key is held to its own pace, which a fair queue needs: it puts the whole wait on the busiest keys. |
+
+Four things went wrong in the model of `CallWindowTest` before any cluster ran.
+
+| Seen | Change |
+| --- | --- |
+| A cold store that answered 20 of 100 queries a second lost its slack in seconds. | An answer takes at most two calls, so a slow store keeps it longer. |
+| The queue that a flood left behind drained its table's slack. | Late answers of a level with no slack left do not count further out. |
+| A flow that was 16 times its share queued 10 s of work. | The bound of 2 s stayed, beside prompt answers only, with 48 calls for free in place of 16. That flow now queues up to 7 s once, against 3 s before, and then 0.5 s, against 2. The test's bound was changed to say so. |
+| After a stall of 200 ms at 74% of capacity, 2,839 were refused where 930 had to be. | A queue that is shrinking does not stand. |
+
+**The price of the slack is the start of an overload.** Nothing tells a lasting overload from a cold start or a burst until it has lasted. Up to 3,000 calls are let in first, which is a tenth of a second at 30,000 a second and over a
+second at 2,500. So a short surge on a small cluster misses a p99 of 100 ms, though its steady state meets it.
+
+`Credits` and `FlowPace` are gone, with seven time constants. `Backlog` has three.
+
+## Other refusals
+
+- **Stores that are behind.** A router called them overloaded when its snapshot had been stale for a second and they had been heard from within two. So a store that was paused just after a recovery looked starved, and simulation seeds
+  -26895485, 24202255, 25105097 and 25105639 got 429. Now only two stale snapshots, published a second apart, show it. All four failed before the change and passed after it.
+- **Long scans timed out in a flood.** After 100 slices a scan waits for one of a few lanes. The rule that refuses a scan after half its time saw only those that had not started. It now sees these too.
+- **A router's I/O threads** had credits of their own, and refused any connection that had had one 429 in 5 s. A connection now needs five more refusals than answers, and is then refused once a round has taken 3 ms.
+
+## Pushes
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| At 6 times capacity an acknowledgement took 3.1 s at the median | A table's bound doubled each second unless a *writer* refused, and the queue was behind the decoders, where no writer looked. | The bound's own refusals narrow it too. |
+| A 429 took 0.2 s at the median and 1.6 s at p99 | The body was read first. And the writer's one I/O thread waited 7 s for a core for each second that it ran, beside eight decoders. | It is refused from its head, and decoders run at `nice 10`. |
+| On 32 cores a flood of pushes got 7% of 1,500 queries a second refused | Pushes were taken until stores were 2 s behind, long after queries had starved. | While stores have more scans than cores, a table's pushes keep 1.5 times their usual rate, as streams do. |
+
+## 300,000 rows too many
+
+One flood of events had ended with 300,000 rows more than the checker expected. That is exactly 60 batches. The bench held the totals to its last count of marker rows, taken once every push had been answered or given up.
+We paused a writer until the client had hung up on 72 batches, and counted on. The markers rose from 54 to 109 in the next 6 s. So a batch that is given up can commit later, which the API allows.
+
+Each batch of a flood now has a producer and a number, and those in doubt are sent again at the end. The table must then hold exactly the batches that were not refused, which is stricter than before.
+That held in the paused run, and on 0696eca, the build before the bounds on pushes, with 3,885 timeouts. No row was doubled. The original run's logs are gone, so its own 60 batches cannot be named.
