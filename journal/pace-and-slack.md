@@ -32,14 +32,14 @@ Four things went wrong in the model of `CallWindowTest` before any cluster ran.
 **The price of the slack is the start of an overload.** Nothing tells a lasting overload from a cold start or a burst until it has lasted. Up to 3,000 calls are let in first, which is a tenth of a second at 30,000 a second and over a
 second at 2,500. So a short surge on a small cluster misses a p99 of 100 ms, though its steady state meets it.
 
-`Credits` and `FlowPace` are gone, with seven time constants. `Backlog` has three.
+`Credits` and `FlowPace` are gone, and seven time constants with them and their callers. `Backlog` has three.
 
 ## Other refusals
 
 - **Stores that are behind.** A router called them overloaded when its snapshot had been stale for a second and they had been heard from within two. So a store that was paused just after a recovery looked starved, and simulation seeds
   -26895485, 24202255, 25105097 and 25105639 got 429. Now only two stale snapshots, published a second apart, show it. All four failed before the change and passed after it.
 - **Long scans timed out in a flood.** After 100 slices a scan waits for one of a few lanes. The rule that refuses a scan after half its time saw only those that had not started. It now sees these too.
-- **A router's I/O threads** had credits of their own, and refused any connection that had had one 429 in 5 s. A connection now needs five more refusals than answers, and is then refused once a round has taken 3 ms.
+- **A router's I/O threads** had credits of their own, and refused any connection that had had one 429 in 5 s. A connection now needs five more refusals than answers, and is then refused once a round has taken 3 ms. One that keeps being answered is always read.
 
 ## Pushes
 

@@ -216,7 +216,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void respond(Outgoing outgoing, State next) {
     HttpResponse response = outgoing.response();
-    shedder.noteResponse(response.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code());
+    if (state == State.HANDLING) {
+      shedder.noteHandled(response.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code());
+    }
     endExchange();
     state = State.SENDING;
     keepAlive &= !stopping;

@@ -8,8 +8,8 @@ import java.time.Duration;
  * Refuses one connection's requests unread when its I/O thread is itself what is overloaded. That
  * thread's queue is the connections that are ready in one round.
  *
- * <p>Nothing is known of an unread request but its connection, so those that keep being refused go
- * first. Refusing unread saves only a third of the cost, so for the others it is a last resort.
+ * <p>Nothing is known of an unread request but its connection. Those whose requests keep being
+ * refused once they are read go first, then new ones, and those that keep being answered never.
  */
 final class LoadShedder {
   /** A query waits for two rounds, one to be read and one to be answered. */
@@ -20,12 +20,14 @@ final class LoadShedder {
   /** A client that only now and then asks for a flooded key does not get this far. */
   private static final int FLOODING = 5;
 
-  /** Refusals less answers, from 0 to twice {@link #FLOODING}. */
+  private static final int TRUSTED = -2;
+
+  /** Refusals less answers, up to twice either of those. */
   private int refusals;
 
   /** Call on the connection's I/O thread. */
   boolean admits(EventLoop loop) {
-    if (IoTurn.requests() >= MOST_IN_A_ROUND
+    if ((refusals > TRUSTED && IoTurn.requests() >= MOST_IN_A_ROUND)
         || (refusals >= FLOODING && IoTurn.nanos() > LONG_ROUND_NANOS)) {
       return false;
     }
@@ -33,7 +35,8 @@ final class LoadShedder {
     return true;
   }
 
-  void noteResponse(boolean refused) {
-    refusals = Math.clamp(refusals + (refused ? 1 : -1), 0, 2 * FLOODING);
+  /** Notes how a request that was read has ended. */
+  void noteHandled(boolean refused) {
+    refusals = Math.clamp(refusals + (refused ? 1 : -1), 2 * TRUSTED, 2 * FLOODING);
   }
 }
