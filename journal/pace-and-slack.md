@@ -32,7 +32,7 @@ Four things went wrong in the model of `CallWindowTest` before any cluster ran.
 **The price of the slack is the start of an overload.** Nothing tells a lasting overload from a cold start or a burst until it has lasted. Up to 3,000 calls are let in first, which is a tenth of a second at 30,000 a second and over a
 second at 2,500. So a short surge on a small cluster misses a p99 of 100 ms, though its steady state meets it.
 
-`Credits` and `FlowPace` are gone, and seven time constants with them and their callers. `Backlog` has three.
+`Credits` and `FlowPace` are gone, and six time constants with them and their callers. `Backlog` has three.
 
 ## Other refusals
 

@@ -22,13 +22,20 @@ final class LoadShedder {
 
   private static final int TRUSTED = -2;
 
+  /** A pool's connection may lie unused long after the flood that it was part of. */
+  private static final long REMEMBERED_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private long handledAtNanos;
+
   /** Refusals less answers, up to twice either of those. */
   private int refusals;
 
   /** Call on the connection's I/O thread. */
   boolean admits(EventLoop loop) {
+    boolean flooding =
+        refusals >= FLOODING && System.nanoTime() - handledAtNanos < REMEMBERED_NANOS;
     if ((refusals > TRUSTED && IoTurn.requests() >= MOST_IN_A_ROUND)
-        || (refusals >= FLOODING && IoTurn.nanos() > LONG_ROUND_NANOS)) {
+        || (flooding && IoTurn.nanos() > LONG_ROUND_NANOS)) {
       return false;
     }
     IoTurn.noteRequest(loop);
@@ -37,6 +44,7 @@ final class LoadShedder {
 
   /** Notes how a request that was read has ended. */
   void noteHandled(boolean refused) {
+    handledAtNanos = System.nanoTime();
     refusals = Math.clamp(refusals + (refused ? 1 : -1), 2 * TRUSTED, 2 * FLOODING);
   }
 }
