@@ -95,7 +95,7 @@ final class ScatterTest {
 
   @Test
   void queriesShareACutForAMomentAndThenSeeNewRows() {
-    outlastSharedCuts();
+    script.outlastSharedCuts();
     List<Network.Message> requests = record(SCAN);
     int legs = script.ask(1, Question.EVERYTHING).nodes().size();
     assertThat(requests).hasSize(2 * legs);
@@ -254,7 +254,7 @@ final class ScatterTest {
 
   @Test
   void aQueryEndsAtItsDeadlineEvenIfItsCutTookMostOfIt() {
-    outlastSharedCuts();
+    script.outlastSharedCuts();
     Network.Gate cuts = script.hold(SCAN, Network.Message::reply);
     long asked = world.now();
     CompletableFuture<Answer> answer = script.router(1).ask(Question.EVERYTHING, within(1_000, 0));
@@ -468,10 +468,6 @@ final class ScatterTest {
 
   private List<CompletableFuture<Answer>> burst(int queries) {
     return Stream.generate(() -> script.router(1).ask(Question.EVERYTHING)).limit(queries).toList();
-  }
-
-  private void outlastSharedCuts() {
-    world.run(LivePace.USUAL.chunkPeriod().toMillis());
   }
 
   private void restartStores() {

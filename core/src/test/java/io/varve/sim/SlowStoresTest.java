@@ -69,6 +69,7 @@ final class SlowStoresTest {
 
   @Test
   void whenOneLegFailsTheOtherStoresAreToldToStop() {
+    script.outlastSharedCuts();
     Network.Gate cuts = script.hold(SCAN, Network.Message::reply);
     CompletableFuture<Answer> answer = script.router(1).ask(Question.EVERYTHING);
     world.run(5);
