@@ -150,6 +150,7 @@ public final class HitsBench {
           for (int i = next.getAndIncrement(); i < pieces.size(); i = next.getAndIncrement()) {
             pieces.get(i).accept(scan);
           }
+          scan.prepareToMerge();
           return scan;
         })
         .reduce((one, other) -> {

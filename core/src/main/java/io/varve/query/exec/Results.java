@@ -149,13 +149,16 @@ final class Results implements RowSink {
     return many;
   }
 
-  /** Takes over what another has set aside, and what it should have if its groups come here. */
-  void takeAsideFrom(Results other) {
-    if (other.groups != null
-        && other.groups.hashedEntries() > 0
-        && (hasAside() || other.hasAside())) {
-      other.groups.moveTo(other.many().parts);
+  /** If some groups are set aside, the rest join them, as they must in the end. */
+  void setRestAside() {
+    if (hasAside() && groups != null && (groups.groups() > 0 || groups.hashedEntries() > 0)) {
+      groups.moveTo(many().parts);
     }
+  }
+
+  /** Takes over what another has set aside. */
+  void takeAsideFrom(Results other) {
+    other.setRestAside();
     if (other.hasAside()) {
       many().parts.takeAll(other.many().parts);
     }
@@ -170,7 +173,7 @@ final class Results implements RowSink {
     if (!hasAside()) {
       return List.of();
     }
-    groups().moveTo(many().parts);
+    setRestAside();
     checkLimits();
     return IntStream.range(0, GroupParts.COUNT)
         .mapToObj(many().parts::take)

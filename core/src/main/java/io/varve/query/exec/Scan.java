@@ -210,6 +210,12 @@ public final class Scan {
     return results.full();
   }
 
+  /** Call when it has all its own rows, to do here what would hold up the thread that merges. */
+  public void prepareToMerge() {
+    retireReader();
+    results.setRestAside();
+  }
+
   /**
    * Adds all that another scan of the same stage, constants and vocabulary has found, and ends that
    * scan.

@@ -161,6 +161,7 @@ final class ParallelScans {
 
     void finish(Scan own) {
       shares.close();
+      own.prepareToMerge();
       Scan whole = own;
       for (Scan other = exchange(whole); other != null; other = exchange(whole)) {
         if (other == whole) {
