@@ -39,7 +39,7 @@ public record JvmFlags(
   private static final int FEW_CORES = 4;
   private static final int CROWD_A_CORE = 3;
   private static final long MIN_WORKING_MEBIBYTES = 256;
-  private static final long WRITER_START_MEBIBYTES = 512;
+  private static final long WRITER_START_MEBIBYTES = 1_024;
   private static final int WORKING_FRACTION = 4;
   private static final int MAX_UNCROWDED_STORES = 8;
 
@@ -199,7 +199,8 @@ public record JvmFlags(
               "-XX:ZUncommitDelay=20");
       // Its limit follows the timeline's size by itself.
       case META -> List.of(max, "-Xms96m", "-XX:SoftMaxHeapSize=" + MIN_WORKING_MEBIBYTES + "m");
-      // From a small heap, G1 collects a busy writer's fetches and batches many times a second.
+      // From a small heap, G1 collects a busy writer's fetches and batches many times a second,
+      // and marks its heap every few seconds.
       case WRITER ->
           List.of(
               max,
@@ -234,7 +235,9 @@ public record JvmFlags(
       case META -> List.of("-XX:+UseZGC");
       // In smaller regions, each fetch would be a humongous object, and start a marking cycle.
       case WRITER ->
-          isSmallWriter() ? SMALL_WRITER : List.of("-XX:+UseG1GC", "-XX:G1HeapRegionSize=8m");
+          isSmallWriter()
+              ? SMALL_WRITER
+              : List.of("-XX:+UseG1GC", "-XX:G1HeapRegionSize=8m", HUGE_PAGES);
       // The parallel collector's full pauses could outlast a worker's lease.
       // A collection on every core would hold up the queries beside it.
       // Rewrites stream through fresh memory, where small pages cost a third of their time.
