@@ -139,6 +139,7 @@ public record Backfill(
               log,
               (part, batch) ->
                   sending.start(() -> {
+                    log.sync();
                     api.postRows(lock.path("data?part=" + part), batch.body());
                     return batch;
                   }));

@@ -153,6 +153,7 @@ final class FileLoad {
   }
 
   private boolean send(Numbered next) {
+    log.sync();
     job.requests().acquireUninterruptibly();
     try {
       Json answer =

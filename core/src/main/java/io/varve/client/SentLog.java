@@ -60,6 +60,7 @@ final class SentLog implements AutoCloseable {
     Disk.change(path, () -> file.truncate(0));
     lines.clear();
     append(title);
+    sync();
   }
 
   /** Records the next batch, or says whether an earlier one has the contents that it had then. */
@@ -71,12 +72,19 @@ final class SentLog implements AutoCloseable {
     return true;
   }
 
+  /**
+   * Must come before a batch is sent. Senders call it side by side, and so share the disk's wait.
+   */
+  void sync() {
+    Disk.change(path, () -> file.force(false));
+  }
+
   private void append(String line) {
     Disk.change(
         path,
         () -> {
           Channels.newOutputStream(file).write((line + "\n").getBytes(UTF_8));
-          file.force(false);
+
           lines.add(line);
         });
   }
