@@ -34,6 +34,8 @@ directory as object storage. Late rows were appended throughout, and the totals 
 | `DELETE` of 50,000 ids | 5.3, 22 | 5.2, 18 |
 | Each undo | 0.03 to 0.09 | |
 
+With a 300 MiB heap, all three groupings of 5 million rows were exact too.
+
 The spill first sorted views of its inputs, and 78% of its time went to picking single values from all over them. It now copies the rows first.
 A list of ids was searched once for each row, and now has a bitmap of hashes in front of it.
 
@@ -48,7 +50,7 @@ nearly half of them for large arrays.
 
 About 90 statements and requests went through HTTP, the command line and JDBC, on 1.5 million rows, during appends. Each correction was undone and the totals compared.
 
-- `QUALIFY ROW_NUMBER() ... = 1`, the usual way to remove duplicates, is bounded by the million rows of a result. Its error advised a `LIMIT`, which
-  in a `REPLACE` would lose rows. It now advises `DISTINCT` or `GROUP BY`. The bound stays: windows run while the statement is bound.
+- `QUALIFY ROW_NUMBER() ... = 1`, the usual way to remove duplicates, failed past a million rows, with the advice to add a `LIMIT`, which in a `REPLACE` would lose rows.
+  A partition is now divided as a group is. Windows run while a statement is bound, so it is bound again for each share of the rows.
 - A snapshot could not be exported, and a tenant's export failed on `sys.segments`.
 - Not changed: a filter of 3,000 `OR`s took 34 s on busy cores, where 50,000 values in an `IN` took 2.7. Undoing a job that changed no row gets 409.

@@ -45,8 +45,31 @@ filter has no meaning for them.
 on a replace's input and without fast paths. Each answer must equal an administrator's with the filter written out, after
 the unfiltered query has filled the caches.
 
-Not run: one tenant flooding a cluster while another is timed. The tenant's name reaches the stores' queue, which has its
-own tests.
+## What a tenant is shown
+
+A tenant later got its tables' names and definitions, the console's SQL page, and exports of named snapshots. It can start no job, so it has none to list.
+Timelines, history and rejected records stay refused, for the reason above.
+
+## One tenant floods
+
+One router and one store shared 8 reserved cores of a 32-core virtual machine with both clients, over 6 million rows, during appends. One tenant asked 200 light queries a
+second, a fifth of them joins, from 8 clients that each waited for its answer. Another flooded for 12 s. Single runs, with 2 GiB heaps. None of the first tenant's queries
+failed or was refused. Its p50 / p99 in ms:
+
+| The flood | Router's threads shared | A quarter of the cores for each tenant |
+| --- | --- | --- |
+| None | 2.2 / 7.4 | 3.2 / 8.9 |
+| 64 clients scan everything | 7.5 / 29.5 | 6.1 / 25.7 |
+| 256 count distinct values of many keys | 6.9 / 31.1 | 6.5 / 32.9 |
+| 64 send new shapes with thousands of ids | 8.0 / 52.4 | 5.1 / 26.4 |
+| 32 fetch large results | 3.1 / 10.0 | 2.6 / 9.9 |
+| 64 rank 600,000 rows each | 75 / 455 | 67 / 471 |
+| The same, with default heaps of 4 and 8 GiB | 28.6 / 1,412 | 4.3 / 138 |
+
+The stores' queue held. A router's did not: windows run on virtual threads, which are never preempted, so one tenant's took every carrier. Planning had one queue for all.
+
+The limit at first seemed to gain nothing on windows. A recording showed why: with 2 GiB, the store's collector stalled allocation 517 times in 10 s, for 177 ms at the median,
+which hid the router. Memory is still shared by size of query and not by tenant, so that flood is the one that is still felt, at 12 times the usual p99.
 
 ## Speed
 

@@ -124,7 +124,7 @@ Still open at `f7ab70e`:
 
 | Where | Scale | Result |
 | --- | --- | --- |
-| Three runs on 24 cores shared with other work | 0.1 to 0.12 | About 140,000 answers, with no wrong row. Each failed `CLEAN_COLD_START`. Two had 79 and 317 stale answers during the first queries on a named snapshot, whose fetches may hold up new commits (not shown). One had three 504s in the flood, and a few partial answers there and after the storage outage. |
+| Three runs on 24 cores shared with other work | 0.1 to 0.12 | About 140,000 answers, with no wrong row. Each failed `CLEAN_COLD_START`. Two had 79 and 317 stale answers during the first queries on a named snapshot, whose fetches may hold up new commits (not shown; `4c95a6e` bounded them, and a full-load run of `49de1e4` had none). One had three 504s in the flood, and a few partial answers there and after the storage outage. |
 | Three finished runs, each on 8 cores, at load averages of 40 to 90 | 0.1 to 0.2 | All failed many checks on marks, refusals and delays. One broke `RETRIES_AND_CONFLICTS` once, and one broke `OLD_OR_NEW` 4,820 times. The logs of those two were lost, by our mistake. |
 
 The run that broke `OLD_OR_NEW` also had a job that did not succeed in time. After 120 s the audit stops waiting and does not record the job, so
