@@ -1,4 +1,5 @@
 package io.varve.store.replica;
+import java.util.HashMap;
 
 import io.varve.cluster.api.LiveCut;
 import io.varve.timeline.Bucket;
@@ -25,13 +26,18 @@ final class Mirrors {
     this.target = target;
   }
 
-  /** Starts on the tasks that a new snapshot brings. */
-  void follow(List<Task> tasks, LongFunction<@Nullable Node> nodeOfSession) {
+  /**
+   * Starts on the tasks that a new snapshot brings.
+   *
+   * @param inTurn whether to ask each writer for one task's backlog at a time. All at once, they would
+   *     hold up the chunks for the replica that is serving, which share their connection.
+   */
+  void follow(List<Task> tasks, LongFunction<@Nullable Node> nodeOfSession, boolean inTurn) {
     if (tasks == followed) {
       return;
     }
-    for (Task task : tasks) {
-      if (!reads(task) || byTask.containsKey(task.id())) {
+    Map<Long, TaskMirror> lastOfWriter = new HashMap<>();
+for (Task task : tasks) { if (!reads(task) || byTask.containsKey(task.id())) {
         continue;
       }
       TaskMirror mirror = new TaskMirror(target, task.id());
@@ -41,8 +47,8 @@ final class Mirrors {
       }
       Node writer = nodeOfSession.apply(task.session());
       if (writer != null) {
-        mirror.start(writer.rpc());
-      }
+ TaskMirror before = inTurn ? lastOfWriter.put(task.session(), mirror) : null;
+ if (before == null) { mirror.start(writer.rpc()); } else { var _ = before.started().thenRun(() -> mirror.start(writer.rpc())); } }
     }
     followed = tasks;
   }

@@ -40,7 +40,7 @@ final class Standby {
 
     /** Tells whether it keeps up: it has loaded this epoch, or had loaded the one before. */
     boolean follow(TableView table, Timeline epoch) {
-      replica.followWriters(table, epoch::node);
+      replica.followWriters(table, epoch, true);
       // Before that it would fetch whole files for the rows that writers are about to send.
       if (replica.firstAnswerDueSince(Long.MIN_VALUE) || !finishLoading()) {
         late = true;

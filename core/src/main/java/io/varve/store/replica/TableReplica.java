@@ -103,7 +103,7 @@ public final class TableReplica {
     if (table == prepared) {
       return loaded;
     }
-    followWriters(table, epoch::node);
+    followWriters(table, epoch, false);
     List<Entry> added = new ArrayList<>();
     table.forEachChangedBucket(
         orEmpty(prepared, table),
@@ -115,9 +115,9 @@ public final class TableReplica {
     return loaded;
   }
 
-  /** Starts to copy the live rows of an epoch's tasks. */
-  void followWriters(TableView table, LongFunction<@Nullable Node> nodeOfSession) {
-    mirrors.follow(table.tasks(), nodeOfSession);
+  /** Starts to copy the live rows of an epoch's tasks, perhaps {@link Mirrors#follow in turn}. */
+  void followWriters(TableView table, Timeline epoch, boolean inTurn) {
+    mirrors.follow(table.tasks(), epoch::node, inTurn);
     table.forEachChangedBucket(orEmpty(followed, table), mirrors::exchange);
     followed = table;
   }

@@ -74,7 +74,8 @@ final class TaskMirror {
   /** Whether the writer may wait because of the last poll, which must then not stay the last. */
   private boolean mayHoldWriter;
 
-  private final List<Wait> waits = new ArrayList<>();
+  private final CompletableFuture<Void> started = new CompletableFuture<>();
+private final List<Wait> waits = new ArrayList<>();
   private final Deque<Opening> openings = new ArrayDeque<>();
   private long polls;
   private long askedAtNanos;
@@ -90,14 +91,18 @@ final class TaskMirror {
   }
 
   void start(String writerAddress) {
-    if (address == null) {
-      address = writerAddress;
-      poll();
-    }
+    address = writerAddress;
+    poll();
+  }
+
+  /** Ends once its first poll has, which brings all that the writer still holds. */
+  CompletableFuture<Void> started() {
+    return started;
   }
 
   void stop() {
     stopped = true;
+ started.complete(null);
     endWaits(_ -> true);
   }
 
@@ -245,11 +250,12 @@ final class TaskMirror {
         reply -> {
           target.resumptions.release(permits);
           receive(reply);
-        },
+ started.complete(null); },
         _ -> {
           target.resumptions.release(permits);
           asking = false;
           failing = true;
+ started.complete(null);
           endWaits(_ -> true);
           loop.schedule(RETRY, this::poll);
         });
