@@ -1,11 +1,11 @@
 package io.varve.store.replica;
-import java.util.HashMap;
 
 import io.varve.cluster.api.LiveCut;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Node;
 import io.varve.timeline.Task;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,15 +29,16 @@ final class Mirrors {
   /**
    * Starts on the tasks that a new snapshot brings.
    *
-   * @param inTurn whether to ask each writer for one task's backlog at a time. All at once, they would
-   *     hold up the chunks for the replica that is serving, which share their connection.
+   * @param inTurn whether to ask each writer for one task's backlog at a time. All at once, they
+   *     would hold up the chunks for the replica that is serving, which share their connection.
    */
   void follow(List<Task> tasks, LongFunction<@Nullable Node> nodeOfSession, boolean inTurn) {
     if (tasks == followed) {
       return;
     }
     Map<Long, TaskMirror> lastOfWriter = new HashMap<>();
-for (Task task : tasks) { if (!reads(task) || byTask.containsKey(task.id())) {
+    for (Task task : tasks) {
+      if (!reads(task) || byTask.containsKey(task.id())) {
         continue;
       }
       TaskMirror mirror = new TaskMirror(target, task.id());
@@ -47,8 +48,13 @@ for (Task task : tasks) { if (!reads(task) || byTask.containsKey(task.id())) {
       }
       Node writer = nodeOfSession.apply(task.session());
       if (writer != null) {
- TaskMirror before = inTurn ? lastOfWriter.put(task.session(), mirror) : null;
- if (before == null) { mirror.start(writer.rpc()); } else { var _ = before.started().thenRun(() -> mirror.start(writer.rpc())); } }
+        TaskMirror before = inTurn ? lastOfWriter.put(task.session(), mirror) : null;
+        if (before == null) {
+          mirror.start(writer.rpc());
+        } else {
+          var _ = before.started().thenRun(() -> mirror.start(writer.rpc()));
+        }
+      }
     }
     followed = tasks;
   }

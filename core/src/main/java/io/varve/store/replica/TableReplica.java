@@ -12,14 +12,12 @@ import io.varve.store.tail.Tail;
 import io.varve.store.tail.TailBlocks;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
-import io.varve.timeline.Node;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
 import io.varve.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -75,7 +75,7 @@ final class TaskMirror {
   private boolean mayHoldWriter;
 
   private final CompletableFuture<Void> started = new CompletableFuture<>();
-private final List<Wait> waits = new ArrayList<>();
+  private final List<Wait> waits = new ArrayList<>();
   private final Deque<Opening> openings = new ArrayDeque<>();
   private long polls;
   private long askedAtNanos;
@@ -102,7 +102,7 @@ private final List<Wait> waits = new ArrayList<>();
 
   void stop() {
     stopped = true;
- started.complete(null);
+    started.complete(null);
     endWaits(_ -> true);
   }
 
@@ -250,12 +250,13 @@ private final List<Wait> waits = new ArrayList<>();
         reply -> {
           target.resumptions.release(permits);
           receive(reply);
- started.complete(null); },
+          started.complete(null);
+        },
         _ -> {
           target.resumptions.release(permits);
           asking = false;
           failing = true;
- started.complete(null);
+          started.complete(null);
           endWaits(_ -> true);
           loop.schedule(RETRY, this::poll);
         });

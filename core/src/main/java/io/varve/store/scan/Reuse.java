@@ -9,7 +9,7 @@ import io.varve.store.image.HeldFile;
 import io.varve.store.layout.ShelfCover.Stretch;
 import io.varve.store.scan.NamedRows.Kind;
 import io.varve.store.scan.ResultCache.Address;
-import io.varve.store.tail.TagNames;
+import io.varve.store.tail.TagNames.Digest;
 import io.varve.store.tail.TailBlock;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -178,19 +178,25 @@ final class Reuse {
 
   /**
    * Adds the tail's visible rows. Queries that share a cut share one result for all the blocks that
-   * the window encloses.
+   * the window encloses. Those that also share its start share one for the blocks of late rows.
    */
   void addFresh(List<FreshRead> reads) {
     List<FreshRead> enclosed = new ArrayList<>();
+    List<FreshRead> cutByStart = new ArrayList<>();
     for (FreshRead read : reads) {
       if (encloses(read.block())) {
         enclosed.add(read);
+      } else if (read.block().maxTime() < window.end() && window.start() == core.start()) {
+        cutByStart.add(read);
       } else {
         pieces.add(read, null);
       }
     }
     if (!enclosed.isEmpty()) {
-      addCached(addressOf(enclosed), NAMED_BY_ADDRESS, null, into -> addInRuns(enclosed, into));
+      addFresh(FreshRead.digestOf(enclosed), null, into -> addInRuns(enclosed, into));
+    }
+    if (!cutByStart.isEmpty()) {
+      addTogether(FreshRead.digestOf(cutByStart).since(window.start()), cutByStart, null);
     }
   }
 
@@ -213,16 +219,19 @@ final class Reuse {
   }
 
   private void addTogether(List<FreshRead> reads, @Nullable Recording into) {
-    addCached(
-        addressOf(reads),
-        NAMED_BY_ADDRESS,
-        into,
-        recording -> reads.forEach(read -> pieces.add(read, recording)));
+    addTogether(FreshRead.digestOf(reads), reads, into);
   }
 
-  private Address addressOf(List<FreshRead> reads) {
-    TagNames.Digest digest = FreshRead.digestOf(reads);
-    return new Address(question, Address.FRESH, digest.high(), digest.low());
+  private void addTogether(Digest name, List<FreshRead> reads, @Nullable Recording into) {
+    addFresh(name, into, recording -> reads.forEach(read -> pieces.add(read, recording)));
+  }
+
+  private void addFresh(Digest name, @Nullable Recording into, Consumer<@Nullable Recording> read) {
+    addCached(
+        new Address(question, Address.FRESH, name.high(), name.low()),
+        NAMED_BY_ADDRESS,
+        into,
+        read);
   }
 
   private void listCore(Stretch stretch, List<NamedRows> out) {

@@ -7,7 +7,7 @@ import java.util.List;
  * What never changes of a block's tags, in flat arrays. A query on all keys looks at every tag, and
  * hundreds of tasks make tens of thousands.
  */
-public record TagNames(long[] tasks, long[] origins, long[] seqs) {
+public record TagNames(long[] tasks, long[] origins, long[] seqs, long[] highs, long[] lows) {
   /**
    * Names a set of tags in 128 bits, whichever blocks they lie in and whether or not they are
    * committed.
@@ -15,18 +15,29 @@ public record TagNames(long[] tasks, long[] origins, long[] seqs) {
   public record Digest(long high, long low) {
     public static final Digest NONE = new Digest(0, 0);
 
+    /** For the part of the same tags' rows from a time on. */
+    public Digest since(long time) {
+      return new Digest(high + HashCommon.murmurHash3(time) + 1, low);
+    }
+
     public Digest plus(Digest other) {
       return new Digest(high + other.high, low + other.low);
     }
   }
 
   static TagNames of(List<TailBlock.Tag> tags) {
-    var names = new TagNames(new long[tags.size()], new long[tags.size()], new long[tags.size()]);
-    for (int i = 0; i < tags.size(); i++) {
+    int size = tags.size();
+    var names =
+        new TagNames(
+            new long[size], new long[size], new long[size], new long[size], new long[size]);
+    for (int i = 0; i < size; i++) {
       TailBlock.Tag tag = tags.get(i);
       names.tasks[i] = tag.origin().task;
       names.origins[i] = tag.origin().origin;
       names.seqs[i] = tag.seq();
+      names.highs[i] =
+          HashCommon.murmurHash3(HashCommon.murmurHash3(~names.origins[i]) + tag.seq());
+      names.lows[i] = HashCommon.murmurHash3(HashCommon.murmurHash3(~tag.seq()) - names.origins[i]);
     }
     return names;
   }
@@ -35,10 +46,8 @@ public record TagNames(long[] tasks, long[] origins, long[] seqs) {
     long high = 0;
     long low = 0;
     for (int i = 0; i < visible.length; i++) {
-      if (visible[i]) {
-        high += HashCommon.murmurHash3(HashCommon.murmurHash3(~origins[i]) + seqs[i]);
-        low += HashCommon.murmurHash3(HashCommon.murmurHash3(~seqs[i]) - origins[i]);
-      }
+      high += visible[i] ? highs[i] : 0;
+      low += visible[i] ? lows[i] : 0;
     }
     return new Digest(high, low);
   }

@@ -144,6 +144,27 @@ final class ResultCacheTest {
   }
 
   @Test
+  void aFreshBlockThatWindowsStartInHasAResultForEachStart() {
+    StoreRig store = new StoreRig(random, ROOMY);
+    var chunk = new TailBlock.Tag(new FreshOrigin(1, 1), 1, 6_000, START);
+    TailBlock arrived = TailBlock.ofRuns(SampleRows.random(random, 6_000, START), List.of(chunk));
+    store.showFresh(TailBlock.merge(List.of(arrived), store.schema()).getFirst(), true);
+    Set<Answer> different = new HashSet<>();
+
+    for (long start : new long[] {START, START + HOUR / 4, START + HOUR / 2}) {
+      String sum = since(start).replace("COUNT(*)", "SUM(amount)") + before(start + HOUR);
+      Answer plain = store.ask(sum, Slots.ALL >>> 1, false);
+      different.add(plain);
+      long hits = store.hits();
+      for (int repeat = 0; repeat < 3; repeat++) {
+        assertThat(store.ask(sum, Slots.ALL >>> 1, true)).isEqualTo(plain);
+      }
+      assertThat(store.hits()).isGreaterThan(hits);
+    }
+    assertThat(different).hasSize(3);
+  }
+
+  @Test
   void freshBlocksAreCachedInRunsOfWhichAChangeSpoilsOnlyOne() {
     StoreRig store = new StoreRig(random, ROOMY);
     boolean[] shown = {true};
