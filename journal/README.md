@@ -66,6 +66,7 @@ day, and stay when a design is replaced. The [manual](../README.md#manual) descr
 - [Making scans fast](scan-speed.md)
 - [Making the heavy queries cheaper](heavy-scans.md)
 - [Wide scans against DuckDB](wide-scans.md)
+- [Large groupings on many threads](many-groups.md)
 - [Choosing projections by cuts in time](projection-choice.md)
 - [Rollups for fresh rows, and grouping without hashing or decoding](fresh-rollups.md)
 - [The ragged minute of a full hour](ragged-minute.md)

@@ -50,3 +50,23 @@ The three-broker check was a throw-away program, not in CI. It read six partitio
 each while two brokers were killed and one frozen in turn, once plainly, once with `client.rack` and
 once through SASL. Each reader got all 210,210 records once and in order. TLS and brokers other than
 4.4.0 have not been tried.
+
+## Going back to the consumer was tried
+
+Our own fetches are 1,870 lines on classes that are not public, so we built the source on `KafkaConsumer` and `Admin` again (cb73f57f). **It lost.**
+
+| | Own fetches | The consumer |
+| --- | --- | --- |
+| Lines | 1,870 | 510 |
+| Writers' CPU seconds for 2.25 million events, through nine writers | 21 | 28 |
+| Their memory, MiB | 3,914 | 4,098 |
+| One of 48 idle writers: ms of CPU a second, and MiB | 4.6, 114 | 3.3, 116 |
+| A compressed record that inflates to 2.1 GB | Is rejected | No writer is left running |
+| A TLS port without `security.protocol` | "The broker expects TLS" | "Kafka does not answer" |
+
+Both sources were built into 49de1e4, and each figure is one run on 16 busy cores. The loaded runs went side by side, with the optimizing compiler:
+`bin/varve bench --writers 9 --partitions 9 --events 56250 --queries 20 --warmup 60 --duration 40`. The idle ones (`bin/varve bench idle --writers 48`) went in turn, under different
+loads, so their difference may be noise. The consumer's version also lacks the report of a single leaderless partition, and its other tests were not run.
+
+We would have paid a third more CPU for a quarter of the code. The inflating record decided it: one producer could stop a stream for good, and every other stream on the writers that
+take its task in turn. The consumer should be tried again when it bounds what it inflates.

@@ -1,5 +1,7 @@
 # Single parts, measured
 
+The programs in the test sources that this and other entries name (`*Benchmark`, `*Measurement`, `SqlPathTiming`) were removed, as nothing ran them. Commit 49de1e4 has them.
+
 ## Segments and merges
 
 The data is skewed ad clicks: 11 columns, 10,000 keys (Zipf 1.0) and three declared projections, on one thread of a busy virtual AMD EPYC.

@@ -44,6 +44,8 @@ after, in the order before, after, after, before. Queries that touch little of t
 
 ## What is left, by size
 
+[many-groups.md](many-groups.md) tells what was done about these next.
+
 1. **Large groupings do not scale with threads.** Query 32 takes 1,023 ms on one and 1,111 on four, where DuckDB goes from 1,168 to 235.
    Each lane builds its own table, and the last merge hashes half of the groups again on one thread. Lanes should divide their groups by
    hash, and each merge one part. This is most of the gap on four threads.

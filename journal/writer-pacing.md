@@ -154,3 +154,31 @@ compiler still at 16% of a core. In the new run events were visible after 1,400 
 
 **Fewer processes did not help either.** One writer with nine tasks and the optimizing compiler took 18 s for 56,250 events a second, or 178,000 a core, a quarter of it compiling.
 Most of the cost follows tasks' fetches and commits, wherever they run. What is left to try is one fetch and one commit for all of a writer's tasks.
+
+## The 1,400 ms was a cold start
+
+We logged each gap between a busy task's chunks, with what the task had waited for. Every run had 200,000 events a second through one writer, and the whole cluster on 8 reserved cores.
+
+| Build | Tasks | Warm-up | Visible, p99 ms |
+| --- | --- | --- | --- |
+| 49de1e4 | 1 | 25 s, 25 s, 40 s | 80, 70, 100 |
+| 49de1e4 | 8 | 8 s, 8 s | 2,560, 1,880 |
+| ce3d4bf | 8 | 8 s | 3,220 |
+
+In the first ten seconds a chunk takes 100 to 700 ms to decode instead of 5, and cold stores hold tasks up for as much as 1.7 s. One task fell 900,000 events behind.
+A short warm-up leaves the end of that backlog in the timed part, and the release does no better. The earlier run's command was not kept, so that it had this cause is an inference; its compiler was still busy.
+
+We had first suspected the rule that slows a backlog while scans queue, whose longest wait of 2 s would give just that p99. It was behind no logged gap.
+After the first ten seconds, one run had one gap over 200 ms: a store asked for a respite, and could not take that back until its poll was answered 300 ms later. That is not mended.
+
+## 500,000 events a second a core, for a busy writer
+
+A busy writer's profile had 12% in G1's threads. With 512 MiB to start from, G1 was asked for 24 marking cycles in 65 s, we think by a commit's arrays of over 4 MB. It now starts from 1 GiB, on huge pages.
+
+| One task, 200,000 events a second | CPU seconds | Events a second a core | MiB |
+| --- | --- | --- | --- |
+| Before, two runs of 40 s after 25 | 19, 18 | 421,000, 444,000 | 697, 730 |
+| After, one run of 25 s after 40 | 10 | 500,000 | 1,421 |
+
+The report rounds to whole seconds, so the last figure is good to 5%. Its longer warm-up also left out some compiling, which was 9% of the earlier profile. So the goal is reached, barely, by one busy
+writer. **It is still missed by 48 light ones,** for the reasons above.
