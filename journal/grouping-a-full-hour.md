@@ -53,4 +53,5 @@ About 90 statements and requests went through HTTP, the command line and JDBC, o
 - `QUALIFY ROW_NUMBER() ... = 1`, the usual way to remove duplicates, failed past a million rows, with the advice to add a `LIMIT`, which in a `REPLACE` would lose rows.
   A partition is now divided as a group is. Windows run while a statement is bound, so it is bound again for each share of the rows.
 - A snapshot could not be exported, and a tenant's export failed on `sys.segments`.
-- Not changed: a filter of 3,000 `OR`s took 34 s on busy cores, where 50,000 values in an `IN` took 2.7. Undoing a job that changed no row gets 409.
+- A filter of 3,000 `OR`s took 34 s on busy cores, where 50,000 values in an `IN` took 2.7. Equalities of one column are now planned as a list.
+- Not changed: undoing a job that changed no row gets 409.

@@ -56,6 +56,19 @@ class ReplacePlanTest {
         .isEqualTo(SampleSql.run(plan(replace).query()));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "k = 1 OR 2 = k OR k = 3 | k IN (1, 2, 3)",
+        "s = 'a' OR s = 'b' OR x > 1 | s IN ('a', 'b') OR x > 1"
+      })
+  void equalitiesOfOneColumnArePlannedAsAList(String alternatives, String list) {
+    assertThat(plan("DELETE FROM t WHERE " + alternatives).edit())
+        .isEqualTo(plan("DELETE FROM t WHERE " + list).edit());
+  }
+
   @Test
   void overwritesAllWithAnAggregate() {
     ReplacePlan plan =

@@ -5,7 +5,9 @@ import io.varve.query.plan.Expr.Compare;
 import io.varve.query.plan.Expr.Compare.Op;
 import io.varve.schema.ColumnType;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Rewrites a filter's comparisons with constants so that the bare column stands on the left, which
@@ -16,12 +18,36 @@ public final class TimePredicates {
 
   public static Expr simplify(Expr filter) {
     return switch (filter) {
-      case Expr.And _, Expr.Or _, Expr.Not _ -> Exprs.mapChildren(filter, TimePredicates::simplify);
+      case Expr.And _, Expr.Not _ -> Exprs.mapChildren(filter, TimePredicates::simplify);
+      case Expr.Or or -> withLists(Exprs.map(or.terms(), TimePredicates::simplify));
       case Compare(Op op, Expr left, Expr right)
           when Exprs.isConstant(left) != Exprs.isConstant(right) ->
           Exprs.isConstant(right) ? bare(op, left, right) : bare(op.mirrored(), right, left);
       default -> filter;
     };
+  }
+
+  /** {@code k = 1 OR k = 2} becomes {@code k IN (1, 2)}, which seeks keys and takes one look-up. */
+  private static Expr withLists(List<Expr> alternatives) {
+    Map<Expr, List<Expr>> lists = new LinkedHashMap<>();
+    List<Expr> terms = new ArrayList<>();
+    for (Expr term : alternatives) {
+      if (term instanceof Compare(Op op, Expr.ColumnRef column, Expr value)
+          && op == Op.EQ
+          && column.type() != ColumnType.TIMESTAMP
+          && (value instanceof Expr.Literal || value instanceof Expr.Param)) {
+        lists.computeIfAbsent(column, _ -> new ArrayList<>()).add(value);
+      } else {
+        terms.add(term);
+      }
+    }
+    if (lists.size() + terms.size() == alternatives.size()) {
+      return new Expr.Or(alternatives);
+    }
+    List<Expr> joined = new ArrayList<>();
+    lists.forEach((column, values) -> joined.add(new Expr.In(column, List.copyOf(values))));
+    joined.addAll(terms);
+    return joined.size() == 1 ? joined.getFirst() : new Expr.Or(List.copyOf(joined));
   }
 
   private static Expr bare(Op op, Expr side, Expr constant) {
