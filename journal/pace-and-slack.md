@@ -32,6 +32,9 @@ Four things went wrong in the model of `CallWindowTest` before any cluster ran.
 **The price of the slack is the start of an overload.** Nothing tells a lasting overload from a cold start or a burst until it has lasted. Up to 3,000 calls are let in first, which is a tenth of a second at 30,000 a second and over a
 second at 2,500. So a short surge on a small cluster misses a p99 of 100 ms, though its steady state meets it.
 
+**It was too generous to a slow cluster.** The wide audit starts 8 stores under a load that they cannot serve while cold. Each link then gave under 100 answers a second, and took 25 s to lose its slack. The median was 2 to 3 s
+for 35 s, against 0.4 s with credits, and 673 queries timed out. We had deleted the charge for wasted calls too readily. Now a second of answers that each took a quarter of their timeout uses up all slack.
+
 `Credits` and `FlowPace` are gone, and six time constants with them and their callers. `Backlog` has three.
 
 ## Other refusals

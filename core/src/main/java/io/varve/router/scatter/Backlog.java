@@ -35,6 +35,21 @@ final class Backlog {
    */
   private static final double MOST_CALLS_FOR_AN_ANSWER = 2;
 
+  /** How long a call took. */
+  enum Delay {
+    PROMPT,
+    LATE,
+    /** Over a quarter of its query's time, so a longer queue would end in timeouts. */
+    PERILOUS;
+
+    static Delay of(long nanos, long timeoutNanos) {
+      if (nanos <= Backlog.PROMPT) {
+        return PROMPT;
+      }
+      return nanos > Math.max(SLOW, timeoutNanos / 4) ? PERILOUS : LATE;
+    }
+  }
+
   /** {@code least} calls may always wait, and {@code slack} more while all is well. */
   record Bounds(int least, int slack) {}
 
@@ -93,7 +108,7 @@ final class Backlog {
   }
 
   /** A store that says nothing is paused, not overloaded, so only late answers show a queue. */
-  void leave(boolean answered, boolean late, long nowNanos) {
+  void leave(boolean answered, Delay delay, long nowNanos) {
     waiting--;
     if (answered) {
       double gap = secondsSinceAnswer(nowNanos);
@@ -102,7 +117,10 @@ final class Backlog {
       seconds = seconds * (1 - gap) + gap;
       waitingLately += (waiting - waitingLately) / STANDING_CALLS;
       boolean shrinking = waiting + bounds.least / 4.0 < waitingLately;
-      if (late && !shrinking && exceeds(STANDING_CALLS, PROMPT, nowNanos)) {
+      if (delay == Delay.PERILOUS) {
+        // A second of those takes it all. The answers after a pause are over sooner.
+        take(bounds.slack * gap, nowNanos);
+      } else if (delay == Delay.LATE && !shrinking && exceeds(STANDING_CALLS, PROMPT, nowNanos)) {
         take(Math.clamp(waiting * gap, CALLS_FOR_A_REFUSAL, MOST_CALLS_FOR_AN_ANSWER), nowNanos);
       }
     }

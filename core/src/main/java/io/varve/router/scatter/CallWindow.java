@@ -1,6 +1,7 @@
 package io.varve.router.scatter;
 
 import io.varve.router.scatter.Backlog.Bounds;
+import io.varve.router.scatter.Backlog.Delay;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 
@@ -72,17 +73,17 @@ final class CallWindow {
     }
   }
 
-  synchronized void leave(Flow flow, boolean answered, long delayNanos, long nowNanos) {
+  synchronized void leave(Flow flow, boolean answered, Delay delay, long nowNanos) {
     waiting--;
-    boolean late = delayNanos > Backlog.PROMPT;
-    if (answered && !late) {
+
+    if (answered && delay == Delay.PROMPT) {
       promptUntilNanos = nowNanos + Backlog.MOMENT;
     }
     for (int level = LEVELS.size() - 1; level >= 0; level--) {
       Backlog backlog = backlogs.get(flow.at(level));
-      backlog.leave(answered, late, nowNanos);
+      backlog.leave(answered, delay, nowNanos);
       // What a flood left behind is not held against its neighbours.
-      late &= backlog.slackLeft(nowNanos) > 0;
+      delay = backlog.slackLeft(nowNanos) > 0 ? delay : Delay.PROMPT;
     }
     if (nowNanos - sweptAtNanos > Backlog.MOMENT) {
       sweptAtNanos = nowNanos;

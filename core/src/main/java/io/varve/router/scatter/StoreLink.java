@@ -205,7 +205,8 @@ final class StoreLink {
     calls.add(new Call(sentAt, reply, onSilence));
     return reply.whenComplete((_, failure) -> {
       long now = loop.nanos();
-      window.leave(flow, scans && failure == null, now - sentAt, now);
+      window.leave(
+          flow, scans && failure == null, Backlog.Delay.of(now - sentAt, timeout.toNanos()), now);
       if (scans) {
         silences.noteReply(now - sentAt);
       }

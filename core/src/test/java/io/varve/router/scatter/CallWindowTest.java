@@ -3,6 +3,7 @@ package io.varve.router.scatter;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.router.scatter.Backlog.Delay;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -21,6 +22,7 @@ class CallWindowTest {
   private final CallWindow window = new CallWindow(0);
   private final Deque<Call> waiting = new ArrayDeque<>();
   private final LongArrayList delayMillis = new LongArrayList();
+  private long timeoutNanos = 60_000_000_000L;
   private long now;
   private int refused;
   private Runnable eachStep = () -> {};
@@ -67,7 +69,7 @@ class CallWindowTest {
         () -> {
           assertThat(window.admits(NEIGHBOUR, now)).isTrue();
           window.enter(NEIGHBOUR, now);
-          window.leave(NEIGHBOUR, true, 0, now);
+          window.leave(NEIGHBOUR, true, Delay.PROMPT, now);
         };
     run(60, 160, 10, () -> new Flow(1, 11, 100));
 
@@ -81,7 +83,7 @@ class CallWindowTest {
     eachStep =
         () -> {
           window.enter(NEIGHBOUR, now);
-          window.leave(NEIGHBOUR, true, 0, now);
+          window.leave(NEIGHBOUR, true, Delay.PROMPT, now);
         };
     run(10, 150, 1_000, () -> new Flow(1, 11, 100));
     run(1, 150, 0, () -> new Flow(1, 11, 100));
@@ -97,7 +99,7 @@ class CallWindowTest {
         () -> {
           if (now % 2_000_000 == 0) {
             window.enter(slow, now);
-            window.leave(slow, true, 300_000_000, now);
+            window.leave(slow, true, Delay.LATE, now);
           }
         };
     run(1, 20_000, 27_000, this::anyKey);
@@ -119,6 +121,20 @@ class CallWindowTest {
     run(0.01, 50_000, 5_000, () -> new Flow(1, 9, 9));
 
     assertThat(refused).isZero();
+  }
+
+  @Test
+  void aSlowStartIsNotRiddenOutIntoTimeoutsButAPauseIs() {
+    timeoutNanos = 10_000_000_000L;
+    run(2, 100, 2_000, this::anyKey);
+    run(4, 100, 0, this::anyKey);
+    run(2, 100, 2_000, this::anyKey);
+    assertThat(refused).isZero();
+
+    run(40, 100, 50, this::anyKey);
+
+    assertThat(delayMillis.longStream().max().orElseThrow()).isLessThan(7_500);
+    assertThat(delayMillis.getLong(delayMillis.size() - 1)).isLessThan(1_000);
   }
 
   @Test
@@ -154,7 +170,7 @@ class CallWindowTest {
       now += MICROSECONDS.toNanos(100);
       for (long i = dueAt(step, capacity); i > 0 && !waiting.isEmpty(); i--) {
         Call call = waiting.remove();
-        window.leave(call.flow, true, now - call.sentAt, now);
+        window.leave(call.flow, true, Delay.of(now - call.sentAt, timeoutNanos), now);
         delayMillis.add((now - call.sentAt) / 1_000_000);
       }
       for (long i = dueAt(step, offered); i > 0; i--) {
