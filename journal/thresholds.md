@@ -79,7 +79,7 @@ A router lets a store have as many calls waiting as it answers in 20 ms, plus a 
 | Key | 4 | 1,024 |
 
 A refusal takes half a call of slack. An answer later than 20 ms takes a half to two, while over 128 wait besides those 20 ms and their number is not falling. A second of answers that took over 2 s and a quarter of their timeout takes it all. After 250 ms
-with none of these, the slack is whole. While other answers are prompt, a shape or key may have only 2 s of its own answers waiting, plus 12 times its least. A store refuses a scan that has waited for half its time.
+with none of these, the slack is whole. While three quarters of the store's answers are prompt, a shape or key may have only 2 s of its own answers waiting, plus 12 times its least. A store refuses a scan that has waited for half its time.
 
 An I/O thread of a router reads at most 768 queries in one round of its connections, besides those of connections with two more answers than refusals. After 3 ms of a round it refuses unread those of connections with five more refusals than answers.
 

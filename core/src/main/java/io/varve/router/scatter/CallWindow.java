@@ -20,9 +20,17 @@ final class CallWindow {
       List.of(
           new Bounds(64, 6_144), new Bounds(32, 3_072), new Bounds(8, 2_048), new Bounds(4, 1_024));
 
+  /**
+   * A store is prompt if it has just been, and under this share of its recent answers were late.
+   */
+  private static final double FEW_LATE = 0.25;
+
+  private static final int RECENT_ANSWERS = 256;
+
   private final Int2ObjectOpenHashMap<Backlog> backlogs = new Int2ObjectOpenHashMap<>();
   private long sweptAtNanos;
   private long promptUntilNanos;
+  private double lateShare = 1;
   private volatile int waiting;
 
   CallWindow(long nowNanos) {
@@ -36,7 +44,7 @@ final class CallWindow {
 
   /** If not, the caller must leave this store alone. */
   synchronized boolean admits(Flow flow, long nowNanos) {
-    boolean prompt = nowNanos - promptUntilNanos < 0;
+    boolean prompt = nowNanos - promptUntilNanos < 0 && lateShare < FEW_LATE;
     double slack = 1;
     Backlog tightest = null;
     for (int level = 0; level < LEVELS.size(); level++) {
@@ -76,8 +84,10 @@ final class CallWindow {
   synchronized void leave(Flow flow, boolean answered, Delay delay, long nowNanos) {
     waiting--;
 
-    if (answered && delay == Delay.PROMPT) {
-      promptUntilNanos = nowNanos + Backlog.MOMENT;
+    if (answered) {
+      boolean prompt = delay == Delay.PROMPT;
+      lateShare += ((prompt ? 0 : 1) - lateShare) / RECENT_ANSWERS;
+      promptUntilNanos = prompt ? nowNanos + Backlog.MOMENT : promptUntilNanos;
     }
     for (int level = LEVELS.size() - 1; level >= 0; level--) {
       Backlog backlog = backlogs.get(flow.at(level));

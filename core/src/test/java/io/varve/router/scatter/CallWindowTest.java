@@ -138,6 +138,20 @@ class CallWindowTest {
   }
 
   @Test
+  void aFewPromptAnswersFromAColdStoreDoNotMakeAFlowAFlood() {
+    eachStep =
+        () -> {
+          if (now % 2_000_000 == 0) {
+            window.enter(NEIGHBOUR, now);
+            window.leave(NEIGHBOUR, true, random.nextBoolean() ? Delay.PROMPT : Delay.LATE, now);
+          }
+        };
+    run(3, 40, 0, () -> new Flow(1, 11, 100));
+
+    assertThat(refused).isZero();
+  }
+
+  @Test
   void repeatedStallsAtThreeQuartersOfCapacityRefuseNothing() {
     for (int i = 0; i < 10; i++) {
       run(0.1, 15_000, 0, this::anyKey);
