@@ -53,5 +53,6 @@ About 90 statements and requests went through HTTP, the command line and JDBC, o
 - `QUALIFY ROW_NUMBER() ... = 1`, the usual way to remove duplicates, failed past a million rows, with the advice to add a `LIMIT`, which in a `REPLACE` would lose rows.
   A partition is now divided as a group is. Windows run while a statement is bound, so it is bound again for each share of the rows.
 - A snapshot could not be exported, and a tenant's export failed on `sys.segments`.
-- A filter of 3,000 `OR`s took 34 s on busy cores, where 50,000 values in an `IN` took 2.7. Equalities of one column are now planned as a list.
+- A filter of 3,000 `OR`s took 34 s on busy cores, where 50,000 values in an `IN` took 2.7. Equalities of one column are now planned as a list: 1.2 s, on cores that were less busy.
+- A second walk, an hour later, caught a new fault. A job's subquery threw its failure wrapped, so the binder no longer fell back from grouping before a look-up, and a roll-up with a join failed past a million groups.
 - Not changed: undoing a job that changed no row gets 409.

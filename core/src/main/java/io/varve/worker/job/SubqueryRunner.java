@@ -37,7 +37,10 @@ record SubqueryRunner(WorkerContext context, Timeline tables, BooleanSupplier ca
   /** One part at a time, as each may take all the memory that a job has for queries. */
   @Override
   public CompletableFuture<RowBatch> run(PlannedQuery plan, boolean lookup) {
-    return CompletableFuture.completedFuture(start(plan).join());
+    CompletableFuture<RowBatch> rows = start(plan);
+    // A failure is the binder's to judge: it has another plan for groups that are too many.
+    rows.handle((_, _) -> true).join();
+    return rows;
   }
 
   CompletableFuture<RowBatch> start(PlannedQuery plan) {

@@ -12,6 +12,7 @@ import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.LocalStages;
 import io.varve.query.sql.relation.PlanRunner;
 import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.ReplacePlan;
 import io.varve.schema.Granularity;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Entry;
@@ -19,6 +20,8 @@ import io.varve.timeline.Job;
 import io.varve.timeline.command.Command;
 import io.varve.worker.Rig;
 import io.varve.worker.env.Run;
+import io.varve.worker.env.WorkerContext;
+import io.varve.worker.env.WorkerPool;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -265,6 +268,42 @@ class JobsTest {
     assertThat(rowsLeftBy(select)).isEqualTo(expected);
     rig.diskBytes = rig.storedBytes();
     assertThat(rowsLeftBy(select)).isEqualTo(expected);
+  }
+
+  @Test
+  void aGroupingBesideAJoinFallsBackOnLookingUpEachRowWhenItsGroupsAreTooMany() {
+    rig.queryBytes = 200_000;
+    WorkerContext slow = rig.startWorker().context;
+    WorkerPool direct = new WorkerPool(Runnable::run, 1);
+    var context =
+        new WorkerContext(
+            slow.loop(),
+            slow.random(),
+            slow.metadata(),
+            slow.session(),
+            slow.objects(),
+            slow.stores(),
+            direct,
+            direct,
+            direct,
+            direct,
+            slow.scratch(),
+            slow.capacity(),
+            slow.metrics());
+    String sql =
+        """
+        REPLACE INTO t OVERWRITE ALL
+        SELECT __time, "key", n."text", COUNT(*) AS amount FROM t
+        LEFT JOIN (SELECT "key" AS k, MAX("text") AS "text" FROM t GROUP BY 1) n ON "key" = k GROUP BY 1, 2, 3
+        """;
+
+    ReplacePlan plan =
+        SqlPlanner.planReplace(
+            new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0),
+            rig.timeline(),
+            new SubqueryRunner(context, rig.timeline(), () -> false));
+
+    assertThat(PartitionedQuery.ofGroups(plan.query())).isNotNull();
   }
 
   private static PlanRunner runnerOver(RowBatch table) {
