@@ -88,10 +88,26 @@ final class Attempt {
   /** Stores follow writers at their own pace, and only a cut common to all is a prefix. */
   private void gatherAtOneCut(SharedCuts cuts, Executor mergers) {
     LiveCut shared = adHoc.isEmpty() ? cuts.find(plan, legs) : null;
-    if (shared != null) {
-      gather(shared, mergers);
+    if (shared == null) {
+      agreeAndGather(cuts, mergers);
       return;
     }
+    ask(
+        Want.PARTIAL,
+        shared,
+        Scanned.class,
+        replies -> {
+          // A store that has just changed its share may not have reached the cut again.
+          if (replies.stream().anyMatch(Scanned::partial)) {
+            cuts.forget(plan, legs);
+            agreeAndGather(cuts, mergers);
+          } else {
+            finishMerged(replies, mergers);
+          }
+        });
+  }
+
+  private void agreeAndGather(SharedCuts cuts, Executor mergers) {
     long beganAt = plan.query().beganAt(cuts.nanos());
     ask(
         Want.CUT,
@@ -133,11 +149,11 @@ final class Attempt {
   }
 
   private void gather(@Nullable LiveCut cut, Executor mergers) {
-    ask(
-        Want.PARTIAL,
-        cut,
-        Scanned.class,
-        replies -> mergers.execute(() -> guarded(() -> merge(replies, mergers))));
+    ask(Want.PARTIAL, cut, Scanned.class, replies -> finishMerged(replies, mergers));
+  }
+
+  private void finishMerged(List<Scanned> replies, Executor mergers) {
+    mergers.execute(() -> guarded(() -> merge(replies, mergers)));
   }
 
   /** Asks every leg, and goes on once all have replied as expected. */

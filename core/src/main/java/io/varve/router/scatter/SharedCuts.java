@@ -46,6 +46,10 @@ final class SharedCuts {
         : null;
   }
 
+  void forget(Plan plan, List<Leg> legs) {
+    cuts.invalidate(new Key(plan.table().id(), legs));
+  }
+
   /** Offers a cut, unless another is in use. */
   void offer(Plan plan, List<Leg> legs, LiveCut cut, long wholeUntilNanos) {
     if (find(plan, legs) == null) {
