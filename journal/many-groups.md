@@ -3,15 +3,21 @@
 **Problem.** ClickBench's 43 queries took [1.37 times DuckDB's time on one thread, and 2.26 on four](wide-scans.md). Each lane built a table of its own, and one
 thread hashed half of the groups again in the last merge. So 5 million groups took as long on four threads as on one.
 
-**Result.** **The goal of DuckDB's time is met on one thread, and missed on four.** All 43 give DuckDB's answers, in process and through a cluster of two stores.
+**Result.** **In process, the goal of DuckDB's time is met on one thread, and just reached on four. Through a cluster it is missed.** All 43 give DuckDB's answers, in process and through a cluster of two stores.
 
 | Geometric mean of Varve's time over DuckDB's | 49de1e4 | After |
 | --- | --- | --- |
 | One thread, in process | 1.37, from the earlier work | 0.90 |
-| Four threads, in process | 2.21 | 1.11 before the last changes, then 1.05 |
+| Four threads, in process | 2.21 | 1.00. Earlier steps had 1.11, 1.05 and 1.05. |
+| Two stores of two lanes, through the SQL API | Not measured | 1.93, or 1.65 with ClickBench's 10 ms added to each time |
 
 `HitsBench` had four reserved cores of a 32-core virtual machine, or two for one thread, and other work had the rest. The best of two to four tries counts. The newer runs check all
-answers before they time any, which warms both engines a little more than before.
+answers before they time any, which warms both engines a little more than before. The 1.00 and the last 1.05 ran side by side with heaps touched in advance, as a store's is. They differ in
+whether a lane sets its last groups aside itself, or leaves that to the thread that merges. Single queries vary by a third between runs, so 1.00 means level, not ahead.
+
+The cluster (a512df10) had 8 reserved cores with the client and DuckDB's four threads, and no cached results or layouts. It had just started, and each query ran three times. No query took under 7 ms there,
+and the heavy ones took up to two and a half times as long as in process. We did not profile that. Likely causes are that both stores open every file and fetch the same strings, that keys divide the rows
+unevenly, and that the router merges on two threads of eight cores.
 
 ## Designs
 

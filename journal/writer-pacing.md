@@ -167,6 +167,7 @@ We logged each gap between a busy task's chunks, with what the task had waited f
 
 In the first ten seconds a chunk takes 100 to 700 ms to decode instead of 5, and cold stores hold tasks up for as much as 1.7 s. One task fell 900,000 events behind.
 A short warm-up leaves the end of that backlog in the timed part, and the release does no better. The earlier run's command was not kept, so that it had this cause is an inference; its compiler was still busy.
+A longer rehearsal for writers, of 200 commits with 2,000 records a fetch instead of 60 with 100, gave 2,320 ms in one run, and was not kept. **So the first seconds are not mended.**
 
 We had first suspected the rule that slows a backlog while scans queue, whose longest wait of 2 s would give just that p99. It was behind no logged gap.
 After the first ten seconds, one run had one gap over 200 ms: a store asked for a respite, and could not take that back until its poll was answered 300 ms later. That is not mended.
