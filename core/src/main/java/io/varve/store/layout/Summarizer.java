@@ -62,7 +62,7 @@ final class Summarizer {
   private record Place(Layer layer, Interval span) {}
 
   /** It has no summary if that failed. One that is not {@code whole} lacks its coarser grains. */
-  private record Made(Part part, @Nullable Summary summary, boolean whole) {}
+  private record Made(Part part, @Nullable Summary summary, boolean whole, long atNanos) {}
 
   private final Layout layout;
   private final Clock clock;
@@ -128,7 +128,14 @@ final class Summarizer {
       long each = samples.stream().mapToLong(sample -> sample.cost(unserved)).sum();
       long wasted =
           waste.merge(part.place(), each * queries / Math.max(1, samples.size()), Long::sum);
-      boolean wholly = unserved.size() == part.files.size();
+      // A summary that merges spoiled soon after it was made says that the next will fare no
+      // better.
+      boolean wholly =
+          unserved.size() == part.files.size()
+              && olds.stream()
+                  .allMatch(old ->
+                      old.summary == null
+                          || clock.nanos() - old.atNanos >= SettledFiles.AGE.toNanos());
       long cost = part.rows * (wholly ? FIRST_COST_PER_ROW : COST_PER_ROW);
       if (wasted > cost) {
         due.add(begin(part, () -> make(part, writer, ends, olds.isEmpty() ? hasRoom : () -> true)));
@@ -139,7 +146,10 @@ final class Summarizer {
       if (fine != null && !old.whole && underWay.stream().noneMatch(old.part::overlaps)) {
         due.add(
             begin(
-                old.part, () -> install(new Made(old.part, writer.coarsened(fine), true), bucket)));
+                old.part,
+                () ->
+                    install(
+                        new Made(old.part, writer.coarsened(fine), true, old.atNanos), bucket)));
       }
     }
     return due;
@@ -168,7 +178,7 @@ final class Summarizer {
         summary = writer.coarsened(summary);
         ends.refine(summary, writer);
       }
-      install(new Made(part, summary, whole), writer.schema().segmentGranularity());
+      install(new Made(part, summary, whole, clock.nanos()), writer.schema().segmentGranularity());
     }
   }
 

@@ -40,6 +40,9 @@ public final class ResultCache {
 
   private static final int WORTHWHILE_BYTES_PER_SEGMENT = 128;
 
+  /** A few summaries are read about as quickly as their result is made and merged. */
+  private static final int LEAST_LASTING_BYTES = 32 * WORTHWHILE_BYTES_PER_SEGMENT;
+
   /**
    * Where a result is kept.
    *
@@ -207,7 +210,8 @@ public final class ResultCache {
     long worthwhile =
         WORTHWHILE_BYTES_PER_ROW * (read.rawRows() + read.projectionRows())
             + WORTHWHILE_BYTES_PER_SEGMENT * read.segments();
-    if (partial.length > Math.min(worthwhile, maxResultBytes())) {
+    boolean cheap = address.source == Address.LASTING && worthwhile < LEAST_LASTING_BYTES;
+    if (cheap || partial.length > Math.min(worthwhile, maxResultBytes())) {
       refuse(address, contents);
     } else {
       entries.put(address, new Entry(contents, partial, read.segments()));

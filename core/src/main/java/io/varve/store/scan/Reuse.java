@@ -153,6 +153,10 @@ final class Reuse {
     boolean records;
     if (entry != null && rest != null) {
       records = partial != null && entry.outgrownBy(rest.size());
+    } else if (entry != null
+        && entry.partial() == null
+        && sources.size() <= 2 * entry.contents().length) {
+      records = false; // Much the same rows were not worth it.
     } else {
       long sum = 0;
       for (int i = 0; i < steady; i++) {

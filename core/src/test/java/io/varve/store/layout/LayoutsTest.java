@@ -127,6 +127,20 @@ final class LayoutsTest {
   }
 
   @Test
+  void aSummaryThatWasSoonSpoiledIsMadeAgainOnlyOnceItsWholeCostWasWasted() {
+    StoreRig store = new StoreRig(random, 0, ROOMY);
+    String sql = "SELECT text, SUM(amount) FROM t GROUP BY 1";
+    for (int version = 0; version < 2; version++) {
+      store.drop(START);
+      IntStream.range(0, 3).forEach(_ -> store.append(START, 5_000));
+      choose(store, sql);
+      assertThat(store.readBy(sql).segments()).isEqualTo(version == 0 ? 1 : 3);
+    }
+    IntStream.range(0, 4).forEach(_ -> choose(store, sql));
+    assertThat(store.readBy(sql).segments()).isEqualTo(1);
+  }
+
+  @Test
   void aRaggedEndOnAllKeysReadsASecondOfRawRows() {
     StoreRig store = new StoreRig(random, 0, ROOMY);
     RowBatch rows = SampleRows.random(random, LARGE, START);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupsOfRows {
   static final int[] EVERY_ROW = IntStream.rangeClosed(0, Cells.CAPACITY).toArray();
 
-  /** After a batch without runs, this many batches are not searched for any. */
+  /** After a large batch without runs, this many batches are not searched for any. */
   private static final int PAUSE_BATCHES = 7;
 
   /** Fewer lookups don't repay the passes that a {@link DirectIndex} makes over the batch. */
@@ -70,7 +70,7 @@ final class GroupsOfRows {
     } else if (direct != null) {
       int found = findRuns(words, firstVarying);
       runs = 4 * found <= 3 * count ? found : 0;
-      pause = runs == 0 ? PAUSE_BATCHES : 0;
+      pause = runs == 0 && count > Cells.CAPACITY / 2 ? PAUSE_BATCHES : 0;
     }
     expanded = runs == 0;
     int[] looked = expanded ? EVERY_ROW : starts;

@@ -170,7 +170,12 @@ public final class InputReader {
   }
 
   public void read(Block block, @Nullable Tags tags) {
-    raw.gatherer().standIn(Long.MIN_VALUE, false);
+    // Only a table's rows are sorted. Fresh ones mostly lie between two cuts, and their times then
+    // need not be read.
+    boolean timed = plan.usesProjections() && block.rows() > 0 && block.sortColumn(0) >= 0;
+    long first = timed ? block.min(ExprShapes.TIME) : Long.MIN_VALUE;
+    boolean allAlike = timed && cuts.after(first) > block.max(ExprShapes.TIME);
+    raw.gatherer().standIn(allAlike ? first : Long.MIN_VALUE, allAlike);
     reader.read(block, filtersForWindow(), Part.WHOLE, tags, raw.gatherer());
   }
 
