@@ -90,6 +90,7 @@ day, and stay when a design is replaced. The [manual](../README.md#manual) descr
 - [HTTP and RPC on shared event loops](transport.md)
 - [One key between nodes, tokens for clients](credentials.md)
 - [Tenants](tenants.md)
+- [Caveats that were faults](closing-caveats.md)
 - [The console draws from a bounded picture](console.md)
 - [Starting hundreds of JVMs](launcher.md)
 - [300 processes on 32 cores](hundreds-of-processes.md)

@@ -54,3 +54,17 @@ of kafka-clients will probably fail to compile there, and the three Kafka tests 
 
 Left open: a task cannot start while any partition of its topic is leaderless, since it reports every range to metadata first.
 That costs time, never a record.
+
+## The second design
+
+Checked against Ratis 3.3.0's source, and against stored copies of Kafka's and Confluent's sources and Amazon's guide, of no fixed version.
+
+| Assumption | What is so | What changed |
+| --- | --- | --- |
+| Ratis answers a vote at once, keeps a leader that is only late, and steps down promptly. | None of the three. | See [storage-trouble.md](storage-trouble.md#terms-that-were-claimed-and-lost). |
+| A schema's references can be read by subject and version. | Not after a soft deletion, unless asked for. Confluent's `AbstractSchemaProvider.resolveReferences` asks. Such records were rejected. | We ask too. |
+| A record starts with a zero and its schema's id. | Confluent's clients can also put a GUID in a header. | Nothing: such records lack the framing, so they are rejected and kept. |
+| A log's end comes with the present leader's epoch. | It does: `Partition.fetchOffsetForTimestamp`. | |
+| S3 Express lists in no order, and only by prefixes that end in a slash. | Its guide says so. | The rig's server now does both. |
+
+Not checked: `format=serialized` on a real registry, and anything on Amazon itself.

@@ -168,3 +168,23 @@ A quarter had remote storage, and a quarter split slots. No answer was wrong. Ei
 | --- | --- | --- |
 | `EVERYTHING_RESUMES` | Four on remote storage | Not read. Earlier ones were a queue of jobs that was still moving after 60 s. |
 | `ONE_FAULT_FAILS_NO_QUERY` | -26895485, 24202255, 25105097, 25105639 | A query gets 429, "stores are over 2 s behind". In the three that we read, a store had been paused a moment before. In two of those it had only just come back from a crash, or quorum had. A router tells a paused store from a starved one by 2 s of silence, and its snapshot was older than the pause. |
+
+## Those seeds, fixed
+
+**Jobs.** Eight remote seeds that had failed were replayed. The table counts those whose jobs outlast the minute, with each change on top of the last.
+
+| Change | Failing |
+| --- | --- |
+| None | 6 |
+| A thread writes the next output while the last is staged. We had blamed uploads, but a staging is a commit, and takes as long. | 3 |
+| The same for edits, and the job's own worker downloads one piece while it rewrites another, as helpers did | 1 |
+| A subquery scans a pass in one step. The new count of rows that would lose a value is one. | 0, with the slowest at 48 s |
+
+The simulation charges every step on a worker's thread as one request, and does not limit those threads, so it overstates the last two gains. Jobs on one range still run in
+turn, so a long enough queue will outlast any minute.
+
+**Stale and partial answers.** A store's status now gives its share at every commit that it has an image of. `ScatterTest` has the script.
+
+**A router that is cut off from everything** let queries wait for 8 s, behind links that TCP retried ever more slowly. They then fell on the stores together, at a commit that those had dropped.
+Now a link with 2 s of unacknowledged data is made anew. A router that has heard from neither the leader nor any store for 2 s fails queries and `/health` at once, and afterwards catches up as
+after a pause. One that was cut off only from metadata for 12 s, on real processes, failed none of 3,600 queries. The slowest took 1.6 s.

@@ -26,7 +26,7 @@ and used its term up. Weighed by reasoning:
 The last was built. Pre-votes use up no term, so they go round until the claim is in, and the real vote needs no storage. A candidate that
 finds a rival's claim gives it a second before it tries the next term.
 
-At 200 ms a request, eight pushes took 2.3 to 2.5 s and one 3.4 s, of which 0.9 s is the push itself. In that one a term was claimed and never won; the log does not show why.
+At 200 ms a request, eight pushes took 2.3 to 2.5 s and one 3.4 s, of which 0.9 s is the push itself. In that one a term was claimed and never won. See [below](#terms-that-were-claimed-and-lost).
 
 ## Who gives way
 
@@ -44,3 +44,19 @@ The comparison first began when a mark was 1 s late. At 200 ms a request, a cut-
 
 Amazon advises a second try after 2 s. Three tries of 2 s failed the contract test on SeaweedFS, and so did 2, 4 and 8. Our first guess, a slow first volume that
 the test's set-up should wait for, was wrong: its log shows that it holds writes until 15 s after its start. A fourth try of 16 s gets through. The SDK has one limit for all its attempts, so the doubling is ours.
+
+## Terms that were claimed and lost
+
+Reading Ratis 3.3.0 gave three causes of slow or needless elections. All are worked around in `RaftTransport`.
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| The push of 3.4 s above | A voter that is itself asking for pre-votes answers a real vote only once its own round has ended (`RaftServerImpl.requestVote` joins it). With a paused peer that takes as long as the candidate waits. This is from the source: we did not catch it in a log. | A real vote ends the round. |
+| Terms 3, 4, 6 and 7 within 23 s, on overloaded cores | A leader steps down when a majority's replies are 375 ms late. The logs show leaders giving up seconds before anyone took the witness. | A follower counts as present while a call to it is open, for up to 2 s after its last reply. |
+| One push of 5.3 s in 20, after the first change | A leader that wakes from a pause holds the server's lock while it waits 5 s for its appenders. One that has just heard of a later term waits for that lock. The replica could not vote when the next leader was paused. | The transport passes the later term on without the lock. |
+
+At 200 ms a request, on 8 reserved cores, the other 19 pushes of that run took 1.95 to 2.34 s, and none of its 20 elections lost a term.
+
+## Slow for all
+
+On a saturated disk, 20 writers stepped aside at once: their probes got 2.5 s, and the others' tries 8. Now both get the same.

@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -61,18 +62,20 @@ final class Founding {
     loop.execute(() -> join(joined));
   }
 
-  /** Writes the id into a catalog that has none, and refuses to run another cluster's. */
+  /** Writes the id into a catalog that has none, and refuses to lead with another cluster's. */
   void holdCatalogToId(Leader leader) {
-    UUID id = node.identity().cluster();
-    if (id != null && leader.feed().commit() >= 0) {
-      UUID own = leader.image().cluster();
-      if (own == null && leader.leads()) {
-        var _ = leader.proposer().submit(new Command.Identify(id));
-      } else if (own != null && !own.equals(id)) {
-        node.identity().refuse(Identity.wrongStorage(node.config().objects(), id, own));
-      }
+    loop.execute(() ->
+        leader.repeat(loop, CHECK_CATALOG, "record the cluster's id", () -> compareIds(leader)));
+  }
+
+  private void compareIds(Leader leader) {
+    UUID id = Objects.requireNonNull(node.identity().cluster());
+    UUID own = leader.image().cluster();
+    if (own == null) {
+      leader.submit(new Command.Identify(id));
+    } else if (!own.equals(id)) {
+      node.identity().refuse(Identity.wrongStorage(node.config().objects(), id, own));
     }
-    loop.schedule(CHECK_CATALOG, () -> holdCatalogToId(leader));
   }
 
   /** Why it is not known yet, if something is in the way. */

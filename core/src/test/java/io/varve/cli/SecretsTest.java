@@ -82,6 +82,12 @@ final class SecretsTest {
 
     Files.delete(folder.resolve(StreamKeys.FILE));
     assertThat(with.open(with.seal(spec))).isEqualTo(spec);
+
+    // Catalogs hold this form, so another needs another prefix.
+    Files.writeString(folder.resolve(StreamKeys.FILE), "00ff");
+    assertThat(with.seal(spec).consumer())
+        .containsEntry(
+            "sasl.jaas.config", "sealed-1:uhIWRk2TninPAM9f0X3/rXzXJsRaAp3QhuUme/RPx1V1Sw==");
   }
 
   @Test

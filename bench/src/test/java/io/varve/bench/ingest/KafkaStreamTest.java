@@ -309,6 +309,10 @@ class KafkaStreamTest extends OnStreams {
           .isNotEmpty()
           .allSatisfy(file -> assertThat(file).content(ISO_8859_1).doesNotContain("hunter2"));
     }
+
+    Files.delete(cluster.dir().resolve("streams.key"));
+    varve.send("POST", stream() + "/reset", "").orThrow();
+    awaitError("PUT the stream again");
   }
 
   private String spec(String moreSettings, String moreFields) {

@@ -49,7 +49,13 @@ final class MockRegistry implements AutoCloseable {
             .toList());
     String query = type.equals("PROTOBUF") ? "?format=serialized" : "";
     answers.put("/schemas/ids/" + ++lastId + query, answer);
-    answers.put("/subjects/" + URLEncoder.encode(subject, UTF_8) + "/versions/1" + query, answer);
+    // As if the subject had been soft-deleted since.
+    answers.put(
+        "/subjects/"
+            + URLEncoder.encode(subject, UTF_8)
+            + "/versions/1?deleted=true"
+            + query.replace('?', '&'),
+        answer);
     return lastId;
   }
 

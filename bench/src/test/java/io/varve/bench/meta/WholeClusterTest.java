@@ -19,6 +19,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -99,19 +100,20 @@ class WholeClusterTest {
     Reply stale = query();
     assertThat(totalIn(stale)).isEqualTo(11);
     assertThat(stale.headers().firstValue("X-Varve-Stale")).contains("true");
-    assertThat(catalogOverJdbc("")).isEqualTo("stale");
-    assertThatThrownBy(() -> catalogOverJdbc(";refuseStale=true"))
-        .hasMessageContaining("recent commits");
+    assertThat(catalogOverJdbc(false)).isEqualTo("stale");
+    assertThatThrownBy(() -> catalogOverJdbc(true)).hasMessageContaining("recent commits");
 
     cluster.resumeAll();
     push(2, 100);
     assertThat(total()).isEqualTo(111);
-    assertThat(catalogOverJdbc(";refuseStale=true")).isEmpty();
+    assertThat(catalogOverJdbc(true)).isEmpty();
   }
 
-  private String catalogOverJdbc(String options) throws SQLException {
-    String url = "jdbc:avatica:remote:url=" + client.base() + "/druid/v2/sql/avatica/" + options;
-    try (Connection connection = DriverManager.getConnection(url)) {
+  private String catalogOverJdbc(boolean refuseStale) throws SQLException {
+    String url = "jdbc:avatica:remote:url=" + client.base() + "/druid/v2/sql/avatica/";
+    Properties settings = new Properties();
+    settings.setProperty("refuseStale", String.valueOf(refuseStale));
+    try (Connection connection = DriverManager.getConnection(url, settings)) {
       return connection
           .prepareStatement("SELECT COUNT(*) FROM t")
           .executeQuery()

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Something outside the cluster that a node needs for its work, such as object storage. A node
@@ -24,17 +25,21 @@ public interface Dependency {
 
   /**
    * Whether a try here has not succeeded in that time, although one elsewhere did before it and
-   * another after it. Never fails.
+   * another after it. Those get no longer, or storage that is slow for all would drive everyone
+   * out. Never fails.
    */
   default CompletableFuture<Boolean> isCutOff(Duration patience) {
-    return tryElsewhere()
+    Supplier<CompletableFuture<?>> elsewhere =
+        () -> tryElsewhere().copy().orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS);
+    return elsewhere
+        .get()
         .thenCompose(_ -> {
           CompletableFuture<Boolean> failing = tryHere().handle((_, failure) -> failure != null);
           return failing
               .thenCompose(failed -> failed ? new CompletableFuture<Boolean>() : failing)
               .completeOnTimeout(true, patience.toMillis(), TimeUnit.MILLISECONDS)
               .thenCompose(suspect ->
-                  suspect ? tryElsewhere().thenApply(_ -> failing.getNow(true)) : failing);
+                  suspect ? elsewhere.get().thenApply(_ -> failing.getNow(true)) : failing);
         })
         .exceptionally(_ -> false);
   }

@@ -123,8 +123,11 @@ public final class SchemaRegistry {
       if (seen.add(name)) {
         String subject =
             URLEncoder.encode(reference.path("subject").asString(""), UTF_8).replace("+", "%20");
+        // Records outlive the soft deletion of their schemas, and of what those refer to.
         JsonNode found =
-            get("/subjects/" + subject + "/versions/" + reference.path("version").asInt(-1));
+            get(
+                "/subjects/%s/versions/%d?deleted=true"
+                    .formatted(subject, reference.path("version").asInt(-1)));
         addReferences(found, referred, seen);
         referred.put(name, found.path("schema").asString());
       }
@@ -160,9 +163,9 @@ public final class SchemaRegistry {
   }
 
   private HttpResponse<byte[]> send(String path) {
+    String format = (path.contains("?") ? "&" : "?") + "format=serialized";
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(
-                URI.create(registry.url() + path + (protobuf ? "?format=serialized" : "")))
+        HttpRequest.newBuilder(URI.create(registry.url() + path + (protobuf ? format : "")))
             .header("Accept", "application/vnd.schemaregistry.v1+json, application/json");
     if (registry.username() != null) {
       byte[] login = (registry.username() + ":" + registry.password()).getBytes(UTF_8);
