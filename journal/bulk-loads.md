@@ -83,4 +83,7 @@ the largest merge, so the load ended with 27 such runs. They were then all merge
 One run of `full` at true size, at `fba11f2` on 32 cores, then peaked at 1.87 times in object storage and 1.25 on the store. The threshold was
 first two outputs, which for a narrow table is more than a sweep's rows, and brought the third tier back.
 
+The goal still depends on the load's speed, since a minute of hidden files is kept whatever the size. `bare` peaked at 2.13 and 1.47. `bench hour`, which loaded the same hour in
+142 s, ended its load with 44 GiB, about 2.2 times. Only a shorter grace would mend that.
+
 A rewrite of a table's only hour cannot stay under twice its size, in storage or on a store: both versions must be whole at the switch.

@@ -39,6 +39,20 @@ With a 300 MiB heap, all three groupings of 5 million rows were exact too.
 The spill first sorted views of its inputs, and 78% of its time went to picking single values from all over them. It now copies the rows first.
 A list of ids was searched once for each row, and now has a bitmap of hashes in front of it.
 
+### At full size
+
+One run at `d5ed1e24` on 32 cores, with 1.09 billion rows, one worker, and the store's files in memory. Every total was exact, and no late batch waited over 603 ms.
+
+| Step | Seconds | The worker's CPU seconds |
+| --- | --- | --- |
+| `DELETE` of 8 ids | 2.7 | 25 |
+| `DISTINCT *` | 104 | 1,344 |
+| Roll-up to 253 million rows; its dry run | 31; 31 | 411; 393 |
+| `DELETE` of 50,000 ids from all over the hour | 30 | 278 |
+| Each undo | 0.07 to 0.08 | |
+
+The worker kept 13 cores busy, of about 20 threads that its 8 GiB allow. `GROUP BY event_id` and windows were not run at this size, so the spill's rounds have only their tests.
+
 ## Roofline
 
 A compaction, which must also decode, sort and encode every row and make its projections, takes about 0.25 µs a row. `DISTINCT *` takes 1.4. In the
