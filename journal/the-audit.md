@@ -146,3 +146,14 @@ and the run had time for 9 of its 16 episodes.
 | `PARTIAL_ONLY_FOR_WRITERS`, 3,171 | 2,838 of them while a store joined |
 | `REFUSED_NOT_TIMED_OUT`, 9; `SERVED_WITHOUT_STORAGE`, 37; `RETRIES_AND_CONFLICTS`, 1 | Queries of the flood that were admitted and starved; refusals on the hot key after the outage; a new batch called a duplicate |
 | `RECOVERS`, 5; `COMMITS_RESUME`, 2 | All but one were [the audit's own client](#a-client-that-could-not-recover). |
+
+### The second
+
+At `9c0d7b24`, again on 28 cores, cut to 11 episodes by `--seconds 290`. It checked 467,671 answers, and none was wrong. `LIVE_IN_1_S`, `RECOVERS`, `COMMITS_RESUME` and the stricter check of duplicates now held,
+and so did the archive's checks.
+
+| Broken | What the record shows |
+| --- | --- |
+| `CLEAN_COLD_START`, 23,628; `KEEPS_UP`, 9,418; `NO_FAILED_QUERY`, 2,466 | The cold start was worse. For 20 s the median query took over 2 s, and eight writers and a router lost their sessions. The last failure came after 58 s. |
+| `PARTIAL_ONLY_FOR_WRITERS`, 20,672 | 15,417 were the rest of the cold start, 4,545 came as the storage outage ended, and 603 as a store joined. |
+| `REFUSED_NOT_TIMED_OUT`, 46; `SERVED_WITHOUT_STORAGE`, 5 | Timeouts on all keys in the flood, and refusals after the outage |
