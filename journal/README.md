@@ -71,6 +71,7 @@ day, and stay when a design is replaced. The [manual](../README.md#manual) descr
 - [Rollups for fresh rows, and grouping without hashing or decoding](fresh-rollups.md)
 - [The ragged minute of a full hour](ragged-minute.md)
 - [Caching partial results in stores](result-cache.md)
+- [What a dashboard query costs, and what limits their rate](cpu-a-query.md)
 
 ## Serving under load
 

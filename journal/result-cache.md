@@ -1,5 +1,7 @@
 # Caching partial results in stores
 
+[cpu-a-query.md](cpu-a-query.md) has what came later: entries that outlive additions, and what each tier gains.
+
 ## Problem
 
 A 30-day query on one key visits 720 segments to read a row from each, and the next such query does
