@@ -106,7 +106,7 @@ class WholeClusterTest {
     cluster.resumeAll();
     push(2, 100);
     assertThat(total()).isEqualTo(111);
-    assertThat(catalogOverJdbc(true)).isEmpty();
+    assertThat(catalogOverJdbc(true)).isNull();
   }
 
   private String catalogOverJdbc(boolean refuseStale) throws SQLException {
