@@ -26,6 +26,9 @@ record Crowding(int cores, int nodes, int writers, int stores) {
   /** On so few cores every node that a chunk or a log entry wakes finds the caches cold. */
   private static final int TINY_CORES = 3;
 
+  /** Busy cores are shared by thread, and one for each would get a router too little of them. */
+  private static final String TINY_ROUTER_THREADS = "4";
+
   private static final long TINY_CHUNK_MILLIS = 320;
   private static final long MAX_CHUNK_MILLIS = 1_500;
   private static final long MAX_COMMIT_MILLIS = 4_000;
@@ -42,6 +45,9 @@ record Crowding(int cores, int nodes, int writers, int stores) {
     Map<String, String> settings = new TreeMap<>();
     patience().forEach((key, millis) -> settings.put(key, millis.toString()));
     pace().forEach((key, millis) -> settings.put(key, millis.toString()));
+    if (cores <= TINY_CORES && node.role() == Role.ROUTER) {
+      settings.put("io.threads", TINY_ROUTER_THREADS);
+    }
     if (cores < MIN_CORES_TO_WARM_UP) {
       settings.put(WarmUp.SETTING, "0");
     } else if (isCrowd() && stores <= cores / 2) {

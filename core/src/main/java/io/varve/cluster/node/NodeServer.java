@@ -175,8 +175,8 @@ public final class NodeServer implements AutoCloseable {
   private int defaultIoThreads() {
     int cores = Runtime.getRuntime().availableProcessors();
     return switch (config.role()) {
-      // They are all that a router has, and busy cores are shared by thread, however few they are.
-      case ROUTER -> Math.clamp(cores / 4, 4, 16);
+      // They are all that a router has, and busy cores are shared by thread.
+      case ROUTER -> Math.min(cores, Math.clamp(cores / 4, 4, 16));
       case STORE -> Math.min(cores, Math.clamp(cores / 4, 2, 16));
       case META -> Math.clamp(cores / 4, 1, 2);
       case WRITER, WORKER -> 1;
