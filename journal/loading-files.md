@@ -56,3 +56,22 @@ and a file that 0.1.0 had loaded from another machine would then be added twice.
 
 We expected Parquet to be much cheaper than CSV. It is dearer: its profile is flat, with 19% in looking strings up, 14% in the collector and the rest
 in inflating, copying and cache misses on arrays that other cores filled. A larger young generation and huge pages changed nothing.
+
+## On 16 and 32 cores: missed
+
+`bin/varve bench hour --files --rows 60000000` at `d5ed1e24`, on 32 cores, loaded CSV at 3.2 and 2.7 million rows a second, and Parquet at 2.8 and 3.8, with about 9 cores busy.
+On that machine, 24 clients that sent CSV straight to writers loaded 7.7 million a second. So the cluster is not the limit: one command is.
+
+We blamed the thread that cuts the file, and tried two ways to relieve it. Each figure is one load of 30 million rows, in seconds, on 16 reserved cores with two writers. The totals were exact.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The scan for rows' ends takes eight bytes at a time | 12.3 | 12.3 |
+| Senders sync the log of batches, and not that thread | 11.7 | 11.5 |
+| `--parallel 32`, and not 16, in two clusters | 12.3, 11.5 | 11.2, 9.7 |
+
+Neither change showed, so that guess was wrong. Both were kept, as they take work off the one thread. The default stays at 16, since 32 large batches could fill the command's heap.
+
+The collector's log of one load on shared cores says more. Nothing is parsed for the first 2.8 s, while the JVM starts and the file is hashed. Pauses, 11 of them full, then take 1.6 s. That leaves 1.6 of
+the 6 s that the goal allows. `--check` alone, which hashes and sends nothing, takes 6.1 s, or 5.6 with a heap of 4 GiB, at 1.1 to 1.5 µs of CPU a row. The next steps would be a name for a file that
+needs no pass of its own, and a heap that grows with the cores: 1 GiB allows 12 readers.
