@@ -3,7 +3,7 @@
 ## Packages
 
 Seven packages had 34 to 74 files side by side, and their listings said nothing of their parts. A graph of which class names which showed
-that they were nearly layered already: a proposed order had 12 uses that pointed backwards, and each went by moving one method or constant.
+that they were nearly layered already: a proposed order had about ten uses that pointed backwards, and all but one went by moving a method or a constant.
 
 A split costs privacy, since Java has nothing between a package and public. A small program on the compiler's API listed the uses that
 crossed the new lines, and only those declarations became public: about 580, of which 350 are in `segment` and `query.sql`.
