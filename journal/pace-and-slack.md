@@ -26,7 +26,7 @@ Four things went wrong in the model of `CallWindowTest` before any cluster ran.
 | --- | --- |
 | A cold store that answered 20 of 100 queries a second lost its slack in seconds. | An answer takes at most two calls, so a slow store keeps it longer. |
 | The queue that a flood left behind drained its table's slack. | Late answers of a level with no slack left do not count further out. |
-| A flow that was 16 times its share queued 10 s of work. | The bound of 2 s stayed, beside prompt answers only, with 48 calls for free in place of 16. That flow now queues up to 7 s once, against 3 s before, and then 0.5 s, against 2. The test's bound was changed to say so. |
+| A flow that was 16 times its share queued 10 s of work. | The bound of 2 s stayed, beside prompt answers only, with 48 calls for free in place of 16. That flow now queues up to 7 s once, against 3 s before, and then 0.7 s, against 2. The test's bound was changed to say so. |
 | After a stall of 200 ms at 74% of capacity, 2,839 were refused where 930 had to be. | A queue that is shrinking does not stand. |
 
 **The price of the slack is the start of an overload.** Nothing tells a lasting overload from a cold start or a burst until it has lasted. Up to 3,000 calls are let in first, which is a tenth of a second at 30,000 a second and over a
@@ -34,6 +34,9 @@ second at 2,500. So a short surge on a small cluster misses a p99 of 100 ms, tho
 
 **It was too generous to a slow cluster.** The wide audit starts 8 stores under a load that they cannot serve while cold. Each link then gave under 100 answers a second, and took 25 s to lose its slack. The median was 2 to 3 s
 for 35 s, against 0.4 s with credits, and 673 queries timed out. We had deleted the charge for wasted calls too readily. Now a second of answers that each took a quarter of their timeout uses up all slack.
+
+**It had the old trap in a new place.** On `full`, 8% of 15,000 queries a second were refused at a median of 2.8 ms. A shape that takes 60 ms by nature, once held to 20 ms of its own pace, slows that pace further, is refused for ever,
+and so keeps the overload going. The model refused 1,052 such queries in 2 s at 60% of capacity. Now the fewer of a store's answers are late, the longer a shape's or key's queue may be, up to 200 ms, and the model refuses none.
 
 `Credits` and `FlowPace` are gone, and six time constants with them and their callers. `Backlog` has three.
 

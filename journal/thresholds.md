@@ -69,7 +69,7 @@ waits up to 0.25 ms for every hour that they touch together.
 A store has one queue for its cores, in slices of 1 ms. Tenants get equal time, then each tenant's tables, and then each
 table's keys. Queries that name no key share by shape. A scan that cannot end its slice gives its core away and goes on later.
 
-A router lets a store have as many calls waiting as it answers in 20 ms, plus a least number, plus what is left of a slack. So it does for each table, shape and key.
+A router lets a store have as many calls waiting as it answers in 20 ms, plus a least number, plus what is left of a slack. So it does for each table, shape and key. While under a quarter of answers are late, the last two get more time in proportion, up to 200 ms.
 
 | Level | Least | Slack |
 | --- | --- | --- |

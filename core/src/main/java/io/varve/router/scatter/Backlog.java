@@ -78,9 +78,9 @@ final class Backlog {
     return slackLeft;
   }
 
-  /** Whether another call may wait, given a part of the slack. */
-  boolean hasRoom(double slack, long nowNanos) {
-    return !exceeds(bounds.least + slack * bounds.slack, PROMPT, nowNanos);
+  /** Whether another call may wait, given a part of the slack and a time for the queue. */
+  boolean hasRoom(double slack, long queueNanos, long nowNanos) {
+    return !exceeds(bounds.least + slack * bounds.slack, queueNanos, nowNanos);
   }
 
   /** Whether so many calls are waiting, besides those that some time would see answered. */

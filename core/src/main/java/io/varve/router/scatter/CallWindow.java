@@ -27,6 +27,9 @@ final class CallWindow {
 
   private static final int RECENT_ANSWERS = 256;
 
+  /** As a multiple of a prompt answer's time. */
+  private static final double LONGEST_FLOW_QUEUE = 10;
+
   private final Int2ObjectOpenHashMap<Backlog> backlogs = new Int2ObjectOpenHashMap<>();
   private long sweptAtNanos;
   private long promptUntilNanos;
@@ -57,7 +60,8 @@ final class CallWindow {
         slack = own;
         tightest = backlog;
       }
-      if (!backlog.hasRoom(slack, nowNanos)) {
+      if (!backlog.hasRoom(
+          slack, level >= Flow.SHAPE ? flowQueueNanos() : Backlog.PROMPT, nowNanos)) {
         tightest.noteRefusal(nowNanos);
         return false;
       } else if (prompt && level >= Flow.SHAPE && backlog.isSlow(nowNanos)) {
@@ -67,6 +71,14 @@ final class CallWindow {
       }
     }
     return true;
+  }
+
+  /**
+   * A shape or key may be late by nature, and held to a prompt pace would be refused for ever. So
+   * the fewer answers are late, the longer it may take.
+   */
+  private long flowQueueNanos() {
+    return (long) (Backlog.PROMPT * Math.clamp(FEW_LATE / lateShare, 1, LONGEST_FLOW_QUEUE));
   }
 
   synchronized void enter(Flow flow, long nowNanos) {

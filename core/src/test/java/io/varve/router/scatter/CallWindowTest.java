@@ -75,7 +75,7 @@ class CallWindowTest {
 
     assertThat(delayMillis.size()).isGreaterThan(595);
     assertThat(delayMillis.longStream().max().orElseThrow()).isLessThan(7_500);
-    assertThat(delayMillis.getLong(delayMillis.size() - 1)).isLessThan(600);
+    assertThat(delayMillis.getLong(delayMillis.size() - 1)).isLessThan(800);
   }
 
   @Test
@@ -147,6 +147,31 @@ class CallWindowTest {
           }
         };
     run(3, 40, 0, () -> new Flow(1, 11, 100));
+
+    assertThat(refused).isZero();
+  }
+
+  @Test
+  void queriesThatAreLongByNatureDoNotProlongAnOverload() {
+    Flow wide = new Flow(1, 9, 9);
+    Deque<Long> running = new ArrayDeque<>();
+    eachStep =
+        () -> {
+          if (!running.isEmpty() && now - running.peek() >= 60_000_000) {
+            running.remove();
+            window.leave(wide, true, Delay.LATE, now);
+          }
+          if (now % 1_600_000 == 0 && window.admits(wide, now)) {
+            window.enter(wide, now);
+            running.add(now);
+          } else if (now % 1_600_000 == 0) {
+            refused++;
+          }
+        };
+    run(2, 50_000, 25_000, this::anyKey);
+    run(2, 15_000, 25_000, this::anyKey);
+    refused = 0;
+    run(2, 15_000, 25_000, this::anyKey);
 
     assertThat(refused).isZero();
   }
