@@ -51,7 +51,7 @@ One run at `d5ed1e24` on 32 cores, with 1.09 billion rows, one worker, and the s
 | `DELETE` of 50,000 ids from all over the hour | 30 | 278 |
 | Each undo | 0.07 to 0.08 | |
 
-The worker kept 13 cores busy, of about 20 threads that its 8 GiB allow. `GROUP BY event_id` and windows were not run at this size, so the spill's rounds have only their tests.
+The worker kept 13 cores busy, of the 18 threads that its 8 GiB allow. `GROUP BY event_id` and windows were not run at this size, so the spill's rounds have only their tests.
 
 ## Roofline
 
