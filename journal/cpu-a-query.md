@@ -57,7 +57,7 @@ the six threads cost the router 9% more.
 
 ## Each class against its roofline
 
-Processor time on one thread, from request to reply, with `DensityBenchmark` at `ab88970d`. It was changed to hold a quarter of the slots, without the
+Processor time on one thread, from request to reply, at `ab88970d`. `DensityBenchmark`, which `d8d097d5` deleted, was changed to hold a quarter of the slots, without the
 largest key, at the real 300,000 rows a second, so each key is as dense as in `full`. One young file changes each second, and the tail stands still.
 The roofline is the rows of the best layout at 0.44 ns, plus a miss to memory (176 ns) for each file and block.
 

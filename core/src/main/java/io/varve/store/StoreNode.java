@@ -28,7 +28,7 @@ public final class StoreNode implements RoleNode {
   /** They mostly wait, and for long if object storage is slow. */
   private static final int LOADERS = 48;
 
-  private static final int MAX_DERIVERS = 8;
+  private static final int MAX_DERIVERS = 6;
 
   private static final int MAX_SUSPENDED_SCANS = 256;
   private static final Duration LEFTOVER_CHECK = Duration.ofSeconds(30);
@@ -92,7 +92,7 @@ public final class StoreNode implements RoleNode {
 
   private Layouts layouts(NodeConfig config, StoreMemory memory) {
     long bytes = config.setting("store.layoutBytes", memory.layouts());
-    int threads = Math.clamp(Math.min(Pools.CORES / 2, memory.heap() >> 30), 1, MAX_DERIVERS);
+    int threads = Math.clamp(Math.min(Pools.CORES / 4, memory.heap() >> 30), 1, MAX_DERIVERS);
     var bounds = new Layouts.Bounds(bytes, memory.deriving() / Math.max(2, threads), threads);
     return new Layouts(loop, derivers, bounds, System::gc);
   }

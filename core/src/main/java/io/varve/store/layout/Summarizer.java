@@ -83,6 +83,12 @@ final class Summarizer {
   private volatile long maxInputRows;
 
   /**
+   * A part with more rows may come out too large, and waste its work. So one such is tried at a
+   * time.
+   */
+  private long safeInputRows;
+
+  /**
    * {@code maxBytes} bounds the heap for one summary, and {@code backlog} tells whether work waits
    * for a thread.
    */
@@ -92,7 +98,8 @@ final class Summarizer {
     this.clock = clock;
     settled = new SettledFiles(!layout.seeks());
     this.maxBytes = maxBytes;
-    maxInputRows = HOPED_SHRINK * SummaryWriter.maxRows(layout, maxBytes);
+    safeInputRows = SummaryWriter.maxRows(layout, maxBytes);
+    maxInputRows = HOPED_SHRINK * safeInputRows;
   }
 
   /**
@@ -128,8 +135,7 @@ final class Summarizer {
       long each = samples.stream().mapToLong(sample -> sample.cost(unserved)).sum();
       long wasted =
           waste.merge(part.place(), each * queries / Math.max(1, samples.size()), Long::sum);
-      // A summary that merges spoiled soon after it was made says that the next will fare no
-      // better.
+      // If merges soon spoiled the last summary, the next will fare no better.
       boolean wholly =
           unserved.size() == part.files.size()
               && olds.stream()
@@ -137,7 +143,10 @@ final class Summarizer {
                       old.summary == null
                           || clock.nanos() - old.atNanos >= SettledFiles.AGE.toNanos());
       long cost = part.rows * (wholly ? FIRST_COST_PER_ROW : COST_PER_ROW);
-      if (wasted > cost) {
+      boolean mayTry =
+          part.rows <= safeInputRows
+              || underWay.stream().allMatch(other -> other.rows <= safeInputRows);
+      if (wasted > cost && mayTry) {
         due.add(begin(part, () -> make(part, writer, ends, olds.isEmpty() ? hasRoom : () -> true)));
       }
     }
@@ -172,6 +181,9 @@ final class Summarizer {
     // One that came out too large meanwhile says that this would too.
     if (part.rows <= maxInputRows && mayGrow.getAsBoolean()) {
       Summary summary = writer.write(part.span, part.grain, part.files);
+      if (summary == null && part.files.stream().anyMatch(file -> file.copy().segment == null)) {
+        return; // A file went while this waited, which says nothing of the part's size.
+      }
       // A query that seeks gains most from the finest grain, so every part gets that first.
       boolean whole = summary == null || !layout.seeks() || !backlog.getAsBoolean();
       if (summary != null && whole) {
@@ -185,8 +197,11 @@ final class Summarizer {
   private synchronized void install(Made next, Granularity bucket) {
     Part part = next.part;
     if (next.summary == null) {
+      // Well below, or a merge of a few rows would leave the part whole, and never tried again.
       maxInputRows =
-          Math.clamp(part.rows - 1, SummaryWriter.maxRows(layout, maxBytes), maxInputRows);
+          Math.clamp(part.rows / 4 * 3, SummaryWriter.maxRows(layout, maxBytes), maxInputRows);
+    } else {
+      safeInputRows = Math.max(safeInputRows, part.rows + part.rows / 8);
     }
     waste.remove(part.place());
     made.removeIf(old -> old.part.overlaps(part));
