@@ -30,6 +30,7 @@ import picocli.CommandLine.Spec;
 /** Runs a cluster under load and faults, records what its clients see, and judges the record. */
 @Command(
     name = "audit",
+    exitCodeOnExecutionException = 2,
     description = "Checks every promise at full load. Start it with audit/run.")
 @SuppressWarnings("NullAway.Init") // picocli sets the spec.
 final class Audit implements Callable<Integer> {
