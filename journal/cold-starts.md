@@ -147,3 +147,13 @@ Every failure was in the first 35 s. So the rest ran only until the new nodes ha
 - **A router has four I/O threads** however few the cores, since a session's share is divided by thread. Its two had been runnable all the time.
 - **Stores' optimizing compilers** are what the test cannot bear. Without one, two group-bys over 4 million rows took 310 ms of CPU each, against 52, and against 85 in the last row of the table. That is too much to take from the default cluster. So stores lose it on two cores only
   beside a second router, a shape that is for trying out faults. This rule was chosen with the test in view.
+
+**It is not enough.** On virtual machines of their own:
+
+| Test | Result |
+| --- | --- |
+| `RollingRestartTest` at d6ff5ae0, three machines with 2 cores and 8 GiB | **Failed on all.** Two had timeouts 2 to 8 s into the load, while the generator itself ran 1 to 5 s late. One failed on a line in a store's log, which was not read. |
+| Chaos seed 102 at 0039b93f, two machines with 3 cores | One passed. **The slower failed**, with 37 timeouts at the start, and a blackout that it had not recovered from in 60 s. |
+| Seed 207, 8 cores | Passed, with 103 faults. |
+
+The test's own JVM and Kafka take a third of the two cores, half of that for their compilers. They were left alone, since changing them would change the test.

@@ -55,6 +55,32 @@ and so keeps the overload going. The model refused 1,052 such queries in 2 s at 
 | A 429 took 0.2 s at the median and 1.6 s at p99 | The body was read first. And the writer's one I/O thread waited 7 s for a core for each second that it ran, beside eight decoders. | It is refused from its head, and decoders run at `nice 10`. |
 | On 32 cores a flood of pushes got 7% of 1,500 queries a second refused | Pushes were taken until stores were 2 s behind, long after queries had starved. | While stores have more scans than cores, a table's pushes keep 1.5 times their usual rate, as streams do. |
 
+## Measured
+
+Single runs on 8 reserved cores of a 32-core virtual machine whose other cores were busy, with thin history. No answer was wrong. *Apart* means that one store had two cores, the router two, and the generator, Kafka and the rest four.
+Surges lasted 7 to 12 s, so their start weighs more than in the full 30 s. The rule changed between runs, and only the rows marked *last* have its final form.
+
+| Run | Result |
+| --- | --- |
+| Apart, 25,000 queries a second, first form, on a quieter host | 15,105 served at a median of 10 ms. p99 610 ms, with the generator itself 474 ms late. |
+| Apart, 20,000 twice and then 40,000, *last* | 5,277, 7,025 and 4,259 served, at a p99 of 984, 411 and 602 ms. In the second, the only one whose generator kept time, 429s had a p99 of 51 ms. None timed out. |
+| Apart, one key at 18,000, twice | **No other key was refused.** Their p99 went from 4.6 to 231 and 99 ms. |
+| The same, with a router that never compiles on a guess (`PerMethodTrapLimit=0`) | 166 and 219 ms. Not kept. |
+| Together, one key at 24,000, before connections could be trusted | 16% of others refused, p99 987 ms. With the flooded key held to 0.5 ms of its pace, 24% and 1,444 ms. Not kept. |
+| Together, twelve heavy clients | None refused, p99 from 6 to 46 ms. On 32 cores, before this work, it was 10.3 against 5.7. |
+| Apart, pushes at 2 and 6 times capacity | Acknowledged in 430 and 460 ms at the median, from 3.1 s at 6 times. 429s took 49 and 37 ms at the median, and 660 and 304 at p99. Rows showed within 0.9 s, and no query failed. |
+| Together, a cold start at 8,000 queries a second | 23,813 timed out, against 70,375 with credits. With eight I/O threads in the router, not four, **none did**. The host was also quieter. |
+| Together, `faults` at 3,000 a second, with three stores and two routers, from cold | 37,762 timed out in a cold start that lasted 45 s, and 3,100 were refused later. It says nothing about a fault at peak, which is **not measured**. |
+
+**What stands in the way.**
+
+- *A refusal is not cheap enough.* In a flood the router's I/O threads spent 62 µs a request, and nearly two fifths of that in writing responses, mostly in the kernel. An answer costs them 150 to 180. So refusing nine queries for each answered takes more CPU than
+  the answers do, and the generator needs as much again. Ten times capacity needs routers with cores to spare, which one machine does not have.
+- *The first flood finds its code cold.* The router's optimizing compiler took 2.3 to 4.3 CPU seconds as each first flood began, and a second flood of one key served 11,258 a second against 4,485. The warm-up has no refusals in it. That is the next thing to try.
+- *A flood fills the cores that its neighbours' hops need.* The router's threads waited for a core one to three times as long as they ran.
+- *Limits are for each router and store.* With 6 routers and 45 stores a link has a few calls however late they are, so 300 processes time out and do not refuse. A client that gives up at 10 s without saying so also hides its deadline from the rule on timeouts.
+- *A short window suits bursts badly.* When the generator stalls and then sends at once, only the window's worth gets in, and the store idles. Larger least numbers were written but not run.
+
 ## 300,000 rows too many
 
 One flood of events had ended with 300,000 rows more than the checker expected. That is exactly 60 batches. The bench held the totals to its last count of marker rows, taken once every push had been answered or given up.
