@@ -185,6 +185,8 @@ turn, so a long enough queue will outlast any minute.
 
 **Stale and partial answers.** A store's status now gives its share at every commit that it has an image of. `ScatterTest` has the script.
 
+At 02324f85, 10,000 fresh seeds had no violation: 4,000 remote from -41,000,000, 2,500 splitting from 1,099,551,000,000, and 3,500 from 41,000,000.
+
 **A router that is cut off from everything** let queries wait for 8 s, behind links that TCP retried ever more slowly. They then fell on the stores together, at a commit that those had dropped.
 Now a link with 2 s of unacknowledged data is made anew. A router that has heard from neither the leader nor any store for 2 s fails queries and `/health` at once, and afterwards catches up as
 after a pause. One that was cut off only from metadata for 12 s, on real processes, failed none of 3,600 queries. The slowest took 1.6 s.

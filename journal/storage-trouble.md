@@ -55,7 +55,7 @@ Reading Ratis 3.3.0 gave three causes of slow or needless elections. All are wor
 | Terms 3, 4, 6 and 7 within 23 s, on overloaded cores | A leader steps down when a majority's replies are 375 ms late. The logs show leaders giving up seconds before anyone took the witness. | A follower counts as present while a call to it is open, for up to 2 s after its last reply. |
 | One push of 5.3 s in 20, after the first change | A leader that wakes from a pause holds the server's lock while it waits 5 s for its appenders. One that has just heard of a later term waits for that lock. The replica could not vote when the next leader was paused. | The transport passes the later term on without the lock. |
 
-At 200 ms a request, on 8 reserved cores, the other 19 pushes of that run took 1.95 to 2.34 s, and none of its 20 elections lost a term.
+At 200 ms a request, on 8 reserved cores, the other 19 pushes of that run took 1.95 to 2.34 s, and none of its 20 elections lost a term. With all three changes, 22 of 22 took 2.00 to 2.24 s.
 
 ## Slow for all
 

@@ -25,6 +25,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
  */
 final class Freeze {
   static final String TABLE = "visits";
+  static final String LEDGER = "ledger";
   static final Interval REPLACED_HOUR = hour(4);
 
   private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -41,9 +42,18 @@ final class Freeze {
   private static final String LATER_DEFINITION =
       DEFINITION.formatted(", {\"name\": \"note\", \"type\": \"string\"}");
 
-  /** Stream rows stay pending until a replace asks for them. */
+  /**
+   * Stream rows stay pending until a replace asks for them, and stores never merge for a dead
+   * worker.
+   */
   private static final Map<String, String> SETTINGS =
-      Map.of("writer.commitMillis", "3600000", "meta.snapshotBytes", "131072");
+      Map.of(
+          "writer.commitMillis",
+          "3600000",
+          "meta.snapshotBytes",
+          "131072",
+          "meta.leaseMillis",
+          "3600000");
 
   private final LocalCluster cluster;
   private final VarveClient varve;
@@ -79,6 +89,7 @@ final class Freeze {
     varve.putTable("dropped", DEFINITION.formatted(""));
     varve.send("DELETE", "/v1/tables/dropped", "").orThrow();
     runJobs();
+    keepHistory();
     varve.putTable(TABLE, LATER_DEFINITION);
     replaceBesideAppends();
     snapshot();
@@ -103,6 +114,21 @@ final class Freeze {
     }
   }
 
+  /** A second table has decimals, a named snapshot of both its rows, and a DELETE to undo. */
+  private void keepHistory() {
+    varve.putTable(
+        LEDGER,
+        """
+        {"time": {"field": "ts", "format": "millis"},
+         "columns": [{"name": "amount", "type": "decimal(9,2)", "path": "$.paid.eur", "required": true}]}
+        """);
+    varve.append(
+        LEDGER, "{\"ts\": 0, \"paid\": {\"eur\": 1.25}}\n{\"ts\": 1, \"paid\": {\"eur\": 20.5}}");
+    varve.send("PUT", "/v1/snapshots/both", "").orThrow();
+    String job = varve.replace("DELETE FROM " + LEDGER + " WHERE amount > 10", "large");
+    assertThat(varve.awaitJob(job, PATIENCE).path("state").asString()).isEqualTo("succeeded");
+  }
+
   /** Hour 4 gets a replace's own segment, a carried one and an upgraded one. */
   private void replaceBesideAppends() {
     push(Visit.range(40_000, 40_100));
@@ -111,7 +137,7 @@ final class Freeze {
     varve.send("POST", replace + "/data?part=0", VarveClient.NDJSON, part).orThrow();
 
     // From here on nothing is merged, so segments and packs stay as their writer made them.
-    cluster.stop("worker-1");
+    cluster.kill("worker-1");
     push(Visit.range(40_400, 40_450));
     push(List.of(Visit.of(20_000), Visit.of(20_001), Visit.of(30_000)));
     stream(Visit.range(40_450, 40_500));

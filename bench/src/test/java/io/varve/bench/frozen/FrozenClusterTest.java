@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -32,7 +33,7 @@ import tools.jackson.databind.JsonNode;
  * no longer open: teach the code to read the old format, and leave the folder as it is.
  */
 @ParameterizedClass
-@ValueSource(strings = "0.1.0")
+@ValueSource(strings = {"0.1.0", "0.2.0"})
 class FrozenClusterTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -67,9 +68,12 @@ class FrozenClusterTest {
     assertAnswers(varve, ALL);
     assertLineage(varve);
     assertThat(varve.get("/v1/tables").toString()).contains(TABLE).doesNotContain("dropped");
-    assertThat(varve.get("/v1/jobs").findValuesAsString("type"))
+    assertThat(varve.get("/v1/jobs?table=" + TABLE).findValuesAsString("type"))
         .containsExactly("replace", "compact");
     cluster.varve("verify");
+    if (!isFirst()) {
+      assertHistory(varve);
+    }
 
     cluster.start("worker-1");
     varve.append(TABLE, Visit.of(3_000).json());
@@ -97,11 +101,31 @@ class FrozenClusterTest {
     cluster.varve("restore");
     VarveClient varve = startWithoutWorker();
 
+    // The first release kept no log in object storage.
+    List<Visit> expected = isFirst() ? BACKED_UP : ALL;
     assertThat(dir.resolve("cluster.log"))
         .content()
-        .contains("Table visits: " + BACKED_UP.size() + " rows", "must send again from seq 6");
-    assertAnswers(varve, BACKED_UP);
+        .contains("Table visits: " + expected.size() + " rows", "from seq " + (isFirst() ? 6 : 7));
+    assertAnswers(varve, expected);
     assertLineage(varve);
+  }
+
+  private boolean isFirst() {
+    return release.equals("0.1.0");
+  }
+
+  private static void assertHistory(VarveClient varve) {
+    String total = "SELECT SUM(amount) AS total FROM " + Freeze.LEDGER;
+    assertThat(varve.sql(total, Map.of()).body()).contains("1.25");
+    assertThat(varve.sql(total, Map.of("snapshot", "both")).body()).contains("21.75");
+
+    String table = "/v1/tables/" + Freeze.LEDGER;
+    JsonNode commit = varve.get(table + "/history").at("/changes/0/commit");
+    varve.send("POST", table + "/undo", "{\"commit\": " + commit + "}").orThrow();
+    varve.append(Freeze.LEDGER, "{\"ts\": 2, \"paid\": {\"eur\": 300}}");
+    assertThat(varve.sql(total, Map.of()).body()).contains("321.75");
+    assertThat(varve.get("/v1/tables/" + TABLE + "/streams/live/rejected").toString())
+        .contains("not JSON");
   }
 
   /** So that queries read the frozen segments, and no merge of them. */

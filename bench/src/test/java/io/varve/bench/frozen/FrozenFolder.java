@@ -18,7 +18,7 @@ final class FrozenFolder {
   private static final String MANIFEST = "cluster.json";
   private static final String NEUTRAL_DIR = "/varve-data";
   private static final Pattern LASTING =
-      Pattern.compile("objects/[^.].*|meta-1/.*/(current|sm)/.*");
+      Pattern.compile("objects/[^.].*|meta-1/cluster-id|meta-1/.*/(current|sm)/.*");
   private static final Pattern PORT = Pattern.compile("(?<=\"port\" : |127\\.0\\.0\\.1:)\\d+");
   private static final int PORTS = new LocalCluster.Shape(1, 1, 1, 1, 1).ports();
 
