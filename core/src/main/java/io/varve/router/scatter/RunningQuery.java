@@ -32,7 +32,7 @@ final class RunningQuery {
 
   /** Made once, and already wrapped as futures would, since a refusal must cost little. */
   @SuppressWarnings("StaticAssignmentOfThrowable")
-  private static final CompletionException NO_CREDIT =
+  private static final CompletionException NO_ROOM =
       new CompletionException(
           new VarveException(
               ErrorCode.OVERLOADED,
@@ -65,7 +65,7 @@ final class RunningQuery {
 
   private @Nullable VarveException lastFailure;
 
-  /** A query that has had credit once needs none to move away from a store that failed. */
+  /** A query that was admitted once needs no room to move away from a store that failed. */
   private boolean admitted;
 
   /**
@@ -107,11 +107,11 @@ final class RunningQuery {
         }
         return;
       }
-      legs = admitted && !refused() ? legs : withCredit(plan, legs);
+      legs = admitted && !refused() ? legs : withRoom(plan, legs);
       if (legs != null) {
         launch(plan, legs);
       } else if (attempts.isEmpty()) {
-        fail(NO_CREDIT);
+        fail(NO_ROOM);
       }
     } catch (RuntimeException failure) {
       fail(failure);
@@ -122,7 +122,7 @@ final class RunningQuery {
    * The same legs, or others at stores that are ready for them, or null. All are judged before any
    * is sent: refused by one store half way through, a query would waste the work of the others.
    */
-  private @Nullable List<Leg> withCredit(Plan plan, List<Leg> preferred) {
+  private @Nullable List<Leg> withRoom(Plan plan, List<Leg> preferred) {
     List<StoreLink> passedOver = new ArrayList<>(avoided);
     for (List<Leg> legs = preferred; ; ) {
       int before = passedOver.size();
@@ -181,7 +181,7 @@ final class RunningQuery {
       Plan plan = planner.get();
       List<Leg> legs = means.stores.route(plan.slots(), plan.snapshot().commit(), avoided);
       if (legs != null && !gone) {
-        legs = promising(plan, legs) ? withCredit(plan, legs) : null;
+        legs = promising(plan, legs) ? withRoom(plan, legs) : null;
       }
       if (legs != null) {
         if (!gone) {

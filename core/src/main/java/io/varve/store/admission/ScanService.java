@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits scan requests, and finds the table image that answers each. */
 public final class ScanService {
-  /** Routers' credits keep a store far below this, unless many routers flood it at once. */
+  /** Routers' windows keep a store far below this, unless many routers flood it at once. */
   private static final int MAX_IN_FLIGHT = 16_384;
 
   /** An ad hoc scan may fetch every file that it reads. */
