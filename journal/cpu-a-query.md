@@ -55,6 +55,18 @@ Now a scan is queued only if every core is taken or its I/O thread is behind, on
 The second run also had six I/O threads for four, 2 ms for a round of them, and no rest at all after an overrun. None of those three was kept, and
 the six threads cost the router 9% more.
 
+## Both together
+
+| | `9bf6f67` | `36d951bc` |
+| --- | --- | --- |
+| p50 and p99 at 1,500 a second, ms | 1.26, 4.44 | 1.10, 3.57 |
+| At 15,000 a second | 2.6% refused | None refused, p99 17 ms |
+| The store's µs a query there | 280 | 196 |
+| Its threads' switches a second | 11,900 | 5,200 |
+
+No answer was wrong in either. The machine was quieter for the second, in which the router cost 11% less too, and the rule for [admission](admission.md) had
+changed. Only 5 to 8 s were timed at 1,500, with no replace.
+
 ## Each class against its roofline
 
 Processor time on one thread, from request to reply, at `ab88970d`. `DensityBenchmark`, which `d8d097d5` deleted, was changed to hold a quarter of the slots, without the
@@ -99,11 +111,14 @@ of the store for `payments`. Deriving costs 110 ns for each row of clicks, or 15
 
 | Change | Evidence |
 | --- | --- |
-| A layout's summaries are written on several threads, and a store has up to eight | Before, the widest layout's went one after another. On those 8 cores it gained nothing: both mixes settled later, in a run where the router too was 50% slower. It needs idle cores. |
+| A layout's summaries are written on several threads, but only one at a time that may come out too large | Before, the widest layout's went one after another. It needs idle cores, and was not timed with them. |
 | While summaries wait, those that are sought get only their finest grain | The coarser ones were half of deriving. The effect on a cold start was not timed. |
 | Uniting dictionaries overlaps its cache misses | From 24% of deriving to 9%, in one profile each |
 | A summary that merges spoil within a minute is remade only at its full price | Remaking the busy hour's was 21% of a store at 3,000,000 events a second. Not measured after. |
 | A rehearsal reads a file's rows once at most, and each question once | It was half of the layout threads' time where one key had 86% of the rows. Not measured after. |
+
+Side by side on 8 cores each, on a busier machine than above, `plays` was refused for 70 s at `49de1e4` and for 55 s with all of these. In the last 12 s
+the first still refused 4%, and the second had a p99 of 130 ms. More queries timed out in the second: 4,532 against 1,665. **The goal of 8 ms on 2 cores is missed.**
 
 Layouts are still kept only in memory. Saving them would not help after a load, which is the case that the benchmark has, and would add 3 bytes a row to
 a store's disk, which is at its goal of 20 without them. That is reasoned.
@@ -114,7 +129,8 @@ a store's disk, which is at its goal of 20 without them. That is reasoned.
 | --- | --- |
 | Sparing half of the reads would spare about half of the time. | It spared the reads that were cheap. |
 | Misses in page tables were the cost, since ZGC gets no huge pages here. | Generational Shenandoah with huge pages, side by side on 8 saturated cores each, used 10% less for queries and answered 6% fewer. |
-| More threads would shorten a cold start on a small machine. | Its cores were already full. |
+| Twice the threads would shorten a cold start (`9c0d7b24`). | On 8 cores both mixes settled later, though that run was noisy. The cores were full already, and each thread had half the heap, so we think that more summaries came out too large. Undone. |
+| A part whose summary is too large is always halved. | The bound fell by one row, so a part that then lost a few stayed whole and was never tried again. We think that is why `places` read 91 files for 25 in one run. The bound now falls by a quarter, and the next run read 25. |
 
 ## What stands in the way
 
