@@ -48,6 +48,12 @@ public final class Balancer {
   /** A move costs more while a replace runs, but one may follow another for ever. */
   private static final int CONVINCING_DURING_A_REPLACE = 45;
 
+  /**
+   * For so long the weights show what a move cost, which on busy stores calls for the next. So
+   * after two moves within this time, a third waits as long again.
+   */
+  private static final Duration SETTLING = SlotWeights.MEMORY.multipliedBy(3);
+
   private final Loop loop;
   private final Rpc rpc;
   private final Supplier<@Nullable Timeline> leading;
@@ -67,6 +73,8 @@ public final class Balancer {
   private int placements;
   private boolean reported;
   private int unevenReports;
+  private long evenedAtNanos;
+  private long settledAtNanos;
 
   /** {@code leading} gives the timeline while this replica leads, and otherwise null. */
   public Balancer(
@@ -81,6 +89,8 @@ public final class Balancer {
     this.catalog = catalog;
     this.random = random;
     members = new Members(loop);
+    settledAtNanos = loop.nanos();
+    evenedAtNanos = settledAtNanos - SETTLING.toNanos();
   }
 
   public void start() {
@@ -231,6 +241,9 @@ public final class Balancer {
       return least;
     }
     unevenReports = 0;
+    if (!someoneIdle) {
+      noteEvenedOut(loop.nanos());
+    }
     LOG.info(
         "Moving shards among {} stores. The busiest goes from {} to {} times the mean load.",
         holders.size(),
@@ -239,9 +252,17 @@ public final class Balancer {
     return planner.placement();
   }
 
-  /** Moves that can wait do, until every store is present and no other move runs. */
+  private void noteEvenedOut(long now) {
+    if (now - evenedAtNanos < SETTLING.toNanos()) {
+      settledAtNanos = now + SETTLING.toNanos();
+    }
+    evenedAtNanos = now;
+  }
+
+  /** Moves that can wait do, until every store is present and the last move has settled. */
   private boolean mayEvenOut(Timeline timeline, Set<String> holders) {
     return weights.significant()
+        && loop.nanos() - settledAtNanos >= 0
         && loaded.keySet().containsAll(holders)
         && timeline.placement().stream().allMatch(Assignment::settled);
   }

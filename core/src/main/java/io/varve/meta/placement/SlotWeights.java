@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SlotWeights {
   /** Fresh rows and scans are summed over about this long. */
-  private static final Duration MEMORY = Duration.ofSeconds(30);
+  static final Duration MEMORY = Duration.ofSeconds(30);
 
   private static final double BYTES_THAT_MATTER = 1 << 30;
   private static final double ROWS_THAT_MATTER = 20_000.0 * MEMORY.toSeconds();

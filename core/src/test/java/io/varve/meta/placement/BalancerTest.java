@@ -82,6 +82,25 @@ final class BalancerTest implements Rpc {
   }
 
   @Test
+  void aLoadThatKeepsShiftingIsNotChased() {
+    int moves = 0;
+    for (int second = 0; second < 300; second++) {
+      Arrays.fill(rowsASecond, 1_000);
+      rowsASecond[second / 30] = 200_000;
+      boolean settled = catalog.timeline().placement().stream().allMatch(Assignment::settled);
+      List<Shards> before = wanted();
+      pass(1);
+      moves += settled && !wanted().equals(before) ? 1 : 0;
+    }
+
+    assertThat(moves).isBetween(2, 6);
+  }
+
+  private List<Shards> wanted() {
+    return catalog.timeline().placement().stream().map(Assignment::wanted).toList();
+  }
+
+  @Test
   void anOldCopyStaysUntilTheNewOnesAreLoaded() {
     storesLoad = false;
     rowsASecond[HOT] = 200_000;
