@@ -190,3 +190,7 @@ At 02324f85, 10,000 fresh seeds had no violation: 4,000 remote from -41,000,000,
 **A router that is cut off from everything** let queries wait for 8 s, behind links that TCP retried ever more slowly. They then fell on the stores together, at a commit that those had dropped.
 Now a link with 2 s of unacknowledged data is made anew. A router that has heard from neither the leader nor any store for 2 s fails queries and `/health` at once, and afterwards catches up as
 after a pause. One that was cut off only from metadata for 12 s, on real processes, failed none of 3,600 queries. The slowest took 1.6 s.
+
+On real processes, at 200 queries a second, a router was cut off from every node for 6 s by proxies. From 2 s on each query got 503 without waiting, and all were whole again within a tenth of a second of
+the repair. Of the 400 from the first 2 s, 78 waited for the repair, since a proxy goes on acknowledging TCP. The audit's `cut router`, at a quarter of its load on shared cores, failed none of 4,406 queries and was healthy 1.7 s after
+the cut, against 6,995 failures in an earlier run at full load. Its cut lets new connections through for a moment, and the audit's own HTTP client has also been mended since.
