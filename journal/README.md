@@ -81,6 +81,9 @@ day, and stay when a design is replaced. The [manual](../README.md#manual) descr
 - [A slow store must not be asked for more](slow-stores.md)
 - [Why losing a store at peak load was an outage](losing-a-store.md)
 - [The new serving layer on 32 machines](wide-queries.md)
+- [Sharing a cut among queries](shared-cuts.md)
+- [When an answer is marked partial](age-of-live-rows.md)
+- [Three million events and 15,000 queries a second](the-target-on-machines.md)
 - [Bottlenecks on several machines](scaling-out.md)
 - [Bounding what queries and replies hold](memory-bounds.md)
 - [The tail was spent waiting for a core](waiting-for-a-core.md)

@@ -36,3 +36,6 @@ waited for it. A join changes every store's share at once, so no copy was whole.
 | The new replica loads, publishes and sorts unseen, and takes over once it keeps up | Built. It is the same code as serving. |
 
 In the simulation, with loads that take up to 2 s, a join marked an answer after 1.8 s before, and none in 10 s now (`SlotMovesTest`).
+
+On real processes the next wide run held `LIVE_IN_1_S`, and a join marked 558 answers where it had marked 2,838. [Near capacity a move still marks many](the-target-on-machines.md#moves).
+The end of an outage of storage marked 4,545, which is true to their age, and more than a healthy cluster should have.

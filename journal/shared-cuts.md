@@ -32,6 +32,9 @@ and changes only with the cut or when a merge takes rows away. The list of names
 A shared cut must not make an answer older than its marks say. So a store replies with how long the cut stays whole, and the router stops using it then. A cut says nothing
 of a task that it does not name, so it is used only while the table has the same tasks.
 
+Two of 33,600 simulation seeds then marked an answer on a healthy cluster: a store had changed its share, and its new replica had not reached the shared cut. A partial reply to a shared cut
+now makes the router ask for a new one.
+
 ## Result
 
 | | Before | After |
