@@ -22,6 +22,9 @@ final class Mirrors {
   private final TreeMap<Long, TaskMirror> byTask = new TreeMap<>();
   private List<Task> followed = List.of();
 
+  /** The tasks to which the mirrors were last cut back, if no others were followed then. */
+  private @Nullable List<Task> retained;
+
   Mirrors(TaskMirror.Target target) {
     this.target = target;
   }
@@ -61,11 +64,12 @@ final class Mirrors {
 
   /** Stops on the tasks that neither a published snapshot nor the latest one has. */
   void retain(List<Task> published) {
-    if (byTask.size() > followed.size() || published != followed) {
+    if (published != retained || published != followed) {
       Set<Long> kept = new HashSet<>();
       published.forEach(task -> kept.add(task.id()));
       followed.forEach(task -> kept.add(task.id()));
       byTask.entrySet().removeIf(mirror -> stopUnless(kept, mirror));
+      retained = published == followed ? published : null;
     }
   }
 

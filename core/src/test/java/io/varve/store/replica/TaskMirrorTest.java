@@ -2,7 +2,11 @@ package io.varve.store.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.store.image.TableImage;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Task;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** An image that lacks rows which a writer published over a second ago says so. */
@@ -33,6 +37,18 @@ class TaskMirrorTest extends ReplicaRig {
 
     loop.run(300);
     assertThat(partialKnowing(ORIGIN)).isTrue();
+  }
+
+  @Test
+  void aTaskLeavesTheCutAlthoughItsSuccessorIsNotFollowed() {
+    TableImage before = replica.publish(live, 5, ORIGIN + 1);
+    Task successor = new Task(4, "log", 2, List.of(), false, null);
+    var handedOn =
+        new TableView(1, "t", schema, List.of(), List.of(), List.of(successor), List.of());
+    var _ = replica.prepare(handedOn, EPOCH);
+
+    assertThat(before.cut().tasks()).hasSize(1);
+    assertThat(replica.publish(handedOn, 6, ORIGIN + 1).cut().tasks()).isEmpty();
   }
 
   private void stream(long origin, int chunks) {
