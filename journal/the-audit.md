@@ -157,3 +157,19 @@ and so did the archive's checks.
 | `CLEAN_COLD_START`, 23,628; `KEEPS_UP`, 9,418; `NO_FAILED_QUERY`, 2,466 | The cold start was worse. For 20 s the median query took over 2 s, and eight writers and a router lost their sessions. The last failure came after 58 s. |
 | `PARTIAL_ONLY_FOR_WRITERS`, 20,672 | 15,417 were the rest of the cold start, 4,545 came as the storage outage ended, and 603 as a store joined. |
 | `REFUSED_NOT_TIMED_OUT`, 46; `SERVED_WITHOUT_STORAGE`, 5 | Timeouts on all keys in the flood, and refusals after the outage |
+
+### The last runs, on a host that had slowed
+
+The standard run at `d80c22a5` had all 32 cores, and time for 20 of its 31 episodes. It checked 809,457 answers. None was wrong, and the two checks that `f7ab70e` had failed both held.
+But it broke `CLEAN_COLD_START` 15,211 times, `NO_FAILED_QUERY` 17,165, `SERVED_WITHOUT_QUORUM` 21,526, `PARTIAL_ONLY_FOR_WRITERS` 7,482 and `KEEPS_UP` 304. Nearly all failed queries were refused.
+
+The host was now withholding up to 19% of the CPU under load. To tell that from a regression, we ran the older product again straight afterwards, with one episode:
+
+| Commit and time | Cold start: failed, p99 | `kill router`: failed, p99 |
+| --- | --- | --- |
+| `f7ab70e`, two hours earlier | 0, 123 ms | 299, 23 ms |
+| `49de1e4`, nearly the same product, now | 1,763, 5.3 s | 2,876, 5.2 s |
+| `d80c22a5`, now | 9,344, 9.1 s | 3,435, 6.0 s |
+
+So the host explains most of it. With one run of each, a worse cold start is not ruled out, and the wide runs point the same way. **Both audits need repeating on an idle host.**
+Whatever the cause, a cluster that is short of CPU keeps its rows right, but makes queries wait for seconds before it refuses them.
