@@ -173,3 +173,7 @@ The host was now withholding up to 19% of the CPU under load. To tell that from 
 
 So the host explains most of it. With one run of each, a worse cold start is not ruled out, and the wide runs point the same way. **Both audits need repeating on an idle host.**
 Whatever the cause, a cluster that is short of CPU keeps its rows right, but makes queries wait for seconds before it refuses them.
+
+We stopped the wide run in its start-up to make room for that comparison, and then ran it with `--seconds 170`, which left time for two episodes. Of 270,230 answers none had a wrong row. It broke the same checks, but for the one
+without quorum, and also `STALE_ONLY_WHEN_CUT_OFF` (1,173) and `RECOVERS` (once). **It broke `VISIBLE_IN_5_S`,** 43 times: 11 to 13 s into the cold start, a router that had lost its session with no fault made still served
+one old commit. All 43 were marked stale. The manual excuses a router that is too starved to follow the leader, and the audit does not. The host withheld up to 12% of the CPU in this run.
