@@ -160,3 +160,23 @@ Three more runs at 1cf72353, on reserved cores of the busy machine, were stopped
 The slowest of all came as a router restarted, and took 10.4, 9.3 and 9.7 s. So the margin is gone there too.
 
 The test's own JVM and Kafka take a third of the two cores, half of that for their compilers. They were left alone, since changing them would change the test.
+
+## Settling takes longer than it did
+
+A full audit of d80c22a5 failed 9,344 queries in its cold start, on a host that withheld up to a fifth of the processor time. 49de1e4 failed 1,763 there a little later, and none earlier that day.
+To tell the host from the code, twenty virtual machines of 8 cores each ran d80c22a5 and one earlier commit, in either order:
+
+```sh
+bin/varve audit --seed 1 --scale 0.25 --episodes 'kill router|wipe store'
+```
+
+That load is too much for a cold cluster on 8 cores in every build. Against 49de1e4, on five machines:
+
+| | 49de1e4 | d80c22a5 |
+| --- | --- | --- |
+| Failed in the first 20 s | 1,978; 2,516; 65; 0; 2,036 | 2,479; 445; 2,132; 1,424; 1,636 |
+| p99 ms in the next episode | 2,812; 807; 1,029; 210; 551 | 6,119; 869; 10,004; 2,037; 4,676 |
+| p99 ms in the one after | 230; 90; 108; 79; 84 | 172; 69; 119; 132; 141 |
+
+So the first seconds and the warm cluster are alike, and **the time between is longer, on all five.** It is also longer than fb13bf4's on all five of its machines, and about like fba11f2's.
+The admission rule changed between those two, to one that lets a slow store keep a longer queue. That is our suspect, and it was not tested by itself. It is not fixed.

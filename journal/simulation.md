@@ -194,3 +194,16 @@ after a pause. One that was cut off only from metadata for 12 s, on real process
 On real processes, at 200 queries a second, a router was cut off from every node for 6 s by proxies. From 2 s on each query got 503 without waiting, and all were whole again within a tenth of a second of
 the repair. Of the 400 from the first 2 s, 78 waited for the repair, since a proxy goes on acknowledging TCP. The audit's `cut router`, at a quarter of its load on shared cores, failed none of 4,406 queries and was healthy 1.7 s after
 the cut, against 6,995 failures in an earlier run at full load. Its cut lets new connections through for a moment, and the audit's own HTTP client has also been mended since.
+
+## A million seeds on the new serving layer
+
+At d80c22a5, 1,009,800 fresh seeds ran: half ordinary, a quarter remote and a quarter splitting. None lost, doubled or mixed a row. Four broke another check.
+
+| Seed | What broke | Now |
+| --- | --- | --- |
+| 1099566436435 | An unmarked answer lacked the live rows of a dead writer. | Fixed in fb2c3e80. |
+| 40205754 | A query that waited a second for a starting cluster was marked partial, while there was no quorum. | Open, and the cause is not known. |
+| -44099075, -58087320 | Queued jobs had not ended a minute after the last fault. In the first, which we traced, they were still being claimed. | Open |
+
+The first is worth the million. A store dropped mirrors only if it had more of them than there were tasks. With split slots it follows only some tasks, so a retired task's mirror stayed when its
+successor was in another stripe. The old and the new image then had the same cut, so the new one, which was whole, vouched for the old one, whose writer had died.
