@@ -146,3 +146,14 @@ Some things remain in two forms, because they are different tests. There are two
 refuse them; the proxies would have to carry a full load. Storage is the rig's stand-in or SeaweedFS. We did not put the audit's checks of marks on the bench's load, since that would change the seeds' limits.
 
 `Script` draws the same numbers in the same order. With stubs in place of the cluster, the old and the new script made the same calls and waits for 110 faults of each of the three seeds.
+
+## On the final code
+
+Each run had a virtual machine of 8 cores to itself, and the default load. Every check held in all 44 that started.
+
+| Commit | Seeds | Faults |
+| --- | --- | --- |
+| d80c22a5 | 501 to 520; 203; 207; 102 on 3 cores | 1,225 |
+| 1453f5d8 | 601 to 622, but for 609, whose Kafka found its port taken | 1,021 |
+
+Seed 102 is not safe on 3 cores. At 0039b93f it passed on one machine, and on a slower one 37 queries timed out in the cold start and a blackout took over a minute to recover from.

@@ -29,8 +29,7 @@ lowers the cut, which hides rows in more blocks on all the others.
 The name is a 128-bit sum of hashes of (origin, chunk). It stays the same when blocks are merged and when rows are committed, which happens 45 times a second,
 and changes only with the cut or when a merge takes rows away. The list of names that it replaces could not be compared without sorting.
 
-A shared cut must not make an answer older than its marks say. So a store replies with how long the cut stays whole, and the router stops using it then. A cut says nothing
-of a task that it does not name, so it is used only while the table has the same tasks.
+A shared cut must not make an answer older than its marks say. So a store replies with how long the cut stays whole, and the router stops using it then.
 
 Two of 33,600 simulation seeds then marked an answer on a healthy cluster: a store had changed its share, and its new replica had not reached the shared cut. A partial reply to a shared cut
 now makes the router ask for a new one.
@@ -48,6 +47,14 @@ The shared cut and the flat arrays of tags went in together. The last row is mos
 
 What then led the profile was the largest key: 15% went to reading its fresh rows raw. Eight workers each commit their share of a second's appends, so for about a third of its
 life a block has hidden rows. A query that would read over 16,384 such rows now uses the same cached results.
+
+## Only within one commit
+
+As first built, a cut was also used at later commits. Seed -63697441, one of 1,327,800, showed that to be wrong. A query that was pinned to an old commit, at which the task was idle, got an empty cut that
+was whole for ever. The next query used it at the newest commit, and lacked all live rows, unmarked. What a store says of a cut holds only for that commit's image.
+
+A cut is now shared only among queries on its own commit. Under steady commits that is 50 ms and not 150, so there are about three times as many cuts. **The figures above, and those on 8 to 32 machines, are from
+before this,** and what it costs was not measured. Stores could win it back by saying whether any task was idle.
 
 ## Wrong guesses
 

@@ -110,6 +110,22 @@ final class ScatterTest {
   }
 
   @Test
+  void aCutIsNotSharedWithALaterCommit() {
+    script.outlastSharedCuts();
+    long commit = script.ask(1, Question.EVERYTHING).commit();
+    script.commits.open();
+    List<Network.Message> requests = record(SCAN);
+
+    Answer answer;
+    do {
+      requests.clear();
+      answer = script.ask(1, Question.EVERYTHING);
+    } while (answer.commit() == commit);
+
+    assertThat(requests).hasSize(2 * answer.nodes().size());
+  }
+
+  @Test
   void aSharedCutDoesNotOutliveItsStoresWordForIt() {
     script.hold(LiveApi.POLL.name(), Network.Message::reply);
     script.holdFeedTo("");

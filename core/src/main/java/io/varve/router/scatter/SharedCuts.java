@@ -5,14 +5,13 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.base.Clock;
 import io.varve.cluster.api.LiveCut;
 import io.varve.cluster.api.LivePace;
-import io.varve.timeline.Task;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cuts that stores have lately agreed on. Queries that follow one another use the same for
- * about as long as a task takes to make a chunk. That spares each a round trip, and lets them share
- * the stores' results for the fresh rows, which otherwise cost the rate of queries times that of
+ * The cuts that stores have lately agreed on. Queries on one commit use the same for up to about as
+ * long as a task takes to make a chunk. That spares each a round trip, and lets them share the
+ * stores' results for the fresh rows, which otherwise cost the rate of queries times that of
  * events.
  */
 final class SharedCuts {
@@ -20,8 +19,10 @@ final class SharedCuts {
 
   private record Key(long table, List<Leg> legs) {}
 
-  /** A cut shows no rows of a task that it does not name, so it suits only the same tasks. */
-  private record Agreed(LiveCut cut, long commit, List<Task> tasks, long untilNanos) {}
+  /**
+   * A cut suits only its own commit: a task that was idle then may have old rows at a later one.
+   */
+  private record Agreed(LiveCut cut, long commit, long untilNanos) {}
 
   private final Clock clock;
   private final Cache<Key, Agreed> cuts =
@@ -40,8 +41,7 @@ final class SharedCuts {
     Agreed agreed = cuts.getIfPresent(new Key(plan.table().id(), legs));
     return agreed != null
             && clock.nanos() - agreed.untilNanos < 0
-            && agreed.commit <= plan.snapshot().commit()
-            && agreed.tasks.equals(plan.table().tasks())
+            && agreed.commit == plan.snapshot().commit()
         ? agreed.cut
         : null;
   }
@@ -55,9 +55,7 @@ final class SharedCuts {
     if (find(plan, legs) == null) {
       long until =
           Math.min(wholeUntilNanos, clock.nanos() + LivePace.USUAL.chunkPeriod().toNanos());
-      cuts.put(
-          new Key(plan.table().id(), legs),
-          new Agreed(cut, plan.snapshot().commit(), plan.table().tasks(), until));
+      cuts.put(new Key(plan.table().id(), legs), new Agreed(cut, plan.snapshot().commit(), until));
     }
   }
 }
