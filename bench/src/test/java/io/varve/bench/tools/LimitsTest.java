@@ -83,7 +83,9 @@ final class LimitsTest extends OnToolsCluster {
   @Test
   void results() {
     assertTooLarge("1,?000,?000", "SELECT ok FROM t");
-    assertTooLarge("bytes of memory", "SELECT COUNT(*) FROM t GROUP BY __time ORDER BY 1 LIMIT 1");
+    String sums = joined(12, ", ", i -> "SUM(id / %d.5)".formatted(i));
+    assertTooLarge(
+        "bytes of memory", "SELECT " + sums + " FROM t GROUP BY __time ORDER BY 1 LIMIT 1");
     assertTooLarge("56 MiB", "SELECT REPEAT('x', 60000) FROM t LIMIT 5000");
     assertTooLarge("memory", "SELECT REPEAT(CAST(id AS VARCHAR), 5000) FROM t GROUP BY 1");
     assertTooLarge("65,?536", "SELECT REPEAT('xy', 40000)");
