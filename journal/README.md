@@ -108,6 +108,7 @@ day, and stay when a design is replaced. The [manual](../README.md#manual) descr
 - [Checking every answer of a benchmark](checker.md)
 - [Random SQL is compared with DuckDB](sql-oracle.md)
 - [Workloads that the release fails](hard-workloads.md)
+- [Every workload at full size](at-full-size.md)
 - [Splitting packages, and halving the manual](packages-and-manual.md)
 - [Assumptions about Kafka, Ratis and S3](assumptions.md)
 - [Following the manual as a new user](first-use.md)
