@@ -26,7 +26,7 @@ lowers the cut, which hides rows in more blocks on all the others.
 | Cache all fresh rows, and subtract the hidden ones | Reasoned. It does not work for `MIN`, `MAX` or distinct counts. |
 | A router reuses a cut for one chunk period, and stores name a result by the set of chunks in it | Built. |
 
-The name is a 128-bit sum of hashes of (origin, chunk). It stays the same when blocks are merged and when rows are committed, which happens 45 times a second,
+The name is a 128-bit sum of hashes of (origin, chunk). It stays the same when blocks are merged and when rows are committed, which should happen about 45 times a second,
 and changes only with the cut or when a merge takes rows away. The list of names that it replaces could not be compared without sorting.
 
 A shared cut must not make an answer older than its marks say. So a store replies with how long the cut stays whole, and the router stops using it then.
@@ -46,7 +46,7 @@ now makes the router ask for a new one.
 The shared cut and the flat arrays of tags went in together. The last row is mostly the arrays' doing.
 
 What then led the profile was the largest key: 15% went to reading its fresh rows raw. Eight workers each commit their share of a second's appends, so for about a third of its
-life a block has hidden rows. A query that would read over 16,384 such rows now uses the same cached results.
+life, by our estimate, a block has hidden rows. A query that would read over 16,384 such rows now uses the same cached results. What that gains by itself was not measured.
 
 ## Only within one commit
 
@@ -58,5 +58,5 @@ before this,** and what it costs was not measured. Stores could win it back by s
 
 ## Wrong guesses
 
-- That the run with 480 tasks would now pass. It still had 2.6% refused, with tails of 450 MB and 22,000 segments. The object store's one metadata server had 2 cores
+- That the run with 480 tasks would now pass. It still had 2.6% refused, with tails of 450 MB. The run before it had ended with 22,000 segments. The object store's one metadata server had 2 cores
   and was saturated, so merges fell behind. Each worker reads a range of every task's object, so requests grow with tasks times workers.
