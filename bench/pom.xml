@@ -36,4 +36,27 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-testCompile</id>
+            <configuration>
+              <compileSourceRoots>
+                <root>${project.basedir}/src/test/java</root>
+                <!-- The mark for open bugs, which the tests of both modules use. -->
+                <root>${project.basedir}/../core/src/test/java/io/varve/known</root>
+              </compileSourceRoots>
+              <testExcludes>
+                <exclude>ExpectedFailureTest.java</exclude>
+              </testExcludes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -11,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 public enum Rules {
   /** Release 0.1.0. */
   V1,
-  V2;
+  /** Release 0.2.0. */
+  V2,
+  V3;
 
   /** The rules of the entries that this release writes. */
-  public static final Rules CURRENT = V2;
+  public static final Rules CURRENT = V3;
 
   /** The rules of that number, or null if they are from a later release. */
   public static @Nullable Rules numbered(int number) {

@@ -108,6 +108,7 @@ final class StateCodec {
     state.files.pins = channel.index(state.files.pins, FileBook.Pin.class);
     transferNamed(state, channel);
     state.cluster = channel.value(state.cluster, String.class);
+    // Format version 2 ends here.
     return state;
   }
 
