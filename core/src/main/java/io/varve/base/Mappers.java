@@ -1,9 +1,11 @@
 package io.varve.base;
 
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.dataformat.smile.SmileFactory;
 import tools.jackson.dataformat.smile.SmileMapper;
 import tools.jackson.dataformat.smile.SmileWriteFeature;
 
@@ -15,9 +17,21 @@ public final class Mappers {
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
           .build();
 
-  /** A record's component that an earlier release did not write reads as null, 0 or false. */
+  /**
+   * Writes any text and reads back all that it wrote, since a catalog that could not be stored
+   * would stop every replica. Half a character is written as U+FFFD. A record's component that an
+   * earlier release did not write reads as null, 0 or false.
+   */
   public static final ObjectMapper BINARY =
-      SmileMapper.builder()
+      SmileMapper.builder(
+              SmileFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          .maxNameLength(Integer.MAX_VALUE)
+                          .maxStringLength(Integer.MAX_VALUE)
+                          .build())
+                  .build())
+          .enable(SmileWriteFeature.LENIENT_UTF_ENCODING)
           .disable(SmileWriteFeature.ENCODE_BINARY_AS_7BIT)
           .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .build();

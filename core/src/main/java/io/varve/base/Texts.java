@@ -1,9 +1,11 @@
 package io.varve.base;
 
-/**
- * Cuts text between characters. Java stores an emoji as two units, and either one alone has no
- * UTF-8.
- */
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+
+/** Keeps characters whole. Java stores an emoji as two units, and either one alone has no UTF-8. */
 public final class Texts {
   private static final String ELLIPSIS = "...";
 
@@ -23,8 +25,27 @@ public final class Texts {
     return text.length() <= maxUnits ? text : start(text, maxUnits - ELLIPSIS.length()) + ELLIPSIS;
   }
 
+  /** The text with a question mark for each half of a character, as UTF-8 stores it. */
+  public static String storable(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))) {
+        return new String(text.getBytes(UTF_8), UTF_8);
+      }
+    }
+    return text;
+  }
+
   /** Whether a text has no half of a character, such as JSON's escapes can spell. */
   public static boolean isWhole(String text) {
-    return text.codePoints().noneMatch(point -> Character.getType(point) == Character.SURROGATE);
+    return storable(text).equals(text);
+  }
+
+  /** Decodes a user's bytes, or refuses them under the given name. */
+  public static String ofUtf8(byte[] bytes, String what) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (CharacterCodingException e) {
+      throw VarveException.badInput(what + " is not UTF-8");
+    }
   }
 }

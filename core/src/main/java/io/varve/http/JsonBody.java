@@ -2,6 +2,7 @@ package io.varve.http;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
+import io.varve.base.Texts;
 import io.varve.base.VarveException;
 import java.util.Arrays;
 import java.util.Collection;
@@ -9,13 +10,17 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamLocation;
+import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.deser.jdk.StringDeserializer;
 import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.module.SimpleModule;
 
 /**
  * Reads JSON that a person wrote, and words what is wrong with it. Messages never quote a value,
@@ -31,7 +36,22 @@ public final class JsonBody {
           .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .addModule(new SimpleModule().addDeserializer(String.class, new WholeStrings()))
           .build();
+
+  /** Two strings that differed only in half a character would be stored as one. */
+  private static final class WholeStrings extends StringDeserializer {
+    @Override
+    public @Nullable String deserialize(JsonParser parser, DeserializationContext context) {
+      String text = super.deserialize(parser, context);
+      if (text != null && !Texts.isWhole(text)) {
+        throw VarveException.badInput(
+            "The string at %s holds half of a character, as when an emoji is cut in two"
+                .formatted(parser.streamReadContext().pathAsPointer()));
+      }
+      return text;
+    }
+  }
 
   private JsonBody() {}
 

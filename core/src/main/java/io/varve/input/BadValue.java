@@ -1,5 +1,7 @@
 package io.varve.input;
 
+import io.varve.base.Texts;
+
 /**
  * What is wrong with one row. It has no stack trace, because a stream may hold millions of bad
  * records, and whoever catches it knows the place.
@@ -23,7 +25,7 @@ final class BadValue extends RuntimeException {
 
   static String quote(String value) {
     boolean whole = value.length() <= MAX_QUOTED_CHARS;
-    return "'" + (whole ? value : value.substring(0, MAX_QUOTED_CHARS) + "...") + "'";
+    return "'" + (whole ? value : Texts.start(value, MAX_QUOTED_CHARS) + "...") + "'";
   }
 
   BadValue inColumn(String name) {

@@ -153,11 +153,11 @@ final class StringFunctions {
     String unwanted = in.count() == 1 ? " " : in.isNull(1) ? "" : in.getString(1);
     int start = 0;
     int end = text.length();
-    while (leading && start < end && unwanted.indexOf(text.charAt(start)) >= 0) {
-      start++;
+    while (leading && start < end && unwanted.indexOf(text.codePointAt(start)) >= 0) {
+      start = text.offsetByCodePoints(start, 1);
     }
-    while (trailing && start < end && unwanted.indexOf(text.charAt(end - 1)) >= 0) {
-      end--;
+    while (trailing && start < end && unwanted.indexOf(text.codePointBefore(end)) >= 0) {
+      end = text.offsetByCodePoints(end, -1);
     }
     return text.substring(start, end);
   }

@@ -2,6 +2,7 @@ package io.varve.router.sql;
 
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
+import io.varve.base.Texts;
 import io.varve.base.VarveException;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlQuery;
@@ -11,7 +12,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +59,7 @@ final class QueryLog {
     private Entry(Caller caller, String tenant, String sql, Clock clock) {
       this.caller = caller;
       this.tenant = tenant;
-      this.sql = StringUtils.abbreviate(sql, MAX_SQL_CHARS);
+      this.sql = Texts.abbreviate(sql, MAX_SQL_CHARS);
       this.startMillis = clock.wallMillis();
       this.startNanos = clock.nanos();
     }
@@ -127,7 +127,7 @@ final class QueryLog {
   }
 
   void failed(Entry entry, SqlQuery query, VarveException failure) {
-    String message = StringUtils.abbreviate(failure.getMessage(), MAX_SQL_CHARS);
+    String message = Texts.abbreviate(failure.getMessage(), MAX_SQL_CHARS);
     end(entry, query, new Outcome(nanosOf(entry), failure.code(), message, 0, 0, 0, false, false));
   }
 
@@ -155,7 +155,7 @@ final class QueryLog {
           outcome.failure == null
               ? "read " + outcome.rowsRead + " rows"
               : "failed with " + outcome.failure,
-          StringUtils.abbreviate(Lexed.withoutValues(query), MAX_SQL_CHARS));
+          Texts.abbreviate(Lexed.withoutValues(query), MAX_SQL_CHARS));
     }
   }
 

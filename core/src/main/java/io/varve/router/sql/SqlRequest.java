@@ -1,9 +1,11 @@
 package io.varve.router.sql;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import io.varve.base.Texts;
 import io.varve.base.VarveException;
 import io.varve.http.HttpRequest;
 import io.varve.query.function.ExactNumbers;
@@ -108,7 +110,9 @@ record SqlRequest(
     String type = String.valueOf(request.header("content-type"));
     boolean form = type.startsWith("application/x-www-form-urlencoded");
     String text =
-        form || type.startsWith("text/plain") ? new String(request.body(), UTF_8).strip() : "";
+        form || type.startsWith("text/plain")
+            ? Texts.ofUtf8(request.body(), "The body").strip()
+            : "";
     return text.isEmpty() || text.startsWith("{")
         ? request.json(SqlRequest.class)
         : new SqlRequest(
@@ -121,10 +125,13 @@ record SqlRequest(
    */
   private static String formValue(String body) {
     String value = body.startsWith("query=") ? body.substring("query=".length()) : body;
+    if (value.chars().anyMatch(Character::isWhitespace)) {
+      return value;
+    }
     try {
-      return value.chars().anyMatch(Character::isWhitespace)
-          ? value
-          : URLDecoder.decode(value, UTF_8);
+      // Latin-1 gives each byte as it is, where UTF-8 would replace a wrong one unseen.
+      String bytes = URLDecoder.decode(new String(value.getBytes(UTF_8), ISO_8859_1), ISO_8859_1);
+      return Texts.ofUtf8(bytes.getBytes(ISO_8859_1), "The form");
     } catch (IllegalArgumentException e) {
       throw VarveException.badInput("The form is not URL-encoded: send the SQL as text/plain");
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
+import io.varve.base.Texts;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.Metadata;
 import io.varve.cluster.metadata.Session;
@@ -26,7 +27,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
-import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a REPLACE, a DELETE or an UPDATE against the current tables, and queues it as a job. */
@@ -105,7 +105,7 @@ record TaskEndpoint(
             : edit.deletes() ? JobSpec.Kind.DELETE : JobSpec.Kind.UPDATE,
         mode,
         upload(query),
-        StringUtils.abbreviate(
+        Texts.abbreviate(
             erases ? Lexed.withoutValues(query) : query.sql(), JobSpec.MAX_STATEMENT_CHARS),
         askedBy);
   }

@@ -1,7 +1,6 @@
 package io.varve.segment.column;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.varve.base.Texts;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 
@@ -32,7 +31,8 @@ final class DictionaryBuilder {
     if (code >= 0) {
       return code;
     }
-    String storable = storable(value);
+    // Replacing half a character now keeps live and stored rows equal.
+    String storable = Texts.storable(value);
     return storable.equals(value) ? append(value) : add(storable);
   }
 
@@ -83,16 +83,6 @@ final class DictionaryBuilder {
 
   Dictionary build() {
     return new HeapDictionary(Arrays.copyOf(values, size));
-  }
-
-  /** UTF-8 can't hold half a surrogate pair. Replacing it now keeps live and stored rows equal. */
-  private static String storable(String value) {
-    for (int i = 0; i < value.length(); i++) {
-      if (Character.isSurrogate(value.charAt(i))) {
-        return new String(value.getBytes(UTF_8), UTF_8);
-      }
-    }
-    return value;
   }
 
   private static boolean matches(String value, char[] text, int offset, int length) {

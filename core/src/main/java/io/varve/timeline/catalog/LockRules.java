@@ -201,7 +201,7 @@ final class LockRules {
       return state.done();
     }
     ReplaceLock lock = use(id);
-    String why = TaskRules.shorten(reason);
+    String why = TaskRules.shorten(state.rules, reason);
     discardOutput(lock);
     release(
         lock, new Outcome.Refused(Outcome.Reason.FENCED, "Replace " + id + " has ended: " + why));

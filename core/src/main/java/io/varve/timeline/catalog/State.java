@@ -130,7 +130,7 @@ final class State {
       Outcome.Refused refused = refusal.outcome();
       // A message may quote a name of any length, and is remembered for retries.
       return rules.since(Rules.V2)
-          ? new Outcome.Refused(refused.reason(), TaskRules.shorten(refused.message()))
+          ? new Outcome.Refused(refused.reason(), TaskRules.shorten(rules, refused.message()))
           : refused;
     } catch (RuntimeException bug) {
       // Every replica fails alike, and would fail again on replaying its log.

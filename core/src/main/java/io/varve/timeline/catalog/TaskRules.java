@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.base.Texts;
 import io.varve.timeline.Node;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
@@ -31,8 +32,10 @@ final class TaskRules {
     this.state = state;
   }
 
-  static String shorten(String error) {
-    return error.substring(0, Math.min(error.length(), MAX_ERROR_CHARS));
+  static String shorten(Rules rules, String error) {
+    return rules.since(Rules.V3)
+        ? Texts.start(error, MAX_ERROR_CHARS)
+        : error.substring(0, Math.min(error.length(), MAX_ERROR_CHARS));
   }
 
   TaskBook book(long task) {
@@ -62,7 +65,7 @@ final class TaskRules {
             task.session(),
             task.partitions(),
             task.inherits(),
-            error == null ? null : shorten(error)));
+            error == null ? null : shorten(state.rules, error)));
     return state.done();
   }
 

@@ -1,5 +1,6 @@
 package io.varve.query.exec.kernel;
 
+import io.varve.base.Texts;
 import io.varve.query.plan.ScalarFunction;
 import io.varve.schema.ColumnType;
 import java.util.Arrays;
@@ -198,6 +199,6 @@ final class CallKernel implements Kernel, ScalarFunction.Arguments, ScalarFuncti
 
   @Override
   public void setString(String value) {
-    setLong(strings.idOf(value));
+    setLong(strings.idOf(Texts.storable(value)));
   }
 }

@@ -1,5 +1,6 @@
 package io.varve.query.sql.expr;
 
+import io.varve.base.Texts;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.function.Functions;
 import io.varve.query.plan.Expr;
@@ -139,7 +140,7 @@ public final class Constants {
 
     @Override
     public void setString(String value) {
-      result = Value.ofString(value);
+      result = Value.ofString(Texts.storable(value));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.varve.query.sql.parse;
 
+import io.varve.base.Texts;
 import io.varve.query.function.ExactNumbers;
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
@@ -255,6 +256,9 @@ public final class Lexer {
       }
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw SqlErrors.syntax(sql, start, "a backslash needs four hexadecimal digits");
+    }
+    if (!Texts.isWhole(decoded.toString())) {
+      throw SqlErrors.syntax(sql, start, "an escape spells half of a character");
     }
     addString(decoded.toString());
   }
