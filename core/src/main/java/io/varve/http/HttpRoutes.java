@@ -82,6 +82,22 @@ public final class HttpRoutes {
     addUpload(verb, pattern, access, _ -> handler::apply);
   }
 
+  /** Like {@link #add}, for a write that reads no body, and so refuses one that says anything. */
+  public void addWithoutBody(String verb, String pattern, Access access, Handler handler) {
+    add(
+        verb,
+        pattern,
+        access,
+        request -> {
+          Map<?, ?> fields = request.json(Map.class);
+          if (!fields.isEmpty()) {
+            throw VarveException.badInput(
+                "This write takes no body, and does not honour " + fields.keySet());
+          }
+          return handler.apply(request);
+        });
+  }
+
   /**
    * Like {@link #add}, for a route that must know of a request while its body is still arriving.
    * {@code opener} gets the request with an empty body. Then either its handler gets the whole

@@ -1,9 +1,14 @@
 package io.varve.input;
 
 import io.varve.base.VarveException;
+import io.varve.schema.Column;
+import io.varve.schema.InputField;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -66,6 +71,31 @@ public final class BatchReader {
         .digest();
   }
 
+  /** The {@link Batch#digest}, whatever the text holds. */
+  public static long digest(byte[] body) {
+    try (BatchStream text = new BatchStream(body)) {
+      text.transferTo(OutputStream.nullOutputStream());
+      return text.digest();
+    } catch (IOException failure) {
+      throw damaged(failure);
+    }
+  }
+
+  /** The rows of a batch that the table once took, whatever has changed in its definition. */
+  public static long count(byte[] body, InputFormat format, TableSchema schema) {
+    List<Column> columns =
+        schema.columns().stream()
+            .limit(format == InputFormat.COLUMNS ? Integer.MAX_VALUE : 1)
+            .map(column -> column.readFrom(InputField.PLAIN))
+            .toList();
+    var lenient =
+        new TableSchema(
+            schema.time(), columns, schema.segmentGranularity(), List.of(), List.of(), null);
+    LongAdder rows = new LongAdder();
+    stream(body, format, lenient, TimeWindow.ANY, piece -> rows.add(piece.rows()));
+    return rows.sum();
+  }
+
   private static Batch read(
       byte[] body,
       InputFormat format,
@@ -92,9 +122,13 @@ public final class BatchReader {
         CsvRowReader.read(text, row);
       }
       return new Batch(row.finish(), text.digest());
-    } catch (IOException damaged) {
-      throw VarveException.badInput("The gzip data is damaged or cut short: " + damaged);
+    } catch (IOException failure) {
+      throw damaged(failure);
     }
+  }
+
+  private static VarveException damaged(IOException failure) {
+    return VarveException.badInput("The gzip data is damaged or cut short: " + failure);
   }
 
   static VarveException badRow(long number, String problem) {

@@ -1,5 +1,7 @@
 package io.varve.cluster.metadata;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StreamProgress;
@@ -23,7 +25,19 @@ public interface Metadata extends CommandSink {
 
   /** A timeline with everything that was acknowledged before this call. */
   default CompletableFuture<Timeline> latest(TimelineFeed feed) {
-    return latestCommit().thenCompose(commit -> feed.await(commit, FEED_LAG_LIMIT));
+    return latestCommit().thenCompose(commit -> reaching(feed, commit, FEED_LAG_LIMIT));
+  }
+
+  /** Awaits a commit that the leader has named. A feed that lacks it has lost that leader. */
+  static CompletableFuture<Timeline> reaching(TimelineFeed feed, long commit, Duration limit) {
+    return feed.await(commit, limit)
+        .exceptionally(thrown -> {
+          VarveException failure = VarveException.of(thrown);
+          throw failure.code() == ErrorCode.TIMEOUT
+              ? new VarveException(
+                  ErrorCode.NO_QUORUM, "Lost the metadata leader. " + failure.getMessage())
+              : failure;
+        });
   }
 
   CompletableFuture<Positions> positions(String table);

@@ -10,12 +10,12 @@ import java.util.concurrent.CompletableFuture;
 /** Tells the catalog what only an operator can know. */
 record AdminRoutes(CatalogLink catalog) {
   void addTo(HttpRoutes routes) {
-    routes.add(
+    routes.addWithoutBody(
         "DELETE",
         "/v1/nodes/{name}",
         Access.ADMIN,
         request -> write(new Command.ForgetNode(CatalogLink.newRequest(), request.path("name"))));
-    routes.add(
+    routes.addWithoutBody(
         "POST",
         "/v1/clock/accept",
         Access.ADMIN,

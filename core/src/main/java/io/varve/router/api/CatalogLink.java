@@ -49,7 +49,7 @@ record CatalogLink(Metadata metadata, TimelineFeed feed, QueryRunner queries) {
   }
 
   CompletableFuture<Timeline> atLeast(long commit) {
-    return feed.await(commit, Metadata.FEED_LAG_LIMIT);
+    return Metadata.reaching(feed, commit, Metadata.FEED_LAG_LIMIT);
   }
 
   /** Shows the latest timeline or, without quorum, the last known one marked as stale. */

@@ -39,12 +39,12 @@ record HistoryRoutes(CatalogLink catalog, MetaClient meta) {
     routes.add("GET", "/v1/tables/{table}/history", Access.READ, this::history);
     routes.add("POST", "/v1/tables/{table}/undo", Access.WRITE, this::undo);
     routes.add("GET", "/v1/snapshots", Access.READ, _ -> snapshots());
-    routes.add(
+    routes.addWithoutBody(
         "PUT",
         "/v1/snapshots/{name}",
         Access.WRITE,
         request -> write(new Command.PutSnapshot(CatalogLink.newRequest(), request.path("name"))));
-    routes.add(
+    routes.addWithoutBody(
         "DELETE",
         "/v1/snapshots/{name}",
         Access.ADMIN,

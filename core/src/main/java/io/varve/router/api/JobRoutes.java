@@ -28,7 +28,7 @@ record JobRoutes(CatalogLink catalog) {
     routes.add("GET", "/v1/jobs", Access.READ, this::list);
     routes.add(
         "GET", "/v1/jobs/{id}", Access.READ, request -> get(CatalogLink.idIn(request, "job")));
-    routes.add(
+    routes.addWithoutBody(
         "DELETE",
         "/v1/jobs/{id}",
         Access.WRITE,

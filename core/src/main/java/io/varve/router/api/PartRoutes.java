@@ -10,9 +10,11 @@ import io.varve.http.Access;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
+import io.varve.input.BatchReader;
 import io.varve.input.InputFormat;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -60,12 +62,19 @@ record PartRoutes(CatalogLink catalog, Session session, PartForwarder workers) {
       var part = new WorkerApi.Part(begin.lock(), begin.part(), begin.request(), format, body);
       return begun
           .thenComposeAsync(
-              // A repeat goes to a worker too, so that its contents are compared.
-              _ -> workers.stage(part),
+              outcome -> outcome instanceof Outcome.Staged ? compare(body) : workers.stage(part),
               CatalogLink.SLOW)
           .thenApply(staged ->
               HttpResponse.json(new Stored(begin.part(), staged.rows(), staged.duplicate())))
           .exceptionallyCompose(this::abandonAndFail);
+    }
+
+    /** A part that is stored is not read again, since the table's definition may have changed. */
+    private CompletableFuture<Outcome.Staged> compare(byte[] body) {
+      var repeat =
+          new Command.StagePart(
+              begin.lock(), begin.part(), List.of(), false, BatchReader.digest(body), 0);
+      return catalog.metadata().submit(repeat, Outcome.Staged.class);
     }
 
     void abandonUnlessWhole() {

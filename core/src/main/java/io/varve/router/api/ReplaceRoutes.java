@@ -5,10 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
+import io.varve.cluster.metadata.Metadata;
 import io.varve.http.Access;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
+import io.varve.timeline.Job;
 import io.varve.timeline.Positions;
 import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
@@ -41,8 +43,8 @@ record ReplaceRoutes(CatalogLink catalog) {
   void addTo(HttpRoutes routes) {
     routes.add("POST", "/v1/tables/{table}/replaces", Access.WRITE, this::lock);
     routes.add("POST", "/v1/replaces/{id}/commit", Access.WRITE, this::commit);
-    routes.add("POST", "/v1/replaces/{id}/renew", Access.WRITE, this::renew);
-    routes.add("DELETE", "/v1/replaces/{id}", Access.WRITE, this::giveUp);
+    routes.addWithoutBody("POST", "/v1/replaces/{id}/renew", Access.WRITE, this::renew);
+    routes.addWithoutBody("DELETE", "/v1/replaces/{id}", Access.WRITE, this::giveUp);
   }
 
   private CompletableFuture<HttpResponse> lock(HttpRequest request) {
@@ -82,20 +84,11 @@ record ReplaceRoutes(CatalogLink catalog) {
     return catalog
         .metadata()
         .submit(new Command.RequestFlush(CatalogLink.newRequest(), table), Outcome.Done.class)
-        .thenCompose(done -> awaitFlush(table, done.commit(), done.commit()))
-        .exceptionally(thrown -> {
-          VarveException failure = VarveException.of(thrown);
-          throw failure.code() == ErrorCode.TIMEOUT
-              ? new VarveException(
-                  ErrorCode.NO_QUORUM, "Lost the metadata leader before the lock was taken")
-              : failure;
-        });
+        .thenCompose(done -> awaitFlush(table, done.commit(), done.commit()));
   }
 
   private CompletableFuture<Long> awaitFlush(String name, long flush, long fromCommit) {
-    return catalog
-        .feed()
-        .await(fromCommit, FEED_SILENCE_LIMIT)
+    return Metadata.reaching(catalog.feed(), fromCommit, FEED_SILENCE_LIMIT)
         .thenCompose(timeline -> {
           TableView table = timeline.table(name);
           return table != null && table.flushing(flush)
@@ -110,8 +103,7 @@ record ReplaceRoutes(CatalogLink catalog) {
     if (parts != null && parts < 0) {
       throw VarveException.badInput("'parts' must not be negative");
     }
-    return catalog
-        .write(new Command.CommitReplace(id, parts))
+    return asClient(id, new Command.CommitReplace(id, parts))
         .thenApply(commit -> HttpResponse.json(new Committed(commit, id)));
   }
 
@@ -126,6 +118,27 @@ record ReplaceRoutes(CatalogLink catalog) {
   }
 
   private CompletableFuture<HttpResponse> acknowledge(long id, Command command) {
-    return catalog.write(command).thenApply(_ -> HttpResponse.json(Map.of("id", id)));
+    return asClient(id, command).thenApply(_ -> HttpResponse.json(Map.of("id", id)));
+  }
+
+  /** Workers send the same commands for their jobs' locks, which only they know to be complete. */
+  private CompletableFuture<Long> asClient(long lock, Command command) {
+    return catalog
+        .latest()
+        .thenCompose(timeline -> {
+          // A lock that is granted after this look might be a job's.
+          if (lock > timeline.commit()) {
+            throw new VarveException(ErrorCode.NOT_FOUND, "There is no replace " + lock);
+          }
+          for (Job job : timeline.jobs()) {
+            if (job.lock() == lock && lock != 0) {
+              throw new VarveException(
+                  ErrorCode.CONFLICT,
+                  "Replace %d belongs to job %d, which commits by itself. DELETE /v1/jobs/%<d cancels it"
+                      .formatted(lock, job.id()));
+            }
+          }
+          return catalog.write(command);
+        });
   }
 }

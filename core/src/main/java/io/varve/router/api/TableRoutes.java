@@ -21,7 +21,7 @@ record TableRoutes(CatalogLink catalog) {
     routes.add("GET", "/v1/tables", Access.TENANT, this::list);
     routes.add("GET", "/v1/tables/{table}", Access.TENANT, this::get);
     routes.add("PUT", "/v1/tables/{table}", Access.ADMIN, this::put);
-    routes.add(
+    routes.addWithoutBody(
         "DELETE", "/v1/tables/{table}", Access.ADMIN, request -> drop(request.path("table")));
   }
 

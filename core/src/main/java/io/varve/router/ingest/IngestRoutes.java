@@ -44,10 +44,10 @@ public final class IngestRoutes {
     routes.add("GET", STREAMS, Access.READ, streams::list);
     routes.add("GET", STREAM, Access.READ, streams::get);
     routes.add("PUT", STREAM, Access.ADMIN, streams::put);
-    routes.add("DELETE", STREAM, Access.ADMIN, streams::delete);
+    routes.addWithoutBody("DELETE", STREAM, Access.ADMIN, streams::delete);
     RejectedActions rejected = new RejectedActions(meta, node.rpc(), observe);
-    routes.add("POST", STREAM + "/rejected/replay", Access.ADMIN, rejected::replay);
-    routes.add("DELETE", STREAM + "/rejected?through", Access.ADMIN, rejected::discard);
+    routes.addWithoutBody("POST", STREAM + "/rejected/replay", Access.ADMIN, rejected::replay);
+    routes.addWithoutBody("DELETE", STREAM + "/rejected?through", Access.ADMIN, rejected::discard);
     routes.add("POST", STREAM + "/reset", Access.ADMIN, streams::reset);
     routes.add(
         "GET", STREAM + "/rejected", Access.READ, new RejectedListing(meta, node.objects())::get);

@@ -46,7 +46,10 @@ final class ReplaceRules {
   Outcome beginPart(Command.BeginPart command) {
     return under(
         command.lock(),
-        (_, book) -> {
+        (lock, book) -> {
+          if (lock.job() != 0 && state.rules.since(Rules.V3)) {
+            throw Refusal.conflict("Replace " + lock.id() + " belongs to job " + lock.job());
+          }
           Part part = book.partIndex().find(command.part());
           if (part != null) {
             return new Outcome.Staged(part.rows(), true);
@@ -182,10 +185,7 @@ final class ReplaceRules {
         (lock, book) -> {
           Part first = book.partIndex().find(part);
           if (first != null) {
-            // The first rules kept no hash.
-            if (first.hash() != hash && first.hash() != 0) {
-              throw Refusal.conflict("Part " + part + " was already sent with other contents");
-            }
+            requireSameContents(first, part, hash);
             return new Outcome.Staged(first.rows(), sending == 0 || sending != first.sending());
           }
           Refusal.limit(book.parts().size() + 1, MAX_PARTS, "parts in one replace");
@@ -195,6 +195,17 @@ final class ReplaceRules {
           locks.put(staging.apply(lock, book).with(new Part(part, rows, hash, sending)));
           return new Outcome.Staged(rows, false);
         });
+  }
+
+  private void requireSameContents(Part first, long part, long hash) {
+    if (first.hash() != hash && first.hash() != 0) {
+      throw Refusal.conflict("Part " + part + " was already sent with other contents");
+    }
+    // The first rules kept no hash.
+    if (first.hash() != hash && state.rules.since(Rules.V3)) {
+      throw Refusal.conflict(
+          "Part " + part + " was stored by release 0.1.0, so its contents cannot be compared");
+    }
   }
 
   private static Map<Long, List<StoredSegment>> byBucket(

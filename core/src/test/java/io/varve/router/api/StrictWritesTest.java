@@ -1,0 +1,55 @@
+package io.varve.router.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** A write is refused unless all that it says is honoured. */
+final class StrictWritesTest extends ApiSetting {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE /v1/tables/#",
+        "PUT /v1/snapshots/#",
+        "DELETE /v1/snapshots/#",
+        "POST /v1/replaces/1/renew",
+        "DELETE /v1/replaces/1",
+        "DELETE /v1/jobs/1",
+        "DELETE /v1/tables/#/streams/s",
+        "POST /v1/tables/#/streams/s/rejected/replay",
+        "DELETE /v1/tables/#/streams/s/rejected",
+        "DELETE /v1/nodes/n",
+        "POST /v1/clock/accept"
+      })
+  void aWriteThatTakesNoBodyRefusesOne(String request) throws IOException {
+    assertRefused(400, "dryRun", request.replace("#", name), "{'dryRun': true}");
+    ok("GET " + table, "");
+  }
+
+  @Test
+  void anEmptyObjectIsNoBody() throws IOException {
+    ok("DELETE " + table, "{}");
+  }
+
+  @Test
+  void aJobsLockIsNotForClients() throws Exception {
+    append(0, "1,1\n");
+    JsonNode submitted =
+        ok("POST /v1/sql/task", "{'query': 'DELETE FROM " + name + " WHERE n = 1'}");
+    JsonNode job =
+        await(
+            () -> ok("GET /v1/jobs/" + submitted.path("job"), ""),
+            now -> now.hasNonNull("lockCommit"));
+    String lock = "/v1/replaces/" + job.path("lockCommit");
+
+    assertRefused(409, "job", "POST " + lock + "/commit", "{}");
+    assertRefused(409, "job", "POST " + lock + "/renew", "");
+    assertRefused(409, "job", "DELETE " + lock, "");
+    assertThat(ask("POST " + lock + "/data?part=0", "ts,n\n1,1\n", CSV).status()).isEqualTo(409);
+    assertThat(finished(submitted).path("state").asString()).isEqualTo("succeeded");
+  }
+}
