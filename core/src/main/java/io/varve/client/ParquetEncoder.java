@@ -1,5 +1,7 @@
 package io.varve.client;
 
+import io.varve.input.RowFile;
+import java.util.zip.CRC32;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.Zstd;
@@ -59,6 +61,8 @@ final class ParquetEncoder {
     for (int column = 0; column < rows.width(); column++) {
       byte[] plain = page(rows.column(column), rows.rows());
       byte[] stored = Zstd.compress(plain);
+      CRC32 checksum = new CRC32();
+      checksum.update(stored);
       ByteBuf header = Unpooled.buffer();
       Thrift.write(
           header,
@@ -66,6 +70,7 @@ final class ParquetEncoder {
               page.i32(1, DATA_PAGE)
                   .i32(2, plain.length)
                   .i32(3, stored.length)
+.i32(4, (int) checksum.getValue())
                   .struct(
                       5, data -> data.i32(1, rows.rows()).i32(2, PLAIN).i32(3, RLE).i32(4, RLE)));
       group.plainBytes()[column] = (long) header.readableBytes() + plain.length;
@@ -118,7 +123,7 @@ final class ParquetEncoder {
                 .structs(2, names.size() + 1, this::schemaElement)
                 .i64(3, groups.stream().mapToLong(RowGroup::rows).sum())
                 .structs(4, groups.size(), (each, index) -> rowGroup(each, groups.get(index)))
-                .string(6, "Varve version " + Version.CURRENT));
+                .string(6, RowFile.EXPORTED_BY + Version.CURRENT));
     return ByteBufUtil.getBytes(out.writeIntLE(out.readableBytes()).writeBytes(magic()));
   }
 

@@ -12,8 +12,6 @@ import java.util.zip.GZIPInputStream;
 
 /** A batch's text: inflated as it is read, cut off at the size limit, and digested on the way. */
 final class BatchStream extends InputStream {
-  private static final int INFLATE_BUFFER_BYTES = 64 << 10;
-
   private final InputStream text;
   private final MessageDigest digest = Digests.sha256();
   private long size;
@@ -22,7 +20,7 @@ final class BatchStream extends InputStream {
   BatchStream(byte[] body) throws IOException {
     boolean gzip = body.length >= 2 && body[0] == 0x1f && body[1] == (byte) 0x8b;
     InputStream bytes = new ByteArrayInputStream(body);
-    text = gzip ? new GZIPInputStream(bytes, INFLATE_BUFFER_BYTES) : bytes;
+    text = gzip ? Gzip.unzip(bytes) : bytes;
   }
 
   @Override

@@ -70,7 +70,7 @@ public final class ColumnBatch {
   static RowBatch read(byte[] body, TableSchema schema, TimeWindow window, LongConsumer onGrowth) {
     ByteBuf in = Unpooled.wrappedBuffer(body);
     List<Heading> names = wellFormed(() -> readNames(in));
-    long bytes = wellFormed(() -> RowBatch.bytesOnceRead(in));
+    long bytes = wellFormed(() -> RowBatch.checkedBytesOnceRead(in));
     if (bytes < 0 || bytes > MAX_HEAP_BYTES) {
       throw new VarveException(
           ErrorCode.TOO_LARGE, "The batch has too many rows for their width: split it");
@@ -125,7 +125,7 @@ public final class ColumnBatch {
 
   private static VarveException malformed() {
     return VarveException.badInput(
-        "The body is not a whole batch of " + CONTENT_TYPE + ", version " + VERSION);
+        "The body is not a whole batch of " + CONTENT_TYPE + ", version " + VERSION + ", with strings in UTF-8");
   }
 
   private static void requireColumn(

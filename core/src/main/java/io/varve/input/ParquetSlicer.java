@@ -1,5 +1,12 @@
 package io.varve.input;
 
+import static java.util.Objects.requireNonNull;
+import dev.hardwood.reader.ColumnReaders;
+import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.ColumnSchema;
+import java.util.Collection;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import dev.hardwood.InputFile;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ParquetFileReader;
@@ -18,10 +25,10 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 
 /**
- * Cuts Parquet's top-level columns, named as in a CSV header, into slices. The library inflates
+ * Cuts Parquet's columns into slices. The library inflates
  * pages on its own threads, and whoever reads a slice fits its values to the table.
  */
-final class ParquetSlicer implements AutoCloseable {
+final class ParquetSlicer {
   /** Few enough that long strings fit in memory. */
   private static final int BATCH_ROWS = 4_096;
 
@@ -36,16 +43,31 @@ final class ParquetSlicer implements AutoCloseable {
 
   private record Batch(long firstRow, int rows, List<ParquetValues> columns) {}
 
+  private final ColumnReaders readers;
   private final List<Source> sources = new ArrayList<>();
 
-  private ParquetSlicer() {}
+  private ParquetSlicer(ColumnReaders readers, Map<Integer, ColumnSchema> leaves) {
+    this.readers = readers;
+    Map<ColumnSchema, ColumnReader> byLeaf =
+        IntStream.range(0, readers.getColumnCount())
+            .mapToObj(readers::getColumnReader)
+            .collect(Collectors.toMap(ColumnReader::getColumnSchema, reader -> reader));
+    leaves.forEach(
+        (column, leaf) -> sources.add(new Source(column, requireNonNull(byLeaf.get(leaf)))));
+  }
 
   static void slice(Path file, TableSchema schema, int sliceRows, RowFile.Decoders slices)
       throws IOException {
-    try (ParquetFileReader parquet = ParquetFileReader.open(InputFile.of(file));
-        ParquetSlicer slicer = new ParquetSlicer()) {
-      slicer.open(parquet, schema, Math.min(BATCH_ROWS, sliceRows));
-      slicer.slice(parquet.getFileMetaData().numRows(), sliceRows, slices);
+    try (ParquetFileReader parquet = ParquetFileReader.open(InputFile.of(file))) {
+      Map<Integer, ColumnSchema> leaves = leavesOf(parquet, schema);
+      try (ColumnReaders readers =
+          parquet
+              .buildColumnReaders(projection(leaves.values()))
+              .batchSize(Math.min(BATCH_ROWS, sliceRows))
+              .build()) {
+        new ParquetSlicer(readers, leaves)
+            .slice(parquet.getFileMetaData().numRows(), sliceRows, slices);
+      }
     } catch (VarveException known) {
       throw known;
     } catch (RuntimeException | LinkageError e) {
@@ -53,59 +75,37 @@ final class ParquetSlicer implements AutoCloseable {
     }
   }
 
-  private void open(ParquetFileReader parquet, TableSchema schema, int batchRows) {
-    List<String> fieldNames = schema.fieldNames();
-    SchemaNode.GroupNode root = parquet.getFileSchema().getRootNode();
-    List<String> names = root.children().stream().map(SchemaNode::name).toList();
-    int[] columns = CsvHeader.match(names, fieldNames);
-    SortedMap<Integer, SchemaNode> found = new TreeMap<>();
-    for (int field = 0; field < columns.length; field++) {
-      if (columns[field] != CsvHeader.UNKNOWN
-          && found.put(columns[field], root.children().get(field)) != null) {
-        throw refusal("the file has it twice", fieldNames.get(columns[field]));
-      }
-    }
-    followPaths(root, FieldPaths.of(schema), found);
-    if (!found.containsKey(0)) {
-      throw VarveException.badInput(
-          "it lacks the time field "
-              + BadValue.quote(fieldNames.getFirst())
-              + ": its columns are "
-              + names);
-    }
-    found.forEach((column, node) -> {
-      if (!(node instanceof SchemaNode.PrimitiveNode leaf) || leaf.maxRepetitionLevel() > 0) {
-        throw refusal("a list, a map or a struct does not fit in a column", fieldNames.get(column));
-      }
-      sources.add(
-          new Source(
-              column, parquet.buildColumnReader(leaf.columnIndex()).batchSize(batchRows).build()));
-    });
+  private static Map<Integer, ColumnSchema> leavesOf(
+      ParquetFileReader parquet, TableSchema schema) {
+    boolean exported =
+        String.valueOf(parquet.getFileMetaData().createdBy()).startsWith(RowFile.EXPORTED_BY);
+    Map<Integer, ColumnSchema> leaves = new TreeMap<>();
+    ParquetColumns.find(parquet.getFileSchema().getRootNode(), schema, exported)
+        .forEach((column, node) -> {
+          if (!(node instanceof SchemaNode.PrimitiveNode leaf) || leaf.maxRepetitionLevel() > 0) {
+            throw ParquetColumns.refusal(
+                "a list, a map or a struct does not fit in a column",
+                schema.fieldNames().get(column));
+          }
+          leaves.put(column, parquet.getFileSchema().getColumn(leaf.columnIndex()));
+        });
+    return leaves;
   }
 
-  /** Where the file has a column's path, that counts and not its name. Only structs are entered. */
-  private static void followPaths(
-      SchemaNode node, FieldPaths place, Map<Integer, SchemaNode> found) {
-    if (place.column() != FieldPaths.NO_COLUMN) {
-      found.put(place.column(), node);
-    } else if (node instanceof SchemaNode.GroupNode group) {
-      if (group.isList() || group.isMap()) {
-        throw VarveException.badInput(
-            "a column's path leads into "
-                + BadValue.quote(place.path())
-                + ", and Parquet's lists and maps can't be read");
-      }
-      for (SchemaNode child : group.children()) {
-        FieldPaths member = place.member(child.name());
-        if (member != null) {
-          followPaths(child, member, found);
-        }
-      }
-    }
-  }
-
-  private static VarveException refusal(String problem, String column) {
-    return VarveException.badInput(new BadValue(problem).inColumn(column).getMessage());
+  /**
+   * The library selects columns by their paths as text, even when it is given an index. It takes a
+   * text with no dot for the first leaf of that name at any depth, so each ends in one. A name that
+   * holds a dot cannot be spelled at all.
+   */
+  private static ColumnProjection projection(Collection<ColumnSchema> leaves) {
+    boolean spelled =
+        leaves.stream()
+            .flatMap(leaf -> leaf.fieldPath().elements().stream())
+            .noneMatch(name -> name.contains("."));
+    return spelled
+        ? ColumnProjection.columns(
+            leaves.stream().map(leaf -> leaf.fieldPath() + ".").toArray(String[]::new))
+        : ColumnProjection.all();
   }
 
   private void slice(long total, int sliceRows, RowFile.Decoders slices) throws IOException {
@@ -123,23 +123,20 @@ final class ParquetSlicer implements AutoCloseable {
           batches.stream().mapToInt(Batch::rows).sum(),
           (double) done / total);
     }
-    if (sources.getFirst().reader().nextBatch()) {
+    if (readers.nextBatch()) {
       throw new IOException("it holds more than the " + total + " rows that its footer promises");
     }
   }
 
   private Batch nextBatch(long firstRow, long total) throws IOException {
-    List<ParquetValues> columns = new ArrayList<>();
-    for (Source source : sources) {
-      if (!source.reader().nextBatch()
-          || source.reader().getRecordCount() != sources.getFirst().reader().getRecordCount()
-          || source.reader().getRecordCount() > total - firstRow) {
-        throw new IOException(
-            "its columns do not all hold the " + total + " rows that its footer promises");
-      }
-      columns.add(ParquetValues.of(source.column(), source.reader()));
+    if (!readers.nextBatch() || readers.getRecordCount() > total - firstRow) {
+      throw new IOException(
+          "its columns do not all hold the " + total + " rows that its footer promises");
     }
-    return new Batch(firstRow, sources.getFirst().reader().getRecordCount(), columns);
+    return new Batch(
+        firstRow,
+        readers.getRecordCount(),
+        sources.stream().map(source -> ParquetValues.of(source.column(), source.reader())).toList());
   }
 
   private static void decode(Batch batch, RowAssembler row) {
@@ -154,10 +151,5 @@ final class ParquetSlicer implements AutoCloseable {
         throw BatchReader.badRow(batch.firstRow() + index + 1, bad.getMessage());
       }
     }
-  }
-
-  @Override
-  public void close() {
-    sources.forEach(source -> source.reader().close());
   }
 }

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * gzipped or not, as its first bytes show. The same start of a file always gives the same slices.
  */
 public final class RowFile {
+  /** How the name of a Parquet file's writer starts, in an export of any release. */
+  public static final String EXPORTED_BY = "Varve version ";
+
   /** A slice ends soon after this many bytes of text, or this many cells. */
   static final int SLICE_BYTES = 12 << 20;
 
@@ -111,7 +114,7 @@ public final class RowFile {
         new BufferedInputStream(Channels.newInputStream(channel), BUFFER_BYTES);
     boolean zipped = peek(bytes).startsWith(GZIP);
     if (zipped) {
-      bytes = new BufferedInputStream(new GZIPInputStream(bytes, BUFFER_BYTES), BUFFER_BYTES);
+      bytes = new BufferedInputStream(Gzip.unzip(bytes), BUFFER_BYTES);
     }
     String start = peek(bytes);
 

@@ -120,6 +120,35 @@ class ParquetTest {
             asList(0L, 7L, 2.0, null), asList(1L, 7L, 2.0, "a"), asList(2L, 7L, 2.0, null));
   }
 
+  @Test
+  void aColumnIsNotTakenForAStructsFieldOfItsName() throws SQLException {
+    Path file = write("SELECT {'ts': 1, 'user_id': 2} AS referrer, 3 AS ts, 4 AS user_id");
+
+    assertThat(Inputs.cells(Inputs.file(file, Inputs.SCHEMA)))
+        .containsExactly(asList(3L, 4L, null, null, null));
+  }
+
+  @Test
+  void aNameMayHoldADot() throws SQLException {
+    Path file =
+        write(
+            "SELECT i AS ts, {'id': -1} AS geo, range(i % 5) AS unused, i AS \"geo.id\" FROM range(20000) r(i)");
+
+    RowBatch rows = Inputs.file(file, tableOf(new Column("geo.id", ColumnType.LONG)));
+
+    assertThat(IntStream.range(0, 20_000)).allMatch(row -> rows.get(1, row) == row);
+  }
+
+  private static TableSchema tableOf(Column column) {
+    return new TableSchema(
+        Inputs.SCHEMA.time(),
+        List.of(Column.TIME, column),
+        Granularity.HOUR,
+        List.of(),
+        List.of(),
+        null);
+  }
+
   private Path write(String query) throws SQLException {
     Path file = dir.resolve("rows.parquet");
     try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
@@ -130,18 +159,8 @@ class ParquetTest {
   }
 
   private static String read(Path file, ColumnType type) {
-    TableSchema schema =
-        new TableSchema(
-            Inputs.SCHEMA.time(),
-            List.of(Column.TIME, new Column("v", type)),
-            Granularity.HOUR,
-            List.of(),
-            List.of(),
-            null);
-
     try {
-
-      return String.valueOf(Inputs.file(file, schema).value(1, 0));
+      return String.valueOf(Inputs.file(file, tableOf(new Column("v", type))).value(1, 0));
     } catch (VarveException refusal) {
       assertThat(refusal).hasMessageContaining("column 'v'");
       return REFUSED;

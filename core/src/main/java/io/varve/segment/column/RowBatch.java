@@ -86,7 +86,12 @@ public final class RowBatch implements Block {
 
   /** About how much heap {@link #read} would take for these bytes, which it does not consume. */
   public static long bytesOnceRead(ByteBuf in) {
-    return Wire.decoding(() -> RowBatchCodec.bytesOnceRead(in));
+    return Wire.decoding(() -> RowBatchCodec.bytesOnceRead(in, false));
+  }
+
+  /** The same for a user's bytes. It throws at a string that {@link #read} would have to mend. */
+  public static long checkedBytesOnceRead(ByteBuf in) {
+    return Wire.decoding(() -> RowBatchCodec.bytesOnceRead(in, true));
   }
 
   /** Writes the rows compactly. The reader does not learn that they were sorted. */

@@ -61,7 +61,7 @@ final class RowBatchCodec {
     return RowBatch.of(rows, columns);
   }
 
-  static long bytesOnceRead(ByteBuf encoded) {
+  static long bytesOnceRead(ByteBuf encoded, boolean checkText) {
     ByteBuf in = encoded.duplicate();
     int rows = in.readInt();
     long total = 0;
@@ -72,6 +72,9 @@ final class RowBatchCodec {
       for (int count = strings ? in.readInt() : 0; count > 0; count--) {
         int length = in.readInt();
         in.skipBytes(length);
+        if (checkText && !ByteBufUtil.isText(in, in.readerIndex() - length, length, UTF_8)) {
+          throw new IllegalArgumentException("A string is not UTF-8");
+        }
         total += DictionaryBuilder.STRING_OVERHEAD_BYTES + length;
       }
       in.skipBytes(Long.BYTES).skipBytes(rows * in.readByte());

@@ -1,0 +1,118 @@
+package io.varve.input;
+
+import dev.hardwood.schema.SchemaNode;
+import io.varve.base.VarveException;
+import io.varve.schema.FieldPaths;
+import io.varve.schema.TableSchema;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Finds a table's columns in a Parquet file: by path where the file has it, and otherwise by name,
+ * as in a CSV header. No column of the file fills two of the table's.
+ */
+final class ParquetColumns {
+  private final List<String> fieldNames;
+  private final Map<Integer, SchemaNode> byName = new HashMap<>();
+  private final Map<Integer, SchemaNode> byPath = new HashMap<>();
+
+  private ParquetColumns(List<String> fieldNames) {
+    this.fieldNames = fieldNames;
+  }
+
+  /**
+   * The file's node for each column that it has.
+   *
+   * @param exported whether Varve wrote the file
+   */
+  static SortedMap<Integer, SchemaNode> find(
+      SchemaNode.GroupNode root, TableSchema schema, boolean exported) {
+    ParquetColumns columns = new ParquetColumns(schema.fieldNames());
+    List<String> names = root.children().stream().map(SchemaNode::name).toList();
+    columns.matchNames(root, names);
+    columns.followPaths(root, FieldPaths.of(schema));
+    columns.settleRivals(exported);
+
+    SortedMap<Integer, SchemaNode> found = new TreeMap<>(columns.byName);
+    found.values().removeAll(columns.byPath.values());
+    found.putAll(columns.byPath);
+    if (!found.containsKey(0)) {
+      throw VarveException.badInput(
+          "it lacks the time field "
+              + BadValue.quote(columns.fieldNames.getFirst())
+              + ": its columns are "
+              + names);
+    }
+    return found;
+  }
+
+  private void matchNames(SchemaNode.GroupNode root, List<String> names) {
+    int[] columns = CsvHeader.match(names, fieldNames);
+    for (int field = 0; field < columns.length; field++) {
+      if (columns[field] != CsvHeader.UNKNOWN
+          && byName.put(columns[field], root.children().get(field)) != null) {
+        throw refusal("the file has it twice", fieldNames.get(columns[field]));
+      }
+    }
+  }
+
+  /** Only structs are entered. */
+  private void followPaths(SchemaNode node, FieldPaths place) {
+    if (place.column() != FieldPaths.NO_COLUMN) {
+      byPath.put(place.column(), node);
+    } else if (node instanceof SchemaNode.GroupNode group) {
+      if (group.isList() || group.isMap()) {
+        throw VarveException.badInput(
+            "a column's path leads into "
+                + BadValue.quote(place.path())
+                + ", and Parquet's lists and maps can't be read");
+      }
+      for (SchemaNode child : group.children()) {
+        FieldPaths member = place.member(child.name());
+        if (member != null) {
+          followPaths(child, member);
+        }
+      }
+    }
+  }
+
+  /** Two columns of the table: the first's path is the second's name. */
+  private record Rivals(int withPath, int withName) {}
+
+  /** An export has the names of both rivals, and a source's file has both paths. */
+  private void settleRivals(boolean exported) {
+    List<Rivals> all =
+        byPath.entrySet().stream()
+            .filter(path -> path.getValue().equals(byName.get(named(path.getValue()))))
+            .map(path -> new Rivals(path.getKey(), named(path.getValue())))
+            .filter(rivals -> rivals.withPath != rivals.withName)
+            .toList();
+    if (all.isEmpty()) {
+      return;
+    }
+    boolean names = all.stream().allMatch(rivals -> byName.containsKey(rivals.withPath));
+    boolean paths = all.stream().allMatch(rivals -> byPath.containsKey(rivals.withName));
+    if (names == paths && !exported) {
+      throw VarveException.badInput(
+          ("%s is the name of one column and the path of another, %s, and the file does not show"
+                  + " which is meant: save it as CSV, which goes by names, or NDJSON, which goes by paths")
+              .formatted(
+                  BadValue.quote(fieldNames.get(all.getFirst().withName)),
+                  BadValue.quote(fieldNames.get(all.getFirst().withPath))));
+    }
+    if (names || !paths) {
+      all.forEach(rivals -> byPath.remove(rivals.withPath));
+    }
+  }
+
+  private int named(SchemaNode node) {
+    return fieldNames.indexOf(node.name());
+  }
+
+  static VarveException refusal(String problem, String column) {
+    return VarveException.badInput(new BadValue(problem).inColumn(column).getMessage());
+  }
+}
