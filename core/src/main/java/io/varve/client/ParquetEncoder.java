@@ -1,7 +1,5 @@
 package io.varve.client;
 
-import io.varve.input.RowFile;
-import java.util.zip.CRC32;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.Zstd;
@@ -9,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.varve.base.Version;
+import io.varve.input.RowFile;
 import io.varve.rpc.Wire;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32;
 
 /**
  * Writes the simplest Parquet: flat optional columns, each chunk one page of plain values under
@@ -70,7 +70,7 @@ final class ParquetEncoder {
               page.i32(1, DATA_PAGE)
                   .i32(2, plain.length)
                   .i32(3, stored.length)
-.i32(4, (int) checksum.getValue())
+                  .i32(4, (int) checksum.getValue())
                   .struct(
                       5, data -> data.i32(1, rows.rows()).i32(2, PLAIN).i32(3, RLE).i32(4, RLE)));
       group.plainBytes()[column] = (long) header.readableBytes() + plain.length;

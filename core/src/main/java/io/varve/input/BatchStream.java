@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.util.zip.GZIPInputStream;
 
 /** A batch's text: inflated as it is read, cut off at the size limit, and digested on the way. */
 final class BatchStream extends InputStream {

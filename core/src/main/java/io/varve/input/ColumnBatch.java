@@ -125,7 +125,11 @@ public final class ColumnBatch {
 
   private static VarveException malformed() {
     return VarveException.badInput(
-        "The body is not a whole batch of " + CONTENT_TYPE + ", version " + VERSION + ", with strings in UTF-8");
+        "The body is not a whole batch of "
+            + CONTENT_TYPE
+            + ", version "
+            + VERSION
+            + ", with strings in UTF-8");
   }
 
   private static void requireColumn(

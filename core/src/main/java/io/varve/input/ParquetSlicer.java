@@ -1,32 +1,31 @@
 package io.varve.input;
 
 import static java.util.Objects.requireNonNull;
-import dev.hardwood.reader.ColumnReaders;
-import dev.hardwood.schema.ColumnProjection;
-import dev.hardwood.schema.ColumnSchema;
-import java.util.Collection;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+
 import dev.hardwood.InputFile;
 import dev.hardwood.reader.ColumnReader;
+import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.SchemaNode;
 import io.varve.base.VarveException;
-import io.varve.schema.FieldPaths;
 import io.varve.schema.TableSchema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
- * Cuts Parquet's columns into slices. The library inflates
- * pages on its own threads, and whoever reads a slice fits its values to the table.
+ * Cuts Parquet's columns into slices. The library inflates pages on its own threads, and whoever
+ * reads a slice fits its values to the table.
  */
 final class ParquetSlicer {
   /** Few enough that long strings fit in memory. */
@@ -136,7 +135,9 @@ final class ParquetSlicer {
     return new Batch(
         firstRow,
         readers.getRecordCount(),
-        sources.stream().map(source -> ParquetValues.of(source.column(), source.reader())).toList());
+        sources.stream()
+            .map(source -> ParquetValues.of(source.column(), source.reader()))
+            .toList());
   }
 
   private static void decode(Batch batch, RowAssembler row) {

@@ -116,7 +116,10 @@ class ParquetExportTest {
     Path exported =
         export(
             table,
-            new Random(1).longs(1000).mapToObj(a -> "1," + a + ",1\n").collect(Collectors.joining()));
+            new Random(1)
+                .longs(1000)
+                .mapToObj(a -> "1," + a + ",1\n")
+                .collect(Collectors.joining()));
     byte[] bytes = Files.readAllBytes(exported);
     bytes[bytes.length / 2] ^= 1;
     Files.write(exported, bytes);

@@ -60,7 +60,8 @@ class DamagedInputTest {
 
   /** Latin-1, overlong forms, an emoji as two halves, and a number past the last character. */
   @ParameterizedTest
-  @ValueSource(strings = {"fc", "c0af", "e080af", "f08080af", "eda0bdedb982", "f4908080", "f7bfbfbf"})
+  @ValueSource(
+      strings = {"fc", "c0af", "e080af", "f08080af", "eda0bdedb982", "f4908080", "f7bfbfbf"})
   void bytesThatAreNotUtf8AreRefusedInEveryFormat(String hex) {
     String wrong = new String(HexFormat.of().parseHex(hex), ISO_8859_1);
     String stand = "#".repeat(wrong.length());
