@@ -3,6 +3,8 @@ package io.varve.cluster.api;
 import io.varve.base.Mappers;
 import io.varve.objects.ObjectStore;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.RejectFile;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -11,17 +13,31 @@ import java.util.List;
  *
  * @param value all {@code size} bytes, or the first {@link #MAX_KEPT_BYTES} of a record that is too
  *     long to be a row
+ * @param commit the one that first rejected it. In a file, 0 stands for that file's own.
  */
-public record RejectedRecord(int partition, long offset, String reason, byte[] value, int size) {
+public record RejectedRecord(
+    int partition, long offset, String reason, byte[] value, int size, long commit) {
   public static final int MAX_KEPT_BYTES = 1 << 20;
+
+  public RejectedRecord(int partition, long offset, String reason, byte[] value, int size) {
+    this(partition, offset, reason, value, size, 0);
+  }
+
+  public RejectedRecord rejectedAt(long first) {
+    return new RejectedRecord(partition, offset, reason, value, size, first);
+  }
 
   public static byte[] toFile(List<RejectedRecord> records) {
     return Mappers.BINARY.writeValueAsBytes(records);
   }
 
-  /** It blocks. */
-  public static List<RejectedRecord> load(ObjectStore objects, FileRef stored) {
+  /** Those of a file that are not discarded, each with its commit. It blocks. */
+  public static List<RejectedRecord> load(ObjectStore objects, RejectFile kept) {
+    FileRef stored = kept.file();
     byte[] file = objects.get(stored.key(), stored.offset(), Math.toIntExact(stored.length()));
-    return List.of(Mappers.BINARY.readValue(file, RejectedRecord[].class));
+    return Arrays.stream(Mappers.BINARY.readValue(file, RejectedRecord[].class))
+        .map(record -> record.commit() == 0 ? record.rejectedAt(kept.commit()) : record)
+        .filter(record -> record.commit() > kept.discardedThrough())
+        .toList();
   }
 }

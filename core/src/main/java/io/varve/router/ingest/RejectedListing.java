@@ -76,7 +76,7 @@ final class RejectedListing {
         passed += file.records();
         continue;
       }
-      for (RejectedRecord record : RejectedRecord.load(objects, file.file()).reversed()) {
+      for (RejectedRecord record : RejectedRecord.load(objects, file).reversed()) {
         if (shown.size() == limit || bytes > MAX_PAGE_BYTES) {
           return new Page(progress.rejected(), through, shown, passed);
         }

@@ -157,6 +157,7 @@ public final class Catalog {
       case Command.ForgetNode forget -> sessions.forget(forget.name());
       case Command.Place place -> sessions.place(place.placement());
       case Command.StartTask start -> streams.startTask(start);
+      case Command.StopPartition stop -> streams.stopPartition(stop);
       case Command.ReportTask report -> tasks.report(report.task(), report.error());
       case Command.Allocate allocate -> appends.allocate(allocate);
       case Command.CommitAppend commit -> appends.commit(commit);

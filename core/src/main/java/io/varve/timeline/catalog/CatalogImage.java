@@ -120,7 +120,8 @@ public final class CatalogImage {
 
   /** A table's positions now, or {@code NOT_FOUND}. */
   public Positions positions(String table) {
-    return LockPositions.of(0, timeline.requireTable(table), state.book(table)).positions();
+    return LockPositions.of(Rules.CURRENT, 0, timeline.requireTable(table), state.book(table))
+        .positions();
   }
 
   /**

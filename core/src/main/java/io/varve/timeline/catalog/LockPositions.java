@@ -13,7 +13,10 @@ record LockPositions(
     long lock, Map<String, Map<Integer, Long>> streams, List<TableBook.Producer> producers) {
   static final Order<Long, LockPositions> ORDER = Order.byLong(LockPositions::lock);
 
-  static LockPositions of(long lock, TableView table, TableBook book) {
+  static LockPositions of(Rules rules, long lock, TableView table, TableBook book) {
+    if (rules.since(Rules.V3)) {
+      return new LockPositions(lock, StreamPositions.of(table, book), book.producers());
+    }
     Map<String, Map<Integer, Long>> streams = new TreeMap<>();
     table.streams().forEach(stream -> streams.put(stream.name(), book.offsets(stream)));
     return new LockPositions(lock, streams, book.producers());

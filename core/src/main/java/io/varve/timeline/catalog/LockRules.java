@@ -62,6 +62,9 @@ final class LockRules {
       throw Refusal.invalid(
           "A lease must be positive, and at most " + MAX_LEASE.toSeconds() + " seconds");
     }
+    if (state.rules.since(Rules.V3)) {
+      StreamPositions.requireKnown(state.table(command.table()), state.book(command.table()));
+    }
     return grant(
         command.table(),
         command.interval(),
@@ -98,7 +101,7 @@ final class LockRules {
         state.lockBooks.with(
             new LockBook(
                 id, leaseMillis, state.now, List.of(), List.of(), List.of(), List.of(), null));
-    keep(LockPositions.of(id, table, state.book(name)));
+    keep(LockPositions.of(state.rules, id, table, state.book(name)));
     state.pinned = state.pinned.with(Timeline.ofTables(id, state.nextId, state.tables));
     return state.done();
   }

@@ -84,7 +84,15 @@ final class RejectRules {
     RejectBook book = RejectBook.of(state, state.table(command.table()).name(), command.stream());
     List<RejectFile> old =
         book.files().stream().filter(file -> file.commit() <= command.through()).toList();
-    put(drop(book, old).with(RejectBook.Recent.NONE));
+    book = drop(book, old);
+    if (state.rules.since(Rules.V3) && !book.files().isEmpty()) {
+      // A merge may have put some of them into the next file, with later ones.
+      RejectFile next = book.files().getFirst();
+      if (command.through() > next.discardedThrough()) {
+        book = book.without(next).with(next.discarding(command.through()));
+      }
+    }
+    put(book.with(RejectBook.Recent.NONE));
     return state.done();
   }
 

@@ -56,10 +56,12 @@ final class StreamRules {
       rejects.requireRoomFor(table, name);
     }
     if (old == null || !old.spec().equals(spec)) {
-      // The topic's id is kept, so that a namesake in another cluster is noticed.
-      String topicId =
-          old != null && old.spec().topic().equals(spec.topic()) ? old.topicId() : null;
-      restart(table, new StreamView(name, spec, StreamView.State.STARTING, topicId, 0, null));
+      if (old != null && old.spec().topic().equals(spec.topic())) {
+        restart(table, startingAgain(old, spec));
+      } else {
+        leaveTopic(table, old);
+        restart(table, new StreamView(name, spec, StreamView.State.STARTING, null, 0, null));
+      }
       Refusal.limit(
           state.table(table).streams().size(), MAX_STREAMS_A_TABLE, "streams on one table");
     }
@@ -68,13 +70,36 @@ final class StreamRules {
 
   /** Starts a dropped table's stream again. It notices if its topic is another by now. */
   void revive(String table, StreamView old) {
-    restart(
-        table,
-        new StreamView(old.name(), old.spec(), StreamView.State.STARTING, old.topicId(), 0, null));
+    boolean staysFailed = state.rules.since(Rules.V3) && old.state() == StreamView.State.FAILED;
+    restart(table, staysFailed ? old : startingAgain(old, old.spec()));
+  }
+
+  /** The topic's id is kept, so that a namesake in another cluster is noticed. So is a reset. */
+  private StreamView startingAgain(StreamView old, StreamSpec spec) {
+    boolean resetting = state.rules.since(Rules.V3) && old.state() == StreamView.State.RESETTING;
+    StreamView.State start = resetting ? StreamView.State.RESETTING : StreamView.State.STARTING;
+    return new StreamView(old.name(), spec, start, old.topicId(), 0, null);
+  }
+
+  /**
+   * Gives a table's streams new tasks, which read what is not committed again. A task learns of a
+   * changed definition some time after the producers do, but its successor never knows an older
+   * one.
+   */
+  void restartAll(String table) {
+    state.table(table).streams().forEach(stream -> restart(table, stream));
+  }
+
+  /** Call it before a stream forgets its topic's id, whose offsets stay with the table. */
+  private void leaveTopic(String table, @Nullable StreamView stream) {
+    if (state.rules.since(Rules.V3) && stream != null && stream.topicId() != null) {
+      var left = new TableBook.LeftTopic(stream.topicId(), stream.spec().topic(), stream.name());
+      state.put(state.book(table).with(left));
+    }
   }
 
   Outcome delete(String name, String stream) {
-    stream(name, stream);
+    leaveTopic(name, stream(name, stream));
     tasks.retireIf(name, task -> task.stream().equals(stream));
     TableView table = state.table(name);
     state.put(table.withStreams(table.streamIndex().without(stream)));
@@ -93,6 +118,7 @@ final class StreamRules {
     StreamView stream = stream(table, name);
     String topicId = stream.topicId();
     if (offsets.isEmpty()) {
+      leaveTopic(table, stream);
       restart(
           table, new StreamView(name, stream.spec(), StreamView.State.RESETTING, null, 0, null));
       return state.done();
@@ -109,9 +135,36 @@ final class StreamRules {
             throw Refusal.invalid(
                 "Stream " + name + " has no offset " + offset + " in partition " + partition);
           }
-          state.put(state.book(table).withPosition(topicId, partition, LogPosition.at(offset)));
+          place(table, topicId, partition, LogPosition.at(offset));
         });
     update(table, stream, task -> !Collections.disjoint(task.partitions(), offsets.keySet()));
+    return state.done();
+  }
+
+  /** Says where a partition is read next, whatever has stopped it. */
+  private void place(String table, String topicId, int partition, LogPosition next) {
+    TableBook book = state.book(table);
+    TableBook.Offset old = book.offset(topicId, partition);
+    Long reached = null;
+    if (state.rules.since(Rules.V3) && next.offset() < 0) {
+      reached = old == null ? 0 : old.committed();
+    }
+    var key = new TableBook.Partition(topicId, partition);
+    state.put(book.with(new TableBook.Offset(key, next, reached, null)));
+  }
+
+  Outcome stopPartition(Command.StopPartition command) {
+    TaskBook book = tasks.book(command.task());
+    Task task = tasks.task(book);
+    if (!task.partitions().contains(command.partition())) {
+      throw Refusal.conflict(
+          "Task " + task.id() + " does not own partition " + command.partition());
+    }
+    String topicId = Objects.requireNonNull(stream(book.table(), task.stream()).topicId());
+    TableBook table = state.book(book.table());
+    TableBook.Offset old = Objects.requireNonNull(table.offset(topicId, command.partition()));
+    String why = TaskRules.shorten(state.rules, command.why());
+    state.put(table.with(new TableBook.Offset(old.partition(), old.next(), old.reached(), why)));
     return state.done();
   }
 
@@ -146,7 +199,10 @@ final class StreamRules {
     }
     // Returned and not thrown, because what the task found out must stay.
     return state.taskBooks.has(task.id())
-        ? new Outcome.TaskStarted(resolvePositions(table, task, command), state.retentionMillis())
+        ? new Outcome.TaskStarted(
+            resolvePositions(table, task, command),
+            state.retentionMillis(),
+            state.book(table).stopped(command.topicId(), task.partitions()))
         : TaskRules.fenced(task.id()).outcome();
   }
 
@@ -166,7 +222,13 @@ final class StreamRules {
       return "Topic " + topic + " has more than " + MAX_PARTITIONS + " partitions";
     }
     for (StreamView other : state.table(table).streams()) {
-      if (other.state() == StreamView.State.RUNNING
+      // One that is starting again keeps its topic against a stream that has never had it.
+      boolean holds =
+          other.state() == StreamView.State.RUNNING
+              || (state.rules.since(Rules.V3)
+                  && other.state() == StreamView.State.STARTING
+                  && stream.topicId() == null);
+      if (holds
           && !other.name().equals(stream.name())
           && command.topicId().equals(other.topicId())) {
         return "Stream " + other.name() + " already reads topic " + topic + " into this table";
@@ -182,22 +244,19 @@ final class StreamRules {
     boolean atEnd =
         stream.state() == StreamView.State.STARTING
             && stream.topicId() == null
-            && stream.spec().startAt() == StreamSpec.StartAt.LATEST;
-    TableBook book = state.book(table);
+            && stream.spec().startAt() == StreamSpec.StartAt.LATEST
+            && !(state.rules.since(Rules.V3) && state.book(table).hasRead(command.topicId()));
+    long end = atEnd ? Command.ResetStream.LATEST : Command.ResetStream.EARLIEST;
     for (int partition = 0; partition < command.ranges().size(); partition++) {
-      Command.OffsetRange range = command.ranges().get(partition);
-      if (book.position(command.topicId(), partition) == null) {
-        book =
-            book.withPosition(
-                command.topicId(),
-                partition,
-                chosen(atEnd ? range.latest() : range.earliest(), range));
+      if (state.book(table).position(command.topicId(), partition) == null) {
+        Command.OffsetRange range = command.ranges().get(partition);
+        LogPosition start = range.known() ? chosen(end, range) : LogPosition.at(end);
+        place(table, command.topicId(), partition, start);
       }
     }
-    state.put(book);
   }
 
-  /** A task's positions, with those that a reset left as earliest or latest made definite. */
+  /** A task's positions. Earliest and latest are made definite where the range is known. */
   private Map<Integer, LogPosition> resolvePositions(
       String table, Task task, Command.StartTask command) {
     Map<Integer, LogPosition> positions = new TreeMap<>();
@@ -207,11 +266,9 @@ final class StreamRules {
       }
       LogPosition position =
           Objects.requireNonNull(state.book(table).position(command.topicId(), partition));
-      if (position.epoch() == LogPosition.NO_EPOCH) {
-        Command.OffsetRange range = command.ranges().get(partition);
-        long offset = position.offset();
-        long end = offset == Command.ResetStream.LATEST ? range.latest() : range.earliest();
-        position = chosen(offset < 0 ? end : offset, range);
+      Command.OffsetRange range = command.ranges().get(partition);
+      if (position.epoch() == LogPosition.NO_EPOCH && range.known()) {
+        position = chosen(position.offset(), range);
         state.put(state.book(table).withPosition(command.topicId(), partition, position));
       }
       positions.put(partition, position);
@@ -220,7 +277,9 @@ final class StreamRules {
   }
 
   /** No record was read to reach it, but the log that holds it is that of the present leader. */
-  private LogPosition chosen(long offset, Command.OffsetRange range) {
+  private LogPosition chosen(long wanted, Command.OffsetRange range) {
+    long end = wanted == Command.ResetStream.LATEST ? range.latest() : range.earliest();
+    long offset = wanted < 0 ? end : wanted;
     return state.rules.since(Rules.V2) && offset <= range.latest()
         ? new LogPosition(offset, range.epoch())
         : LogPosition.at(offset);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the catalog knows of a table and readers do not need. */
@@ -19,7 +20,8 @@ record TableBook(
     List<Offset> offsets,
     List<Producer> producers,
     List<Replaced> replaced,
-    List<Rejects> rejects) {
+    List<Rejects> rejects,
+    List<LeftTopic> leftTopics) {
   static final Order<String, TableBook> ORDER = Order.by(TableBook::name);
 
   private static final Comparator<Partition> PARTITIONS =
@@ -32,7 +34,23 @@ record TableBook(
 
   record Partition(String topicId, int number) {}
 
-  record Offset(Partition partition, LogPosition next) {}
+  /**
+   * Where a partition is read next.
+   *
+   * @param reached while {@code next} is an end of the log that no writer has found yet, the offset
+   *     that was committed before
+   * @param stopped why the partition is not read until it is reset
+   */
+  record Offset(
+      Partition partition, LogPosition next, @Nullable Long reached, @Nullable String stopped) {
+    /** The offset below which rows may have been committed. Negative if it is not known. */
+    long committed() {
+      return reached == null ? next.offset() : reached;
+    }
+  }
+
+  /** A topic that has offsets, and the stream that last knew it by its id. */
+  record LeftTopic(String id, String name, String stream) {}
 
   /**
    * A producer's first and latest batches, and the lease clock at the latest.
@@ -89,14 +107,23 @@ record TableBook(
     producers = Index.of(PRODUCERS, producers);
     replaced = Index.of(REPLACED, replaced);
     rejects = Index.of(REJECTS, rejects);
+    leftTopics = List.copyOf(Objects.requireNonNullElse(leftTopics, List.of()));
   }
 
   static TableBook empty(String name) {
-    return new TableBook(name, List.of(), List.of(), List.of(), List.of());
+    return new TableBook(name, List.of(), List.of(), List.of(), List.of(), List.of());
+  }
+
+  @Nullable Offset offset(String topicId, int partition) {
+    return Index.of(OFFSETS, offsets).find(new Partition(topicId, partition));
+  }
+
+  boolean hasRead(String topicId) {
+    return offset(topicId, 0) != null;
   }
 
   @Nullable LogPosition position(String topicId, int partition) {
-    Offset offset = Index.of(OFFSETS, offsets).find(new Partition(topicId, partition));
+    Offset offset = offset(topicId, partition);
     return offset == null ? null : offset.next();
   }
 
@@ -112,10 +139,36 @@ record TableBook(
     return result;
   }
 
+  /** Why each of those partitions that are stopped is not read. */
+  Map<Integer, String> stopped(String topicId, List<Integer> partitions) {
+    Map<Integer, String> stopped = new TreeMap<>();
+    for (int partition : partitions) {
+      Offset offset = offset(topicId, partition);
+      if (offset != null && offset.stopped() != null) {
+        stopped.put(partition, offset.stopped());
+      }
+    }
+    return stopped;
+  }
+
+  /** A partition that is stopped stays so. */
   TableBook withPosition(String topicId, int partition, LogPosition next) {
-    Offset offset = new Offset(new Partition(topicId, partition), next);
+    Offset old = offset(topicId, partition);
+    return with(
+        new Offset(
+            new Partition(topicId, partition), next, null, old == null ? null : old.stopped()));
+  }
+
+  TableBook with(Offset offset) {
     return new TableBook(
-        name, Index.of(OFFSETS, offsets).with(offset), producers, replaced, rejects);
+        name, Index.of(OFFSETS, offsets).with(offset), producers, replaced, rejects, leftTopics);
+  }
+
+  /** They are listed in the order in which they were last left. */
+  TableBook with(LeftTopic latest) {
+    Stream<LeftTopic> others = leftTopics.stream().filter(each -> !each.id().equals(latest.id()));
+    List<LeftTopic> all = Stream.concat(others, Stream.of(latest)).toList();
+    return new TableBook(name, offsets, producers, replaced, rejects, all);
   }
 
   Index<String, Producer> producerIndex() {
@@ -123,7 +176,7 @@ record TableBook(
   }
 
   TableBook withProducers(List<Producer> others) {
-    return new TableBook(name, offsets, others, replaced, rejects);
+    return new TableBook(name, offsets, others, replaced, rejects, leftTopics);
   }
 
   Index<Long, Replaced> replacedIndex() {
@@ -131,11 +184,13 @@ record TableBook(
   }
 
   TableBook with(Replaced latest) {
-    return new TableBook(name, offsets, producers, replacedIndex().with(latest), rejects);
+    return new TableBook(
+        name, offsets, producers, replacedIndex().with(latest), rejects, leftTopics);
   }
 
   TableBook withoutReplaced(long bucket) {
-    return new TableBook(name, offsets, producers, replacedIndex().without(bucket), rejects);
+    return new TableBook(
+        name, offsets, producers, replacedIndex().without(bucket), rejects, leftTopics);
   }
 
   Index<String, Rejects> rejectIndex() {
@@ -148,6 +203,6 @@ record TableBook(
   }
 
   TableBook withRejects(List<Rejects> others) {
-    return new TableBook(name, offsets, producers, replaced, others);
+    return new TableBook(name, offsets, producers, replaced, others, leftTopics);
   }
 }

@@ -10,6 +10,7 @@ import io.varve.timeline.command.Outcome;
 import io.varve.timeline.index.Index;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /** Creating, altering and dropping tables, and retention. */
@@ -61,8 +62,18 @@ final class TableRules {
             new TableView(
                 old.id(), name, schema, old.buckets(), old.streams(), old.tasks(), old.flushes()));
       }
+      if (state.rules.since(Rules.V3) && !readAlike(old.schema(), schema)) {
+        streams.restartAll(name);
+      }
     }
     return state.done();
+  }
+
+  /** Whether every record gives the same row, or is rejected, under both. */
+  private static boolean readAlike(TableSchema one, TableSchema other) {
+    return one.time().equals(other.time())
+        && one.columns().equals(other.columns())
+        && Objects.equals(one.retention(), other.retention());
   }
 
   Outcome drop(String name) {

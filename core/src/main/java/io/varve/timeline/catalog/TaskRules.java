@@ -72,7 +72,8 @@ final class TaskRules {
   /** Makes a task under a fresh epoch. */
   Task create(
       String table, String stream, long session, List<Integer> partitions, boolean inherits) {
-    Task task = new Task(state.nextId++, stream, session, partitions, inherits, null);
+    String error = whyStopped(table, stream, partitions);
+    Task task = new Task(state.nextId++, stream, session, partitions, inherits, error);
     state.taskBooks = state.taskBooks.with(TaskBook.empty(task.id(), table));
     put(table, task);
     if (inherits && state.rules.since(Rules.V2)) {
@@ -82,6 +83,13 @@ final class TaskRules {
               view.flushes().stream().map(flush -> flush.awaiting(task.id())).toList()));
     }
     return task;
+  }
+
+  private @Nullable String whyStopped(String table, String name, List<Integer> partitions) {
+    String topicId = Objects.requireNonNull(state.table(table).stream(name)).topicId();
+    Collection<String> reasons =
+        topicId == null ? List.of() : state.book(table).stopped(topicId, partitions).values();
+    return reasons.isEmpty() ? null : shorten(state.rules, String.join(" ", reasons));
   }
 
   private void put(String name, Task task) {

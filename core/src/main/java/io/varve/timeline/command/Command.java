@@ -111,10 +111,23 @@ public sealed interface Command {
    * @param epoch of the leader that said so, or {@link LogPosition#NO_EPOCH}
    */
   record OffsetRange(long earliest, long latest, int epoch) {
+    /** Of a partition whose leader did not answer. */
+    public static final OffsetRange UNKNOWN = new OffsetRange(-1, -1);
+
     public OffsetRange(long earliest, long latest) {
       this(earliest, latest, LogPosition.NO_EPOCH);
     }
+
+    public boolean known() {
+      return latest >= 0;
+    }
   }
+
+  /**
+   * Records that a partition's log does not lead on from what was read. No task reads it until it
+   * is reset. {@link Outcome.Done}.
+   */
+  record StopPartition(long task, int partition, String why) implements Command {}
 
   /** Sets or clears {@link Task#error}. {@link Outcome.Done}. */
   record ReportTask(long task, @Nullable String error) implements Command {}

@@ -5,6 +5,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** The catalog's answer to a command. A retry gets the first attempt's. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
@@ -23,10 +24,17 @@ public sealed interface Outcome {
   /**
    * Where to read each of the task's partitions.
    *
+   * @param positions negative for an end of a partition whose range was not known
    * @param retentionMillis the time that retention went by when this was decided
+   * @param stopped why some partitions must not be read
    */
-  record TaskStarted(Map<Integer, LogPosition> positions, long retentionMillis)
-      implements Outcome {}
+  record TaskStarted(
+      Map<Integer, LogPosition> positions, long retentionMillis, Map<Integer, String> stopped)
+      implements Outcome {
+    public TaskStarted {
+      stopped = Objects.requireNonNullElse(stopped, Map.of());
+    }
+  }
 
   /**
    * New pending origins, one for each requested bucket: {@code firstOrigin}, the next, and so on.

@@ -3,6 +3,7 @@ package io.varve.writer.kafka;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.input.BatchReader;
 import io.varve.timeline.command.LogPosition;
+import io.varve.timeline.command.LogPosition.Trace;
 import io.varve.writer.source.RecordSource.SourceRecord;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +19,7 @@ import java.util.Queue;
 import java.util.Set;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * overlong value pass through a small window, so memory does not depend on what a producer wrote.
  */
 final class FetchedLog implements AutoCloseable {
+  private static final long NOTHING = -1;
+  private static final byte[] NO_VALUE = {};
+
   private final int partition;
   private final BufferSupplier buffers;
   private final BatchInput input;
@@ -46,10 +51,27 @@ final class FetchedLog implements AutoCloseable {
   private Iterator<Record> oldRecords = Collections.emptyIterator();
   private int recordsLeft;
   private long baseOffset;
-  private int batchEpoch;
+  private long baseTimestamp;
 
+  /** Whether the broker gave the whole batch one time, which overrides the records' own. */
+  private boolean stamped;
+
+  private int batchEpoch;
+  private long batchEpochStart;
+
+  /** Whether the batch is one with no records to take: a transaction's marker, or aborted. */
+  private boolean skipping;
+
+  private final LogPosition from;
   private long next;
   private int epoch;
+  private long epochStart;
+
+  /** What was passed last: where it began, and its time and value if they make a fingerprint. */
+  private long lastOffset = NOTHING;
+
+  private long lastTimestamp;
+  private byte @Nullable [] lastValue;
 
   FetchedLog(
       int partition,
@@ -66,25 +88,59 @@ final class FetchedLog implements AutoCloseable {
     abortsAhead.addAll(aborts);
     next = from.offset();
     epoch = from.epoch();
+    this.from = from;
+    epochStart = from.trace() == null ? NOTHING : from.trace().epochStart();
   }
 
   /** Just after the last record that was taken or passed over. */
   LogPosition position() {
-    return new LogPosition(next, epoch);
+    if (lastOffset == NOTHING) {
+      return from;
+    }
+    int print = lastValue == null ? Trace.NO_PRINT : Trace.printOf(lastTimestamp, lastValue);
+    return new LogPosition(next, epoch, new Trace(epochStart, print));
+  }
+
+  /**
+   * Passes what lies at the offset where this began, and gives its fingerprint: none if compaction
+   * has removed it, and null if the broker has sent too little to tell.
+   */
+  @Nullable Integer firstPrint() {
+    Harvest unused = new Harvest();
+    boolean more = true;
+    while (more && lastOffset == NOTHING) {
+      more = step(unused);
+    }
+    if (lastOffset == NOTHING) {
+      return null;
+    }
+    return lastOffset <= from.offset() ? position().print() : Trace.NO_PRINT;
   }
 
   /** Takes records until the harvest is full, and says whether any may be left. */
   boolean readInto(Harvest harvest) {
+    while (!harvest.isFull()) {
+      if (!step(harvest)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Passes at most one record or batch, and says whether any may be left. */
+  private boolean step(Harvest harvest) {
     try {
-      while (!harvest.isFull()) {
-        if (recordsLeft > 0) {
-          readRecord(harvest);
-          recordsLeft--;
-        } else if (oldRecords.hasNext()) {
-          readOldRecord(oldRecords.next(), harvest);
-        } else if (!openNextBatch(harvest)) {
-          return false;
-        }
+      if (recordsLeft > 0) {
+        readRecord(harvest);
+        recordsLeft--;
+      } else if (oldRecords.hasNext()) {
+        readOldRecord(oldRecords.next(), harvest);
+      } else if (batch != null) {
+        leave(batch);
+      } else if (batches.hasNext()) {
+        open(batches.next(), harvest);
+      } else {
+        return false;
       }
       return true;
     } catch (IOException | RuntimeException damaged) {
@@ -94,25 +150,25 @@ final class FetchedLog implements AutoCloseable {
     }
   }
 
-  private boolean openNextBatch(Harvest harvest) throws IOException {
-    if (batch != null) {
-      // Compaction may have removed a batch's last records, or all of them.
-      passTo(batch.nextOffset());
-      batch = null;
-    }
-    if (!batches.hasNext()) {
-      return false;
-    }
-    RecordBatch opened = batches.next();
+  /** Compaction may have removed a batch's last records, or all of them. */
+  private void leave(RecordBatch ended) {
+    boolean traced = skipping && ended.countOrNull() > 0;
+    long first = skipping ? ended.baseOffset() : next;
+    pass(first, ended.nextOffset(), ended.maxTimestamp(), traced ? NO_VALUE : null);
+    batch = null;
+  }
+
+  private void open(RecordBatch opened, Harvest harvest) throws IOException {
     opened.ensureValid();
     batch = opened;
     batchEpoch = Math.max(LogPosition.NO_EPOCH, opened.partitionLeaderEpoch());
     ByteBuffer own = bytes.slice(bytes.position(), opened.sizeInBytes());
     bytes.position(bytes.position() + opened.sizeInBytes());
-    if (isCommittedData(opened) && opened.lastOffset() >= next) {
+    batchEpochStart = batchEpoch == epoch && epochStart != NOTHING ? epochStart : next;
+    skipping = !isCommittedData(opened);
+    if (!skipping && opened.lastOffset() >= next) {
       openRecords(opened, own, harvest);
     }
-    return true;
   }
 
   private void openRecords(RecordBatch opened, ByteBuffer own, Harvest harvest) throws IOException {
@@ -122,9 +178,11 @@ final class FetchedLog implements AutoCloseable {
       harvest.add(
           SourceRecord.unreadable(partition, opened.lastOffset(), batchEpoch, own.limit(), reason),
           own.limit());
-      passTo(opened.nextOffset());
+      pass(next, opened.nextOffset(), 0, null);
     } else if (opened instanceof DefaultRecordBatch current) {
       baseOffset = current.baseOffset();
+      stamped = current.timestampType() == TimestampType.LOG_APPEND_TIME;
+      baseTimestamp = stamped ? current.maxTimestamp() : current.baseTimestamp();
       recordsLeft = current.countOrNull();
       if (recordsLeft > 0) {
         input.open(current.recordInputStream(buffers));
@@ -155,7 +213,8 @@ final class FetchedLog implements AutoCloseable {
     int length = Math.toIntExact(input.readVarLong());
     long end = input.position() + length;
     input.skip(1);
-    input.readVarLong();
+    long timeDelta = input.readVarLong();
+    long timestamp = baseTimestamp + (stamped ? 0 : timeDelta);
     long offset = baseOffset + input.readVarLong();
     if (offset < next) {
       input.skip(end - input.position());
@@ -163,14 +222,14 @@ final class FetchedLog implements AutoCloseable {
     }
     input.skip(Math.max(0, input.readVarLong()));
     int size = Math.toIntExact(input.readVarLong());
+    byte[] value = size < 0 ? NO_VALUE : input.read(keptOf(size));
     if (size < 0) {
       harvest.passTombstone(length);
     } else {
-      harvest.add(
-          new SourceRecord(partition, offset, batchEpoch, input.read(keptOf(size)), size), length);
+      take(offset, timestamp, value, size, length, harvest);
     }
     input.skip(end - input.position());
-    passTo(offset + 1);
+    pass(offset, offset + 1, timestamp, value);
   }
 
   private void readOldRecord(Record record, Harvest harvest) {
@@ -178,26 +237,42 @@ final class FetchedLog implements AutoCloseable {
     if (record.offset() < next) {
       return;
     }
+    byte[] value = record.hasValue() ? new byte[keptOf(record.valueSize())] : NO_VALUE;
     if (record.hasValue()) {
-      byte[] value = new byte[keptOf(record.valueSize())];
       record.value().get(value);
-      harvest.add(
-          new SourceRecord(partition, record.offset(), batchEpoch, value, record.valueSize()),
-          record.sizeInBytes());
+      take(
+          record.offset(),
+          record.timestamp(),
+          value,
+          record.valueSize(),
+          record.sizeInBytes(),
+          harvest);
     } else {
       harvest.passTombstone(record.sizeInBytes());
     }
-    passTo(record.offset() + 1);
+    pass(record.offset(), record.offset() + 1, record.timestamp(), value);
   }
 
   private static int keptOf(int size) {
     return size > BatchReader.MAX_ROW_BYTES ? RejectedRecord.MAX_KEPT_BYTES : size;
   }
 
-  private void passTo(long offset) {
-    if (offset > next) {
-      next = offset;
+  private void take(long offset, long timestamp, byte[] value, int size, int length, Harvest into) {
+    into.add(
+        new SourceRecord(
+            partition, offset, batchEpoch, batchEpochStart, timestamp, value, size, null, null),
+        length);
+  }
+
+  /** Moves past the offsets from {@code first} until {@code end}, unless they lie behind. */
+  private void pass(long first, long end, long timestamp, byte @Nullable [] value) {
+    if (end > next) {
+      next = end;
       epoch = batchEpoch;
+      epochStart = batchEpochStart;
+      lastOffset = first;
+      lastTimestamp = timestamp;
+      lastValue = value;
     }
   }
 

@@ -128,6 +128,7 @@ final class Fetcher implements AutoCloseable {
         if (broker == null || open.containsKey(broker.id()) || !link.isReady(broker)) {
           allAsked = false;
         } else {
+          cursor.askOver(link.connectionTo(broker));
           byBroker.computeIfAbsent(broker, _ -> new ArrayList<>()).add(cursor);
         }
       }
@@ -194,7 +195,7 @@ final class Fetcher implements AutoCloseable {
           .add(
               new FetchPartition()
                   .setPartition(cursor.partition())
-                  .setFetchOffset(cursor.position().offset())
+                  .setFetchOffset(cursor.fetchOffset())
                   .setCurrentLeaderEpoch(cursor.leaderEpoch().orElse(LogPosition.NO_EPOCH))
                   .setPartitionMaxBytes(
                       config.getInt(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG)));

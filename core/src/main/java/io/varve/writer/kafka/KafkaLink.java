@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -44,6 +45,7 @@ final class KafkaLink implements AutoCloseable {
   private final Metadata metadata;
   private final Metrics metrics = new Metrics();
   private final ReplyLimit limit = new ReplyLimit();
+  private final Connections connections;
   private final NetworkClient client;
 
   private boolean refreshing;
@@ -72,7 +74,10 @@ final class KafkaLink implements AutoCloseable {
           }
         };
     metadata.addClusterUpdateListener(_ -> refreshing = false);
-    client = NetworkClients.open(config, metadata, metrics, limit, log);
+    ClientUtils.maybeBootstrapMetadataSynchronously(
+        config, config.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG), metadata);
+    connections = NetworkClients.connections(config, metrics, limit, log);
+    client = NetworkClients.open(config, metadata, connections, log);
   }
 
   private static ConsumerConfig configOf(StreamSpec spec) {
@@ -174,6 +179,11 @@ final class KafkaLink implements AutoCloseable {
     return client.ready(broker, Time.SYSTEM.milliseconds());
   }
 
+  /** The number of the connection to a broker that {@link #isReady}. */
+  long connectionTo(Node broker) {
+    return connections.numberOf(broker.idString());
+  }
+
   /**
    * Sends to a broker that {@link #isReady}. A poll completes the answer, which has no body if the
    * connection broke.
@@ -184,14 +194,11 @@ final class KafkaLink implements AutoCloseable {
       Node broker, AbstractRequest.Builder<?> request, int holdMillis) {
     CompletableFuture<ClientResponse> answer = new CompletableFuture<>();
     long now = Time.SYSTEM.milliseconds();
-    int timeout =
-        Math.clamp(
-            (long) config.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG) + holdMillis,
-            0,
-            Integer.MAX_VALUE);
     client.send(
-        client.newClientRequest(broker.idString(), request, now, true, timeout, answer::complete),
+        client.newClientRequest(
+            broker.idString(), request, now, true, NetworkClients.NO_TIMEOUT, answer::complete),
         now);
+    connections.allowHold(broker.idString(), holdMillis);
     lastHoldMillis = holdMillis;
     return answer;
   }
@@ -206,10 +213,18 @@ final class KafkaLink implements AutoCloseable {
     }
     limit.check();
     metadata.maybeThrowAnyException();
+    long waited = Math.clamp(Time.SYSTEM.milliseconds() - start, 0, wait.toMillis());
+    connections.listen(waited, client::hasInFlightRequests);
+    connections
+        .silentFor(config.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG))
+        .forEach(client::disconnect);
     if (!refreshing) {
       return;
     }
-    waitedMillis += Math.clamp(Time.SYSTEM.milliseconds() - start, 0, wait.toMillis());
+    // The answer may be queued behind a long one, which is no reason to start that one again.
+    boolean queued =
+        connections.isReceiving() && connections.silentFor(TIMEOUT.toMillis()).isEmpty();
+    waitedMillis += queued ? 0 : waited;
     if (waitedMillis > TIMEOUT.toMillis() + lastHoldMillis) {
       throw new KafkaException(
           "Kafka does not answer at %s, with security.protocol %s."

@@ -4,6 +4,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Pools;
 import io.varve.base.VarveException;
 import io.varve.timeline.StreamSpec;
+import io.varve.timeline.command.Command.OffsetRange;
 import io.varve.timeline.command.LogPosition;
 import io.varve.writer.kafka.Fetcher.Pace;
 import io.varve.writer.source.RecordSource;
@@ -97,7 +98,15 @@ public final class KafkaSource implements RecordSource {
   /** Succeeds if the leader of each of the topic's partitions answers on a new connection. */
   public static CompletableFuture<?> probe(StreamSpec spec) {
     var source = new KafkaSource(Pools.fixed("kafka-probe", 1), spec, MAX_SILENCE);
-    return source.describe().whenComplete((_, _) -> source.close());
+    return source
+        .describe()
+        .thenAccept(topic -> {
+          if (!topic.ranges().stream().allMatch(OffsetRange::known)) {
+            throw new VarveException(
+                ErrorCode.UNAVAILABLE, source.complaint("a partition's leader does not answer."));
+          }
+        })
+        .whenComplete((_, _) -> source.close());
   }
 
   private <T> CompletableFuture<T> onThread(Supplier<T> work) {
@@ -136,6 +145,9 @@ public final class KafkaSource implements RecordSource {
       if (fetcher == null) {
         fetcher = new Fetcher(brokers, from);
       }
+      if (fetcher.cursors().stream().anyMatch(cursor -> isBack(cursor, topic))) {
+        break;
+      }
       String unserved = whyUnserved(brokers, fetcher);
       if (!Objects.equals(unserved, toldUnserved)) {
         toldUnserved = unserved;
@@ -155,6 +167,11 @@ public final class KafkaSource implements RecordSource {
     }
     disconnect();
     return new TopicChanged();
+  }
+
+  /** Nothing is taken from a partition until the task knows its range. */
+  private static boolean isBack(PartitionCursor cursor, Topic topic) {
+    return !topic.ranges().get(cursor.partition()).known() && cursor.isAnswered();
   }
 
   /** The time that the task took since the last chunk counts towards the next one's period. */
@@ -211,7 +228,7 @@ public final class KafkaSource implements RecordSource {
     TopicWatch watch = new TopicWatch(brokers);
     Fetch loss =
         cursor.loss() instanceof PartitionCursor.CutBack cut
-            ? new Diverged(Map.of(cursor.partition(), cut.offset()))
+            ? new Diverged(cursor.partition(), cut.offset(), cut.exact())
             : new OutOfRange(watch.ranges(List.of(cursor.partition())));
     brokers.awaitRefresh();
     boolean same = watch.matches(topic);

@@ -15,7 +15,6 @@ import org.apache.kafka.common.config.SaslConfigs;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.ChannelBuilder;
 import org.apache.kafka.common.network.ConnectionMode;
-import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.SaslChannelBuilder;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.network.TransportLayer;
@@ -28,27 +27,22 @@ import org.apache.kafka.common.utils.internals.LogContext;
 
 /** Sets up Kafka's network client as a consumer's would be, but under a {@link ReplyLimit}. */
 final class NetworkClients {
+  /** The client would give up on an answer that is still arriving, so the link times silences. */
+  static final int NO_TIMEOUT = Integer.MAX_VALUE;
+
   private static final int MAX_IN_FLIGHT = 5;
 
   private NetworkClients() {}
 
+  static Connections connections(
+      ConsumerConfig config, Metrics metrics, ReplyLimit limit, LogContext log) {
+    long maxIdle = config.getLong(ConsumerConfig.CONNECTIONS_MAX_IDLE_MS_CONFIG);
+    return new Connections(maxIdle, metrics, channels(config, limit, log), limit, log);
+  }
+
   static NetworkClient open(
-      ConsumerConfig config, Metadata metadata, Metrics metrics, ReplyLimit limit, LogContext log) {
+      ConsumerConfig config, Metadata metadata, Selector selector, LogContext log) {
     List<String> servers = config.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
-    ClientUtils.maybeBootstrapMetadataSynchronously(config, servers, metadata);
-    Selector selector =
-        new Selector(
-            NetworkReceive.UNLIMITED,
-            config.getLong(ConsumerConfig.CONNECTIONS_MAX_IDLE_MS_CONFIG),
-            metrics,
-            Time.SYSTEM,
-            "consumer",
-            Map.of(),
-            /* metricsPerConnection= */ false,
-            /* recordTimePerConnection= */ false,
-            channels(config, limit, log),
-            limit,
-            log);
     return new NetworkClient(
         /* metadataUpdater= */ null,
         metadata,
@@ -59,7 +53,7 @@ final class NetworkClients {
         config.getLong(ConsumerConfig.RECONNECT_BACKOFF_MAX_MS_CONFIG),
         config.getInt(ConsumerConfig.SEND_BUFFER_CONFIG),
         config.getInt(ConsumerConfig.RECEIVE_BUFFER_CONFIG),
-        config.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG),
+        NO_TIMEOUT,
         config.getLong(ConsumerConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG),
         config.getLong(ConsumerConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG),
         Time.SYSTEM,

@@ -1,6 +1,7 @@
 package io.varve.writer.kafka;
 
 import io.varve.timeline.command.LogPosition;
+import io.varve.timeline.command.LogPosition.Trace;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -9,6 +10,7 @@ import org.apache.kafka.clients.Metadata.LeaderAndEpoch;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.protocol.Errors;
@@ -21,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * How far one partition has been read, and what to ask for next.
  *
  * <p>Each new leader is first asked whether its log still leads to the position. Fetches then name
- * that leader's epoch, so none can pass a change of leader unchecked.
+ * that leader's epoch, so none can pass a change of leader unchecked. A broker may also lose
+ * records and keep its epoch, but not without a restart. So the first fetch on each connection
+ * begins one offset early, and must find there what was read.
  */
 final class PartitionCursor implements AutoCloseable {
   /** After this long the leader is asked again which replica is nearest. */
@@ -35,7 +39,8 @@ final class PartitionCursor implements AutoCloseable {
 
   record Gone() implements Loss {}
 
-  record CutBack(long offset) implements Loss {}
+  /** If it is not exact, the logs may part before the offset. */
+  record CutBack(long offset, boolean exact) implements Loss {}
 
   private final int partition;
   private final KafkaLink link;
@@ -47,6 +52,8 @@ final class PartitionCursor implements AutoCloseable {
   private @Nullable Loss loss;
   private Optional<Integer> leaderEpoch = Optional.empty();
   private boolean checked;
+  private long connection = UNKNOWN;
+  private boolean doubted;
   private int replica = NO_REPLICA;
   private long replicaSinceNanos;
   private long retryAtNanos = System.nanoTime();
@@ -132,6 +139,24 @@ final class PartitionCursor implements AutoCloseable {
     return broker;
   }
 
+  /** Call it before each request, with the number of the connection that will carry it. */
+  void askOver(long number) {
+    if (connection != number) {
+      connection = number;
+      checked &= replica != NO_REPLICA;
+      doubted = position.print() != Trace.NO_PRINT;
+    }
+  }
+
+  long fetchOffset() {
+    return position.offset() - (doubted ? 1 : 0);
+  }
+
+  /** Whether a broker has said anything of this partition's log. */
+  boolean isAnswered() {
+    return end != UNKNOWN || loss != null || hasRecords();
+  }
+
   boolean needsCheck() {
     return !checked && leaderEpoch.isPresent() && position.epoch() != LogPosition.NO_EPOCH;
   }
@@ -146,8 +171,11 @@ final class PartitionCursor implements AutoCloseable {
               .formatted(partition));
     } else if (answer.endOffset() < 0 || answer.leaderEpoch() < 0) {
       loss = new Gone();
+    } else if (answer.leaderEpoch() < position.epoch() && position.trace() != null) {
+      // Records of that epoch were read, and this leader has none, however long its log is.
+      loss = new CutBack(Math.min(answer.endOffset(), position.trace().epochStart()), false);
     } else if (answer.endOffset() < position.offset()) {
-      loss = new CutBack(answer.endOffset());
+      loss = new CutBack(answer.endOffset(), true);
     } else {
       checked = true;
     }
@@ -155,7 +183,10 @@ final class PartitionCursor implements AutoCloseable {
 
   void onFetched(PartitionData answer, long askedAtNanos) {
     Errors error = Errors.forCode(answer.errorCode());
-    if (error == Errors.OFFSET_OUT_OF_RANGE) {
+    if (error == Errors.OFFSET_OUT_OF_RANGE && doubted && replica == NO_REPLICA) {
+      // The last record may have expired. The next fetch tells whether more is gone.
+      doubted = false;
+    } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
       // Only the leader's word counts.
       loss = replica == NO_REPLICA ? new Gone() : null;
       replica = NO_REPLICA;
@@ -179,14 +210,25 @@ final class PartitionCursor implements AutoCloseable {
     // A reply that was full before this partition's turn holds no whole batch of it.
     if (FetchResponse.recordsOrFail(answer) instanceof MemoryRecords records
         && records.sizeInBytes() > 0) {
-      fetched =
-          new FetchedLog(
-              partition,
-              position,
-              records,
-              Objects.requireNonNullElse(answer.abortedTransactions(), List.of()),
-              input,
-              buffers);
+      List<AbortedTransaction> aborts =
+          Objects.requireNonNullElse(answer.abortedTransactions(), List.of());
+      if (doubted) {
+        compareLast(records, aborts);
+      }
+      if (!doubted && loss == null) {
+        fetched = new FetchedLog(partition, position, records, aborts, input, buffers);
+      }
+    }
+  }
+
+  private void compareLast(MemoryRecords records, List<AbortedTransaction> aborts) {
+    LogPosition last = LogPosition.at(fetchOffset());
+    try (var log = new FetchedLog(partition, last, records, aborts, input, buffers)) {
+      Integer found = log.firstPrint();
+      doubted = found == null;
+      if (found != null && found != Trace.NO_PRINT && found != position.print()) {
+        loss = new CutBack(last.offset(), false);
+      }
     }
   }
 

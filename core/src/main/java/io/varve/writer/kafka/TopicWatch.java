@@ -31,7 +31,13 @@ record TopicWatch(KafkaLink link) {
     link.awaitRefresh();
     Uuid id = link.topicId();
     List<Integer> partitions = IntStream.range(0, link.partitionCount()).boxed().toList();
-    Topic topic = new Topic(id.toString(), List.copyOf(ranges(partitions).values()));
+    Map<Integer, OffsetRange> found = ranges(partitions);
+    Topic topic =
+        new Topic(
+            id.toString(),
+            partitions.stream()
+                .map(each -> found.getOrDefault(each, OffsetRange.UNKNOWN))
+                .toList());
     link.awaitRefresh();
     if (!matches(topic)) {
       throw new IllegalStateException("it is being changed.");
@@ -45,12 +51,13 @@ record TopicWatch(KafkaLink link) {
         && link.topicId().toString().equals(topic.id());
   }
 
+  /** Of those partitions whose leaders answer. It fails if none does. */
   Map<Integer, OffsetRange> ranges(Collection<Integer> partitions) {
     Map<Integer, LogPosition> starts = offsets(partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
-    Map<Integer, LogPosition> ends = offsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP);
+    Map<Integer, LogPosition> ends = offsets(starts.keySet(), ListOffsetsRequest.LATEST_TIMESTAMP);
     Map<Integer, OffsetRange> ranges = new TreeMap<>();
-    starts.forEach((partition, start) -> {
-      LogPosition end = ends.getOrDefault(partition, start);
+    ends.forEach((partition, end) -> {
+      LogPosition start = starts.getOrDefault(partition, end);
       ranges.put(
           partition,
           new OffsetRange(start.offset(), Math.max(start.offset(), end.offset()), end.epoch()));
@@ -71,7 +78,11 @@ record TopicWatch(KafkaLink link) {
     Map<Integer, LogPosition> found = new TreeMap<>();
     List<Integer> missing = new ArrayList<>(partitions);
     while (!missing.isEmpty()) {
-      if (System.nanoTime() - deadline > 0) {
+      boolean late = System.nanoTime() - deadline > 0;
+      if (!found.isEmpty() && (late || missing.stream().noneMatch(this::hasLeader))) {
+        break;
+      }
+      if (late) {
         throw new KafkaException(link.whyUnserved(missing.getFirst()));
       }
       for (var answer : ask(missing, which)) {
@@ -89,6 +100,10 @@ record TopicWatch(KafkaLink link) {
       }
     }
     return found;
+  }
+
+  private boolean hasLeader(int partition) {
+    return link.leaderOf(partition).leader.isPresent();
   }
 
   /** Asks those leaders that can be reached now. */

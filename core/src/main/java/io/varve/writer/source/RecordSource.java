@@ -3,6 +3,7 @@ package io.varve.writer.source;
 import io.varve.input.WriterSchema;
 import io.varve.timeline.command.Command.OffsetRange;
 import io.varve.timeline.command.LogPosition;
+import io.varve.timeline.command.LogPosition.Trace;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -20,6 +21,8 @@ public interface RecordSource extends AutoCloseable {
   /**
    * One record.
    *
+   * @param epochStart see {@link LogPosition.Trace}
+   * @param timestamp Kafka's, or {@link #UNTRACED}
    * @param value its bytes, or only the first of them if it is too long to be a row
    * @param schema what it was written with, or null if it is JSON
    * @param problem why the source could not read it, or null
@@ -28,26 +31,35 @@ public interface RecordSource extends AutoCloseable {
       int partition,
       long offset,
       int epoch,
+      long epochStart,
+      long timestamp,
       byte[] value,
       int size,
       @Nullable WriterSchema schema,
       @Nullable String problem) {
+    private static final long UNTRACED = Long.MIN_VALUE;
+
+    /** A record whose source could not find it again. */
     public SourceRecord(int partition, long offset, int epoch, byte[] value, int size) {
-      this(partition, offset, epoch, value, size, null, null);
+      this(partition, offset, epoch, offset, UNTRACED, value, size, null, null);
     }
 
     /** Stands for the records of a batch that can't be opened, at the last one's offset. */
     public static SourceRecord unreadable(
         int partition, long offset, int epoch, int size, String problem) {
-      return new SourceRecord(partition, offset, epoch, new byte[0], size, null, problem);
+      return new SourceRecord(partition, offset, epoch, new byte[0], size).with(null, problem);
     }
 
     public SourceRecord with(@Nullable WriterSchema itsSchema, @Nullable String itsProblem) {
-      return new SourceRecord(partition, offset, epoch, value, size, itsSchema, itsProblem);
+      return new SourceRecord(
+          partition, offset, epoch, epochStart, timestamp, value, size, itsSchema, itsProblem);
     }
 
     public LogPosition next() {
-      return new LogPosition(offset + 1, epoch);
+      return new LogPosition(
+          offset + 1,
+          epoch,
+          timestamp == UNTRACED ? null : new Trace(epochStart, Trace.printOf(timestamp, value)));
     }
   }
 
@@ -67,13 +79,17 @@ public interface RecordSource extends AutoCloseable {
   /** These partitions no longer hold the offsets asked for, but the given ranges. */
   record OutOfRange(Map<Integer, OffsetRange> held) implements Fetch {}
 
-  /** From the given offsets on, these partitions no longer hold the records that were read. */
-  record Diverged(Map<Integer, Long> from) implements Fetch {}
+  /**
+   * From this offset on, the partition no longer holds the records that were read.
+   *
+   * @param exact false if it may have lost earlier ones too
+   */
+  record Diverged(int partition, long from, boolean exact) implements Fetch {}
 
   /** Why some partitions wait for a broker while the others go on, or null once none does. */
   record Unserved(@Nullable String why) implements Fetch {}
 
-  /** The topic was recreated, or has more partitions. */
+  /** The topic was recreated, or has more partitions, or one whose range was unknown is back. */
   record TopicChanged() implements Fetch {}
 
   /** A source that can't be opened, so that its stream stalls and says why. */
@@ -92,6 +108,7 @@ public interface RecordSource extends AutoCloseable {
     public void close() {}
   }
 
+  /** A partition that cannot be reached has an unknown range. It fails if none can be. */
   CompletableFuture<Topic> describe();
 
   /**

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 /** Uploads and commits a task's generations, one at a time, for as long as each takes. */
 final class Committer {
   private static final Duration UPLOAD_RETRY_DELAY = Duration.ofMillis(500);
+  private static final String COMMITTING = "committing";
   private static final String STORAGE = "object storage";
 
   /** Everything that one commit does, fixed when its generation is cut. */
@@ -70,9 +71,8 @@ final class Committer {
     channel.submit(
         command,
         outcome -> {
-          if (TaskChannel.isRefused(outcome, Outcome.Reason.EXPIRED)) {
-            channel.schedule(UPLOAD_RETRY_DELAY, () -> commit(plan, then));
-          } else {
+          if (!channel.retries(COMMITTING, outcome, () -> commit(plan, then))) {
+            channel.report(COMMITTING, null);
             then.accept(outcome.expect(Outcome.Allocated.class));
           }
         });

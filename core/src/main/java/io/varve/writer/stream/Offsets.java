@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 
@@ -23,8 +25,20 @@ final class Offsets {
 
   private final SortedMap<Integer, Partition> partitions = new TreeMap<>();
 
+  /** Those that have had no leader since the task began, so that their ends are not known. */
+  private final Set<Integer> unreached = new TreeSet<>();
+
+  /** Takes up the partitions that it has not started yet, if their ends are known. */
   synchronized void start(Map<Integer, LogPosition> committed, IntToLongFunction ends) {
     committed.forEach((number, position) -> {
+      if (partitions.containsKey(number)) {
+        return;
+      }
+      if (ends.applyAsLong(number) < 0) {
+        unreached.add(number);
+        return;
+      }
+      unreached.remove(number);
       Partition partition = new Partition();
       partition.cut = position.offset();
       partition.published = position;
@@ -60,6 +74,10 @@ final class Offsets {
       }
     });
     return advances;
+  }
+
+  synchronized boolean knowsFirstEnds(IntPredicate among) {
+    return unreached.stream().noneMatch(among::test);
   }
 
   /** Whether these partitions are published up to where they ended when the task started. */

@@ -14,7 +14,9 @@ import io.varve.writer.source.RecordSource.Topic;
 import io.varve.writer.source.RecordSource.TopicChanged;
 import io.varve.writer.source.RecordSource.Unserved;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -30,27 +32,27 @@ final class PartitionReader {
 
   private final TaskChannel channel;
   private final RecordSource source;
+  private final Consumer<Outcome.TaskStarted> onPositions;
+  private final Set<Integer> stopped = new HashSet<>();
 
   /** Where to fetch from, for each partition that can still be read. */
   private final SortedMap<Integer, LogPosition> next = new TreeMap<>();
 
   private Topic topic = new Topic("", List.of());
 
-  PartitionReader(TaskChannel channel, RecordSource source) {
+  /** {@code onPositions} hears the committed offsets whenever the topic has been looked up. */
+  PartitionReader(
+      TaskChannel channel, RecordSource source, Consumer<Outcome.TaskStarted> onPositions) {
+    this.onPositions = onPositions;
     this.channel = channel;
     this.source = source;
   }
 
-  /** Looks the topic up, and hands on the committed offsets, from which reading will start. */
-  void start(Consumer<Outcome.TaskStarted> then) {
-    announceTopic(started -> {
-      next.putAll(started.positions());
-      then.accept(started);
-    });
-  }
-
-  /** Metadata compares the topic with the one it knows, and fences the task if that matters. */
-  private void announceTopic(Consumer<Outcome.TaskStarted> then) {
+  /**
+   * Looks the topic up, which must be done before the first read. Metadata compares it with the one
+   * it knows, and fences the task if that matters.
+   */
+  void announceTopic(Runnable then) {
     channel.await(
         source.describe(),
         found ->
@@ -61,14 +63,32 @@ final class PartitionReader {
                     retry(refused.toException(), () -> announceTopic(then));
                   } else {
                     topic = found;
-                    channel.report(SOURCE, null);
-                    then.accept(outcome.expect(Outcome.TaskStarted.class));
+                    take(outcome.expect(Outcome.TaskStarted.class));
+                    then.run();
                   }
                 }),
         failure -> retry(failure, () -> announceTopic(then)));
   }
 
-  /** The partition's end when the topic was last looked up. */
+  private void take(Outcome.TaskStarted started) {
+    started
+        .stopped()
+        .forEach((partition, why) -> {
+          stopped.add(partition);
+          channel.note(subject(partition), why);
+        });
+    channel.report(SOURCE, null);
+    started
+        .positions()
+        .forEach((partition, position) -> {
+          if (!stopped.contains(partition)) {
+            next.merge(partition, position, (own, stored) -> own.offset() < 0 ? stored : own);
+          }
+        });
+    onPositions.accept(started);
+  }
+
+  /** The partition's end when the topic was last looked up. Negative if it was not told. */
   long knownEnd(int partition) {
     return partition < topic.ranges().size() ? topic.ranges().get(partition).latest() : 0;
   }
@@ -96,32 +116,38 @@ final class PartitionReader {
             .forEach((partition, held) -> setAside(partition, wanted -> whyGone(wanted, held)));
         read(then);
       }
-      case Diverged diverged -> {
-        new TreeMap<>(diverged.from())
-            .forEach((partition, from) ->
-                setAside(
-                    partition,
-                    wanted ->
-                        "its log was cut back to offset %d, after it had been read up to %d"
-                            .formatted(from, wanted)));
+      case Diverged cut -> {
+        setAside(
+            cut.partition(),
+            wanted ->
+                "its log was cut back to offset %d%s, after it had been read up to %d"
+                    .formatted(cut.from(), cut.exact() ? "" : " or earlier", wanted));
         read(then);
       }
       case Unserved unserved -> {
         channel.report("reaching every partition", unserved.why());
         read(then);
       }
-      case TopicChanged _ -> announceTopic(_ -> channel.schedule(RETRY_DELAY, () -> read(then)));
+      case TopicChanged _ -> announceTopic(() -> channel.schedule(RETRY_DELAY, () -> read(then)));
     }
   }
 
+  /** Metadata hears first, because a successor might not see the loss once the log has regrown. */
   private void setAside(int partition, LongFunction<String> why) {
     LogPosition wanted = next.remove(partition);
     if (wanted != null) {
-      channel.report(
-          "partition " + partition,
+      stopped.add(partition);
+      String problem =
           "Partition %d is stopped: %s. Reset it to go on."
-              .formatted(partition, why.apply(wanted.offset())));
+              .formatted(partition, why.apply(wanted.offset()));
+      channel.submit(
+          new Command.StopPartition(channel.task(), partition, problem),
+          _ -> channel.report(subject(partition), problem));
     }
+  }
+
+  private static String subject(int partition) {
+    return "partition " + partition;
   }
 
   private static String whyGone(long wanted, OffsetRange held) {

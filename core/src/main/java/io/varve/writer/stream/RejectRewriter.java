@@ -19,8 +19,11 @@ import io.varve.writer.source.RecordSource.SourceRecord;
 import io.varve.writer.source.SchemaRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Gatherers;
 
@@ -52,7 +55,13 @@ final class RejectRewriter {
     this.requests = requests;
   }
 
+  /** First of all it frees the bytes of discarded records that share a file with others. */
   void merge(String table, String stream, List<RejectFile> files) {
+    if (!files.isEmpty() && files.getFirst().discardedThrough() > 0) {
+      List<RejectFile> first = files.subList(0, 1);
+      var _ = swap(table, stream, first, read(first), List.of());
+      return;
+    }
     List<List<RejectFile>> groups = groups(files);
     for (List<RejectFile> group : groups) {
       List<RejectFile> inputs = group.equals(groups.getLast()) ? worthMerging(group) : group;
@@ -92,18 +101,26 @@ final class RejectRewriter {
     List<RowBatch> taken = new ArrayList<>(List.of(RowBatch.empty(schema.types())));
     List<RejectedRecord> left = new ArrayList<>();
     int done = 0;
-    while (done < records.size() && (long) (done - left.size()) * width < MAX_CELLS) {
-      List<RejectedRecord> some =
-          records.subList(
-              done, Math.min(records.size(), done + StreamTask.MAX_CHUNK_CELLS / width));
+    int maxBuckets = StreamTask.maxBuckets(schema);
+    int step = StreamTask.MAX_CHUNK_CELLS / width;
+    Set<Long> buckets = new HashSet<>();
+    while (done < records.size()
+        && (long) (done - left.size()) * width < MAX_CELLS
+        && buckets.size() < maxBuckets) {
+      List<RejectedRecord> some = records.subList(done, Math.min(records.size(), done + step));
       DecodedRecords chunk =
           DecodedRecords.decode(
               resolver.apply(some.stream().map(RejectRewriter::asRead).toList()),
               reader,
               schema,
               nowMillis);
+      if (chunk.rows().buckets().length > maxBuckets) {
+        step = some.size() / 2;
+        continue;
+      }
+      Arrays.stream(chunk.rows().buckets()).forEach(buckets::add);
       taken.add(chunk.rows().rows());
-      left.addAll(chunk.rejects());
+      left.addAll(asFirstRejected(chunk.rejects(), some));
       done += some.size();
     }
     RowBatch rows = RowBatch.concat(taken);
@@ -121,13 +138,31 @@ final class RejectRewriter {
   private static SourceRecord asRead(RejectedRecord record) {
     String problem = record.value().length == record.size() ? null : record.reason();
     return new SourceRecord(
-        record.partition(),
-        record.offset(),
-        LogPosition.NO_EPOCH,
-        record.value(),
-        record.size(),
-        null,
-        problem);
+            record.partition(),
+            record.offset(),
+            LogPosition.NO_EPOCH,
+            record.value(),
+            record.size())
+        .with(null, problem);
+  }
+
+  /**
+   * Gives those that were rejected again, which are some of {@code read} in order, their commits.
+   */
+  private static List<RejectedRecord> asFirstRejected(
+      List<RejectedRecord> again, List<RejectedRecord> read) {
+    List<RejectedRecord> dated = new ArrayList<>();
+    for (RejectedRecord old : read) {
+      if (dated.size() < again.size()) {
+        RejectedRecord next = again.get(dated.size());
+        if (next.partition() == old.partition()
+            && next.offset() == old.offset()
+            && Arrays.equals(next.value(), old.value())) {
+          dated.add(next.rejectedAt(old.commit()));
+        }
+      }
+    }
+    return dated;
   }
 
   private static List<List<RejectFile>> groups(List<RejectFile> files) {
@@ -151,7 +186,7 @@ final class RejectRewriter {
     return files.stream()
         .gather(
             Gatherers.mapConcurrent(
-                PARALLEL_READS, each -> RejectedRecord.load(env.objects(), each.file())))
+                PARALLEL_READS, each -> RejectedRecord.load(env.objects(), each)))
         .flatMap(List::stream)
         .toList();
   }

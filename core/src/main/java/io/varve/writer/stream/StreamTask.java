@@ -5,6 +5,7 @@ import io.varve.cluster.api.LiveApi;
 import io.varve.cluster.api.LiveApi.LivePoll;
 import io.varve.cluster.api.LiveApi.LiveReply;
 import io.varve.cluster.api.WriterApi.TaskProgress;
+import io.varve.cluster.metadata.MetaApi;
 import io.varve.input.RecordReader;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Flush;
@@ -41,15 +42,19 @@ import org.jspecify.annotations.Nullable;
  * <p>The public methods may be called on any thread.
  */
 public final class StreamTask {
-  /**
-   * Reading waits for the next commit once this many buckets have rows, and no chunk has more. That
-   * bounds a command's size, and how fast scattered times can add segments.
-   */
+  /** Bounds how fast scattered times can add segments. */
   static final int MAX_BUCKETS = 1_000;
+
+  /** The most that a command takes for one segment, apart from its columns' totals. */
+  private static final int SEGMENT_BYTES = 256;
+
+  /** The most that one column's count and sum take there. */
+  private static final int TOTALS_BYTES = 16;
 
   /** Short records make big rows in a wide table, so a fetch's size in bytes is no bound. */
   static final int MAX_CHUNK_CELLS = 1 << 19;
 
+  private static final String ALLOCATING = "allocating";
   private static final Duration WAIT_FOR_STORES = Duration.ofMillis(20);
 
   private final Loop loop;
@@ -66,8 +71,9 @@ public final class StreamTask {
   private final OriginPool origins = new OriginPool();
   private final Offsets offsets = new Offsets();
   private final Deque<Records> unpublished = new ArrayDeque<>();
+  private final RecordReader decoder;
+  private final int maxBuckets;
   private TableSchema schema;
-  private RecordReader decoder;
   private Generation open = new Generation();
   private @Nullable Generation committing;
   private long allocations;
@@ -92,8 +98,9 @@ public final class StreamTask {
     stream = task.stream();
     schema = table.schema();
     decoder = new RecordReader(schema);
+    maxBuckets = maxBuckets(schema);
     channel = new TaskChannel(task.id(), task.error(), loop, env.metadata());
-    reader = new PartitionReader(channel, source);
+    reader = new PartitionReader(channel, source, this::takePositions);
     committer = new Committer(channel, env);
     meters = new TaskMeters(env.metrics(), table.name(), task);
     live = new LiveLog(loop, limits.pollHold());
@@ -106,25 +113,35 @@ public final class StreamTask {
     loop.await(channel.ended(), _ -> release(), _ -> release());
   }
 
+  /**
+   * Reading waits for the next commit once this many buckets have rows, and no chunk has more. So a
+   * commit names under twice as many segments, which leave a third of a command free.
+   */
+  static int maxBuckets(TableSchema schema) {
+    int each = SEGMENT_BYTES + TOTALS_BYTES * schema.columns().size();
+    return Math.min(MAX_BUCKETS, MetaApi.MAX_COMMAND_BYTES / 3 / each);
+  }
+
   public void start() {
     channel.execute(() -> {
       scheduleTick();
-      reader.start(started -> {
-        retentionClock.hear(started.retentionMillis());
-        offsets.start(started.positions(), reader::knownEnd);
-        checkCaughtUp();
-        readOn();
-      });
+      reader.announceTopic(this::readOn);
     });
   }
 
-  /** Takes up a changed schema, and commits at once if a replace is waiting for live rows. */
+  private void takePositions(Outcome.TaskStarted started) {
+    retentionClock.hear(started.retentionMillis());
+    offsets.start(started.positions(), reader::knownEnd);
+    checkCaughtUp();
+  }
+
+  /**
+   * Takes up a changed layout, and commits at once if a replace is waiting for live rows. A change
+   * to how records are read ends the task instead.
+   */
   public void update(TableView table) {
     channel.execute(() -> {
-      if (!schema.equals(table.schema())) {
-        schema = table.schema();
-        decoder = new RecordReader(schema);
-      }
+      schema = table.schema();
       StreamView view = table.stream(stream);
       rejectsFull = view != null && view.rejecting() == StreamView.Rejecting.FULL;
       stalled = rejectsFull || channel.hasProblems();
@@ -173,7 +190,7 @@ public final class StreamTask {
   private void readOn() {
     paused =
         uncommittedBytes() >= memoryBytes()
-            || origins.openCount() >= MAX_BUCKETS
+            || origins.openCount() >= maxBuckets
             // The rows that a predecessor showed are read again in any case.
             || (rejectsFull && live.caughtUp());
     if (paused) {
@@ -199,7 +216,7 @@ public final class StreamTask {
         cells > MAX_CHUNK_CELLS
             ? null
             : DecodedRecords.decode(records.records(), decoder, schema, retentionClock.millis());
-    if (chunk != null && chunk.rows().buckets().length <= MAX_BUCKETS) {
+    if (chunk != null && chunk.rows().buckets().length <= maxBuckets) {
       allocateAndPublish(chunk, records);
     } else {
       splitInHalves(records);
@@ -220,6 +237,7 @@ public final class StreamTask {
   private void allocateAndPublish(DecodedRecords chunk, Records records) {
     List<Long> lacking = origins.lacking(chunk.rows().buckets());
     if (lacking.isEmpty()) {
+      channel.report(ALLOCATING, null);
       publish(chunk);
       advance(records);
       return;
@@ -228,6 +246,9 @@ public final class StreamTask {
     channel.submit(
         new Command.Allocate(channel.task(), ++allocations, lacking),
         outcome -> {
+          if (channel.retries(ALLOCATING, outcome, () -> allocateAndPublish(chunk, records))) {
+            return;
+          }
           origins.waited(askedAt, loop.nanos());
           origins.add(lacking, outcome.expect(Outcome.Allocated.class), loop.nanos());
           // A cut may have closed other buckets' origins meanwhile.
@@ -257,8 +278,9 @@ public final class StreamTask {
 
   /** A predecessor showed nothing past the log's end, and no more than its memory could hold. */
   private void checkCaughtUp() {
-    if (offsets.reachedFirstEnds(reader::canRead)
-        || publishedBytes >= TaskLimits.MAX_MEMORY_BYTES) {
+    if (offsets.knowsFirstEnds(reader::canRead)
+        && (offsets.reachedFirstEnds(reader::canRead)
+            || publishedBytes >= TaskLimits.MAX_MEMORY_BYTES)) {
       live.markCaughtUp(origins.allocatedThrough());
     }
   }

@@ -1,13 +1,16 @@
 package io.varve.writer.stream;
 
+import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.CommandSink;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -21,6 +24,12 @@ import org.slf4j.LoggerFactory;
  */
 final class TaskChannel {
   static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofMillis(500);
+
+  /** Metadata is out of reach, so no report would reach it either, and the status shows that. */
+  private static final Set<ErrorCode> OUTAGES =
+      EnumSet.of(ErrorCode.NO_QUORUM, ErrorCode.UNAVAILABLE, ErrorCode.TIMEOUT);
 
   private static final Logger LOG = LoggerFactory.getLogger(TaskChannel.class);
 
@@ -54,6 +63,8 @@ final class TaskChannel {
   /** Ends the task because it can't go on, although it may still own its partitions. */
   void fail(Throwable cause) {
     ended.completeExceptionally(cause);
+    String error = "A task broke down, and starts again: " + VarveException.of(cause).getMessage();
+    var _ = metadata.submit(new Command.ReportTask(task, error));
   }
 
   void execute(Runnable step) {
@@ -84,31 +95,57 @@ final class TaskChannel {
 
   /** Hands on any outcome but "fenced", which ends the task. */
   void submit(Command command, Consumer<Outcome> then) {
+    String subject = "sending " + command.getClass().getSimpleName();
     await(
         metadata.submit(command),
         outcome -> {
           if (isRefused(outcome, Outcome.Reason.FENCED)) {
             end();
           } else {
+            if (hasProblem(subject)) {
+              report(subject, null);
+            }
             then.accept(outcome);
           }
         },
-        _ -> schedule(RETRY_DELAY, () -> submit(command, then)));
+        failure -> {
+          if (!OUTAGES.contains(failure.code()) && !hasProblem(subject)) {
+            report(subject, "Metadata can't be told of its work: " + failure.getMessage());
+          }
+          schedule(RETRY_DELAY, () -> submit(command, then));
+        });
   }
 
-  static boolean isRefused(Outcome outcome, Outcome.Reason reason) {
+  /** If a command was refused for a cause that may pass, shows that, and soon makes a new one. */
+  boolean retries(String subject, Outcome outcome, Runnable again) {
+    if (!isRefused(outcome, Outcome.Reason.EXPIRED) && !isRefused(outcome, Outcome.Reason.LIMIT)) {
+      return false;
+    }
+    if (!hasProblem(subject)) {
+      report(subject, "Metadata refuses its rows: " + ((Outcome.Refused) outcome).message());
+    }
+    schedule(PAUSE_AFTER_REFUSAL, again);
+    return true;
+  }
+
+  private static boolean isRefused(Outcome outcome, Outcome.Reason reason) {
     return outcome instanceof Outcome.Refused refused && refused.reason() == reason;
   }
 
   /** Shows a problem in the stream's state, or with null withdraws the one about this subject. */
   void report(String subject, @Nullable String problem) {
+    note(subject, problem);
+    sendReport();
+  }
+
+  /** As {@link #report}, but it is sent with the next report. */
+  void note(String subject, @Nullable String problem) {
     String before = problem == null ? problems.remove(subject) : problems.put(subject, problem);
     if (problem != null && !problem.equals(before)) {
       LOG.warn("Task {}: {}", task, problem);
     } else if (problem == null && before != null) {
       LOG.info("Task {}: {} works again", task, subject);
     }
-    sendReport();
   }
 
   boolean hasProblems() {

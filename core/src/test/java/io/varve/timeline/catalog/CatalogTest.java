@@ -102,6 +102,7 @@ final class CatalogTest extends RaceSetting {
     world.push(H - HOUR, World.ids(-10, 0));
     long lock = world.lock(World.hours(-2, -1));
     world.done(put(World.schema(Duration.ofHours(2), ID)));
+    new FakeWriter(world, 0).read(H, 10);
     world.wall = H + 2 * HOUR + 1;
     world.done(new Command.AcceptCalendar(world.wall));
     world.submit(new Tick());
@@ -134,7 +135,7 @@ final class CatalogTest extends RaceSetting {
   }
 
   @Test
-  void positionsOutliveAStreamAndOnlyUnreadPartitionsStartAtTheEnd() {
+  void positionsOutliveAStreamAndAPartitionAddedMeanwhileIsReadFromItsStart() {
     writer.commit();
     world.done(new DeleteStream(world.request(), TABLE, World.STREAM));
     StreamSpec spec =
@@ -142,7 +143,7 @@ final class CatalogTest extends RaceSetting {
     world.done(new PutStream(world.request(), TABLE, World.STREAM, spec));
     world.submit(
         new StartTask(world.table().tasks().getFirst().id(), World.TOPIC_ID, World.ranges(3)));
-    assertThat(world.offsets()).isEqualTo(Map.of(0, 10L, 1, 0L, 2, 1_000L));
+    assertThat(world.offsets()).isEqualTo(Map.of(0, 10L, 1, 0L, 2, 0L));
     assertThat(world.follower.toString()).doesNotContain("secret");
 
     world.done(new PutStream(world.request(), TABLE, "twin", spec));

@@ -131,7 +131,7 @@ class StreamTaskTest {
     rig.assertAllCommittedOnce();
     assertThat(rig.progress().rejected()).isEqualTo(3);
     List<RejectedRecord> kept =
-        RejectedRecord.load(rig.objects, rig.progress().rejectedFiles().getFirst().file());
+        RejectedRecord.load(rig.objects, rig.progress().rejectedFiles().getFirst());
     assertThat(kept)
         .extracting(RejectedRecord::offset, RejectedRecord::size, each -> each.value().length)
         .containsExactly(tuple(0L, 0, 0), tuple(2L, 26, 26), tuple(3L, 5 << 20, 1 << 20));
@@ -140,15 +140,20 @@ class StreamTaskTest {
   }
 
   @Test
-  void aColumnAddedBetweenTwoChunksIsNullInTheEarlierOne() {
+  void aColumnIsNullOnlyInRowsThatWereCommittedBeforeItWasAdded() {
     rig.topic.add(0, "{\"ts\":0,\"id\":0,\"tag\":\"early\"}");
-    rig.loop.run(200);
+    rig.loop.run(1_000);
+    rig.feedLags = true;
     rig.putTable(new Column("tag", ColumnType.STRING));
     rig.topic.add(0, "{\"ts\":0,\"id\":1,\"tag\":\"late\"}");
-    rig.loop.run(1_000);
-    RowBatch rows = rig.rowsOf(rig.table().buckets().getFirst().committed().getFirst());
-    assertThat(rows.value(2, 0)).isNull();
-    assertThat(rows.value(2, 1)).isEqualTo("late");
+    rig.loop.run(3_000);
+    rig.feedLags = false;
+    rig.meta.apply(new Command.Tick());
+    rig.loop.run(2_000);
+    List<RowBatch> segments =
+        rig.table().buckets().getFirst().committed().stream().map(rig::rowsOf).toList();
+    assertThat(segments).extracting(each -> each.types().size()).containsExactly(2, 3);
+    assertThat(segments.getLast().value(2, 0)).isEqualTo("late");
   }
 
   @Test

@@ -58,6 +58,9 @@ public final class WriterRig {
   /** Every task ever started. None is told of its end, so each lives on as a zombie. */
   final TreeMap<Long, StreamTask> tasks = new TreeMap<>();
 
+  /** While set, the writer hears of no change to the timeline. */
+  boolean feedLags;
+
   long memoryBytes = 64 << 20;
   public @Nullable Duration retention;
 
@@ -117,7 +120,7 @@ public final class WriterRig {
 
   private void followTimeline() {
     TableView table = meta.timeline().table(TABLE);
-    for (Task task : table == null ? List.<Task>of() : table.tasks()) {
+    for (Task task : table == null || feedLags ? List.<Task>of() : table.tasks()) {
       tasks.computeIfAbsent(task.id(), _ -> start(table, task)).update(table);
     }
   }
