@@ -99,6 +99,12 @@
       <version>3.25.8</version>
     </dependency>
     <dependency>
+      <!-- For google/type, which registries leave out. Its classes must suit the version above. -->
+      <groupId>com.google.api.grpc</groupId>
+      <artifactId>proto-google-common-protos</artifactId>
+      <version>2.61.0</version>
+    </dependency>
+    <dependency>
       <groupId>de.siegmar</groupId>
       <artifactId>fastcsv</artifactId>
       <version>4.4.0</version>

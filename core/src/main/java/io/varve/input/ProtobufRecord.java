@@ -1,0 +1,173 @@
+package io.varve.input;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.WrappersProto;
+import io.varve.schema.ColumnType;
+import io.varve.schema.FieldPaths;
+import java.io.IOException;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Fills a row from a Protobuf record. It opens only the messages that columns' paths lead into. */
+final class ProtobufRecord {
+  /** How Protobuf names the file that it makes up for a type which no import defines. */
+  private static final String MADE_UP_FILE = ".placeholder.proto";
+
+  private final RowAssembler row;
+
+  ProtobufRecord(RowAssembler row) {
+    this.row = row;
+  }
+
+  void readMessage(Descriptor type, ByteString bytes, FieldPaths object) throws IOException {
+    ProtobufFields fields;
+    try {
+      fields =
+          new ProtobufFields(
+              type,
+              bytes,
+              field -> object.member(field.getName()) != null,
+              (field, index, value) -> readElement(field, index, value, object));
+    } catch (ProtobufFields.Mismatch wrong) {
+      FieldPaths place = Objects.requireNonNullElse(object.member(wrong.field), object);
+      throw BadValue.about(place.path(), "holds a value that is not of its Protobuf type");
+    }
+    for (FieldDescriptor field : type.getFields()) {
+      FieldPaths place = object.member(field.getName());
+      if (place != null && field.isRepeated()) {
+        if (!(field.isMapField() ? place.isObject() : place.isArray())) {
+          throw row.misplaced(place);
+        }
+      } else if (place != null) {
+        readValue(field, fields.find(field), place);
+      }
+    }
+  }
+
+  private void readElement(FieldDescriptor field, int index, Object value, FieldPaths object)
+      throws IOException {
+    FieldPaths place = Objects.requireNonNull(object.member(field.getName()));
+    if (!field.isMapField()) {
+      readValue(field, value, place.element(index));
+      return;
+    }
+    List<FieldDescriptor> keyAndValue = field.getMessageType().getFields();
+    ProtobufFields entry = ProtobufFields.of(field.getMessageType(), (ByteString) value);
+    Object key = entry.get(keyAndValue.getFirst());
+    readValue(
+        keyAndValue.getLast(),
+        entry.get(keyAndValue.getLast()),
+        place.member(key instanceof ByteString text ? text.toStringUtf8() : key.toString()));
+  }
+
+  private void readValue(FieldDescriptor field, @Nullable Object value, @Nullable FieldPaths place)
+      throws IOException {
+    if (value == null || place == null) {
+      return;
+    }
+    if (place.isObject() && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+      requireReadable(field.getMessageType(), place);
+      readMessage(field.getMessageType(), (ByteString) value, place);
+    } else if (place.column() == FieldPaths.NO_COLUMN) {
+      throw row.misplaced(place);
+    } else {
+      try {
+        row.claim(place.column());
+        setCell(field, value, place.column());
+      } catch (BadValue bad) {
+        throw bad.inColumn(row.fieldNames().get(place.column()));
+      }
+    }
+  }
+
+  /**
+   * A user's message may lack a field because it is older than the column. With these, null would
+   * hide a value that is there.
+   */
+  private static void requireReadable(Descriptor type, FieldPaths object) {
+    if (type.getFile().getName().endsWith(MADE_UP_FILE)) {
+      throw BadValue.about(
+          object.path(),
+          "is a " + type.getFullName() + ", which the schema's references in the registry lack");
+    }
+    if (WellKnownTypes.include(type.getFile())) {
+      object
+          .members()
+          .forEach((name, place) -> {
+            if (type.findFieldByName(name) == null) {
+              List<String> names = type.getFields().stream().map(FieldDescriptor::getName).toList();
+              throw BadValue.about(
+                  place.path(), "is no field of " + type.getFullName() + ", which has " + names);
+            }
+          });
+    }
+  }
+
+  private void setCell(FieldDescriptor field, Object value, int column) throws IOException {
+    switch (field.getType()) {
+      case INT32, SINT32, SFIXED32, INT64, SINT64, SFIXED64 ->
+          row.setInteger(column, ((Number) value).longValue());
+      case UINT32, FIXED32 -> row.setInteger(column, Integer.toUnsignedLong((Integer) value));
+      case UINT64, FIXED64 -> setUnsigned((Long) value, column);
+      case DOUBLE -> row.setDouble(column, (Double) value);
+      case FLOAT -> row.setFloat(column, (Float) value);
+      case BOOL -> row.setText(column, value.toString());
+      case STRING, BYTES -> {
+        byte[] text = ((ByteString) value).toByteArray();
+        row.setUtf8(column, text, 0, text.length);
+      }
+      case ENUM -> setEnum(field, (Integer) value, column);
+      case MESSAGE, GROUP -> setWellKnown(field.getMessageType(), (ByteString) value, column);
+    }
+  }
+
+  private void setUnsigned(long number, int column) {
+    if (number < 0) {
+      row.setText(column, Long.toUnsignedString(number));
+    } else {
+      row.setInteger(column, number);
+    }
+  }
+
+  private void setEnum(FieldDescriptor field, int number, int column) {
+    EnumValueDescriptor choice = field.getEnumType().findValueByNumber(number);
+    if (choice != null && row.type(column) == ColumnType.STRING) {
+      row.setText(column, choice.getName());
+    } else {
+      row.setInteger(column, number);
+    }
+  }
+
+  private void setWellKnown(Descriptor type, ByteString bytes, int column) throws IOException {
+    List<FieldDescriptor> fields = type.getFields();
+    ProtobufFields message = ProtobufFields.of(type, bytes);
+    if (type.getFile().getName().equals(WrappersProto.getDescriptor().getName())
+        && fields.size() == 1
+        && isScalar(fields.getFirst())) {
+      setCell(fields.getFirst(), message.get(fields.getFirst()), column);
+    } else if (type.getFullName().equals("google.protobuf.Timestamp")
+        && fields.size() == 2
+        && fields.stream().allMatch(ProtobufRecord::isScalar)
+        && message.get(fields.getFirst()) instanceof Long seconds
+        && message.get(fields.getLast()) instanceof Integer nanos) {
+      try {
+        row.setInstant(column, Instant.ofEpochSecond(seconds, nanos));
+      } catch (DateTimeException | ArithmeticException _) {
+        throw new BadValue("the timestamp is out of range");
+      }
+    } else {
+      throw new BadValue("a message does not fit in a column");
+    }
+  }
+
+  /** A registry may hold other files under Google's names. */
+  private static boolean isScalar(FieldDescriptor field) {
+    return !field.isRepeated() && field.getJavaType() != FieldDescriptor.JavaType.MESSAGE;
+  }
+}

@@ -1,0 +1,154 @@
+package io.varve.input;
+
+import static java.util.Arrays.asList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.DurationProto;
+import com.google.protobuf.DynamicMessage;
+import com.google.protobuf.StructProto;
+import com.google.protobuf.TextFormat;
+import com.google.type.MoneyProto;
+import com.sun.management.ThreadMXBean;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Granularity;
+import io.varve.schema.InputField;
+import io.varve.schema.TableSchema;
+import io.varve.schema.TimeSpec;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Records are written by Protobuf's own classes. Each path is read into a string column. */
+class ProtobufRecordTest {
+  private static final String PROTO =
+      """
+      name: "click.proto" syntax: "proto2"
+      dependency: ["google/protobuf/duration.proto", "google/protobuf/struct.proto",
+                   "google/type/money.proto", "confluent/type/decimal.proto"]
+      enum_type {name: "City" value {name: "OSLO" number: 0} value {name: "ROME" number: 1}}
+      message_type {name: "Click"
+        nested_type {name: "Item" field {name: "a" number: 1 type: TYPE_SINT64} field {name: "b" number: 2 type: TYPE_SFIXED32}}
+        nested_type {name: "Old" field {name: "on" number: 1 type: TYPE_BOOL}}
+        oneof_decl {name: "choice"}
+        field {name: "ts" number: 1 type: TYPE_INT64 default_value: "5"}
+        field {name: "items" number: 2 label: LABEL_REPEATED type_name: "Item"}
+        field {name: "watched" number: 3 type_name: ".google.protobuf.Duration"}
+        field {name: "spend" number: 4 type_name: ".google.type.Money"}
+        field {name: "tags" number: 5 type_name: ".google.protobuf.Struct"}
+        field {name: "price" number: 6 type_name: ".confluent.type.Decimal"}
+        field {name: "item" number: 7 type_name: "Item"}
+        field {name: "left" number: 8 type: TYPE_STRING oneof_index: 0}
+        field {name: "right" number: 9 type: TYPE_FIXED64 oneof_index: 0}
+        field {name: "packed" number: 10 label: LABEL_REPEATED type: TYPE_INT32 options {packed: true}}
+        field {name: "old" number: 11 type: TYPE_GROUP type_name: "Old"}
+        field {name: "city" number: 12 type_name: ".City"}}
+      """;
+
+  private final FileDescriptorProto proto = TextFormat.parse(PROTO, FileDescriptorProto.class);
+  private final WriterSchema schema =
+      new ProtobufSchema(proto.toByteArray(), new LinkedHashMap<>());
+
+  ProtobufRecordTest() throws TextFormat.ParseException {}
+
+  private ByteString click(String text) throws Exception {
+    FileDescriptor[] imports = {
+      DurationProto.getDescriptor(), StructProto.getDescriptor(), MoneyProto.getDescriptor()
+    };
+    Descriptor type = FileDescriptor.buildFrom(proto, imports, true).findMessageTypeByName("Click");
+    DynamicMessage.Builder click = DynamicMessage.newBuilder(type);
+    TextFormat.merge(text, click);
+    return click.build().toByteString();
+  }
+
+  /** The cells at some paths, or why the record is rejected. */
+  private Object read(ByteString message, String... paths) {
+    List<Column> columns = new ArrayList<>(List.of(Column.TIME));
+    for (String path : paths) {
+      columns.add(
+          new Column("c" + columns.size(), ColumnType.STRING)
+              .readFrom(new InputField(path, false)));
+    }
+    TimeSpec time = new TimeSpec("ts", TimeSpec.Format.MILLIS);
+    RecordReader reader =
+        new RecordReader(
+            new TableSchema(time, columns, Granularity.HOUR, List.of(), List.of(), null));
+    ByteString header = ByteString.copyFrom(new byte[WriterSchema.HEADER_BYTES + 1]);
+    String problem = reader.add(header.concat(message).toByteArray(), schema);
+    return problem != null
+        ? problem
+        : Inputs.cells(reader.finish()).getFirst().subList(1, columns.size());
+  }
+
+  @Test
+  void googlesTypesNeedNoReference() throws Exception {
+    ByteString click =
+        click(
+            "watched {seconds: 30} spend {currency_code: 'USD' units: 12} tags {fields {key: 'k' value {string_value: 'v'}}}");
+    assertThat(
+            read(
+                click,
+                "$.watched.seconds",
+                "$.spend.currency_code",
+                "$.spend.units",
+                "$.tags.fields.k.string_value"))
+        .isEqualTo(List.of("30", "USD", "12", "v"));
+  }
+
+  @Test
+  void aPathThatCouldOnlyEverGiveNullRejectsTheRecordsThatHaveAValue() throws Exception {
+    ByteString click = click("price {} tags {fields {key: 'k' value {bool_value: true}}}");
+    assertThat(read(click, "$.price.scale")).asString().contains("confluent.type.Decimal", "lack");
+    assertThat(read(click, "$.tags.k")).asString().contains("$.tags.k", "[fields]");
+    assertThat(read(click(""), "$.price.scale", "$.tags.k")).isEqualTo(asList(null, null));
+  }
+
+  @Test
+  void aMessageInSeveralPartsReadsAsProtobufMergesIt() throws Exception {
+    ByteString first = click("item {a: -1 b: 2} left: 'x' packed: [1, 2] Old {on: true} items {}");
+    ByteString second =
+        click("item {b: -3} right: 18446744073709551615 packed: [-3] city: ROME items {a: 4}");
+    assertThat(
+            read(
+                first.concat(second),
+                "$.item.a",
+                "$.item.b",
+                "$.left",
+                "$.right",
+                "$.packed[2]",
+                "$.old.on",
+                "$.city",
+                "$.items[1].a"))
+        .isEqualTo(asList("-1", "-3", null, "18446744073709551615", "-3", "true", "ROME", "4"));
+  }
+
+  @Test
+  void aValueOfAnotherTypeIsRejectedOnlyWhereItIsRead() {
+    ByteString unknownCity = ByteString.copyFrom(new byte[] {12 << 3, 7});
+    ByteString numberForText = ByteString.copyFrom(new byte[] {8 << 3, 7});
+    assertThat(read(unknownCity, "$.city"))
+        .asString()
+        .contains("$.city", "not of its Protobuf type");
+    assertThat(read(numberForText, "$.left")).asString().contains("not of its Protobuf type");
+    assertThat(read(numberForText, "$.city")).isEqualTo(Collections.singletonList(null));
+  }
+
+  @Test
+  void twoMillionItemsThatNoColumnReadsTakeNoMemory() throws Exception {
+    ByteString items = ByteString.copyFrom(Collections.nCopies(2_000_000, click("items {}")));
+    ByteString click = ByteString.copyFrom(items.concat(click("left: 'x'")).toByteArray());
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    assertThat(read(click, "$.left")).isEqualTo(List.of("x"));
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(8L * click.size());
+  }
+}
