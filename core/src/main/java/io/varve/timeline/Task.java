@@ -21,4 +21,11 @@ public record Task(
     boolean inherits,
     @Nullable String error) {
   static final Order<Long, Task> ORDER = Order.byLong(Task::id);
+
+  /** What holds up a {@link Flush} that awaits this task. */
+  public String whyUnflushed() {
+    return "Stream %s has yet to commit rows that queries may have shown%s"
+        .formatted(
+            stream, session == 0 ? ", and has no writer" : error == null ? "" : ": " + error);
+  }
 }

@@ -68,7 +68,7 @@ record JobRoutes(CatalogLink catalog) {
             timeline.jobs().reversed().stream()
                 .filter(job -> table == null || job.spec().table().equals(table))
                 .filter(job -> job.id() < before)
-                .map(job -> JobView.of(job, null))
+                .map(job -> JobView.of(job, timeline, null))
                 .filter(job -> state == null || job.state().equals(state))
                 .limit(limit)
                 .toList()));
@@ -78,14 +78,16 @@ record JobRoutes(CatalogLink catalog) {
   private CompletableFuture<HttpResponse> get(long id) {
     return catalog
         .latest()
-        .thenApply(timeline -> find(timeline, id))
-        .thenCompose(job -> catalog.observe(job.commit()).thenCompose(_ -> withPositions(job)))
+        .thenCompose(timeline -> {
+          Job job = find(timeline, id);
+          return catalog.observe(job.commit()).thenCompose(_ -> withPositions(job, timeline));
+        })
         .thenApply(HttpResponse::json);
   }
 
-  private CompletableFuture<JobView> withPositions(Job job) {
+  private CompletableFuture<JobView> withPositions(Job job, Timeline timeline) {
     if (job.lock() == 0) {
-      return completedFuture(JobView.of(job, null));
+      return completedFuture(JobView.of(job, timeline, null));
     }
     return catalog
         .metadata()
@@ -95,7 +97,7 @@ record JobRoutes(CatalogLink catalog) {
           if (failure != null && VarveException.of(failure).code() != ErrorCode.NOT_FOUND) {
             throw VarveException.of(failure);
           }
-          return JobView.of(job, positions);
+          return JobView.of(job, timeline, positions);
         });
   }
 

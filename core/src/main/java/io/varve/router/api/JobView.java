@@ -2,9 +2,13 @@ package io.varve.router.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.schema.Column;
+import io.varve.timeline.Flush;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Positions;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Task;
+import io.varve.timeline.Timeline;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +38,7 @@ record JobView(
     @Nullable String statement,
     @JsonInclude(JsonInclude.Include.NON_NULL) Job.@Nullable Erasure erasure,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Positions positions,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String waitingFor,
     @Nullable String error) {
 
   record Sums(long rows, Map<String, Number> sums) {
@@ -50,7 +55,7 @@ record JobView(
     }
   }
 
-  static JobView of(Job job, @Nullable Positions positions) {
+  static JobView of(Job job, Timeline timeline, @Nullable Positions positions) {
     JobSpec spec = job.spec();
     Job.Figures figures = job.figures();
     return new JobView(
@@ -75,7 +80,21 @@ record JobView(
         spec.statement(),
         job.erasure(),
         positions,
+        waitingFor(job, timeline),
         job.error());
+  }
+
+  private static @Nullable String waitingFor(Job job, Timeline timeline) {
+    TableView table = timeline.table(job.spec().table());
+    Flush flush = table == null ? null : table.flushIndex().find(job.id());
+    if (table == null || flush == null || job.finished()) {
+      return null;
+    }
+    return table.tasks().stream()
+        .filter(task -> flush.tasks().contains(task.id()))
+        .map(Task::whyUnflushed)
+        .findFirst()
+        .orElse(null);
   }
 
   static @Nullable String time(long millis) {

@@ -18,6 +18,7 @@ import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Locks, commits, renews and gives up replaces whose rows come from outside. */
@@ -51,39 +52,59 @@ record ReplaceRoutes(CatalogLink catalog) {
     String table = request.path("table");
     LockRequest asked = request.json(LockRequest.class);
     Interval interval = Intervals.parse(asked.interval());
-    var command =
-        new Command.LockReplace(
-            CatalogLink.newRequest(), table, interval, asked.exportedAt(), asked.lease());
     // An earlier export's input is fixed already, so no flush could add to it.
-    CompletableFuture<?> flushed =
-        asked.exportedAt() == null ? flush(table) : completedFuture(null);
+    CompletableFuture<Long> flushed =
+        asked.exportedAt() == null ? flush(table, interval) : completedFuture(0L);
     return flushed
-        .thenCompose(_ -> catalog.write(command))
-        .thenCompose(id -> granted(id, request))
+        .thenApply(flush ->
+            new Command.LockReplace(
+                CatalogLink.newRequest(),
+                table,
+                interval,
+                asked.exportedAt(),
+                asked.lease(),
+                flush))
+        .thenCompose(command -> take(command, request))
         .thenApply(HttpResponse::json);
   }
 
   /** A lock whose id never reaches the client would only block its next attempt. */
-  private CompletableFuture<Locked> granted(long id, HttpRequest request) {
+  private CompletableFuture<Locked> take(Command.LockReplace command, HttpRequest request) {
     return catalog
-        .metadata()
-        .positionsAt(id)
-        .thenApply(positions -> new Locked(id, id, positions))
+        .write(command)
+        .thenCompose(id ->
+            catalog
+                .metadata()
+                .positionsAt(id)
+                .thenApply(positions -> new Locked(id, id, positions)))
         .whenComplete((_, failure) -> {
           if (failure != null || request.abandoned().isDone()) {
-            var _ =
-                catalog
-                    .metadata()
-                    .submit(new Command.AbortReplace(id, "its client never learned of it", false));
+            abandon(command.request());
           }
         });
   }
 
+  /** Tries for as long as the quorum is lost, since no lease runs out meanwhile. */
+  private void abandon(long request) {
+    var _ =
+        catalog
+            .metadata()
+            .submit(new Command.AbandonLock(request))
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  if (failure != null && VarveException.of(failure).code() == ErrorCode.NO_QUORUM) {
+                    abandon(request);
+                  }
+                },
+                CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, CatalogLink.SLOW));
+  }
+
   /** Lets writers commit the rows that the user could already see, so that the lock covers them. */
-  private CompletableFuture<?> flush(String table) {
+  private CompletableFuture<Long> flush(String table, Interval interval) {
     return catalog
         .metadata()
-        .submit(new Command.RequestFlush(CatalogLink.newRequest(), table), Outcome.Done.class)
+        .submit(
+            new Command.RequestFlush(CatalogLink.newRequest(), table, interval), Outcome.Done.class)
         .thenCompose(done -> awaitFlush(table, done.commit(), done.commit()));
   }
 

@@ -2,11 +2,13 @@ package io.varve.router.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.Texts;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.Metadata;
+import io.varve.cluster.metadata.Repeats;
 import io.varve.cluster.metadata.Session;
 import io.varve.cluster.metadata.TimelineFeed;
 import io.varve.http.Access;
@@ -45,10 +47,8 @@ record TaskEndpoint(
     String queryId =
         Objects.requireNonNullElseGet(request.queryContext().queryId(), QueryEndpoint::newQueryId);
     SqlQuery query = request.toQuery(System.currentTimeMillis());
-    String requestId =
-        request.requestId() != null
-            ? request.requestId()
-            : request.queryContext().text("requestId");
+    String requestId = requestIdOf(request);
+    long contents = contentsOf(request, requestId);
     return metadata
         .latest(feed)
         .thenApplyAsync(timeline -> plan(query, reaching(minCommit, timeline)), pool)
@@ -57,9 +57,36 @@ record TaskEndpoint(
             Thread::startVirtualThread)
         .thenCompose(job ->
             metadata.submit(
-                new Command.SubmitJob(ThreadLocalRandom.current().nextLong(), job),
+                new Command.SubmitJob(ThreadLocalRandom.current().nextLong(), job, contents),
                 Outcome.Done.class))
-        .thenApply(done -> submitted(done.commit(), queryId));
+        .thenApply(Outcome.Done::commit)
+        .exceptionallyCompose(failure ->
+            requestId == null
+                ? CompletableFuture.failedFuture(failure)
+                : Repeats.recall(metadata, failure, new Command.RecallJob(contents)))
+        .thenApply(job -> submitted(job, queryId));
+  }
+
+  private static @Nullable String requestIdOf(SqlRequest request) {
+    String inContext = request.queryContext().text("requestId");
+    if (inContext != null
+        && request.requestId() != null
+        && !inContext.equals(request.requestId())) {
+      throw VarveException.badInput("The body and its context give different values of requestId");
+    }
+    return inContext != null ? inContext : request.requestId();
+  }
+
+  /** The same for each sending of a request, whenever it is made. */
+  private static long contentsOf(SqlRequest request, @Nullable String requestId) {
+    QueryContext context = request.queryContext();
+    return requestId == null
+        ? 0
+        : Digests.of(
+            requestId,
+            request.toQuery(0).toJson(),
+            Boolean.toString(context.isOn("dryRun")),
+            Boolean.toString(context.isOn("final")));
   }
 
   private static HttpResponse submitted(long job, String queryId) {

@@ -13,6 +13,9 @@ final class CalendarRules {
   /** Clocks differ by this much, and restarts take this long, without anyone being asked. */
   static final long TOLERANCE_MILLIS = Duration.ofMinutes(10).toMillis();
 
+  /** A jump that was believed counts against the tolerance for this many times its length. */
+  private static final long MEMORY_OF_JUMPS = 144;
+
   private final State state;
 
   CalendarRules(State state) {
@@ -22,9 +25,21 @@ final class CalendarRules {
   /** Follows the leader's calendar, once the lease clock has advanced by a step. */
   void advance(long step) {
     state.trustedMillis += step;
-    if (agrees(state.trustedMillis) || nothingExpires()) {
-      state.trustedMillis = state.wallMillis;
+    if (nothingExpires()) {
+      trust(0);
+    } else if (agrees(state.trustedMillis)) {
+      // Small jumps ahead add up, and one back makes up for them.
+      long jump = state.rules.since(Rules.V3) ? state.wallMillis - state.trustedMillis : 0;
+      long remembered = Math.max(0, state.jumpsForgottenAt - state.now) + jump * MEMORY_OF_JUMPS;
+      if (remembered <= TOLERANCE_MILLIS * MEMORY_OF_JUMPS) {
+        trust(remembered > 0 ? state.now + remembered : 0);
+      }
     }
+  }
+
+  private void trust(long jumpsForgottenAt) {
+    state.trustedMillis = state.wallMillis;
+    state.jumpsForgottenAt = jumpsForgottenAt;
   }
 
   /** Takes the leader's word, if the clock of the node that took the request bears it out. */
@@ -35,7 +50,7 @@ final class CalendarRules {
               .formatted(
                   Instant.ofEpochMilli(state.wallMillis), Instant.ofEpochMilli(witnessMillis)));
     }
-    state.trustedMillis = state.wallMillis;
+    trust(0);
     return state.done();
   }
 

@@ -43,6 +43,7 @@ public final class Catalog {
   private final UndoRules undos;
   private final SnapshotRules snapshots;
   private final ErasureRules erasures;
+  private final RequestIdRules repeats;
   private final JobRules jobs;
   private final SessionRules sessions;
   private final TableRules tables;
@@ -75,7 +76,8 @@ public final class Catalog {
     erasures = new ErasureRules(state, history, rejects);
     switches = new SwitchRules(state, locks, replaces, files, records, history, erasures);
     snapshots = new SnapshotRules(state, files);
-    jobs = new JobRules(state, locks, flushes, records);
+    repeats = new RequestIdRules(state);
+    jobs = new JobRules(state, locks, flushes, records, repeats);
     sessions = new SessionRules(state, tasks, jobs, files);
     calendar = new CalendarRules(state);
     tables = new TableRules(state, streams, jobs, history);
@@ -163,9 +165,11 @@ public final class Catalog {
       case Command.CommitAppend commit -> appends.commit(commit);
       case Command.Push push -> pushes.push(push);
       case Command.PushShared push -> pushes.pushShared(push);
+      case Command.RecallBatch recall -> pushes.recall(recall);
       case Command.Merge merge -> merges.merge(merge);
-      case Command.RequestFlush flush -> flushes.request(flush.table());
+      case Command.RequestFlush flush -> flushes.request(flush.table(), flush.needed());
       case Command.LockReplace lock -> locks.lock(lock);
+      case Command.AbandonLock abandon -> locks.abandon(abandon.lockRequest());
       case Command.RenewReplace renew -> locks.renew(renew.lock());
       case Command.BeginPart begin -> replaces.beginPart(begin);
       case Command.AbandonPart abandon -> replaces.abandonPart(abandon);
@@ -174,7 +178,8 @@ public final class Catalog {
       case Command.CountRows count -> switches.count(count.lock());
       case Command.CommitReplace commit -> switches.commit(commit);
       case Command.AbortReplace abort -> locks.abort(abort.lock(), abort.reason(), abort.retry());
-      case Command.SubmitJob submit -> jobs.submit(submit.spec());
+      case Command.SubmitJob submit -> jobs.submit(submit);
+      case Command.RecallJob recall -> repeats.recall(recall.contents());
       case Command.ClaimJob claim -> jobs.claim(claim.job(), claim.session());
       case Command.ReportProgress report -> jobs.progress(report.lock(), report.fraction());
       case Command.CancelJob cancel -> jobs.cancel(cancel.job());

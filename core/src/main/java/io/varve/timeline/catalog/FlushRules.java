@@ -1,15 +1,22 @@
 package io.varve.timeline.catalog;
 
+import io.varve.base.Interval;
 import io.varve.timeline.Flush;
+import io.varve.timeline.Job;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.index.Index;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Gives writers a bounded time to commit the rows that a user could see before a replace. */
+/**
+ * Has writers commit the rows that a user could see before a replace. Once a task has had its time,
+ * the replace goes on without it, unless it may have shown rows that the replace needs. Then a job
+ * waits on, and a lock from outside is refused.
+ */
 final class FlushRules {
   /** For a task that is stalled, or has no writer. */
   static final long WAIT_MILLIS = 4_000;
@@ -27,38 +34,76 @@ final class FlushRules {
    * Only a task with a pending origin, or the predecessor of one that inherits, can have shown a
    * row. If one ends meanwhile, the flush waits for its successor to read those rows again.
    */
-  Outcome request(String name) {
+  Outcome request(String name, @Nullable Interval needed) {
     TableView table = state.table(name);
     List<Long> busy =
         table.tasks().stream()
             .filter(task -> task.inherits() || hasPendingOrigins(task))
             .map(Task::id)
             .toList();
-    update(name, new Flush(state.commit, state.now + WAIT_MILLIS, busy));
+    update(
+        name,
+        new Flush(
+            state.commit,
+            state.now + WAIT_MILLIS,
+            busy,
+            state.rules.since(Rules.V3) ? needed : null));
     return state.done();
   }
 
   private boolean hasPendingOrigins(Task task) {
-    return !Objects.requireNonNull(state.taskBooks.find(task.id())).allocations().isEmpty();
+    return !allocations(task).isEmpty();
+  }
+
+  private List<TaskBook.Allocation> allocations(Task task) {
+    return Objects.requireNonNull(state.taskBooks.find(task.id())).allocations();
   }
 
   void acknowledge(String table, long task, long through) {
     for (Flush flush : state.table(table).flushes()) {
       if (flush.id() <= through && flush.tasks().contains(task)) {
         List<Long> others = flush.tasks().stream().filter(other -> other != task).toList();
-        update(table, new Flush(flush.id(), flush.deadline(), others));
+        update(table, flush.withTasks(others));
       }
     }
   }
 
   void expire(TableView table) {
     for (Flush flush : table.flushes()) {
-      List<Long> left =
-          flush.tasks().stream().filter(id -> isAwaited(table.task(id), flush)).toList();
+      Job job = state.jobs.find(flush.id());
+      List<Long> left = new ArrayList<>();
+      for (long id : flush.tasks()) {
+        Task task = table.task(id);
+        if (isAwaited(task, flush)) {
+          left.add(id);
+        } else if (task != null && mayHaveShown(task, flush.needed())) {
+          if (job == null) {
+            fail(flush, task);
+            left.clear();
+            break;
+          }
+          if (!job.finished()) {
+            left.add(id);
+          }
+        }
+      }
       if (left.size() < flush.tasks().size()) {
-        update(table.name(), new Flush(flush.id(), flush.deadline(), left));
+        update(table.name(), flush.withTasks(List.copyOf(left)));
       }
     }
+  }
+
+  /** Nobody knows the buckets of the rows that a task inherits. */
+  private boolean mayHaveShown(Task task, @Nullable Interval interval) {
+    return interval != null
+        && (task.inherits()
+            || allocations(task).stream().anyMatch(each -> interval.contains(each.bucket())));
+  }
+
+  private void fail(Flush flush, Task task) {
+    var refusal =
+        new Outcome.Refused(Outcome.Reason.NOT_READY, "No lock was taken. " + task.whyUnflushed());
+    state.failedFlushes = state.failedFlushes.with(flush.id(), 0, refusal, Sizes.of(refusal));
   }
 
   private boolean isAwaited(@Nullable Task task, Flush flush) {

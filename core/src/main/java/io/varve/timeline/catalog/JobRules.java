@@ -4,6 +4,7 @@ import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 
 /**
@@ -18,35 +19,35 @@ final class JobRules {
   private final LockRules locks;
   private final FlushRules flushes;
   private final JobRecords records;
+  private final RequestIdRules requestIds;
 
-  JobRules(State state, LockRules locks, FlushRules flushes, JobRecords records) {
+  JobRules(
+      State state,
+      LockRules locks,
+      FlushRules flushes,
+      JobRecords records,
+      RequestIdRules requestIds) {
     this.state = state;
     this.locks = locks;
     this.flushes = flushes;
     this.records = records;
+    this.requestIds = requestIds;
   }
 
-  Outcome submit(JobSpec spec) {
-    for (Job job : state.jobs) {
-      if (spec.requestId() != null
-          && spec.requestId().equals(job.spec().requestId())
-          && spec.table().equals(job.spec().table())) {
-        if (spec.mode() != job.spec().mode()) {
-          throw Refusal.conflict(
-              "Job "
-                  + job.id()
-                  + " has this requestId, and another dryRun or final: use a new one");
-        }
-        return new Outcome.Done(job.id());
-      }
+  Outcome submit(Command.SubmitJob command) {
+    Outcome repeat = requestIds.admit(command);
+    if (repeat != null) {
+      return repeat;
     }
+    JobSpec spec = command.spec();
     LockRules.requireWholeBuckets(state.table(spec.table()), spec.interval());
     Refusal.limit(
         state.jobs.stream().filter(job -> !job.finished()).count() + 1,
         MAX_UNFINISHED,
         "unfinished jobs");
     records.add(spec, KEPT_JOBS);
-    return flushes.request(spec.table());
+    // A compaction changes no row, so it may leave some out.
+    return flushes.request(spec.table(), spec.compaction() ? null : spec.interval());
   }
 
   /** Records a job that this very commit has carried out. */

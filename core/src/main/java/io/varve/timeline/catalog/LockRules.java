@@ -65,6 +65,10 @@ final class LockRules {
     if (state.rules.since(Rules.V3)) {
       StreamPositions.requireKnown(state.table(command.table()), state.book(command.table()));
     }
+    Memory.Memo failedFlush = state.failedFlushes.find(command.flush());
+    if (failedFlush != null) {
+      return failedFlush.outcome();
+    }
     return grant(
         command.table(),
         command.interval(),
@@ -132,6 +136,10 @@ final class LockRules {
     if (cut < table.id() || cut < state.restoredAt) {
       throw Refusal.conflict("Table " + table.name() + " was created or restored" + advice);
     }
+    TableBook.Expired expired = state.book(table.name()).expired();
+    if (expired != null && expired.commit() > cut && expired.span().overlaps(interval)) {
+      throw Refusal.conflict("Retention has emptied buckets of " + expired.span() + advice);
+    }
     for (TableBook.Replaced replaced :
         state.book(table.name()).replacedIndex().between(interval.start(), interval.end())) {
       if (replaced.commit() > cut) {
@@ -182,6 +190,17 @@ final class LockRules {
 
   Outcome renew(long id) {
     use(id);
+    return state.done();
+  }
+
+  Outcome abandon(long request) {
+    Memory.Memo answered = state.requests.find(request);
+    if (answered == null) {
+      state.requests =
+          state.requests.with(request, 0, Refusal.conflict("The request was given up").outcome());
+    } else if (answered.outcome() instanceof Outcome.Done done && state.locks.has(done.commit())) {
+      abort(done.commit(), "its client never learned of it", false);
+    }
     return state.done();
   }
 

@@ -91,8 +91,8 @@ final class PushRules {
     String id = batch.producer();
     if (id != null) {
       Producer known = state.book(table).producerIndex().find(id);
-      if (known != null && batch.seq() >= 0 && batch.seq() < known.nextSeq()) {
-        requireSameContents(known, batch);
+      if (known != null && hasUsed(known, batch.seq())) {
+        requireSameContents(known, batch.seq(), batch.hash());
         boolean own = batch.sending() != 0 && batch.sending() == known.lastSending();
         return new Outcome.Pushed(known.lastCommit(), rows, !own);
       }
@@ -117,15 +117,29 @@ final class PushRules {
     return new Outcome.Pushed(state.commit, rows, false);
   }
 
-  private void requireSameContents(Producer producer, Command.Batch batch) {
-    Long hash = producer.hashOf(batch.seq());
+  Outcome recall(Command.RecallBatch batch) {
+    Producer known =
+        state.book(state.table(batch.table()).name()).producerIndex().find(batch.producer());
+    if (known == null || !hasUsed(known, batch.seq())) {
+      throw Refusal.notFound("That batch is new");
+    }
+    requireSameContents(known, batch.seq(), batch.hash());
+    return new Outcome.Done(known.lastCommit());
+  }
+
+  private static boolean hasUsed(Producer producer, long seq) {
+    return seq >= 0 && seq < producer.nextSeq();
+  }
+
+  private void requireSameContents(Producer producer, long seq, long sent) {
+    Long hash = producer.hashOf(seq);
     // The first rules took a batch whose hash they had not kept for a late copy.
-    if (hash == null ? state.rules.since(Rules.V2) : hash != batch.hash()) {
+    if (hash == null ? state.rules.since(Rules.V2) : hash != sent) {
       throw Refusal.conflict(
           "Producer "
               + producer.id()
               + " already sent batch "
-              + batch.seq()
+              + seq
               + (hash == null ? ", too long ago to compare its contents" : " with other contents")
               + ": the expected seq is "
               + producer.nextSeq());

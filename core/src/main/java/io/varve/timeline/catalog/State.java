@@ -47,6 +47,9 @@ final class State {
   /** The calendar without the jumps that nobody has accepted. See {@link CalendarRules}. */
   long trustedMillis;
 
+  /** When, on the lease clock, the jumps that were believed will have been lived down. */
+  long jumpsForgottenAt;
+
   /** The lease clock: milliseconds during which the log was being written. */
   long now;
 
@@ -80,6 +83,8 @@ final class State {
   Memory requests = Memory.of(REMEMBERED_REQUESTS);
   Memory endedTasks = Memory.of(REMEMBERED_ENDINGS);
   Memory endedLocks = Memory.of(REMEMBERED_ENDINGS);
+  Memory failedFlushes = Memory.of(REMEMBERED_ENDINGS);
+  Memory requestIds = Memory.of(RequestIdRules.REMEMBERED_MEMOS);
 
   final FileBook files = new FileBook();
 
@@ -97,6 +102,7 @@ final class State {
     restoredAt = other.restoredAt;
     wallMillis = other.wallMillis;
     trustedMillis = other.trustedMillis;
+    jumpsForgottenAt = other.jumpsForgottenAt;
     now = other.now;
     ticks = other.ticks;
     tables = other.tables;
@@ -117,6 +123,8 @@ final class State {
     requests = other.requests;
     endedTasks = other.endedTasks;
     endedLocks = other.endedLocks;
+    failedFlushes = other.failedFlushes;
+    requestIds = other.requestIds;
     files.become(other.files);
   }
 

@@ -109,6 +109,9 @@ final class StateCodec {
     transferNamed(state, channel);
     state.cluster = channel.value(state.cluster, String.class);
     // Format version 2 ends here.
+    state.jumpsForgottenAt = channel.number(state.jumpsForgottenAt);
+    state.failedFlushes = channel.value(state.failedFlushes, Memory.class);
+    state.requestIds = channel.value(state.requestIds, Memory.class);
     return state;
   }
 

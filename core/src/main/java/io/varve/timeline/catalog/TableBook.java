@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.base.Interval;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StreamView;
 import io.varve.timeline.command.LogPosition;
@@ -21,7 +22,8 @@ record TableBook(
     List<Producer> producers,
     List<Replaced> replaced,
     List<Rejects> rejects,
-    List<LeftTopic> leftTopics) {
+    List<LeftTopic> leftTopics,
+    @Nullable Expired expired) {
   static final Order<String, TableBook> ORDER = Order.by(TableBook::name);
 
   private static final Comparator<Partition> PARTITIONS =
@@ -100,6 +102,18 @@ record TableBook(
    */
   record Replaced(long bucket, long version, long commit) {}
 
+  /**
+   * In place of the {@link Replaced} of buckets that retention emptied: their span, and the latest.
+   */
+  record Expired(Interval span, long commit) {
+    Expired and(Replaced more) {
+      return new Expired(
+          new Interval(
+              Math.min(span.start(), more.bucket()), Math.max(span.end(), more.bucket() + 1)),
+          Math.max(commit, more.commit()));
+    }
+  }
+
   record Rejects(String stream, long count, List<FileRef> files) {}
 
   TableBook {
@@ -111,7 +125,7 @@ record TableBook(
   }
 
   static TableBook empty(String name) {
-    return new TableBook(name, List.of(), List.of(), List.of(), List.of(), List.of());
+    return new TableBook(name, List.of(), List.of(), List.of(), List.of(), List.of(), null);
   }
 
   @Nullable Offset offset(String topicId, int partition) {
@@ -161,14 +175,20 @@ record TableBook(
 
   TableBook with(Offset offset) {
     return new TableBook(
-        name, Index.of(OFFSETS, offsets).with(offset), producers, replaced, rejects, leftTopics);
+        name,
+        Index.of(OFFSETS, offsets).with(offset),
+        producers,
+        replaced,
+        rejects,
+        leftTopics,
+        expired);
   }
 
   /** They are listed in the order in which they were last left. */
   TableBook with(LeftTopic latest) {
     Stream<LeftTopic> others = leftTopics.stream().filter(each -> !each.id().equals(latest.id()));
     List<LeftTopic> all = Stream.concat(others, Stream.of(latest)).toList();
-    return new TableBook(name, offsets, producers, replaced, rejects, all);
+    return new TableBook(name, offsets, producers, replaced, rejects, all, expired);
   }
 
   Index<String, Producer> producerIndex() {
@@ -176,7 +196,7 @@ record TableBook(
   }
 
   TableBook withProducers(List<Producer> others) {
-    return new TableBook(name, offsets, others, replaced, rejects, leftTopics);
+    return new TableBook(name, offsets, others, replaced, rejects, leftTopics, expired);
   }
 
   Index<Long, Replaced> replacedIndex() {
@@ -185,12 +205,18 @@ record TableBook(
 
   TableBook with(Replaced latest) {
     return new TableBook(
-        name, offsets, producers, replacedIndex().with(latest), rejects, leftTopics);
+        name, offsets, producers, replacedIndex().with(latest), rejects, leftTopics, expired);
+  }
+
+  TableBook withExpired(Replaced forgotten) {
+    Expired first = new Expired(new Interval(forgotten.bucket(), forgotten.bucket() + 1), 0);
+    Expired all = Objects.requireNonNullElse(expired, first).and(forgotten);
+    return new TableBook(name, offsets, producers, replaced, rejects, leftTopics, all);
   }
 
   TableBook withoutReplaced(long bucket) {
     return new TableBook(
-        name, offsets, producers, replacedIndex().without(bucket), rejects, leftTopics);
+        name, offsets, producers, replacedIndex().without(bucket), rejects, leftTopics, expired);
   }
 
   Index<String, Rejects> rejectIndex() {
@@ -203,6 +229,6 @@ record TableBook(
   }
 
   TableBook withRejects(List<Rejects> others) {
-    return new TableBook(name, offsets, producers, replaced, others, leftTopics);
+    return new TableBook(name, offsets, producers, replaced, others, leftTopics, expired);
   }
 }

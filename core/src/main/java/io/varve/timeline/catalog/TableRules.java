@@ -130,12 +130,15 @@ final class TableRules {
     return expired.size() == BUCKETS_EXPIRED_A_TICK;
   }
 
-  /** An old export cannot double the rows of a bucket that retention has emptied. */
+  /** Keeps one record for all the buckets that retention has emptied, however many. */
   private void forgetReplaces(String name, long horizon) {
     TableView table = state.table(name);
     state.book(name).replacedIndex().between(Long.MIN_VALUE, horizon).stream()
         .limit(BUCKETS_EXPIRED_A_TICK)
         .filter(replaced -> table.bucket(replaced.bucket()) == null)
-        .forEach(replaced -> state.put(state.book(name).withoutReplaced(replaced.bucket())));
+        .forEach(replaced -> {
+          TableBook book = state.book(name).withoutReplaced(replaced.bucket());
+          state.put(state.rules.since(Rules.V3) ? book.withExpired(replaced) : book);
+        });
   }
 }

@@ -2,6 +2,7 @@ package io.varve.timeline.command;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.varve.base.Digests;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Assignment;
@@ -200,6 +201,12 @@ public sealed interface Command {
     }
   }
 
+  /**
+   * Compares a batch with the one that used its {@code seq}, and gives a commit at which that is
+   * visible, or {@code NOT_FOUND}.
+   */
+  record RecallBatch(String table, String producer, long seq, long hash) implements Command {}
+
   /** Swaps segments for others with the same rows. {@link Outcome.Each} of {@link Outcome.Done}. */
   record Merge(long request, String table, List<Swap> swaps) implements Identified {}
 
@@ -212,7 +219,11 @@ public sealed interface Command {
    * Asks writers to commit their live rows. The commit of {@link Outcome.Done} is the flush's id:
    * wait for {@link TableView#flushing} to be false, then lock. A job does this by itself.
    */
-  record RequestFlush(long request, String table) implements Identified {}
+  record RequestFlush(long request, String table, @Nullable Interval needed) implements Identified {
+    public RequestFlush(long request, String table) {
+      this(request, table, null);
+    }
+  }
 
   /**
    * Takes a lock for a replace from outside. The commit of {@link Outcome.Done} is the lock's id.
@@ -220,8 +231,22 @@ public sealed interface Command {
    * @param exportedAt the position at which to cut the input, or null for now
    */
   record LockReplace(
-      long request, String table, Interval interval, @Nullable Long exportedAt, Duration lease)
-      implements Identified {}
+      long request,
+      String table,
+      Interval interval,
+      @Nullable Long exportedAt,
+      Duration lease,
+      long flush)
+      implements Identified {
+    /** A lock that follows no flush. One that does is refused if its flush failed. */
+    public LockReplace(
+        long request, String table, Interval interval, @Nullable Long exportedAt, Duration lease) {
+      this(request, table, interval, exportedAt, lease, 0);
+    }
+  }
+
+  /** Gives up the lock that a request took, or keeps that request from taking one. */
+  record AbandonLock(long lockRequest) implements Command {}
 
   /** Gives a lock a fresh lease, as every command on it does. {@link Outcome.Done}. */
   record RenewReplace(long lock) implements Command {}
@@ -284,7 +309,28 @@ public sealed interface Command {
    * Queues a job. The commit of {@link Outcome.Done} is the job's id, also for a repeated request
    * id.
    */
-  record SubmitJob(long request, JobSpec spec) implements Identified {}
+  record SubmitJob(long request, JobSpec spec, long contents) implements Identified {
+    /** For a job whose spec holds all that was asked. */
+    public SubmitJob(long request, JobSpec spec) {
+      this(
+          request,
+          spec,
+          Digests.of(
+              "" + spec.requestId(),
+              spec.table(),
+              "" + spec.interval(),
+              "" + spec.sql(),
+              "" + spec.mode()));
+    }
+  }
+
+  /**
+   * Gives the job that was submitted with a {@code requestId} and these contents, or {@code
+   * NOT_FOUND}.
+   *
+   * @param contents a digest of all that was asked, with the {@code requestId}
+   */
+  record RecallJob(long contents) implements Command {}
 
   /**
    * Starts an attempt of a {@link Timeline#claimable} job, under a lock that lasts as long as the

@@ -81,6 +81,8 @@ public sealed interface Outcome {
     EXPIRED(ErrorCode.UNAVAILABLE),
     /** An earlier copy of this command was applied, too long ago to know its outcome. */
     FORGOTTEN(ErrorCode.UNAVAILABLE),
+    /** A stream has rows to commit first. */
+    NOT_READY(ErrorCode.UNAVAILABLE),
     LIMIT(ErrorCode.OVERLOADED),
     /** A merge's or compaction's output does not add up to its input. */
     MISMATCH(ErrorCode.INTERNAL),

@@ -36,6 +36,16 @@ final class StrictWritesTest extends ApiSetting {
   }
 
   @Test
+  void twoRequestIdsAreRefused() throws IOException {
+    String both = "'requestId': 'a', 'context': {'requestId': 'b'}";
+    assertRefused(
+        400,
+        "requestId",
+        "POST /v1/sql/task",
+        "{'query': 'DELETE FROM " + name + " WHERE n = 1', " + both + "}");
+  }
+
+  @Test
   void aJobsLockIsNotForClients() throws Exception {
     append(0, "1,1\n");
     JsonNode submitted =

@@ -64,6 +64,35 @@ class CalendarTest {
   }
 
   @Test
+  void aClockThatCreepsAheadIsBelievedForTenMinutesInAll() {
+    for (int step = 0; step < 100; step++) {
+      world.wall += Duration.ofMinutes(5).toMillis();
+      world.submit(new Command.Tick());
+      world.restart();
+    }
+    assertThat(world.catalog.image().calendarProblem()).contains("ahead of");
+    assertDroppedAfterMinutes(107);
+  }
+
+  @Test
+  void leadersWhoseClocksDifferNeedNoOperator() {
+    for (int election = 0; election < 100; election++) {
+      world.wall += Duration.ofMinutes(election % 2 == 0 ? 8 : -8).toMillis();
+      world.submit(new Command.Tick());
+      assertThat(world.catalog.image().calendarProblem()).isNull();
+    }
+  }
+
+  @Test
+  void aShortOutageEachDayNeedsNoOperator() {
+    for (int day = 0; day < 3; day++) {
+      world.wall += Duration.ofMinutes(9).toMillis();
+      world.pass(Duration.ofDays(1));
+      assertThat(world.catalog.image().calendarProblem()).isNull();
+    }
+  }
+
+  @Test
   void aLongOutageIsBelievedOnceAnOperatorAndASecondClockSaySo() {
     world.wall += 3 * HOUR;
     world.refuses(new Command.AcceptCalendar(H), Outcome.Reason.CONFLICT);

@@ -1,0 +1,78 @@
+package io.varve.timeline.catalog;
+
+import static io.varve.timeline.catalog.World.H;
+import static io.varve.timeline.catalog.World.TABLE;
+import static io.varve.timeline.catalog.World.THE_HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome.Reason;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Requests that come after the catalog has dropped the details of what they refer to. */
+final class LateRequestsTest {
+  private final World world = new World();
+
+  @Test
+  void aJobIsNotRunAgainOnceItsRecordIsGone() {
+    long first = world.done(submit("first"));
+    world.done(new Command.CancelJob(first));
+    for (int i = 0; world.follower.job(first) != null; i++) {
+      world.done(new Command.CancelJob(world.done(submit("later" + i))));
+    }
+    world.restart();
+
+    assertThat(world.done(submit("first"))).isEqualTo(first);
+  }
+
+  @Test
+  void aPartWithoutAHashIsNotTakenForAnother() {
+    long lock = world.lock(THE_HOUR);
+    world.stage(lock, 0, H, List.of(1L));
+
+    var other = new Command.StagePart(lock, 0, List.of(world.upload(H, List.of(2L))), false, 7, 0);
+    assertThat(world.refuses(other, Reason.CONFLICT)).contains("cannot be compared");
+  }
+
+  @Test
+  void anExportIsStaleOnceRetentionHasEmptiedItsHour() {
+    long exportedAt = world.push(H, World.ids(0, 10));
+    world.wall += 3 * World.HOUR;
+    keep(Duration.ofHours(1));
+    world.pass(Duration.ofSeconds(4));
+    keep(null);
+    world.restart();
+
+    assertThat(world.refuses(world.lockOf(THE_HOUR, exportedAt), Reason.CONFLICT))
+        .contains("Retention");
+    world.done(world.lockOf(World.hours(1, 2), exportedAt));
+    world.done(world.lockOf(THE_HOUR, world.follower.commit()));
+  }
+
+  @Test
+  void aLockWhoseAnswerWasLostIsGivenUpWhicheverCommandComesFirst() {
+    Command.LockReplace early = world.lockOf(THE_HOUR, null);
+    Command.LockReplace late = world.lockOf(THE_HOUR, null);
+    world.done(early);
+
+    world.done(new Command.AbandonLock(early.request()));
+    world.done(new Command.AbandonLock(late.request()));
+    world.refuses(late, Reason.CONFLICT);
+
+    assertThat(world.follower.locks()).isEmpty();
+  }
+
+  private Command submit(String requestId) {
+    return new Command.SubmitJob(world.request(), new JobSpec(TABLE, THE_HOUR, "sql", requestId));
+  }
+
+  private void keep(Duration retention) {
+    var schema = World.schema(retention, new Column("id", ColumnType.LONG));
+    world.done(new Command.PutTable(world.request(), TABLE, schema));
+  }
+}
