@@ -134,6 +134,56 @@ class KafkaFailoverTest extends OnStreams {
   }
 
   @Test
+  void aNewStreamReadsAroundALeaderlessPartitionAndTakesItUpLater() {
+    moveTo(2);
+    produce(0, 100);
+    try {
+      signal(2, "STOP");
+      Processes.await("no leader", PATIENCE, () -> describe().leader() == null);
+      startStream(Map.of("bootstrap.servers", brokers()));
+      produce(1, 10);
+      await("the other partition", status -> status.at("/partitions/1/committed").asLong() == 10);
+      awaitError("partition 0 has no leader");
+    } finally {
+      signal(2, "CONT");
+    }
+    awaitExactRows();
+  }
+
+  @Test
+  void aLongerLogThatNeverHadTheEpochThatWasReadIsReportedWhereItParts() {
+    produce(0, 100);
+    try {
+      signal(3, "STOP");
+      awaitInSync(2);
+      produce(0, 50);
+      electUncleanly(3, 2);
+      produce(0, 10);
+      startStream(Map.of("bootstrap.servers", brokers()));
+      await("broker 3's log", status -> status.at("/partitions/0/committed").asLong() == 110);
+      electUncleanly(2, 3);
+      awaitError("cut back to offset 100 or earlier");
+      varve.send("POST", stream() + "/reset", "{\"partitions\": {\"0\": 100}}").orThrow();
+      awaitExactRows();
+    } finally {
+      signal(2, "CONT");
+      signal(3, "CONT");
+    }
+  }
+
+  /** Freezes the leader, and only then lets the other broker go on. */
+  private void electUncleanly(int frozen, int leader) {
+    signal(leader, "STOP");
+    Processes.await("no leader", PATIENCE, () -> describe().leader() == null);
+    signal(frozen, "CONT");
+    Processes.await(
+        "broker " + frozen,
+        PATIENCE,
+        () -> ask(admin -> admin.describeCluster().nodes()).size() == 2);
+    ask(admin -> admin.electLeaders(ElectionType.UNCLEAN, Set.of(moving)).all());
+  }
+
+  @Test
   void aFollowerInTheSameRackIsLeftWhenItFreezes() {
     startStream(
         Map.of(

@@ -26,6 +26,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -144,6 +145,42 @@ class FetchedLogTest {
     try (FetchedLog fetched = open(log, 0, List.of(abort))) {
       assertThat(readAll(fetched)).extracting(SourceRecord::offset).containsExactly(1L, 3L);
       assertThat(fetched.position().offset()).isEqualTo(6);
+    }
+  }
+
+  @Test
+  void aFingerprintOutlastsCompactionAndTellsAnotherRecord() {
+    SimpleRecord last = new SimpleRecord(70, new byte[] {1});
+    MemoryRecords read =
+        MemoryRecords.withRecords(4, Compression.NONE, new SimpleRecord(50, new byte[3]), last);
+    int print = printAfter(read);
+
+    assertThat(printAt(5, read)).isEqualTo(print).isNotZero();
+    assertThat(printAt(5, MemoryRecords.withRecords(5, Compression.gzip().build(), last)))
+        .isEqualTo(print);
+    assertThat(printAt(5, MemoryRecords.withRecords(6, Compression.NONE, last))).isZero();
+    assertThat(printAt(5, MemoryRecords.withRecords(4, Compression.NONE, last))).isNull();
+    assertThat(
+            Stream.of(
+                MemoryRecords.withRecords(
+                    5, Compression.NONE, new SimpleRecord(71, new byte[] {1})),
+                MemoryRecords.withRecords(
+                    5, Compression.NONE, new SimpleRecord(70, new byte[] {2})),
+                marker(5, 1, ControlRecordType.COMMIT)))
+        .allSatisfy(
+            other -> assertThat(printAt(5, other)).isEqualTo(printAfter(other)).isNotIn(0, print));
+  }
+
+  private static int printAfter(MemoryRecords log) {
+    try (FetchedLog fetched = open(log, 0, List.of())) {
+      readAll(fetched);
+      return fetched.position().print();
+    }
+  }
+
+  private static @Nullable Integer printAt(long offset, MemoryRecords log) {
+    try (FetchedLog fetched = open(log, offset, List.of())) {
+      return fetched.firstPrint();
     }
   }
 

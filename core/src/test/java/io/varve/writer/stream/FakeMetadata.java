@@ -2,7 +2,9 @@ package io.varve.writer.stream;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
+import io.varve.base.Mappers;
 import io.varve.base.VarveException;
+import io.varve.cluster.metadata.MetaApi;
 import io.varve.cluster.metadata.Metadata;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
@@ -29,6 +31,7 @@ public final class FakeMetadata implements Metadata {
   final List<Command> applied = new ArrayList<>();
   public Function<Command, Fate> network = _ -> Fate.PROMPT;
   long clockAheadMillis;
+  int maxCommandBytes = MetaApi.MAX_COMMAND_BYTES;
   Runnable afterEach = () -> {};
 
   private final Catalog catalog = new Catalog();
@@ -60,6 +63,9 @@ public final class FakeMetadata implements Metadata {
 
   @Override
   public CompletableFuture<Outcome> submit(Command command) {
+    if (Mappers.BINARY.writeValueAsBytes(command).length > maxCommandBytes) {
+      return CompletableFuture.failedFuture(new VarveException(ErrorCode.TOO_LARGE, "too large"));
+    }
     Fate fate = network.apply(command);
     CompletableFuture<Outcome> reply = new CompletableFuture<>();
     loop.schedule(

@@ -47,6 +47,11 @@ final class FakeTopic implements RecordSource {
     logs.get(partition).add(value);
   }
 
+  /** Loses the end of a log, as a broker does that comes back on an old disk. */
+  void cutBack(int partition, int newEnd) {
+    logs.get(partition).subList(newEnd, logs.get(partition).size()).clear();
+  }
+
   void expire(int partition, long newStart) {
     starts.put(partition, newStart);
   }

@@ -5,6 +5,7 @@ import static io.varve.writer.stream.WriterRig.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.cluster.api.RejectedRecord;
 import io.varve.cluster.api.WriterApi.Replayed;
 import io.varve.cluster.metadata.CommandSink;
 import io.varve.cluster.node.StreamKeys;
@@ -72,6 +73,52 @@ class RejectedRecordsTest {
     assertThat(rewriter().replay(rig.table(), STREAM, files(), 0, 0).rows()).isZero();
     rig.assertAllCommittedOnce();
     assertThat(rejecting()).isNull();
+  }
+
+  @Test
+  void aDiscardTakesExactlyWhatWasListedHoweverTheFilesWereRewrittenSince() {
+    rig.retention = Duration.ofHours(1);
+    rig.putTable();
+    rig.loop.run(2_000);
+    long listed = 0;
+    for (int id = 0; id < 22; id++) {
+      rig.produce(0, -5, 1);
+      rig.loop.run(2_000);
+      listed = id < 5 ? files().getLast().commit() : listed;
+    }
+    rewriter().merge(TABLE, STREAM, files());
+    rewriter().replay(rig.table(), STREAM, files(), 0, rig.loop.wallMillis());
+    assertThat(files()).hasSize(1);
+    List<RejectFile> before = files();
+
+    rig.meta.done(new Command.DiscardRejects(rig.request(), TABLE, STREAM, listed));
+
+    assertThat(RejectedRecord.load(rig.objects, files().getFirst())).hasSize(17);
+    assertThatThrownBy(() -> rewriter().replay(rig.table(), STREAM, before, 0, 0))
+        .hasMessageContaining("meanwhile");
+    rewriter().merge(TABLE, STREAM, files());
+    assertThat(files()).extracting(RejectFile::records).containsExactly(17L);
+    rig.retention = null;
+    rig.putTable();
+    rewriter().replay(rig.table(), STREAM, files(), 0, 0);
+    assertThat(rig.committed()).isEqualTo(rig.produced().subList(5, 22));
+  }
+
+  @Test
+  void aReplayIntoManyHoursTakesSeveralCommandsThatEachFit() {
+    rig.retention = Duration.ofHours(1);
+    rig.putTable();
+    for (int hour = 0; hour < 5_000; hour++) {
+      rig.produce(0, -5 - hour, 1);
+    }
+    rig.loop.run(3_000);
+    rig.retention = null;
+    rig.putTable();
+    rig.meta.maxCommandBytes = 2 * StreamTask.MAX_BUCKETS * 64;
+    while (!files().isEmpty()) {
+      assertThat(rewriter().replay(rig.table(), STREAM, files(), 0, 0).rows()).isPositive();
+    }
+    rig.assertAllCommittedOnce();
   }
 
   @Test

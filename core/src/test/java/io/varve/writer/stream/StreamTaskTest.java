@@ -19,6 +19,7 @@ import io.varve.timeline.command.Command;
 import io.varve.writer.stream.FakeMetadata.Fate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -114,6 +115,51 @@ class StreamTaskTest {
     assertThat(rig.table().tasks().getFirst().error()).contains("can't be stored");
     assertThat(rig.visible()).hasSize(300);
     rig.objects.setFailing(false);
+    rig.loop.run(2_000);
+    assertThat(rig.table().tasks().getFirst().error()).isNull();
+    rig.assertAllCommittedOnce();
+  }
+
+  @Test
+  void aCommitThatCannotBeSentIsReported() {
+    rig.meta.maxCommandBytes = 1_000;
+    for (int hour = 0; hour < 50; hour++) {
+      rig.produce(0, hour, 1);
+    }
+    rig.loop.run(3_000);
+    assertThat(rig.table().tasks().getFirst().error()).contains("too large");
+    rig.meta.maxCommandBytes = Integer.MAX_VALUE;
+    rig.loop.run(2_000);
+    assertThat(rig.table().tasks().getFirst().error()).isNull();
+    rig.assertAllCommittedOnce();
+  }
+
+  @Test
+  void theWidestRowsInManyHoursFitTheirCommits() {
+    rig.putWideTable();
+    for (int hour = 0; hour < 1_500; hour++) {
+      rig.topic.add(0, WriterRig.wideRow(hour));
+    }
+    rig.loop.run(10_000);
+    assertThat(rig.progress().committed()).containsEntry(0, 1_500L);
+  }
+
+  @Test
+  void aPartitionThatWasCutBackStaysStoppedUntilItIsReset() {
+    rig.produce(0, 0, 10);
+    rig.loop.run(2_000);
+    rig.topic.cutBack(0, 4);
+    rig.loop.run(500);
+    rig.produce(0, 0, 20);
+    rig.restartWriter();
+    assertThat(rig.table().tasks().getFirst().error()).contains("cut back");
+    rig.loop.run(2_000);
+    rig.meta.done(new Command.DeleteStream(rig.request(), TABLE, WriterRig.STREAM));
+    rig.withStream().loop.run(2_000);
+    assertThat(rig.table().tasks().getFirst().error()).contains("cut back");
+    assertThat(rig.visible()).hasSize(10);
+
+    rig.meta.done(new Command.ResetStream(rig.request(), TABLE, WriterRig.STREAM, Map.of(0, 4L)));
     rig.loop.run(2_000);
     assertThat(rig.table().tasks().getFirst().error()).isNull();
     rig.assertAllCommittedOnce();

@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,22 @@ public final class WriterRig {
             request(),
             TABLE,
             new TableSchema(time, columns, Granularity.HOUR, List.of("id"), List.of(), retention)));
+  }
+
+  /** Adds as many columns as a table may have. */
+  void putWideTable() {
+    putTable(wideNames().map(name -> new Column(name, ColumnType.LONG)).toArray(Column[]::new));
+  }
+
+  /** Its sums take the most room. */
+  static String wideRow(long hour) {
+    return wideNames()
+        .map(name -> "\"" + name + "\":" + Long.MAX_VALUE)
+        .collect(Collectors.joining(",", "{\"ts\":" + hour * HOUR + ",", "}"));
+  }
+
+  private static Stream<String> wideNames() {
+    return LongStream.range(0, 998).mapToObj(number -> "c" + number);
   }
 
   WriterRig withStream() {

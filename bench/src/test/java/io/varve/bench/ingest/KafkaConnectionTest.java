@@ -1,0 +1,140 @@
+package io.varve.bench.ingest;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.bench.rig.KafkaBroker;
+import io.varve.bench.rig.Processes;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A stream's connections to one real broker: slow ones, and new ones that lead to another log. */
+class KafkaConnectionTest extends OnStreams {
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+  private static final int BYTES_A_TURN = 2_000;
+  private static final Duration TURN = Duration.ofMillis(50);
+
+  /** Those who come in by the third port are told to go on by the fourth, which is a proxy's. */
+  private static final String LISTENERS =
+      """
+      listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d,SLOW://127.0.0.1:%3$d
+      advertised.listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d,SLOW://127.0.0.1:%4$d
+      listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SLOW:PLAINTEXT
+      """;
+
+  @TempDir private static Path dir;
+  private static int port;
+  private static KafkaBroker kafka;
+
+  @BeforeAll
+  static void startKafka() {
+    port = Processes.freePorts(4);
+    kafka = KafkaBroker.start(dir, port, LISTENERS.formatted(port, port + 1, port + 2, port + 3));
+  }
+
+  @AfterAll
+  static void stopKafka() {
+    kafka.close();
+  }
+
+  @BeforeEach
+  void createTopic() {
+    kafka.createTopic(name, 1);
+  }
+
+  @Override
+  String brokers() {
+    return kafka.address();
+  }
+
+  @Test
+  void aFetchMayTakeLongerThanAnyTimeoutWhileItsBytesKeepComing() throws IOException {
+    produce(0, 12_000);
+    try (ServerSocket proxy = new ServerSocket(port + 3, 50, LOOPBACK)) {
+      Thread.startVirtualThread(() -> serveSlowly(proxy));
+      startStream(
+          Map.of("bootstrap.servers", "127.0.0.1:" + (port + 3), "request.timeout.ms", "5000"));
+      awaitExactRows();
+    }
+  }
+
+  @Test
+  void aLogThatHasRegrownUnderTheSameEpochIsNoticed() throws IOException {
+    String other = name + "-other";
+    kafka.createTopic(other, 1);
+    try (Producer<String, String> producer = producer(Map.of())) {
+      for (int offset = 0; offset < 300; offset++) {
+        var _ = producer.send(new ProducerRecord<>(other, "{\"ts\":1800000000000,\"id\":-1}"));
+      }
+    }
+    startStream();
+    produce(0, 200);
+    awaitExactRows();
+    kafka.kill();
+    Files.copy(logOf(other), logOf(name), REPLACE_EXISTING);
+    kafka.restart();
+    awaitError("cut back to offset 199 or earlier");
+    assertThat(ids()).isEqualTo(expected);
+  }
+
+  @Test
+  void aLastRecordThatHasExpiredIsNoLoss() throws Exception {
+    startStream();
+    produce(0, 200);
+    awaitExactRows();
+    varve.send("DELETE", stream(), "").orThrow();
+    try (Admin admin = kafka.admin()) {
+      var all = Map.of(new TopicPartition(name, 0), RecordsToDelete.beforeOffset(200));
+      admin.deleteRecords(all).all().get();
+    }
+    produce(0, 10);
+    startStream();
+    awaitExactRows();
+  }
+
+  private static Path logOf(String topic) {
+    return dir.resolve("data/" + topic + "-0/00000000000000000000.log");
+  }
+
+  private static void serveSlowly(ServerSocket proxy) {
+    try {
+      while (true) {
+        Socket caller = proxy.accept();
+        Socket broker = new Socket(LOOPBACK, port + 2);
+        Thread.startVirtualThread(() -> copy(caller, broker, Duration.ZERO));
+        Thread.startVirtualThread(() -> copy(broker, caller, TURN));
+      }
+    } catch (IOException _) {
+      // The test has ended.
+    }
+  }
+
+  private static void copy(Socket from, Socket to, Duration pause) {
+    byte[] buffer = new byte[BYTES_A_TURN];
+    try (from;
+        to) {
+      for (int length; (length = from.getInputStream().read(buffer)) >= 0; ) {
+        to.getOutputStream().write(buffer, 0, length);
+        Thread.sleep(pause);
+      }
+    } catch (IOException | InterruptedException _) {
+      // The other side sees its connection end.
+    }
+  }
+}
