@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.cluster.api.StoreApi;
 import io.varve.router.scatter.Answer;
 import io.varve.timeline.command.Command;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Object storage goes down just as a commit names a file that stores have not fetched. */
@@ -13,13 +16,7 @@ final class StorageOutageTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 5})
   void queriesGetTheLastSnapshotThatStoresHoldMarkedStale(int stores) {
-    Script script = new Script(stores, stores);
-    script.hold(StoreApi.WARM.name(), _ -> true);
-    Network.Gate merges = script.hold(Command.Merge.class.getSimpleName(), _ -> true);
-    script.commitLiveRows();
-    script.until(() -> merges.held() > 0);
-    script.cluster.objects.setFailing(true);
-    merges.open();
+    Script script = inAnOutage(stores);
 
     Answer answer = script.ask(1, Question.EVERYTHING);
     for (int round = 0; round < 240; round++) {
@@ -34,5 +31,37 @@ final class StorageOutageTest {
     script.cluster.objects.setFailing(false);
     script.world.run(2_000);
     script.watch(500, 110);
+  }
+
+  /** A store is taken for silent when one scan takes a few dozen milliseconds. */
+  @ParameterizedTest
+  @CsvSource({"1, 100", "2, 100", "1, 3000", "2, 3000", "1, 5000"})
+  void storesThatFallSilentForAWhileAreStillAskedForWhatTheyHold(int stores, int silentMillis) {
+    Script script = inAnOutage(stores);
+    script.world.run(8_000);
+    long held = script.ask(1, Question.EVERYTHING).commit();
+
+    List<Host> hosts =
+        IntStream.rangeClosed(1, stores).mapToObj(store -> script.host("store-" + store)).toList();
+    hosts.forEach(Host::pause);
+    var _ = script.router(1).ask(Question.EVERYTHING);
+    script.world.run(silentMillis);
+    hosts.forEach(Host::resume);
+    script.world.run(1_000);
+
+    Answer answer = script.ask(1, Question.EVERYTHING);
+    assertThat(answer.commit()).isEqualTo(held);
+    assertThat(answer.stale()).isTrue();
+  }
+
+  private static Script inAnOutage(int stores) {
+    Script script = new Script(stores, stores);
+    script.hold(StoreApi.WARM.name(), _ -> true);
+    Network.Gate merges = script.hold(Command.Merge.class.getSimpleName(), _ -> true);
+    script.commitLiveRows();
+    script.until(() -> merges.held() > 0);
+    script.cluster.objects.setFailing(true);
+    merges.open();
+    return script;
   }
 }

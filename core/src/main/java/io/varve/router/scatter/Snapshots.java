@@ -246,7 +246,7 @@ final class Snapshots {
     }
     boolean coming = stores.slotsSoonAt(commit) == Slots.ALL;
     Snapshot present = serving;
-    if (present != null && stores.slotsAt(present.commit()) == Slots.ALL) {
+    if (present != null && stores.slotsKeptAt(present.commit()) == Slots.ALL) {
       return !coming && !feed.leaderless();
     }
     return !coming || waited > WAIT_FOR_SLOW.toNanos();

@@ -142,6 +142,11 @@ final class StoreLink {
             || (!idle && working()));
   }
 
+  /** Whether it was waiting for object storage when it was last heard. */
+  boolean stalled() {
+    return status.epochs().progress() == StoreApi.Progress.STALLED;
+  }
+
   /** Whether it has answered anything lately, however slowly. */
   boolean working() {
     return loop.nanos() - heardAtNanos < WORKING_WITHIN.toNanos();

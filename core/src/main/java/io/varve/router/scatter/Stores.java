@@ -94,9 +94,18 @@ final class Stores {
     return slotsOf(commit, link -> link.holds(commit));
   }
 
+  /**
+   * Those, and the slots of stores that had it when they last said that they wait for storage. They
+   * may be silent now, but will have nothing later when they are back.
+   */
+  long slotsKeptAt(long commit) {
+    return slotsOf(
+        commit, link -> link.holds(commit) || (link.stalled() && link.status().holds(commit)));
+  }
+
   /** Those, and the slots of stores that are moving on to newer commits, however far behind. */
   long slotsSoonAt(long commit) {
-    return slotsOf(commit, link -> link.holds(commit) || link.advancing());
+    return slotsOf(commit, link -> link.holds(commit) || link.advancing() || link.stalled());
   }
 
   /** The slots of which some stores together have every stripe. */
@@ -116,10 +125,7 @@ final class Stores {
 
   /** Whether object storage keeps some store from newer commits. */
   boolean stalled() {
-    return links.stream()
-        .anyMatch(link ->
-            link.health() != Health.UNREACHABLE
-                && link.status().epochs().progress() == StoreApi.Progress.STALLED);
+    return links.stream().anyMatch(link -> link.health() != Health.UNREACHABLE && link.stalled());
   }
 
   /** Whether every answering store that takes queries has published a commit. */

@@ -7,6 +7,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.ScanReply;
 import io.varve.cluster.api.ScanRequest;
+import io.varve.cluster.api.StoreApi;
 import io.varve.query.exec.kernel.Vocabulary;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.cache.Turnstile;
@@ -115,7 +116,10 @@ public final class ScanService {
     return TableReplica.ofCommittedFiles(table, share, cache, around.loop());
   }
 
-  /** A store that is only slow lets the request wait: an ad hoc image would slow it further. */
+  /**
+   * A store that is only slow lets the request wait: an ad hoc image would slow it further. One
+   * that storage holds up may never get there, and such an image either answers or names the cause.
+   */
   private CompletableFuture<ScanReply> awaitCommit(ScanRequest request, long arrivedAt) {
     long commit = request.query().commit();
     return images
@@ -125,8 +129,11 @@ public final class ScanService {
           if (image != null) {
             return start(request, image, arrivedAt, false);
           }
-          boolean wanted =
-              (clock.nanos() - arrivedAt) / 1_000_000 < request.query().timeoutMillis();
+          Duration waited = Duration.ofNanos(clock.nanos() - arrivedAt);
+          boolean hopeless =
+              status.epochs().progress() == StoreApi.Progress.STALLED
+                  && waited.compareTo(LONG_WAIT) > 0;
+          boolean wanted = waited.toMillis() < request.query().timeoutMillis() && !hopeless;
           return wanted && status.commit() < commit && images.expects(commit)
               ? awaitCommit(request, arrivedAt)
               : CompletableFuture.completedFuture(new ScanReply.NeedsView());
