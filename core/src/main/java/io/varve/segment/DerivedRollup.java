@@ -34,20 +34,25 @@ import org.jspecify.annotations.Nullable;
 public record DerivedRollup(Rollup rollup, long bytes, long rowsLeftOut) {
   private static final int BYTES_PER_CELL = 2;
 
+  /** Strings are decoded, listed as bytes and written, the last two into arrays that grow. */
+  private static final int COPIES_OF_STRINGS = 6;
+
   /**
-   * Sorts and encodes at least one group.
+   * Sorts and encodes at least one group. Null if its strings need more heap than given.
    *
    * @param types those of the table's columns
    * @param groups has the shape's {@link RollupShape#columns}
    * @param minKeyRows see {@link Rollup#minKeyRows}
    */
-  public static DerivedRollup of(
+  public static @Nullable DerivedRollup of(
       RollupShape shape,
       List<ColumnType> types,
       RowBatch groups,
       int minKeyRows,
-      long rowsLeftOut) {
-    return of(new RollupRows(shape, sortedLanes(shape, groups)), types, minKeyRows, rowsLeftOut);
+      long rowsLeftOut,
+      long maxBytes) {
+    RollupRows sorted = new RollupRows(shape, sortedLanes(shape, groups));
+    return of(sorted, types, minKeyRows, rowsLeftOut, maxBytes);
   }
 
   /**
@@ -66,11 +71,19 @@ public record DerivedRollup(Rollup rollup, long bytes, long rowsLeftOut) {
       long maxBytes) {
     RollupRows rows = RollupRows.of(shape, source, ranges, maxRows, maxBytes);
     long rowsLeftOut = source.rows() - Arrays.stream(ranges).map(RowRange::size).sum();
-    return rows == null ? null : of(rows, types, minKeyRows, rowsLeftOut);
+    return rows == null ? null : of(rows, types, minKeyRows, rowsLeftOut, maxBytes);
   }
 
-  static DerivedRollup of(
-      RollupRows rolled, List<ColumnType> types, int minKeyRows, long rowsLeftOut) {
+  /** Whether a rollup whose strings take so much once decoded can be written in some heap. */
+  static boolean stringsFit(long decodedBytes, long maxBytes) {
+    return decodedBytes <= maxBytes / COPIES_OF_STRINGS;
+  }
+
+  static @Nullable DerivedRollup of(
+      RollupRows rolled, List<ColumnType> types, int minKeyRows, long rowsLeftOut, long maxBytes) {
+    if (!stringsFit(rolled.lanes().stream().mapToLong(Vector::decodedBytes).sum(), maxBytes)) {
+      return null;
+    }
     RollupShape shape = rolled.shape();
     List<Vector> lanes = withoutWaste(rolled);
     int rows = lanes.getFirst().values().length;
@@ -135,7 +148,7 @@ public record DerivedRollup(Rollup rollup, long bytes, long rowsLeftOut) {
     }
     Utf8List strings = new Utf8List();
     int[] order = IntStream.range(0, sorted.size()).toArray();
-    Arrays.stream(order).forEach(code -> sorted.copyTo(code, strings));
+    Arrays.stream(order).forEach(code -> strings.add(sorted.get(code)));
     return StoredDictionary.write(strings, order, body);
   }
 }

@@ -38,7 +38,7 @@ public final class RollupMerger {
   private long unmergedRows;
   private boolean failed;
 
-  /** {@code maxBytes} bounds the heap for grouping. */
+  /** {@code maxBytes} bounds the heap for grouping, and for strings. */
   public RollupMerger(RollupShape shape, TableSchema schema, long maxRows, long maxBytes) {
     this.shape = shape;
     types = schema.types();
@@ -88,10 +88,12 @@ public final class RollupMerger {
         && shape.columns().stream().allMatch(rollup.shape()::has);
   }
 
-  /** Null if it has no rows or too many, or a sum does not fit. */
+  /** Null if it has no rows or too many, or its strings or a sum does not fit. */
   public @Nullable DerivedRollup finish() {
     merge();
-    return failed || parts.isEmpty() ? null : DerivedRollup.of(parts.getFirst(), types, 0, 0);
+    return failed || parts.isEmpty()
+        ? null
+        : DerivedRollup.of(parts.getFirst(), types, 0, 0, maxBytes);
   }
 
   private @Nullable RollupRows rollUp(Block source) {
@@ -114,13 +116,27 @@ public final class RollupMerger {
       List<RowBatch> blocks =
           parts.stream().map(part -> RowBatch.of(part.rows(), part.lanes())).toList();
       parts.clear();
-      int[] groups = IntStream.range(0, shape.groupedBy().size()).toArray();
-      SortedRows sorted = new SortedRows(List.of(), groups, blocks, HeapBudget.unlimited());
-      List<Vector> lanes =
-          IntStream.range(0, shape.lanes()).mapToObj(lane -> copy(sorted, lane)).toList();
-      keep(rollUp(new HeapRollup(new RollupRows(shape, lanes), types.size())));
+      RollupRows joined = join(blocks);
+      keep(joined == null ? null : rollUp(new HeapRollup(joined, types.size())));
     }
     unmergedRows = 0;
+  }
+
+  /** Null if their strings do not fit. */
+  private @Nullable RollupRows join(List<RowBatch> blocks) {
+    int[] groups = IntStream.range(0, shape.groupedBy().size()).toArray();
+    try {
+      SortedRows sorted = new SortedRows(List.of(), groups, blocks, new HeapBudget(maxBytes));
+      long strings =
+          IntStream.of(groups).mapToLong(lane -> sorted.column(lane).strings().totalBytes()).sum();
+      return DerivedRollup.stringsFit(strings, maxBytes)
+          ? new RollupRows(
+              shape,
+              IntStream.range(0, shape.lanes()).mapToObj(lane -> copy(sorted, lane)).toList())
+          : null;
+    } catch (HeapBudget.Exceeded _) {
+      return null;
+    }
   }
 
   private static Vector copy(SortedRows sorted, int lane) {

@@ -1,13 +1,16 @@
 package io.varve.segment;
 
+import io.varve.schema.ColumnType;
 import io.varve.segment.bytes.Cursor;
 import io.varve.segment.bytes.SegmentBytes;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.Vector;
 import io.varve.segment.format.RawBlock;
 import io.varve.segment.format.RollupBlock;
 import io.varve.segment.rollup.Rollup;
 import java.lang.foreign.MemorySegment;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -31,6 +34,9 @@ import java.util.function.Consumer;
 public final class Segment implements RowSet {
   static final int MAGIC = 'V' | 'R' << 8 | 'V' << 16 | 'S' << 24;
   static final int VERSION = 1;
+
+  /** Its offset, its place in the index, and its code in one row. */
+  private static final int LEAST_BYTES_PER_STRING = 8;
 
   private static final int HEAD_BYTES = 2 * Integer.BYTES;
   private static final int TRAILER_BYTES = 3 * Integer.BYTES;
@@ -128,6 +134,13 @@ public final class Segment implements RowSet {
   @Override
   public List<Rollup> projections() {
     return projections;
+  }
+
+  /** About the most heap that {@link #toBatch} takes for a file of some length. */
+  public static long mostBytesAsBatch(List<ColumnType> types, long rows, long fileBytes) {
+    long cells = rows * Collections.frequency(types, ColumnType.STRING);
+    long strings = Math.min(cells, fileBytes / LEAST_BYTES_PER_STRING);
+    return Vector.mostHeapBytes(rows, types.size(), strings) + fileBytes;
   }
 
   public RowBatch toBatch() {

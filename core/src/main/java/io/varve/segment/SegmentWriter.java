@@ -38,6 +38,9 @@ public final class SegmentWriter {
 
   private static final int BYTES_PER_COLUMN = 128;
 
+  /** Its entry in the contents, and one in a page table. */
+  private static final int LEAST_BYTES_PER_COLUMN = 60;
+
   private record WrittenRollup(int rows, ByteSink contents) {}
 
   private final TableSchema schema;
@@ -122,7 +125,13 @@ public final class SegmentWriter {
     return slices;
   }
 
-  private static EncodedSegment write(
+  /** The least that a segment of a table takes, however few its rows. */
+  public static long leastBytes(TableSchema schema) {
+    return (long) schema.columns().size() * LEAST_BYTES_PER_COLUMN;
+  }
+
+  /** Writes blocks as one segment, or throws what the budget does. */
+  public static EncodedSegment write(
       TableSchema schema, List<? extends Block> blocks, boolean rollups, HeapBudget budget) {
     SegmentWriter writer;
     SegmentSummary summary;

@@ -58,6 +58,11 @@ record StoreMemory(long machine, long heap, long direct) {
     return Math.min(heap, direct) / 2;
   }
 
+  /** Segments that are kept whole in direct memory. */
+  long smallSegments() {
+    return Math.min(heap, direct) / 4;
+  }
+
   /** No more than the heap, since other nodes may share the machine. */
   long pages() {
     return Math.clamp(machine / 100 * MACHINE_PERCENT - heap - direct, heap / 8, heap);

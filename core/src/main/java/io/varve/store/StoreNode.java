@@ -58,7 +58,11 @@ public final class StoreNode implements RoleNode {
     int lanes = (int) config.setting("store.lanes", Math.max(1, Pools.CORES / 4));
     StoreMemory memory = StoreMemory.ofThisProcess();
     copies =
-        new DiskCopies(node.objects(), config.dataDir().resolve("segments"), pages(node, memory));
+        new DiskCopies(
+            node.objects(),
+            config.dataDir().resolve("segments"),
+            pages(node, memory),
+            memory.smallSegments());
     long disk = config.dataDir().toFile().getTotalSpace();
     var bounds =
         new Surroundings.Bounds(

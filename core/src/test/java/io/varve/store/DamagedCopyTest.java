@@ -57,7 +57,7 @@ final class DamagedCopyTest {
     rows = SampleRows.bag(batch);
     file = new FileRef("data/1-1", 0, intact.length);
     objects.put(file.key(), intact);
-    copies = new DiskCopies(objects, folder, new PagePool(Long.MAX_VALUE));
+    copies = new DiskCopies(objects, folder, new PagePool(Long.MAX_VALUE), Long.MAX_VALUE);
     segment = copies.open(new StoredSegment(file, encoded.summary()));
   }
 

@@ -81,7 +81,7 @@ public final class LocalCluster implements AutoCloseable {
   /**
    * Starts a cluster with more options for {@code up}, and changes to every command's environment.
    */
-  static LocalCluster up(
+  public static LocalCluster up(
       Path dir,
       int port,
       Shape shape,

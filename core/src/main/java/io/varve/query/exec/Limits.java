@@ -63,6 +63,11 @@ public record Limits(
         true);
   }
 
+  public Limits withMaxBytes(long bytes) {
+    return new Limits(
+        deadlineNanos, bytes, maxGroups, maxRows, cancelled, fastPaths, clock, memory);
+  }
+
   public Limits cancelledBy(BooleanSupplier signal) {
     return new Limits(
         deadlineNanos, maxBytes, maxGroups, maxRows, signal, fastPaths, clock, memory);

@@ -23,6 +23,9 @@ final class Results implements RowSink {
   private static final int STREAM_PIECE_ROWS = 1 << 16;
   private static final long STREAM_PIECE_BYTES = 32 << 20;
 
+  /** A string is copied out of its dictionary, decoded, and perhaps kept. */
+  private static final int COPIES_OF_TEXT = 3;
+
   private final CompiledSelect stage;
   private final Workspace workspace;
   private final Limits limits;
@@ -93,6 +96,11 @@ final class Results implements RowSink {
     long bytes = bytes();
     limits.check(bytes, groups == null ? 0 : groups.groups(), sink == null ? rows.resultRows() : 0);
     charge(bytes);
+  }
+
+  @Override
+  public void expectText(long bytes) {
+    charge(bytes() + workspace.strings().bytes() + COPIES_OF_TEXT * bytes);
   }
 
   void charge(long bytes) {

@@ -26,6 +26,11 @@ public final class Cursor {
     return file;
   }
 
+  /** Where the positions that {@link #skip} gives lie. */
+  public SegmentBytes contents() {
+    return contents;
+  }
+
   /** Steps over some bytes, and returns where they start. */
   public int skip(int bytes) {
     position += below(bytes, contents.byteSize() - position + 1);

@@ -1,5 +1,6 @@
 package io.varve.segment.bytes;
 
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,13 +19,16 @@ public final class HeapBudget implements AutoCloseable {
 
   private final @Nullable HeapBudget parent;
   private final long limit;
+  private final LongConsumer onPeak;
   private long taken;
+  private long peak;
 
   public HeapBudget(long limit) {
-    this(null, limit);
+    this(null, limit, _ -> {});
   }
 
-  private HeapBudget(@Nullable HeapBudget parent, long limit) {
+  private HeapBudget(@Nullable HeapBudget parent, long limit, LongConsumer onPeak) {
+    this.onPeak = onPeak;
     this.parent = parent;
     this.limit = limit;
   }
@@ -33,9 +37,14 @@ public final class HeapBudget implements AutoCloseable {
     return new HeapBudget(Long.MAX_VALUE);
   }
 
+  /** One that asks elsewhere. {@code onPeak} hears each new greatest total, and may throw. */
+  public static HeapBudget asking(LongConsumer onPeak) {
+    return new HeapBudget(null, Long.MAX_VALUE, onPeak);
+  }
+
   /** A budget that draws on this one, and gives everything back when it is closed. */
   public HeapBudget scope() {
-    return new HeapBudget(this, limit);
+    return new HeapBudget(this, limit, onPeak);
   }
 
   public long left() {
@@ -62,6 +71,9 @@ public final class HeapBudget implements AutoCloseable {
     taken += bytes;
     if (parent != null) {
       parent.add(bytes);
+    } else if (taken > peak) {
+      peak = taken;
+      onPeak.accept(peak);
     }
   }
 

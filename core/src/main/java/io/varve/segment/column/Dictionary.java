@@ -6,6 +6,9 @@ public interface Dictionary {
 
   int TOUCH_STEPS = 3;
 
+  /** Whatever copies several strings at once takes no more after this many bytes. */
+  int BYTES_AT_ONCE = 1 << 20;
+
   /** Wraps strings that are all different. */
   static Dictionary of(String... distinct) {
     return new HeapDictionary(distinct);
@@ -14,6 +17,12 @@ public interface Dictionary {
   int size();
 
   String get(int code);
+
+  /** A string's size as it is kept, in bytes or characters. It decodes nothing. */
+  int lengthOf(int code);
+
+  /** The greatest {@link #lengthOf}. Only the first call looks at every string. */
+  int longest();
 
   /** Adds a string to a list, with no object for it. */
   void copyTo(int code, Utf8List out);

@@ -7,9 +7,15 @@ import org.jspecify.annotations.Nullable;
  * A dictionary in an array. Its index and its bytes are built on first use, since most get none.
  */
 public final class HeapDictionary implements Dictionary {
+  /** No budget counts the bytes, so they are not kept where they would outweigh the objects. */
+  private static final int MAX_KEPT_LENGTH = 256;
+
   private final String[] values;
   private volatile @Nullable DictionaryBuilder index;
   private volatile @Nullable Utf8List utf8;
+
+  /** 0 until it is known. */
+  private int longest;
 
   public HeapDictionary(String[] values) {
     this.values = values;
@@ -26,7 +32,26 @@ public final class HeapDictionary implements Dictionary {
   }
 
   @Override
+  public int lengthOf(int code) {
+    return values[code].length();
+  }
+
+  @Override
+  public int longest() {
+    int known = longest;
+    if (known == 0) {
+      known = Arrays.stream(values).mapToInt(String::length).max().orElse(0);
+      longest = known; // A race only repeats the work.
+    }
+    return known;
+  }
+
+  @Override
   public void copyTo(int code, Utf8List out) {
+    if (longest() > MAX_KEPT_LENGTH) {
+      out.add(values[code]);
+      return;
+    }
     Utf8List built = utf8;
     if (built == null) {
       built = new Utf8List();

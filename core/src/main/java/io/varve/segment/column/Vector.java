@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One column's values on the heap, coded as {@link Block} describes. Nobody changes its arrays. */
 public final class Vector {
+
   private final ColumnType type;
   private final long[] values;
   private final boolean @Nullable [] nulls;
@@ -145,6 +146,15 @@ public final class Vector {
     return renumbered(IntStream.of(byString).map(i -> used[i]).toArray());
   }
 
+  /** The heap that the strings in use would take once decoded. It decodes none. */
+  public long decodedBytes() {
+    return type != ColumnType.STRING
+        ? 0
+        : IntStream.of(usedCodes())
+            .mapToLong(code -> DictionaryBuilder.STRING_OVERHEAD_BYTES + dictionary.lengthOf(code))
+            .sum();
+  }
+
   /** Ascending. Its cost follows the rows, even if they use little of a large dictionary. */
   private int[] usedCodes() {
     if (Recoder.isSparse(dictionary, values.length)) {
@@ -201,10 +211,15 @@ public final class Vector {
     return starts.toIntArray();
   }
 
+  /** The most that some vectors take, apart from their strings' characters. */
+  public static long mostHeapBytes(long rows, int vectors, long strings) {
+    return vectors * rows * (Long.BYTES + 1) + strings * DictionaryBuilder.STRING_OVERHEAD_BYTES;
+  }
+
   long heapBytes() {
     long bytes = (long) values.length * (nulls == null ? Long.BYTES : Long.BYTES + 1);
     for (int code = 0; code < dictionary.size(); code++) {
-      bytes += DictionaryBuilder.STRING_OVERHEAD_BYTES + dictionary.get(code).length();
+      bytes += DictionaryBuilder.STRING_OVERHEAD_BYTES + dictionary.lengthOf(code);
     }
     return bytes;
   }

@@ -3,7 +3,6 @@ package io.varve.segment.format;
 import io.varve.schema.ColumnType;
 import io.varve.segment.bytes.Cursor;
 import io.varve.segment.column.Dictionary;
-import io.varve.segment.column.TypeCodes;
 import java.util.Arrays;
 
 /**
@@ -24,38 +23,17 @@ public final class RawBlock extends StoredBlock {
   static final int PAGE_PLACE = 2 * Long.BYTES;
 
   private final int[] sortColumns;
-  private final ColumnType[] types;
-  private final Dictionary[] dictionaries;
-
-  /** For each column, the offsets of its page table and of its nulls. */
-  private final int[] offsets;
-
-  /** For each column, its min and max. */
-  private final long[] bounds;
+  private final ColumnTable columns;
 
   public RawBlock(Cursor contents) {
     super(contents);
     sortColumns = contents.nextInts().stream().mapToInt(Integer::intValue).toArray();
-    types = new ColumnType[contents.nextCount()];
-    dictionaries = new Dictionary[types.length];
-    offsets = new int[2 * types.length];
-    bounds = new long[2 * types.length];
-    for (int column = 0; column < types.length; column++) {
-      types[column] = TypeCodes.typeOf(contents.nextInt());
-      offsets[2 * column] = contents.nextInt();
-      offsets[2 * column + 1] = contents.nextInt();
-      int dictionary = contents.nextInt();
-      int size = contents.nextInt();
-      dictionaries[column] =
-          size == 0 ? Dictionary.EMPTY : new StoredDictionary(file, dictionary, size);
-      bounds[2 * column] = contents.nextLong();
-      bounds[2 * column + 1] = contents.nextLong();
-    }
+    columns = new ColumnTable(contents, rows());
   }
 
   @Override
   public long get(int column, int row) {
-    return isNull(column, row) ? 0 : value(offsets[2 * column], row);
+    return isNull(column, row) ? 0 : value(columns.pageTable(column), row);
   }
 
   private long value(int table, int row) {
@@ -158,7 +136,7 @@ public final class RawBlock extends StoredBlock {
   }
 
   private long pageOf(int column, int zone) {
-    return offsets[2 * column] + (long) zone * PAGE_BYTES;
+    return columns.pageTable(column) + (long) zone * PAGE_BYTES;
   }
 
   @Override
@@ -173,32 +151,32 @@ public final class RawBlock extends StoredBlock {
 
   @Override
   public long min(int column) {
-    return has(column) ? bounds[2 * column] : Long.MAX_VALUE;
+    return has(column) ? columns.min(column) : Long.MAX_VALUE;
   }
 
   @Override
   public long max(int column) {
-    return has(column) ? bounds[2 * column + 1] : Long.MIN_VALUE;
+    return has(column) ? columns.max(column) : Long.MIN_VALUE;
   }
 
   @Override
   boolean has(int column) {
-    return column < types.length;
+    return column < columns.width;
   }
 
   @Override
   int nullsOffset(int column) {
-    return offsets[2 * column + 1];
+    return columns.nulls(column);
   }
 
   @Override
   public int width() {
-    return types.length;
+    return columns.width;
   }
 
   @Override
   public ColumnType type(int column) {
-    return types[column];
+    return columns.type(column);
   }
 
   @Override
@@ -208,12 +186,6 @@ public final class RawBlock extends StoredBlock {
 
   @Override
   public Dictionary dictionary(int column) {
-    if (!has(column)) {
-      return Dictionary.EMPTY;
-    }
-    if (dictionaries[column] instanceof StoredDictionary stored && stored.worthSharing(rows())) {
-      dictionaries[column] = stored.shared(); // It is immutable, so a race only repeats the work.
-    }
-    return dictionaries[column];
+    return has(column) ? columns.dictionary(column) : Dictionary.EMPTY;
   }
 }

@@ -37,6 +37,16 @@ final class SharedDictionary implements Dictionary {
   }
 
   @Override
+  public int lengthOf(int code) {
+    return lookup.lengthOf(code);
+  }
+
+  @Override
+  public int longest() {
+    return lookup.longest();
+  }
+
+  @Override
   public void copyTo(int code, Utf8List out) {
     lookup.copyTo(code, out);
   }

@@ -9,6 +9,7 @@ import io.varve.segment.column.Dictionary;
 import io.varve.segment.column.Utf8List;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,9 @@ public final class StoredDictionary implements Dictionary {
 
   /** Interned, so that all segments share one copy of a string. Races only repeat work. */
   private @Nullable SoftReference<@Nullable String[]> cache;
+
+  /** 0 until it is known. */
+  private int longest;
 
   long unused;
 
@@ -114,8 +118,23 @@ public final class StoredDictionary implements Dictionary {
   }
 
   @Override
+  public int lengthOf(int code) {
+    return start(code + 1) - start(code);
+  }
+
+  @Override
+  public int longest() {
+    int known = longest;
+    if (known == 0) {
+      known = IntStream.range(0, size).map(this::lengthOf).max().orElse(0);
+      longest = known; // A race only repeats the work.
+    }
+    return known;
+  }
+
+  @Override
   public void copyTo(int code, Utf8List out) {
-    out.add(file, start(code), start(code + 1) - start(code));
+    out.add(file, start(code), lengthOf(code));
   }
 
   @Override
@@ -193,7 +212,7 @@ public final class StoredDictionary implements Dictionary {
   }
 
   private String decode(int code) {
-    byte[] utf8 = new byte[start(code + 1) - start(code)];
+    byte[] utf8 = new byte[lengthOf(code)];
     file.copy(start(code), utf8, 0, utf8.length);
     return new String(utf8, UTF_8);
   }

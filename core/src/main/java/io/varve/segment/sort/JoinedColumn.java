@@ -114,9 +114,13 @@ public final class JoinedColumn implements AutoCloseable {
     int[] batch = new int[StringUnion.AT_ONCE];
     for (int from = 1, to = 1; from < table.length; from = to) {
       int count = 0;
-      for (; to < table.length && count < batch.length; to++) {
-        batch[count] = to - 1;
-        count += table[to];
+      for (long bytes = 0;
+          to < table.length && count < batch.length && bytes < Dictionary.BYTES_AT_ONCE;
+          to++) {
+        if (table[to] != 0) {
+          batch[count++] = to - 1;
+          bytes += dictionary.lengthOf(to - 1);
+        }
       }
       union.replaceCodes(dictionary, batch, count);
       for (int code = from, next = 0; code < to; code++) {

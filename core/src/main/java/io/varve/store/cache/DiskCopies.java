@@ -15,15 +15,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +52,8 @@ public final class DiskCopies implements LocalCopies {
   private final ObjectStore objects;
   private final Path folder;
   private final PagePool pages;
+  private final Set<FileRef> inMemory = new HashSet<>();
+  private long smallRoom;
   private final Map<FileRef, DiskCopy> opened = new ConcurrentHashMap<>();
 
   /** Files of an earlier run that this one has not asked for yet. */
@@ -59,7 +62,9 @@ public final class DiskCopies implements LocalCopies {
   /** Why the latest copy could not be written. */
   private volatile @Nullable Throwable failure;
 
-  public DiskCopies(ObjectStore objects, Path folder, PagePool pages) {
+  /** Small segments stay in memory up to {@code smallBytes} in all, and the rest go to the disk. */
+  public DiskCopies(ObjectStore objects, Path folder, PagePool pages, long smallBytes) {
+    smallRoom = smallBytes;
     this.pages = pages;
     this.objects = objects;
     this.folder = folder;
@@ -73,15 +78,24 @@ public final class DiskCopies implements LocalCopies {
   @Override
   public Segment open(StoredSegment stored) {
     FileRef file = stored.file();
-    if (file.length() < SMALL_BYTES) {
-      return openSmall(List.of(stored)).getFirst();
-    }
+    return file.length() < SMALL_BYTES && !leftovers.contains(pathOf(file))
+        ? openSmall(List.of(stored)).getFirst()
+        : onDisk(stored, null);
+  }
+
+  /** It downloads the segment, unless its bytes are given. */
+  private Segment onDisk(StoredSegment stored, @Nullable MemorySegment bytes) {
+    FileRef file = stored.file();
     Path path = pathOf(file);
     DiskCopy copy = new DiskCopy(objects, file, SegmentCheck.labelOf(stored), path);
     try {
       Segment segment = leftovers.remove(path) ? openLeftover(stored, copy) : null;
       if (segment == null) {
-        copy.download();
+        if (bytes == null) {
+          copy.download();
+        } else {
+          copy.write(bytes.toArray(ValueLayout.JAVA_BYTE));
+        }
         failure = null;
         writeBehind.add(path, file.length());
         segment = paged(stored, copy);
@@ -103,11 +117,32 @@ public final class DiskCopies implements LocalCopies {
 
   @Override
   public List<Segment> openSmall(List<StoredSegment> segments) {
-    // Each gets memory of its own, since they will not all go at once.
-    List<MemorySegment> bytes = PackReader.bytesOf(objects, segments, MemorySegment::ofArray);
-    return IntStream.range(0, bytes.size())
-        .mapToObj(i -> SegmentCheck.open(segments.get(i), offHeap(bytes.get(i))))
-        .toList();
+    try {
+      return PackReader.map(objects, segments, this::keep);
+    } catch (RuntimeException failed) {
+      segments.forEach(stored -> remove(stored.file()));
+      throw failed;
+    }
+  }
+
+  /** Each gets memory of its own, since they will not all go at once. */
+  private Segment keep(StoredSegment stored, MemorySegment bytes) {
+    return takeRoom(stored.file())
+        ? SegmentCheck.open(stored, offHeap(bytes))
+        : onDisk(stored, bytes);
+  }
+
+  private synchronized boolean takeRoom(FileRef file) {
+    if (file.length() <= smallRoom && inMemory.add(file)) {
+      smallRoom -= file.length();
+    }
+    return inMemory.contains(file);
+  }
+
+  private synchronized void giveRoom(FileRef file) {
+    if (inMemory.remove(file)) {
+      smallRoom += file.length();
+    }
   }
 
   private @Nullable Segment openLeftover(StoredSegment stored, DiskCopy copy) {
@@ -137,6 +172,7 @@ public final class DiskCopies implements LocalCopies {
 
   @Override
   public void remove(FileRef file) {
+    giveRoom(file);
     DiskCopy copy = opened.remove(file);
     if (copy != null) {
       copy.retire();
@@ -179,7 +215,7 @@ public final class DiskCopies implements LocalCopies {
   }
 
   /** Kernels compile best when every segment that they meet is native memory. */
-  public static MemorySegment offHeap(MemorySegment bytes) {
+  private static MemorySegment offHeap(MemorySegment bytes) {
     return Arena.ofAuto().allocate(bytes.byteSize(), Long.BYTES).copyFrom(bytes);
   }
 

@@ -61,6 +61,11 @@ final class DiskCopy implements PageSource {
     downloadTo(path);
   }
 
+  void write(byte[] segment) throws IOException {
+    Files.write(path, segment);
+    Files.write(path, label, StandardOpenOption.APPEND);
+  }
+
   private void downloadTo(Path target) throws IOException {
     objects.download(file.key(), file.offset(), file.length(), target);
     Files.write(target, label, StandardOpenOption.APPEND);

@@ -7,13 +7,13 @@ import java.util.List;
 
 /** Where a store keeps its copies of segments. Calls block. */
 public interface LocalCopies {
-  /** Smaller segments stay in memory, where they take little more than one page would. */
+  /** Smaller segments stay in memory if there is room, and take little more than one page would. */
   int SMALL_BYTES = 32 << 10;
 
   /** Opens a verified copy, fetching it if there is none or the one there is damaged. */
   Segment open(StoredSegment segment);
 
-  /** Likewise for {@link #SMALL_BYTES small} segments of one object, with one request. */
+  /** Likewise for {@link #SMALL_BYTES small} segments of one object, with few requests. */
   List<Segment> openSmall(List<StoredSegment> segments);
 
   /** Frees a copy. A scan that has the segment open can still read it. */

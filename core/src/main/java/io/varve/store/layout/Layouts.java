@@ -261,7 +261,8 @@ public final class Layouts {
           && ask.window().overlaps(times)
           && seen.add(ask.select().paramsBesidesWindow(ask.params()))) {
         try {
-          Scan scan = ask.select().open(ask.params(), Limits.within(REVIEW_EVERY));
+          Limits limits = Limits.within(REVIEW_EVERY).withMaxBytes(bounds.workBytes);
+          Scan scan = ask.select().open(ask.params(), limits);
           scan.add(file);
           scan.finish();
           rowsLeft -= scan.stats().rawRows();

@@ -32,12 +32,14 @@ final class RollupQuery {
   private final TableSchema schema;
   private final RollupShape shape;
   private final Scan scan;
+  private final long maxBytes;
 
   /** It takes only the rows with one of these {@code keys}, or all if there are none. */
   RollupQuery(
       TableSchema schema, RollupShape shape, List<Value> keys, long maxRows, long maxBytes) {
     this.schema = schema;
     this.shape = shape;
+    this.maxBytes = maxBytes;
     Limits limits =
         new Limits(
             Limits.NO_DEADLINE,
@@ -104,6 +106,6 @@ final class RollupQuery {
     }
     return groups.rows() == 0
         ? null
-        : DerivedRollup.of(shape, schema.types(), groups, minKeyRows, rowsLeftOut);
+        : DerivedRollup.of(shape, schema.types(), groups, minKeyRows, rowsLeftOut, maxBytes);
   }
 }

@@ -4,7 +4,10 @@ import io.varve.base.Counts;
 import io.varve.base.Futures;
 import io.varve.base.Loop;
 import io.varve.cluster.api.LiveApi;
+import io.varve.schema.ColumnType;
 import io.varve.schema.Slots;
+import io.varve.schema.TableSchema;
+import io.varve.segment.Segment;
 import io.varve.segment.column.RowBatch;
 import io.varve.store.cache.CachedSegment;
 import io.varve.store.cache.PackReader;
@@ -35,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntryLoader {
   /** Bounds what may be on its way to the tail, as from a store's first epoch. */
-  private static final int MAX_ROWS_AT_ONCE = 2_000_000;
+  private static final long MAX_BYTES_AT_ONCE = 256 << 20;
 
   /** A file that is held until the epoch that brought it has been published. */
   private record Pin(long commit, CachedSegment file) {}
@@ -51,8 +54,9 @@ final class EntryLoader {
   private final Mirrors mirrors;
   private final Share share;
   private final List<Pin> pins = new ArrayList<>();
-  private long rowsOnTheirWay;
+  private long bytesOnTheirWay;
   private long lastAppend;
+  private List<ColumnType> types = List.of();
   private boolean closed;
 
   EntryLoader(ReplicaContext context, Tail tail, Mirrors mirrors, Share share) {
@@ -70,7 +74,8 @@ final class EntryLoader {
    *
    * @param cold whether there may be so many files that nothing should wait for them
    */
-  CompletableFuture<?> load(List<Entry> entries, Timeline epoch, boolean cold) {
+  CompletableFuture<?> load(List<Entry> entries, TableSchema schema, Timeline epoch, boolean cold) {
+    types = schema.types();
     Map<TaskMirror, List<Entry>> late = new LinkedHashMap<>();
     Map<String, List<Entry>> pushed = new LinkedHashMap<>();
     List<Entry> rest = new ArrayList<>();
@@ -127,7 +132,7 @@ final class EntryLoader {
   private CompletableFuture<?> fromWriter(List<Entry> pack, Timeline epoch) {
     String key = pack.getFirst().stored().file().key();
     Node writer = epoch.node(ObjectKeys.sessionOf(key));
-    if (writer == null || rowsOf(pack) > room()) {
+    if (writer == null || bytesOf(pack) > room()) {
       return CompletableFuture.completedFuture(false);
     }
     var request =
@@ -158,8 +163,8 @@ final class EntryLoader {
         continue;
       }
       sample = entry.stored().file();
-      if (entry.fresh() && rowsOf(entry) <= room) {
-        room -= rowsOf(entry);
+      if (entry.fresh() && bytesOf(entry) <= room) {
+        room -= bytesOf(entry);
         packs.computeIfAbsent(sample.key(), _ -> new ArrayList<>()).add(entry);
       } else {
         files.add(cache.hold(entry.stored()));
@@ -191,10 +196,7 @@ final class EntryLoader {
   /** It blocks. */
   private Runs readPack(List<Entry> pack) {
     List<StoredSegment> stored = pack.stream().map(Entry::stored).toList();
-    List<RowBatch> runs =
-        PackReader.read(around.objects(), stored).stream()
-            .map(segment -> share.select(segment.toBatch()))
-            .toList();
+    List<RowBatch> runs = PackReader.rows(around.objects(), stored, share::select);
     context.intake().countBytes(stored.stream().mapToLong(each -> each.file().length()).sum());
     int[] ends = runs.stream().mapToInt(RowBatch::rows).toArray();
     Counts.accumulate(ends);
@@ -202,12 +204,14 @@ final class EntryLoader {
   }
 
   private CompletableFuture<Boolean> intoTail(List<Entry> pack, CompletableFuture<Runs> coming) {
-    long rows = rowsOf(pack);
-    rowsOnTheirWay += rows;
+    long bytes = bytesOf(pack);
+    bytesOnTheirWay += bytes;
+    tail.expect(bytes);
     return coming
         .whenCompleteAsync(
             (runs, failure) -> {
-              rowsOnTheirWay -= rows;
+              bytesOnTheirWay -= bytes;
+              tail.expect(-bytes);
               if (failure == null && !closed) {
                 tail.addWhole(pack, runs.rows, runs.ends);
               }
@@ -217,14 +221,15 @@ final class EntryLoader {
   }
 
   private long room() {
-    return Math.min(MAX_ROWS_AT_ONCE, tail.roomInRows()) - rowsOnTheirWay;
+    return Math.min(MAX_BYTES_AT_ONCE - bytesOnTheirWay, tail.room());
   }
 
-  private static long rowsOf(List<Entry> entries) {
-    return entries.stream().mapToLong(EntryLoader::rowsOf).sum();
+  private long bytesOf(List<Entry> entries) {
+    return entries.stream().mapToLong(this::bytesOf).sum();
   }
 
-  private static long rowsOf(Entry entry) {
-    return entry.stored().summary().rows();
+  private long bytesOf(Entry entry) {
+    StoredSegment stored = entry.stored();
+    return Segment.mostBytesAsBatch(types, stored.summary().rows(), stored.file().length());
   }
 }

@@ -109,7 +109,7 @@ public final class TableReplica {
     added.removeIf(entry -> entry.data() == null || !share.overlaps(entry));
     boolean cold = prepared == null;
     prepared = table;
-    loaded = loader.load(added, epoch, cold);
+    loaded = loader.load(added, table.schema(), epoch, cold);
     return loaded;
   }
 

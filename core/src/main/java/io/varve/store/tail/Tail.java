@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * scan's cost follows its own rows and not the number of writers. Only the store's loop calls this.
  */
 public final class Tail {
-  private static final int USUAL_ROW_BYTES = 128;
 
   /** Queries read this many rows unsorted or without rollups before writers are slowed. */
   private static final int MAX_ROWS_MERGING = 500_000;
@@ -70,9 +69,14 @@ public final class Tail {
     return blocks.rowsMerging() <= TailBlocks.MERGE_ROWS;
   }
 
-  /** About how many more rows it can take. */
-  public long roomInRows() {
-    return memory.roomFor(charged) / USUAL_ROW_BYTES;
+  /** How many more bytes of rows it can take, beside those on their way to any tail. */
+  public long room() {
+    return memory.roomFor(charged) - memory.onTheirWay();
+  }
+
+  /** Notes bytes of rows that are on their way, or with a negative size that they have come. */
+  public void expect(long bytes) {
+    memory.expect(bytes);
   }
 
   /** Whether every row of a committed origin has come. */

@@ -16,6 +16,7 @@ public final class TailMemory {
 
   private final long capacity;
   private volatile long used;
+  private long onTheirWay;
 
   public TailMemory(long capacity) {
     this.capacity = capacity;
@@ -28,6 +29,14 @@ public final class TailMemory {
   @SuppressWarnings("NonAtomicVolatileUpdate") // It has one writer.
   void add(long bytes) {
     used += bytes;
+  }
+
+  void expect(long bytes) {
+    onTheirWay += bytes;
+  }
+
+  long onTheirWay() {
+    return onTheirWay;
   }
 
   /** How much more a tail that holds so many bytes may take. */

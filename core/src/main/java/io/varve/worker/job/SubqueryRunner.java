@@ -16,13 +16,21 @@ import io.varve.worker.env.WorkerContext;
 import io.varve.worker.rewrite.InputSplit;
 import io.varve.worker.rewrite.Passes;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /**
  * Runs the subqueries and joined tables of a job's statement, on the rows committed at its lock.
+ *
+ * @param heldBytes the rows of the parts so far, which stay until the statement is bound
  */
-record SubqueryRunner(WorkerContext context, Timeline tables, BooleanSupplier cancelled)
+record SubqueryRunner(
+    WorkerContext context, Timeline tables, BooleanSupplier cancelled, AtomicLong heldBytes)
     implements PlanRunner {
+  SubqueryRunner(WorkerContext context, Timeline tables, BooleanSupplier cancelled) {
+    this(context, tables, cancelled, new AtomicLong());
+  }
+
   @Override
   public Limits limits() {
     return new Limits(
@@ -34,23 +42,30 @@ record SubqueryRunner(WorkerContext context, Timeline tables, BooleanSupplier ca
         true);
   }
 
-  /** One part at a time, as each may take all the memory that a job has for queries. */
+  /** One part at a time, as each may take all the memory that those before have left. */
   @Override
   public CompletableFuture<RowBatch> run(PlannedQuery plan, boolean lookup) {
-    CompletableFuture<RowBatch> rows = start(plan);
+    CompletableFuture<RowBatch> rows =
+        start(plan)
+            .thenApply(part -> {
+              heldBytes.addAndGet(part.heapBytes());
+              return part;
+            });
     // A failure is the binder's to judge: it has another plan for groups that are too many.
     rows.handle((_, _) -> true).join();
     return rows;
   }
 
   CompletableFuture<RowBatch> start(PlannedQuery plan) {
+    limits().check(heldBytes.get(), 0, 0);
     if (!(plan.source() instanceof Source.Table(String name))) {
       return CompletableFuture.completedFuture(LocalStages.runAll(plan, limits()));
     }
     TableView table = tables.requireTable(name);
     CompiledSelect first =
         CompiledSelect.compile(plan.stages().getFirst(), table.schema().types(), Functions.LIBRARY);
-    Scan scan = first.open(plan.params(), limits());
+    Limits left = limits().withMaxBytes(limits().maxBytes() - heldBytes.get());
+    Scan scan = first.open(plan.params(), left);
     return new Passes(context, context.jobs(), context.fetches(), -1, false)
         .run(
             new InputSplit(JobSource.committedIn(table, first.timeRange(plan.params())), Slots.ALL),

@@ -13,6 +13,7 @@ import java.lang.foreign.MemorySegment;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -96,10 +97,18 @@ public final class ReplaceWriter {
       }
       current.add(row);
     }
-    members.forEach((start, listed) -> bucketAt(start).add(rows.take(listed.toIntArray())));
-    heldBytes +=
-        2L * Integer.BYTES * times.rows()
-            + (long) members.size() * rows.width() * VIEW_BYTES_PER_COLUMN;
+    heldBytes += 2L * Integer.BYTES * times.rows();
+    long ofRows = heldBytes;
+    long ofViews = 0;
+    for (Map.Entry<Long, IntList> listed : members.entrySet()) {
+      bucketAt(listed.getKey()).add(rows.take(listed.getValue().toIntArray()));
+      ofViews += (long) rows.width() * VIEW_BYTES_PER_COLUMN;
+      heldBytes = ofRows + ofViews;
+      if (ofViews > maxHeldBytes) {
+        flush();
+        ofViews = 0;
+      }
+    }
   }
 
   private List<BlockView> bucketAt(long time) {

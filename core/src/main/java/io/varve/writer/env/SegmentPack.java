@@ -3,9 +3,12 @@ package io.varve.writer.env;
 import io.varve.schema.TableSchema;
 import io.varve.segment.EncodedSegment;
 import io.varve.segment.SegmentWriter;
+import io.varve.segment.bytes.HeapBudget;
+import io.varve.segment.column.Block;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredSegment;
+import io.varve.writer.live.BucketedRows;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,16 +19,36 @@ public final class SegmentPack {
   /** A smaller segment is quick to scan, and a merge will soon replace it. */
   private static final int MIN_ROWS_FOR_ROLLUPS = 30_000;
 
+  /** Each is copied into the object. */
+  private static final int COPIES_OF_SEGMENTS = 2;
+
   private SegmentPack() {}
 
   /** One segment for each bucket, in order. */
   public static List<EncodedSegment> encode(TableSchema schema, Collection<RowBatch> buckets) {
-    return buckets.stream()
-        .map(run ->
-            run.rows() < MIN_ROWS_FOR_ROLLUPS
-                ? SegmentWriter.writeWithoutRollups(schema, run)
-                : SegmentWriter.write(schema, run))
-        .toList();
+    return buckets.stream().map(run -> encode(schema, run, HeapBudget.unlimited())).toList();
+  }
+
+  /** The same within a budget, which is left charged for the segments and for their upload. */
+  public static List<EncodedSegment> encode(
+      TableSchema schema, BucketedRows rows, HeapBudget budget) {
+    List<EncodedSegment> segments = new ArrayList<>();
+    for (int run = 0; run < rows.buckets().length; run++) {
+      try (HeapBudget writing = budget.scope()) {
+        segments.add(encode(schema, rows.run(run), writing));
+      }
+      budget.take((long) COPIES_OF_SEGMENTS * segments.getLast().bytes().length);
+    }
+    return segments;
+  }
+
+  private static EncodedSegment encode(TableSchema schema, Block run, HeapBudget budget) {
+    return SegmentWriter.write(schema, List.of(run), run.rows() >= MIN_ROWS_FOR_ROLLUPS, budget);
+  }
+
+  /** The least heap that it takes to encode and upload rows in so many buckets. */
+  public static long leastBytes(TableSchema schema, int buckets) {
+    return SegmentWriter.leastBytes(schema) * COPIES_OF_SEGMENTS * buckets;
   }
 
   public static long size(List<EncodedSegment> segments) {

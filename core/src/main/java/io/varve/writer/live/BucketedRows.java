@@ -6,6 +6,7 @@ import io.varve.segment.column.RowBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * A chunk's rows, as one batch with a run for each bucket. Within a run they keep their order.
@@ -55,6 +56,16 @@ public record BucketedRows(long[] buckets, int[] ends, RowBatch rows) {
   /** Each run's rows, read in place. */
   public BlockView run(int run) {
     return BlockView.of(rows).slice(ends[run] - size(run), ends[run]);
+  }
+
+  /** The rows of the runs that have at most so many. */
+  public RowBatch runsUpTo(int most) {
+    int[] kept =
+        IntStream.range(0, ends.length)
+            .filter(run -> size(run) <= most)
+            .flatMap(run -> IntStream.range(ends[run] - size(run), ends[run]))
+            .toArray();
+    return kept.length == rows.rows() ? rows : rows.take(kept);
   }
 
   public int size(int run) {

@@ -15,20 +15,19 @@ import io.varve.input.BatchReader;
 import io.varve.input.TimeWindow;
 import io.varve.rpc.Rpc;
 import io.varve.schema.TableSchema;
-import io.varve.segment.column.RowBatch;
+import io.varve.segment.bytes.HeapBudget;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Outcome;
 import io.varve.writer.env.SegmentPack;
 import io.varve.writer.env.WriterEnv;
+import io.varve.writer.live.BucketedRows;
 import io.varve.writer.stream.TaskMeters;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -188,32 +187,34 @@ public final class Appender {
               undecoded.remove();
               ParsedBatch batch = parse(append, table.schema(), window, share);
               if (!batch.scattered(scatteredBuckets)) {
-                return commitAlone(batch, table);
+                return commitAlone(batch, table, share);
               }
               return other
                   .offer(append, table.id(), timeline)
                   .thenCompose(done ->
                       done.map(CompletableFuture::completedFuture)
-                          .orElseGet(() -> commitShared(batch, table)));
+                          .orElseGet(() -> commitShared(batch, table, share)));
             },
             decoders);
   }
 
   /** It encodes on this thread. */
-  private CompletableFuture<Appended> commitAlone(ParsedBatch batch, TableView table) {
-    return CompletableFuture.completedFuture(encode(batch))
+  private CompletableFuture<Appended> commitAlone(
+      ParsedBatch batch, TableView table, MemoryBudget.Share share) {
+    return CompletableFuture.completedFuture(encode(batch, share))
         .thenComposeAsync(encoded -> queueOf(table).add(encoded), loop)
         .thenApply(outcome -> acknowledge(batch, table, outcome));
   }
 
-  private CompletableFuture<Appended> commitShared(ParsedBatch batch, TableView table) {
+  private CompletableFuture<Appended> commitShared(
+      ParsedBatch batch, TableView table, MemoryBudget.Share share) {
     return CompletableFuture.completedFuture(batch)
         .thenComposeAsync(_ -> sharedQueueOf(table).add(batch), loop)
         .thenCompose(outcome ->
             outcome.isPresent()
                 ? CompletableFuture.completedFuture(acknowledge(batch, table, outcome.get()))
                 : CompletableFuture.completedFuture(batch)
-                    .thenComposeAsync(_ -> commitAlone(batch, table), decoders));
+                    .thenComposeAsync(_ -> commitAlone(batch, table, share), decoders));
   }
 
   private ParsedBatch parse(
@@ -225,38 +226,44 @@ public final class Appender {
             schema,
             window,
             bytes -> share.grow(COPIES_OF_ROWS * bytes));
-    SortedMap<Long, RowBatch> buckets = batch.rows().byBucket(schema.segmentGranularity());
-    if (buckets.size() > MAX_BUCKETS) {
+    BucketedRows rows = BucketedRows.of(batch.rows(), schema.segmentGranularity());
+    requireFewBuckets(schema, rows.buckets().length);
+    return new ParsedBatch(
+        append.producer(), append.seq(), append.sending(), batch.digest(), schema, rows);
+  }
+
+  private void requireFewBuckets(TableSchema schema, int buckets) {
+    if (buckets > MAX_BUCKETS) {
       throw new VarveException(
           ErrorCode.TOO_LARGE,
           "The batch has rows in %d segment buckets, and the limit is %d: check its times, or split it"
-              .formatted(buckets.size(), MAX_BUCKETS));
+              .formatted(buckets, MAX_BUCKETS));
     }
-    return new ParsedBatch(
-        append.producer(),
-        append.seq(),
-        append.sending(),
-        batch.digest(),
-        schema,
-        batch.rows(),
-        buckets);
+    if (SegmentPack.leastBytes(schema, buckets) > memory.capacity()) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "The batch has rows in %d segment buckets of %d columns, which need more than the writer's %d MiB for appends: split it by time"
+              .formatted(buckets, schema.columns().size(), memory.capacity() >> 20));
+    }
   }
 
-  private static PushQueue.Encoded encode(ParsedBatch batch) {
-    List<RowBatch> runs = List.copyOf(batch.buckets().values());
+  private static PushQueue.Encoded encode(ParsedBatch batch, MemoryBudget.Share share) {
+    // What was charged for the second copy of the rows goes to their segments first.
+    long kept = share.held() - batch.rows().heapBytes();
+    HeapBudget budget = HeapBudget.asking(peak -> share.growTo(kept + peak));
     return new PushQueue.Encoded(
         batch.producer(),
         batch.seq(),
         batch.sending(),
         batch.digest(),
-        SegmentPack.encode(batch.schema(), runs),
-        runs);
+        SegmentPack.encode(batch.schema(), batch.bucketed(), budget),
+        batch.bucketed());
   }
 
   private SharedPushQueue sharedQueueOf(TableView table) {
     sharedQueues.values().removeIf(SharedPushQueue::isIdle);
     return sharedQueues.computeIfAbsent(
-        table.id(), _ -> new SharedPushQueue(loop, env, recent, random, table));
+        table.id(), _ -> new SharedPushQueue(loop, env, memory, recent, random, table));
   }
 
   private PushQueue queueOf(TableView table) {

@@ -36,6 +36,19 @@ final class MemoryBudget {
       }
     }
 
+    /** As {@link #grow}, if it holds less than this. */
+    void growTo(long bytes) {
+      synchronized (MemoryBudget.this) {
+        grow(Math.max(0, bytes - held));
+      }
+    }
+
+    long held() {
+      synchronized (MemoryBudget.this) {
+        return held;
+      }
+    }
+
     void shrinkTo(long bytes) {
       synchronized (MemoryBudget.this) {
         long freed = Math.max(0, held - bytes);
@@ -47,6 +60,10 @@ final class MemoryBudget {
     void release() {
       shrinkTo(0);
     }
+  }
+
+  long capacity() {
+    return capacity;
   }
 
   Share newShare() {

@@ -4,12 +4,12 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
 import io.varve.segment.EncodedSegment;
-import io.varve.segment.column.RowBatch;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.writer.env.SegmentPack;
 import io.varve.writer.env.WriterEnv;
+import io.varve.writer.live.BucketedRows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -34,7 +34,7 @@ final class PushQueue {
       long sending,
       long digest,
       List<EncodedSegment> segments,
-      List<RowBatch> rows) {}
+      BucketedRows rows) {}
 
   private record Waiting(Encoded batch, CompletableFuture<Outcome> outcome) {}
 
@@ -110,7 +110,7 @@ final class PushQueue {
     List<StoredSegment> stored =
         SegmentPack.upload(
             env, batches.stream().flatMap(each -> each.segments().stream()).toList());
-    recent.add(stored, batches.stream().flatMap(each -> each.rows().stream()).toList());
+    recent.add(stored, batches.stream().map(Encoded::rows).toList());
     List<Command.Batch> named = new ArrayList<>();
     int from = 0;
     for (Encoded batch : batches) {

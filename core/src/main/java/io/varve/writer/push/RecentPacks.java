@@ -9,6 +9,7 @@ import io.varve.cluster.api.LiveChunk;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Entry;
 import io.varve.timeline.StoredSegment;
+import io.varve.writer.live.BucketedRows;
 import io.varve.writer.live.HeldChunk;
 import io.varve.writer.live.LiveLog;
 import java.util.LinkedHashMap;
@@ -33,19 +34,21 @@ final class RecentPacks {
     this.capacityBytes = capacityBytes;
   }
 
-  /** Keeps the rows of a pack's small segments. {@code rows} has a batch for each segment. */
-  void add(List<StoredSegment> segments, List<RowBatch> rows) {
+  /** Keeps the rows of a pack's small segments. {@code batches} have a run for each segment. */
+  void add(List<StoredSegment> segments, List<BucketedRows> batches) {
     int[] small =
-        IntStream.range(0, rows.size())
+        IntStream.range(0, segments.size())
             .filter(run -> segments.get(run).summary().rows() <= Entry.MAX_FRESH_ROWS)
             .toArray();
-    if (small.length == 0) {
+    if (small.length == 0
+        || batches.stream().mapToLong(each -> each.rows().heapBytes()).sum() > capacityBytes) {
       return;
     }
-    RowBatch all = RowBatch.concat(IntStream.of(small).mapToObj(rows::get).toList());
+    RowBatch all =
+        RowBatch.concat(batches.stream().map(each -> each.runsUpTo(Entry.MAX_FRESH_ROWS)).toList());
     long[] offsets =
         IntStream.of(small).mapToLong(run -> segments.get(run).file().offset()).toArray();
-    int[] ends = IntStream.of(small).map(run -> rows.get(run).rows()).toArray();
+    int[] ends = IntStream.of(small).map(run -> (int) segments.get(run).summary().rows()).toArray();
     Counts.accumulate(ends);
     var held = new Held(new HeldChunk(0, loop.nanos(), offsets, ends, all), all.heapBytes());
     synchronized (this) {

@@ -4,6 +4,8 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
 import io.varve.schema.TableSchema;
+import io.varve.segment.EncodedSegment;
+import io.varve.segment.bytes.HeapBudget;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
@@ -11,9 +13,11 @@ import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.writer.env.SegmentPack;
 import io.varve.writer.env.WriterEnv;
+import io.varve.writer.live.BucketedRows;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -45,6 +49,7 @@ final class SharedPushQueue {
 
   private final Loop loop;
   private final WriterEnv env;
+  private final MemoryBudget memory;
   private final RecentPacks recent;
   private final RandomGenerator random;
   private final TableView table;
@@ -54,7 +59,13 @@ final class SharedPushQueue {
   private boolean timerSet;
 
   SharedPushQueue(
-      Loop loop, WriterEnv env, RecentPacks recent, RandomGenerator random, TableView table) {
+      Loop loop,
+      WriterEnv env,
+      MemoryBudget memory,
+      RecentPacks recent,
+      RandomGenerator random,
+      TableView table) {
+    this.memory = memory;
     this.loop = loop;
     this.env = env;
     this.recent = recent;
@@ -101,8 +112,11 @@ final class SharedPushQueue {
     List<ParsedBatch> batches = group.stream().map(Waiting::batch).toList();
     loop.await(
         CompletableFuture.supplyAsync(() -> upload(request, batches), env.background())
-            .thenCompose(env.metadata()::submit),
-        outcome -> finish(group, outcome),
+            .thenCompose(command ->
+                command
+                    .map(each -> env.metadata().submit(each).thenApply(Optional::of))
+                    .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))),
+        outcome -> outcome.ifPresentOrElse(each -> finish(group, each), () -> disband(group)),
         failure -> fail(group, failure));
     sendNext();
   }
@@ -117,19 +131,37 @@ final class SharedPushQueue {
             && waiting.getFirst().batch.schema().equals(schema); ) {
       ParsedBatch next = waiting.getFirst().batch;
       rows += next.rows().rows();
-      buckets.addAll(next.buckets().keySet());
+      Arrays.stream(next.bucketed().buckets()).forEach(buckets::add);
       group.add(waiting.removeFirst());
     }
     return group;
   }
 
-  /** It blocks. */
-  private Command upload(long request, List<ParsedBatch> batches) {
+  /** Nothing if there is no memory to encode them together. It blocks. */
+  private Optional<Command> upload(long request, List<ParsedBatch> batches) {
     TableSchema schema = batches.getFirst().schema();
-    RowBatch all = RowBatch.concat(batches.stream().map(ParsedBatch::rows).toList());
-    List<RowBatch> runs = List.copyOf(all.byBucket(schema.segmentGranularity()).values());
-    List<StoredSegment> stored = SegmentPack.upload(env, SegmentPack.encode(schema, runs));
-    recent.add(stored, runs);
+    List<RowBatch> parts = batches.stream().map(ParsedBatch::rows).toList();
+    MemoryBudget.Share share = memory.newShare();
+    try {
+      BucketedRows rows;
+      List<EncodedSegment> segments;
+      try {
+        HeapBudget budget = HeapBudget.asking(share::growTo);
+        budget.take(parts.stream().mapToLong(RowBatch::heapBytes).sum());
+        rows = BucketedRows.of(RowBatch.concat(parts), schema.segmentGranularity());
+        segments = SegmentPack.encode(schema, rows, budget);
+      } catch (VarveException noRoom) {
+        return Optional.empty();
+      }
+      List<StoredSegment> stored = SegmentPack.upload(env, segments);
+      recent.add(stored, List.of(rows));
+      return Optional.of(commandFor(request, batches, stored));
+    } finally {
+      share.release();
+    }
+  }
+
+  private Command commandFor(long request, List<ParsedBatch> batches, List<StoredSegment> stored) {
     return new Command.PushShared(
         request,
         table.name(),
@@ -140,6 +172,13 @@ final class SharedPushQueue {
                     each.producer(), each.seq(), each.digest(), List.of(), each.sending()))
             .toList(),
         stored);
+  }
+
+  /** Each batch then finds out by itself whether it fits. */
+  private void disband(List<Waiting> group) {
+    inFlight--;
+    group.forEach(each -> each.outcome.complete(Optional.empty()));
+    sendNext();
   }
 
   private void finish(List<Waiting> group, Outcome outcome) {

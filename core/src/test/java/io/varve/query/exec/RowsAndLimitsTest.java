@@ -82,6 +82,17 @@ class RowsAndLimitsTest {
   }
 
   @Test
+  void longStringsAreReadAndDroppedAFewAtATime() {
+    String padding = "x".repeat(100_000);
+    RowBatch texts = rowsOf(TEXT, IntStream.range(0, 500).mapToObj(i -> padding + i).toArray());
+    Select top = page(rows(null, TEXT), List.of(SortKey.of(TEXT, true)), 0, 1);
+
+    RowBatch result = compile(top).run(Params.NONE, limits(8 << 20, 0, 2), texts);
+
+    assertThat(result.value(0, 0)).isEqualTo(padding + 99);
+  }
+
+  @Test
   void aLimitStopsReading() {
     Scan scan = compile(page(rows(null, KEY), List.of(), 5, 2)).open(Params.NONE, Limits.NONE);
     scan.add(KEYS);

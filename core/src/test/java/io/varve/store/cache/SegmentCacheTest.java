@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +36,7 @@ final class SegmentCacheTest {
   /** Enough for a segment to be kept as a file. */
   private static final int ROWS = 10_000;
 
+  private static final long SMALL_ROOM = 100_000;
   private static final long ROOMY = Long.MAX_VALUE;
 
   private final VirtualLoop loop = new VirtualLoop();
@@ -124,7 +126,7 @@ final class SegmentCacheTest {
     StoredSegment kept = upload("data/1-1");
     loadAll(start(ROOMY), List.of(kept, upload("data/1-2")));
 
-    DiskCopies restarted = new DiskCopies(objects, folder, new PagePool(Long.MAX_VALUE));
+    DiskCopies restarted = new DiskCopies(objects, folder, new PagePool(Long.MAX_VALUE), ROOMY);
     restarted.open(kept);
     restarted.removeLeftovers();
 
@@ -201,13 +203,37 @@ final class SegmentCacheTest {
     assertThat(load(cache, entry).rows()).as("for a query on an old image").isEqualTo(ROWS);
   }
 
+  @Test
+  void smallSegmentsBeyondTheirMemoryGoToTheDisk() throws IOException {
+    SegmentCache cache = start(ROOMY);
+    List<CachedSegment> held =
+        IntStream.range(0, 40).mapToObj(i -> cache.hold(upload("data/1-" + i, 300))).toList();
+    assertThat(held).allMatch(entry -> entry.file.length() < LocalCopies.SMALL_BYTES);
+    held.forEach(entry -> assertThat(load(cache, entry).toBatch().rows()).isEqualTo(300));
+    long onDisk = cachedFiles().stream().mapToLong(path -> path.toFile().length()).sum();
+    assertThat(cache.loadedBytes() - onDisk).isBetween(SMALL_ROOM / 2, SMALL_ROOM);
+
+    held.forEach(cache::release);
+    loop.run(60_000);
+    cache.evictReleased(loop.nanos());
+    load(cache, cache.hold(upload("data/2-1", 300)));
+    assertThat(cachedFiles()).as("once there is room again").isEmpty();
+  }
+
   private SegmentCache start(long capacity) {
     return new SegmentCache(
-        new DiskCopies(objects, folder, new PagePool(Long.MAX_VALUE)), loop, loop, capacity);
+        new DiskCopies(objects, folder, new PagePool(Long.MAX_VALUE), SMALL_ROOM),
+        loop,
+        loop,
+        capacity);
   }
 
   private StoredSegment upload(String key) {
-    RowBatch rows = SampleRows.random(new Random(key.hashCode()), ROWS, 0);
+    return upload(key, ROWS);
+  }
+
+  private StoredSegment upload(String key, int count) {
+    RowBatch rows = SampleRows.random(new Random(key.hashCode()), count, 0);
     EncodedSegment encoded = SegmentWriter.write(SampleRows.schema(List.of("key")), rows);
     objects.put(key, encoded.bytes());
     return new StoredSegment(new FileRef(key, 0, encoded.bytes().length), encoded.summary());

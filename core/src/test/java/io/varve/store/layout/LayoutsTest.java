@@ -9,6 +9,7 @@ import io.varve.schema.Granularity;
 import io.varve.schema.Slots;
 import io.varve.segment.SampleRows;
 import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.RowBatchBuilder;
 import io.varve.store.StoreRig;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store that derives layouts must answer as a plain scan does. {@code -Dseeds=N} runs more. */
 final class LayoutsTest {
@@ -276,6 +278,28 @@ final class LayoutsTest {
     store.pass(Duration.ofMinutes(1));
     choose(store, next);
     assertThat(store.readBy(next).rawRows()).isZero();
+  }
+
+  /** The rig derives in a third of a GiB. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 20_000})
+  void aSummaryIsMadeOnlyIfItsStringsFitTheHeapForDeriving(int length) {
+    StoreRig store = new StoreRig(random, 0, ROOMY);
+    for (int hour = 0; hour < 4; hour++) {
+      RowBatchBuilder rows = new RowBatchBuilder(store.schema().types());
+      for (int row = 0; row < 1_000; row++) {
+        rows.putLong(0, START + hour * HOUR);
+        rows.putString(2, hour + "/" + row + "x".repeat(length));
+        rows.endRow();
+      }
+      store.append(START + hour * HOUR, rows.build());
+    }
+    String sql = "SELECT COUNT(*) FROM t WHERE text LIKE '%/7x%'";
+    choose(store, sql);
+    choose(store, sql);
+
+    assertThat(store.layouts().getFirst().summaries()).isEqualTo(length == 20 ? 1 : 0);
+    assertThat(store.ask(sql, Slots.ALL, true).rows()).containsExactly("[4]");
   }
 
   private static void choose(StoreRig store, String sql) {

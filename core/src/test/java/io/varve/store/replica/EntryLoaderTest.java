@@ -6,11 +6,21 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.LiveChunk;
 import io.varve.cluster.api.LivePace;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Granularity;
+import io.varve.schema.TableSchema;
+import io.varve.segment.column.RowBatchBuilder;
+import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.TableView;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A store reads an append's object only if the rows will not come from its writer. */
 class EntryLoaderTest extends ReplicaRig {
@@ -95,6 +105,32 @@ class EntryLoaderTest extends ReplicaRig {
     CompletableFuture<?> loading = replica.prepare(committed, EPOCH);
     loop.run(LivePace.USUAL.overdue().toMillis());
     assertThat(loading).isCompleted();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, 0", "0, 4000"})
+  void rowsThatAreTooWideForTheTailAreReadFromTheirFile(int moreColumns, int textLength) {
+    List<Column> columns = new ArrayList<>(schema.columns());
+    IntStream.range(0, moreColumns).forEach(i -> columns.add(new Column("c" + i, ColumnType.LONG)));
+    var wide =
+        new TableSchema(
+            schema.time(), columns, Granularity.HOUR, schema.clusterBy(), List.of(), null);
+    RowBatchBuilder many = new RowBatchBuilder(wide.types());
+    for (int row = 0; row < 10_000; row++) {
+      many.putLong(0, row);
+      many.putString(2, row + "x".repeat(textLength));
+      many.endRow();
+    }
+    var bucket = new Bucket(0, 1, 0, List.of(append(Entry.Source.PUSH, many.build())), List.of());
+    var pushed = new TableView(1, "t", wide, List.of(bucket), List.of(), List.of(), List.of());
+
+    CompletableFuture<?> loading = replica.prepare(pushed, EPOCH);
+    packRead.completeExceptionally(new VarveException(ErrorCode.NOT_FOUND, "freed"));
+    loop.run(1);
+
+    assertThat(loading).isCompleted();
+    assertThat(freshRows(pushed)).isZero();
+    assertThat(tailMemory.used()).isZero();
   }
 
   private void assertReadFromItsObject(CompletableFuture<?> loading) {

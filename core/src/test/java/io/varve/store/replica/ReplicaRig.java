@@ -65,6 +65,7 @@ abstract class ReplicaRig implements Rpc {
           return super.get(key, offset, length);
         }
       };
+  final TailMemory tailMemory = new TailMemory(32 << 20);
   final TableReplica replica = replica();
   final TableView committed = view(List.of(append(Entry.Source.STREAM)), List.of());
   final TableView live =
@@ -95,7 +96,11 @@ abstract class ReplicaRig implements Rpc {
   }
 
   Entry append(Entry.Source source) {
-    EncodedSegment encoded = SegmentWriter.write(schema, rows);
+    return append(source, rows);
+  }
+
+  Entry append(Entry.Source source, RowBatch appended) {
+    EncodedSegment encoded = SegmentWriter.write(schema, appended);
     FileRef file = new FileRef("data/2-1", 0, encoded.bytes().length);
     objects.put(file.key(), encoded.bytes());
     var stored = new StoredSegment(file, encoded.summary());
@@ -131,7 +136,7 @@ abstract class ReplicaRig implements Rpc {
         new ReplicaContext(
             around,
             cache,
-            new TailMemory(ROOMY),
+            tailMemory,
             storage,
             () -> false,
             () -> 0,

@@ -12,6 +12,8 @@ import io.varve.cluster.api.WriterApi.Appended;
 import io.varve.input.InputFormat;
 import io.varve.rpc.Method;
 import io.varve.rpc.Rpc;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
 import io.varve.timeline.command.Command;
 import io.varve.writer.stream.FakeMetadata.Fate;
 import io.varve.writer.stream.WriterRig;
@@ -186,6 +188,21 @@ class AppenderTest {
     assertThat(first).isCompleted();
     assertThat(refused(send(null, 0, "{\"ts\":0}\n".repeat(400_000))))
         .isEqualTo(ErrorCode.TOO_LARGE);
+    assertThat(appender.isIdle()).isTrue();
+  }
+
+  @Test
+  void aWideTablesBucketsAreChargedForTheirSegments() {
+    rig.putTable(
+        IntStream.range(0, 100)
+            .mapToObj(i -> new Column("c" + i, ColumnType.LONG))
+            .toArray(Column[]::new));
+    IntFunction<String> hours =
+        count ->
+            IntStream.range(0, count).mapToObj(id -> row(id, id)).collect(Collectors.joining("\n"));
+
+    assertThat(refused(send(null, 0, hours.apply(2_000)))).isEqualTo(ErrorCode.TOO_LARGE);
+    assertThat(acknowledged(send(null, 0, hours.apply(500))).rows()).isEqualTo(500);
     assertThat(appender.isIdle()).isTrue();
   }
 

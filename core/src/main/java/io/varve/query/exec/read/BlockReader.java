@@ -4,7 +4,9 @@ import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.Scratch;
 import io.varve.segment.TimeIndex;
 import io.varve.segment.column.Block;
+import io.varve.segment.column.Dictionary;
 import io.varve.segment.column.RowRange;
+import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ final class BlockReader {
   private final Runnable checkpoint;
   private final BooleanSupplier checkpointDue;
   private int unchecked;
+  private long uncheckedText;
 
   /**
    * A few rows from each of many zones wait here to be tested further and read together, so that
@@ -182,15 +185,37 @@ final class BlockReader {
 
   /** Adds the rows that follow {@code from}, or those listed if that is -1. */
   private void add(Block block, int from, int count, Gatherer out) {
-    if (count > 0) {
+    long mostText = count == 0 ? 0 : count * out.mostTextOfARow(block);
+    if (mostText > Dictionary.BYTES_AT_ONCE) {
+      addInPieces(block, from, count, out);
+    } else if (count > 0) {
       out.add(block, from, from < 0 ? rows : null, count);
+      uncheckedText += mostText;
+    }
+  }
+
+  /** For rows whose strings may be long. Each piece is paid for first, and then let go. */
+  private void addInPieces(Block block, int from, int count, Gatherer out) {
+    for (int first = 0, end = 0; first < count && !sink.full(); first = end) {
+      long text = 0;
+      for (; end < count && text < Dictionary.BYTES_AT_ONCE; end++) {
+        text += out.textOf(block, from < 0 ? rows[end] : from + end);
+      }
+      sink.expectText(text);
+      int[] listed = from < 0 ? Arrays.copyOfRange(rows, first, end) : null;
+      out.add(block, from < 0 ? from : from + first, listed, end - first);
+      uncheckedText += text;
+      worked(0);
     }
   }
 
   private void worked(int rows) {
     unchecked += rows;
-    if (unchecked >= ROWS_BETWEEN_CHECKS || checkpointDue.getAsBoolean()) {
+    if (unchecked >= ROWS_BETWEEN_CHECKS
+        || uncheckedText >= Dictionary.BYTES_AT_ONCE
+        || checkpointDue.getAsBoolean()) {
       unchecked = 0;
+      uncheckedText = 0;
       checkpoint.run();
     }
   }

@@ -61,6 +61,26 @@ final class Gatherer {
     timeless = allAlike;
   }
 
+  /** The most that the strings of any one of a block's rows can take. */
+  long mostTextOfARow(Block block) {
+    long bytes = 0;
+    for (Input input : inputs) {
+      bytes += input.strings == null ? 0 : block.dictionary(input.source).longest();
+    }
+    return bytes;
+  }
+
+  /** What the strings of one row take. */
+  long textOf(Block block, int row) {
+    long bytes = 0;
+    for (Input input : inputs) {
+      if (input.strings != null && !block.isNull(input.source, row)) {
+        bytes += block.dictionary(input.source).lengthOf((int) block.get(input.source, row));
+      }
+    }
+    return bytes;
+  }
+
   /** Adds {@code count} rows: those listed, or else those that follow {@code from}. */
   void add(Block block, int from, int @Nullable [] rows, int count) {
     if (count >= OWN_BATCH_ROWS || size + count > Cells.CAPACITY) {

@@ -86,7 +86,7 @@ final class LikeFilter extends ColumnFilter {
     byte[] known = outcomes;
     int unknown = 0;
     int at = from;
-    for (; at < to && unknown < AT_ONCE; at++) {
+    for (int most = atOnce(); at < to && unknown < most; at++) {
       byte outcome = known == null ? UNKNOWN : known[(int) codes[at]];
       if (outcome == UNKNOWN) {
         fetchedFor[unknown] = at;
@@ -106,11 +106,15 @@ final class LikeFilter extends ColumnFilter {
   }
 
   private void sweep(byte[] known) {
-    for (int from = 0; from < known.length; from += AT_ONCE) {
+    for (int from = 0, most = atOnce(); from < known.length; from += most) {
       fetched.clear();
-      dictionary.copyTo(from, Math.min(known.length, from + AT_ONCE), fetched);
+      dictionary.copyTo(from, Math.min(known.length, from + most), fetched);
       testFetched(known, from);
     }
+  }
+
+  private int atOnce() {
+    return Math.clamp(Dictionary.BYTES_AT_ONCE / Math.max(1, dictionary.longest()), 1, AT_ONCE);
   }
 
   private void test(int count) {

@@ -8,6 +8,7 @@ import io.varve.query.exec.kernel.Workspace;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.plan.SortKey;
+import io.varve.segment.column.Dictionary;
 import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.Vector;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -114,7 +115,8 @@ public final class RowCollector {
   private void added(int rows) {
     size += rows;
     sorted = !ordered();
-    if ((size - Cells.CAPACITY) / 2 > wanted) {
+    if ((size - Cells.CAPACITY) / 2 > wanted
+        || (size / 2 > wanted && bytes() > Dictionary.BYTES_AT_ONCE)) {
       trim();
     }
   }
