@@ -48,6 +48,8 @@ class EventTimesTest {
           ISO     | 27-01-05             | day first
           ISO     | 2027-02-30           | not a valid time
           ISO     | 2027-01-05T24:30     | not a valid time
+          ISO     | 2027-01-05T10:20.5Z  | not a valid time
+          ISO     | 5 Jan 2027 1:20.3 PM | not a valid time
           ISO     | 2027-01-05 10:20 EST | not a valid time
           ISO     | 1799144430           | time format is iso
           ISO     | 9999-12-31           | 1900 to 2199

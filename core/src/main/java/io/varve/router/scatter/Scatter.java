@@ -22,6 +22,7 @@ import io.varve.schema.TableSchema;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -175,6 +176,8 @@ public final class Scatter implements QueryRunner {
               past -> snapshots.await(past.commit(), options.timeout()).thenApply(_ -> past));
     }
     long replace = Objects.requireNonNull(options.replace());
+    // Any request on a lock keeps it alive. If it has ended, the input says so.
+    var _ = metadata.submit(new Command.RenewReplace(replace));
     return metadata
         .input(replace)
         .thenCompose(pinned ->

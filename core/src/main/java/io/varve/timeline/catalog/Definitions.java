@@ -70,6 +70,14 @@ final class Definitions {
     }
   }
 
+  /** Whether the time takes the field that another column would be read from. */
+  static boolean hidesColumn(TableSchema schema) {
+    int namesake = schema.indexOf(schema.time().field());
+    return namesake > 0
+        && InputField.of(schema, 0).path() == null
+        && InputField.of(schema, namesake).path() == null;
+  }
+
   /** The wanted definition, with its new columns after the old ones, which keep their indexes. */
   static TableSchema alter(TableSchema old, TableSchema wanted) {
     if (!old.time().field().equals(wanted.time().field())

@@ -27,6 +27,9 @@ final class LockRules {
   private static final int MAX_JOB_ATTEMPTS = 10;
   private static final Duration MAX_LEASE = Duration.ofDays(7);
 
+  /** As long as a request's body may take. A lock is not silent while a part arrives. */
+  private static final Duration MAX_ARRIVAL = Duration.ofMinutes(10);
+
   private final State state;
   private final FileRules files;
   private final JobRecords jobs;
@@ -211,7 +214,8 @@ final class LockRules {
 
   void expire() {
     for (LockBook book : state.lockBooks) {
-      if (book.expired(state.now)) {
+      boolean receiving = !book.arrivals().isEmpty() && state.rules.since(Rules.V3);
+      if (book.expired(state.now - (receiving ? MAX_ARRIVAL.toMillis() : 0))) {
         abort(book.id(), "its lease expired", false);
       }
     }

@@ -46,7 +46,20 @@ final class TableRules {
     return tables.stream().mapToLong(Sizes::of).sum();
   }
 
+  /** A table that has a column without a field keeps it, and so does one that is revived. */
   Outcome put(String name, TableSchema wanted) {
+    TableView old = state.tables.find(name);
+    if (state.rules.since(Rules.V3)
+        && Definitions.hidesColumn(wanted)
+        && (old == null || !Definitions.hidesColumn(old.schema()))) {
+      throw Refusal.invalid(
+          "Column %s is named like the time field, which is read into __time only: leave it out, or give it a path"
+              .formatted(wanted.time().field()));
+    }
+    return store(name, wanted);
+  }
+
+  private Outcome store(String name, TableSchema wanted) {
     Definitions.requireName("table", name);
     Definitions.requireValid(wanted);
     TableView old = state.tables.find(name);
@@ -92,7 +105,7 @@ final class TableRules {
     if (state.tables.has(name)) {
       throw Refusal.conflict("Another table is named " + name + " now: drop that first");
     }
-    put(name, dropped.table().schema());
+    store(name, dropped.table().schema());
     state.put(dropped.book());
     dropped.table().streams().forEach(stream -> streams.revive(name, stream));
   }

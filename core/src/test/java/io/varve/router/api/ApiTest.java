@@ -159,6 +159,22 @@ final class ApiTest extends ApiSetting {
   }
 
   @Test
+  void aQueryOfALocksInputRenewsIt() throws Exception {
+    JsonNode id =
+        ok("POST " + table + "/replaces", FIRST_HOUR.replace("}", ", 'leaseSeconds': 5}"))
+            .path("id");
+    String query =
+        "{'query': 'SELECT COUNT(*) FROM %s', 'context': {'replace': %s}}".formatted(name, id);
+
+    for (int i = 0; i < 70; i++) {
+      ok("POST /v1/sql", query);
+      Thread.sleep(100);
+    }
+
+    ok("POST /v1/replaces/" + id + "/commit", "");
+  }
+
+  @Test
   void aJobWaitsBehindALockAndCanBeCancelled() throws IOException {
     lockFirstHour();
     String job = "/v1/jobs/" + ok("POST " + table + "/compact", FIRST_HOUR).path("job");

@@ -36,6 +36,19 @@ final class StrictWritesTest extends ApiSetting {
   }
 
   @Test
+  void aColumnThatCouldNeverGetItsFieldIsRefused() throws IOException {
+    String twin =
+        "{" + TIME + "," + COLUMNS.replace("[", "[{'name': 'ts', 'type': 'long'}, ") + "}";
+
+    assertRefused(400, "time field", "PUT " + table + "2", twin);
+    assertRefused(400, "time field", "PUT " + table, twin);
+    ok(
+        "PUT " + table,
+        twin.replace(
+            "'type': 'long'}, {'name': 'n'", "'type': 'long', 'path': '$.raw'}, {'name': 'n'"));
+  }
+
+  @Test
   void twoRequestIdsAreRefused() throws IOException {
     String both = "'requestId': 'a', 'context': {'requestId': 'b'}";
     assertRefused(

@@ -67,6 +67,17 @@ final class LateRequestsTest {
     assertThat(world.follower.locks()).isEmpty();
   }
 
+  @Test
+  void aLockOutlastsItsLeaseForAsLongAsAPartMayTakeToArrive() {
+    long lock = world.lock(THE_HOUR);
+    world.done(new Command.BeginPart(world.request(), lock, 0, world.worker));
+
+    world.pass(Duration.ofMinutes(10));
+    assertThat(world.follower.locks()).hasSize(1);
+    world.pass(World.LEASE.plusSeconds(4));
+    assertThat(world.follower.locks()).isEmpty();
+  }
+
   private Command submit(String requestId) {
     return new Command.SubmitJob(world.request(), new JobSpec(TABLE, THE_HOUR, "sql", requestId));
   }
