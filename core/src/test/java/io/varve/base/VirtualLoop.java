@@ -22,7 +22,7 @@ public final class VirtualLoop implements Loop {
   }
 
   @Override
-  public void schedule(Duration delay, Runnable task) {
+  public synchronized void schedule(Duration delay, Runnable task) {
     events.add(new Event(nanos + Math.max(0, delay.toNanos()), order++, task));
   }
 
@@ -31,7 +31,7 @@ public final class VirtualLoop implements Loop {
     return order - events.size();
   }
 
-  public void run(long millis) {
+  public synchronized void run(long millis) {
     long end = nanos + millis * 1_000_000;
     while (!events.isEmpty() && events.element().nanos() <= end) {
       Event event = events.remove();

@@ -154,7 +154,7 @@ final class JobAttempt {
         .thenComposeAsync(
             source ->
                 source.divisible()
-                    ? rewrite(source, helpers)
+                    ? rewrite(source, work.isRepeatable() ? helpers : List.of())
                     : largeQueries.take(context.loop(), () -> rewrite(source, List.of())),
             context.loop());
   }

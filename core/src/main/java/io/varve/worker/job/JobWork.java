@@ -37,6 +37,7 @@ final class JobWork {
   private final CompletableFuture<Timeline> pinned;
   private @Nullable CompletableFuture<JobSource> source;
   private volatile boolean cancelled;
+  private volatile boolean ranParts;
 
   JobWork(WorkerContext context, Team team, JobSpec spec, long lock) {
     this.team = team;
@@ -70,6 +71,14 @@ final class JobWork {
     return query == null
         ? new SqlSource(context, tables, spec, plan.query(), () -> cancelled)
         : new PartitionedSource(context, tables, spec, query, () -> cancelled);
+  }
+
+  /**
+   * Whether another worker would make the same {@link #source}. It would run subqueries again, and
+   * a sketch, a sum of doubles or a limit without an order may then give something else.
+   */
+  boolean isRepeatable() {
+    return !ranParts;
   }
 
   /** For a DELETE or an UPDATE. */
@@ -169,7 +178,10 @@ final class JobWork {
                 return ready != null
                     ? CompletableFuture.completedFuture(ready)
                     : CompletableFuture.supplyAsync(
-                        () -> use.apply(tables, runParts(request, tables, runner)),
+                        () -> {
+                          ranParts = true;
+                          return use.apply(tables, runParts(request, tables, runner));
+                        },
                         Thread::startVirtualThread);
               });
         },

@@ -35,6 +35,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,6 +45,10 @@ class JobsTest {
   private static final int AMOUNT = 5;
   private static final String FIRST_TWO_HOURS =
       "__time >= TIMESTAMP '1970-01-01 00:00:00' AND __time < TIMESTAMP '1970-01-01 02:00:00'";
+
+  /** Without the samples' NaN and infinity, which no job may store. */
+  private static final String MOST_ROWS =
+      FIRST_TWO_HOURS + " AND amount <> 7 AND COALESCE(\"real\", 0) < 2000";
 
   @TempDir Path scratch;
   private Rig rig;
@@ -192,6 +197,32 @@ class JobsTest {
   }
 
   @Test
+  @Timeout(120)
+  void aSubqueryIsRunOnceHoweverManyWorkersThereAre() throws InterruptedException {
+    rig.startWorker();
+    rig.startWorker();
+    long job =
+        submit(
+            select(
+                "__time",
+                "(SELECT CAST(APPROX_QUANTILE(TIMESTAMP_TO_MILLIS(__time), 0.5) AS BIGINT) FROM t)"));
+    // A real thread waits for subqueries, so virtual time may not run ahead.
+    while (!rig.timeline().job(job).finished()) {
+      rig.loop.run(10);
+      Thread.sleep(1);
+    }
+
+    assertThat(rig.timeline().job(job).error()).isNull();
+    assertThat(rig.sharedPieces).as("pieces for which a helper would run it again").isEmpty();
+    assertThat(
+            cells(rig.visible()).stream()
+                .filter(row -> (Long) row.getFirst() < 2 * HOUR)
+                .map(row -> row.get(AMOUNT))
+                .distinct())
+        .hasSize(1);
+  }
+
+  @Test
   void aQueryMayGroup() {
     String nulls =
         "0 AS \"key\", '' AS \"text\", 0e0 AS \"real\", TRUE AS flag, 0 AS wide, '' AS unset";
@@ -230,9 +261,8 @@ class JobsTest {
             .map(name -> "NULL AS " + name)
             .collect(Collectors.joining(", "));
     String select =
-        "SELECT %s AS __time, %s, %s, COUNT(*) AS wide FROM t WHERE %s AND amount <> 7 GROUP BY %s%s"
-            .formatted(
-                time, keys, emptied, FIRST_TWO_HOURS, time.startsWith("MIN") ? "" : "1, ", keys);
+        "SELECT %s AS __time, %s, %s, COUNT(*) AS wide FROM t WHERE %s GROUP BY %s%s"
+            .formatted(time, keys, emptied, MOST_ROWS, time.startsWith("MIN") ? "" : "1, ", keys);
     // A limit keeps all groups in one table.
     List<String> expected = rowsLeftBy(select + " LIMIT 1000000");
 
@@ -251,10 +281,10 @@ class JobsTest {
     String select =
         """
         SELECT __time, "key", "text", "real", flag, amount, n AS wide, unset FROM (
-          SELECT *, COUNT(*) OVER (PARTITION BY %1$s) AS n FROM t WHERE %2$s AND amount <> 7
+          SELECT *, COUNT(*) OVER (PARTITION BY %1$s) AS n FROM t WHERE %2$s
           QUALIFY RANK() OVER (PARTITION BY %1$s, "real" ORDER BY __time DESC) = 1)
         """
-            .formatted(partition, FIRST_TWO_HOURS);
+            .formatted(partition, MOST_ROWS);
     RowBatch all = RowBatch.concat(rig.appended);
     SqlQuery whole =
         new SqlQuery("REPLACE INTO t OVERWRITE ALL " + select, List.of(), SqlQuery.DEFAULT_ZONE, 0);
