@@ -45,4 +45,4 @@ Wrong guesses that only the running Druid corrected:
 - `TIME_FORMAT` without a pattern ends in `+00:00` in UTC.
 - `TIME_SHIFT` by `P1Y1M` moves by the year and then by the month, which differs from 13 months on February 29.
 
-Joda-Time has its own copy of the zone rules, so after a country changes its clocks `TIME_FORMAT` needs a new Joda-Time as `TIME_FLOOR` needs a new JDK.
+Joda-Time has its own copy of the zone rules, which [is not used](bugs/K12-two-copies-of-zone-rules.md).

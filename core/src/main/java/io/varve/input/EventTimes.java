@@ -1,6 +1,7 @@
 package io.varve.input;
 
 import io.varve.base.Interval;
+import io.varve.schema.TimeRange;
 import io.varve.schema.TimeSpec;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -9,19 +10,7 @@ import java.util.Locale;
 
 /** Turns a time field's value into epoch milliseconds, rounding down, and checks its range. */
 final class EventTimes {
-  /** Wide enough for any real event, and too narrow for a time in a finer unit than declared. */
-  private static final Interval PLAUSIBLE =
-      new Interval(
-          Instant.parse("1900-01-01T00:00:00Z").toEpochMilli(),
-          Instant.parse("2200-01-01T00:00:00Z").toEpochMilli());
-
-  /**
-   * With a day to spare at each end, for offsets. A recent time in a finer unit is still outside.
-   */
-  private static final Interval FOUR_DIGIT_YEARS =
-      new Interval(
-          Instant.parse("0000-12-31T00:00:00Z").toEpochMilli(),
-          Instant.parse("+10000-01-02T00:00:00Z").toEpochMilli());
+  private static final Interval PLAUSIBLE = TimeRange.OF_ROWS.interval();
 
   /**
    * The years 2000 to 2049 in epoch seconds. Read as milliseconds, they are 19 days of January
@@ -43,7 +32,7 @@ final class EventTimes {
 
   /** For a column other than the row's time, where 9999-12-31 often stands for "never". */
   static EventTimes ofAnyYear(TimeSpec.Format format) {
-    return new EventTimes(format, TimeWindow.ANY, FOUR_DIGIT_YEARS);
+    return new EventTimes(format, TimeWindow.ANY, TimeRange.OF_COLUMNS.interval());
   }
 
   private EventTimes(TimeSpec.Format format, TimeWindow window, Interval plausible) {
@@ -164,7 +153,7 @@ final class EventTimes {
   }
 
   private String years() {
-    return plausible.equals(PLAUSIBLE) ? "the years 1900 to 2199" : "the years 1 to 9999";
+    return (plausible.equals(PLAUSIBLE) ? TimeRange.OF_ROWS : TimeRange.OF_COLUMNS).years();
   }
 
   private String formatName() {

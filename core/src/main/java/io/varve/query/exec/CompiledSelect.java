@@ -78,11 +78,6 @@ public final class CompiledSelect {
     return new CompiledSelect(select, input.size(), functions);
   }
 
-  /** The value of an expression that reads no column. */
-  public static Value evaluate(Expr constant, Params params, FunctionLibrary functions) {
-    return new Bindings(params, functions).valueOf(constant);
-  }
-
   public Select select() {
     return select;
   }

@@ -12,6 +12,7 @@ import io.varve.query.plan.ScalarFunction.Result;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -52,6 +53,7 @@ public final class ExactNumbers {
         internal("$EXACT_DOUBLE", DOUBLE, (in, out) -> toDouble(in, out, true)),
         internal("$FINITE", DOUBLE, ExactNumbers::finite),
         internal("$RESCALE", LONG, ExactNumbers::rescale),
+        internal("$QUOTIENT", DOUBLE, ExactNumbers::nearestQuotient),
         internal("$ROUNDED_PRODUCT", LONG, ExactNumbers::product),
         internal("$ROUNDED_QUOTIENT", LONG, ExactNumbers::quotient),
         internal(
@@ -211,6 +213,18 @@ public final class ExactNumbers {
     }
     out.setLong(rounded);
     return true;
+  }
+
+  /** Takes two decimals. It rounds once, so a quotient of 0.1 is the double that prints as that. */
+  private static void nearestQuotient(Arguments in, Result out) {
+    int shift = (int) (in.getLong(3) - in.getLong(1));
+    double dividend = (double) in.getLong(0) * (double) POWERS_OF_TEN[Math.max(0, shift)];
+    double divisor = (double) in.getLong(2) * (double) POWERS_OF_TEN[Math.max(0, -shift)];
+    boolean exact = Math.abs(dividend) < MAX_DENSE && Math.abs(divisor) < MAX_DENSE;
+    out.setDouble(
+        exact || divisor == 0
+            ? dividend / divisor
+            : scaled(in, 0).divide(scaled(in, 2), MathContext.DECIMAL128).doubleValue());
   }
 
   private static void quotient(Arguments in, Result out) {

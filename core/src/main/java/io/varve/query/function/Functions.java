@@ -9,6 +9,8 @@ import io.varve.query.plan.FunctionLibrary;
 import io.varve.query.plan.ScalarFunction;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -25,11 +27,22 @@ public final class Functions {
               Regexes.all(),
               NumberFunctions.all(),
               ExactNumbers.all(),
-              Lookups.all())
+              Lookups.all(),
+              Failures.all())
           .flatMap(List::stream)
           .collect(groupingBy(Overload::name));
 
+  private static final Set<String> ON_TEXT =
+      Stream.concat(StringFunctions.all().stream(), Regexes.all().stream())
+          .map(Overload::name)
+          .collect(Collectors.toSet());
+
   private Functions() {}
+
+  /** Whether a function builds or searches text, which may take far longer than reading it. */
+  public static boolean worksOnText(String name) {
+    return ON_TEXT.contains(name);
+  }
 
   /** A name's signatures, the narrowest first; none if there is no such function. */
   public static List<Overload> overloads(String name) {

@@ -4,6 +4,7 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Period;
 import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.util.Locale;
 
 /** An ISO 8601 period: a part that follows the calendar, and a part of elapsed time. */
@@ -27,13 +28,19 @@ public record IsoPeriod(Period date, Duration time) {
   public long shift(long millis, long steps, ZoneId zone) {
     try {
       Period calendar = date.isZero() ? date : date.multipliedBy(Math.toIntExact(steps));
-      return Times.in(millis, zone)
-          .plusYears(calendar.getYears())
-          .plusMonths(calendar.getMonths())
-          .plusDays(calendar.getDays())
-          .plus(time.multipliedBy(steps))
-          .toInstant()
-          .toEpochMilli();
+      ZonedDateTime start = Times.in(millis, zone);
+      // By way of the wall clock, since a time with a zone would keep its offset in a repeated
+      // hour.
+      ZonedDateTime moved =
+          calendar.isZero()
+              ? start
+              : start
+                  .toLocalDateTime()
+                  .plusYears(calendar.getYears())
+                  .plusMonths(calendar.getMonths())
+                  .plusDays(calendar.getDays())
+                  .atZone(zone);
+      return moved.plus(time.multipliedBy(steps)).toInstant().toEpochMilli();
     } catch (DateTimeException | ArithmeticException e) {
       throw Functions.overflow("TIME_SHIFT");
     }

@@ -13,11 +13,15 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.IntStream;
 
 /** Functions of Java regular expressions, with a bound on the work that one match may do. */
 final class Regexes {
   /** A deadline is checked only between batches, so it could not stop one runaway match. */
   private static final int MAX_STEPS = 1_000_000;
+
+  private static final int FEW_REFERENCES = 16;
+  private static final int LONG_PATTERN = 1024;
 
   private Regexes() {}
 
@@ -60,7 +64,8 @@ final class Regexes {
 
   private static Pattern compile(String regex) {
     try {
-      return Pattern.compile(regex);
+      // The JDK prepares a pattern that starts with a literal in time that grows with its square.
+      return Pattern.compile(regex.length() > LONG_PATTERN ? "(?:)" + regex : regex);
     } catch (PatternSyntaxException e) {
       throw Functions.invalid("Bad regular expression '" + regex + "': " + e.getDescription());
     }
@@ -76,11 +81,24 @@ final class Regexes {
 
   private static void replace(Matcher matcher, Arguments in, Result out) {
     StringBuilder result = new StringBuilder();
+    long references = in.getString(2).chars().filter(c -> c == '$').count();
     while (matcher.find()) {
+      // A replacement is built whole before it can be measured, and each $ may copy a group.
+      if (references > FEW_REFERENCES) {
+        StringFunctions.checkLength(
+            (double) references * longestGroup(matcher) / FEW_REFERENCES, "REGEXP_REPLACE");
+      }
       matcher.appendReplacement(result, in.getString(2));
       StringFunctions.checkLength(result.length(), "REGEXP_REPLACE");
     }
     out.setString(matcher.appendTail(result).toString());
+  }
+
+  private static int longestGroup(Matcher matcher) {
+    return IntStream.rangeClosed(0, matcher.groupCount())
+        .map(group -> matcher.end(group) - matcher.start(group))
+        .max()
+        .orElse(0);
   }
 
   private static VarveException tooCostly() {

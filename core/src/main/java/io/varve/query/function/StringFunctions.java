@@ -12,17 +12,19 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Formatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Functions of strings. As in Druid, lengths and positions count UTF-16 units, from 1. */
 final class StringFunctions {
   /** The longest string that a function may build. A whole batch of them is held at once. */
   static final int MAX_LENGTH = 1 << 16;
+
+  private static final int STEPS_BETWEEN_CHECKS = 1 << 20;
 
   private static final Pattern WIDE_FIELD = Pattern.compile("%[^a-zA-Z%]*\\d{5}");
 
@@ -57,12 +59,12 @@ final class StringFunctions {
             "CONTAINS_STRING",
             BOOLEAN,
             List.of(STRING, STRING),
-            (in, out) -> out.setBoolean(in.getString(0).contains(in.getString(1)))),
+            (in, out) -> out.setBoolean(indexOf(in, 0) >= 0)),
         Overload.of(
             "ICONTAINS_STRING",
             BOOLEAN,
             List.of(STRING, STRING),
-            (in, out) -> out.setBoolean(containsInAnyCase(in.getString(0), in.getString(1)))));
+            (in, out) -> out.setBoolean(containsInAnyCase(in))));
   }
 
   private static Overload text(
@@ -153,10 +155,13 @@ final class StringFunctions {
     String unwanted = in.count() == 1 ? " " : in.isNull(1) ? "" : in.getString(1);
     int start = 0;
     int end = text.length();
+    int trimmed = 0;
     while (leading && start < end && unwanted.indexOf(text.codePointAt(start)) >= 0) {
+      checkInAt(trimmed++, unwanted, in);
       start = text.offsetByCodePoints(start, 1);
     }
     while (trailing && start < end && unwanted.indexOf(text.codePointBefore(end)) >= 0) {
+      checkInAt(trimmed++, unwanted, in);
       end = text.offsetByCodePoints(end, -1);
     }
     return text.substring(start, end);
@@ -171,7 +176,7 @@ final class StringFunctions {
     }
     StringBuilder result = new StringBuilder();
     int from = 0;
-    for (int at; (at = text.indexOf(target, from)) >= 0; from = at + target.length()) {
+    for (int at; (at = indexOf(in, from)) >= 0; from = at + target.length()) {
       checkLength(result.append(text, from, at).append(in.getString(2)).length(), "REPLACE");
     }
     return result.append(text, from, text.length()).toString();
@@ -183,9 +188,43 @@ final class StringFunctions {
     return times == 0 ? null : in.getString(0).repeat(times);
   }
 
-  private static boolean containsInAnyCase(String text, String part) {
-    return IntStream.rangeClosed(0, text.length() - part.length())
-        .anyMatch(at -> text.regionMatches(true, at, part, 0, part.length()));
+  /** Where the first argument holds the second, from a position on, or -1. */
+  private static int indexOf(Arguments in, int from) {
+    String text = in.getString(0);
+    String part = in.getString(1);
+    int stride = strideFor(part);
+    int start = from;
+    for (; text.length() - start > stride + part.length(); start += stride) {
+      int found = text.indexOf(part, start, start + stride + part.length());
+      if (found >= 0) {
+        return found;
+      }
+      in.checkIn();
+    }
+    return text.indexOf(part, start);
+  }
+
+  /** How many positions may be tried between checks, if each may take a pass over some text. */
+  private static int strideFor(String part) {
+    return Math.ceilDiv(STEPS_BETWEEN_CHECKS, part.length() + 1);
+  }
+
+  private static void checkInAt(int position, String part, Arguments in) {
+    if ((position + 1) % strideFor(part) == 0) {
+      in.checkIn();
+    }
+  }
+
+  private static boolean containsInAnyCase(Arguments in) {
+    String text = in.getString(0);
+    String part = in.getString(1);
+    for (int at = 0; at <= text.length() - part.length(); at++) {
+      if (text.regionMatches(true, at, part, 0, part.length())) {
+        return true;
+      }
+      checkInAt(at, part, in);
+    }
+    return false;
   }
 
   private static String decodeBase64(Arguments in) {
@@ -209,11 +248,37 @@ final class StringFunctions {
       values.add(in.isNull(i) ? null : boxed(in, i));
     }
     try {
-      String result = String.format(Locale.ENGLISH, pattern, values.toArray());
-      checkLength(result.length(), "STRING_FORMAT");
-      return result;
+      return new Formatter(new Formatted(), Locale.ENGLISH)
+          .format(pattern, values.toArray())
+          .toString();
     } catch (IllegalArgumentException e) {
       throw Functions.invalid("STRING_FORMAT cannot use '" + pattern + "': " + e.getMessage());
+    }
+  }
+
+  /** Checks the length as it grows, since a pattern may use one long argument many times. */
+  private static final class Formatted implements Appendable {
+    private final StringBuilder text = new StringBuilder();
+
+    @Override
+    public Appendable append(CharSequence more) {
+      return append(more, 0, more.length());
+    }
+
+    @Override
+    public Appendable append(CharSequence more, int start, int end) {
+      checkLength(text.append(more, start, end).length(), "STRING_FORMAT");
+      return this;
+    }
+
+    @Override
+    public Appendable append(char more) {
+      return append(String.valueOf(more));
+    }
+
+    @Override
+    public String toString() {
+      return text.toString();
     }
   }
 
@@ -229,6 +294,6 @@ final class StringFunctions {
 
   private static long position(Arguments in) {
     int from = in.count() > 2 ? Math.clamp(in.getLong(2), 1, Integer.MAX_VALUE) : 1;
-    return in.getString(0).indexOf(in.getString(1), from - 1) + 1L;
+    return indexOf(in, from - 1) + 1L;
   }
 }

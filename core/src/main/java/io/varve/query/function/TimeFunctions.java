@@ -4,8 +4,13 @@ import static io.varve.schema.ColumnType.LONG;
 import static io.varve.schema.ColumnType.STRING;
 import static io.varve.schema.ColumnType.TIMESTAMP;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import io.varve.query.plan.ScalarFunction;
 import io.varve.query.plan.TimeBuckets;
+import io.varve.schema.Column;
+import io.varve.schema.TimeRange;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.temporal.IsoFields;
@@ -46,6 +51,8 @@ final class TimeFunctions {
             LONG,
             List.of(TIMESTAMP, TIMESTAMP, STRING),
             () -> inJoda(TimeFunctions::monthsBetween)),
+        Overload.of(
+            "$STORABLE_TIME", TIMESTAMP, List.of(TIMESTAMP, STRING), TimeFunctions::storable),
         boundary("$TIME_CEIL", true, false),
         boundary("$BOUND_FROM", true, true),
         boundary("$BOUND_AFTER", false, true),
@@ -93,6 +100,19 @@ final class TimeFunctions {
     } else if (in.getLong(1) > 0) {
       out.setLong(time + 1);
     }
+  }
+
+  /** Takes a time and the column that is to store it, and allows the years that inputs may have. */
+  private static void storable(ScalarFunction.Arguments in, ScalarFunction.Result out) {
+    TimeRange allowed =
+        in.getString(1).equals(Column.TIME.name()) ? TimeRange.OF_ROWS : TimeRange.OF_COLUMNS;
+    if (!allowed.interval().contains(in.getLong(0))) {
+      throw new VarveException(
+          ErrorCode.ARITHMETIC,
+          "Column %s cannot store %s, which is not in %s"
+              .formatted(in.getString(1), Instant.ofEpochMilli(in.getLong(0)), allowed.years()));
+    }
+    out.setLong(in.getLong(0));
   }
 
   /** Edge 0 or 1 of an ISO 8601 interval, either side of which may be a period. */

@@ -6,6 +6,8 @@ import java.time.ZoneOffset;
 import java.util.Locale;
 import java.util.OptionalLong;
 import org.joda.time.DateTimeZone;
+import org.joda.time.IllegalInstantException;
+import org.joda.time.LocalDateTime;
 import org.joda.time.format.DateTimeFormat;
 import org.joda.time.format.DateTimeFormatter;
 import org.joda.time.format.DateTimeFormatterBuilder;
@@ -14,6 +16,10 @@ import org.joda.time.format.ISODateTimeFormat;
 
 /** A Joda-Time pattern, as Druid takes them. Several letters mean something else in java.time. */
 final class TimePattern {
+  static {
+    DateTimeZone.setProvider(new JdkZones());
+  }
+
   /** Any date of ISO 8601, perhaps with a time after a T or a space. */
   static final TimePattern ISO = new TimePattern(iso());
 
@@ -69,13 +75,27 @@ final class TimePattern {
     }
   }
 
-  /** Empty too for a wall-clock time that the zone skips. */
+  /**
+   * Empty too for a wall-clock time that the zone skips, unless it is midnight and so names a day.
+   */
   OptionalLong parse(String text, DateTimeZone zone) {
     try {
-      long time = formatter.withZone(zone).parseDateTime(text).getMillis();
+      long time = instant(text, zone);
       return this == ISO && time > LAST_ISO_TIME ? OptionalLong.empty() : OptionalLong.of(time);
     } catch (IllegalArgumentException | ArithmeticException e) {
       return OptionalLong.empty();
+    }
+  }
+
+  private long instant(String text, DateTimeZone zone) {
+    try {
+      return formatter.withZone(zone).parseDateTime(text).getMillis();
+    } catch (IllegalInstantException skipped) {
+      LocalDateTime local = formatter.parseLocalDateTime(text);
+      if (local.getMillisOfDay() != 0) {
+        throw skipped;
+      }
+      return local.toLocalDate().toDateTimeAtStartOfDay(zone).getMillis();
     }
   }
 }

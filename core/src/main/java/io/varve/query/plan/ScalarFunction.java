@@ -27,6 +27,9 @@ public interface ScalarFunction {
 
     String getString(int index);
 
+    /** Fails if the query is over. A call that may take long does this every millisecond or so. */
+    void checkIn();
+
     /** A string's length, which may be known without decoding it. */
     default int getLength(int index) {
       return getString(index).length();

@@ -101,6 +101,18 @@ public final class KeyIndex {
     return unique;
   }
 
+  /** For each row, how many earlier ones have its keys. */
+  public int[] repeats() {
+    int[] repeats = new int[nextRows.length];
+    for (int first : firstRows) {
+      int count = 0;
+      for (int row = first; row != NONE; row = nextRows[row]) {
+        repeats[row] = count++;
+      }
+    }
+    return repeats;
+  }
+
   /** The first row with these keys, or {@link #NONE}. */
   public int find(Keys keys) {
     int number = number(keys, false);

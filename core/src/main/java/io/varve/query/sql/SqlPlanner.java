@@ -79,17 +79,26 @@ public final class SqlPlanner {
     }
   }
 
-  /** The plan if a template fits, which takes microseconds and so suits an I/O thread; or null. */
+  /**
+   * The plan if a quick template fits, which takes microseconds and so suits an I/O thread; or
+   * null.
+   */
   public @Nullable PlannedQuery cached(Lexed query, Schemas schemas) {
+    Template template = templateOf(query);
+    return template != null && template.quick() && template.fits(query, schemas)
+        ? template.fill(query)
+        : null;
+  }
+
+  private @Nullable Template templateOf(Lexed query) {
     Parsed parsed = shapes.getIfPresent(query.shape);
-    Template template = parsed == null ? null : templates.getIfPresent(Variant.of(parsed, query));
-    return template != null && template.fits(query, schemas) ? template.fill(query) : null;
+    return parsed == null ? null : templates.getIfPresent(Variant.of(parsed, query));
   }
 
   public PlannedQuery plan(Lexed query, Schemas schemas) {
-    PlannedQuery known = cached(query, schemas);
-    if (known != null) {
-      return known;
+    Template known = templateOf(query);
+    if (known != null && known.fits(query, schemas)) {
+      return known.fill(query);
     }
     Parsed parsed = parsed(query);
     Binding binding = Binding.of(query);

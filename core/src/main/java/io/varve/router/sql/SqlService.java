@@ -122,7 +122,10 @@ final class SqlService {
       SqlQuery query, @Nullable Tenant tenant, QueryOptions options) {
     return snapshot(options)
         .thenApplyAsync(
-            timeline -> planner.plan(Lexed.of(query, tenant), schemasOf(timeline, tenant)),
+            timeline ->
+                planner.plan(
+                    Execution.of(Lexed.of(query, tenant), options).query,
+                    schemasOf(timeline, tenant)),
             cores.poolOf(tenant));
   }
 
@@ -212,7 +215,9 @@ final class SqlService {
   private record Execution(Lexed query, QueryOptions options, long startNanos, long deadlineNanos) {
     static Execution of(Lexed query, QueryOptions options) {
       long now = System.nanoTime();
-      return new Execution(query, options, now, now + options.timeout().toNanos());
+      Execution plain = new Execution(query, options, now, now + options.timeout().toNanos());
+      return new Execution(
+          query.checkedBy(plain.limits()::checkWanted), options, now, plain.deadlineNanos);
     }
 
     Duration left() {

@@ -27,7 +27,7 @@ final class OperandKernels {
             : build(kernels, argument);
     factor = build(kernels, input.factor());
     count = build(kernels, input.count());
-    filter = build(kernels, input.filter());
+    filter = input.filter() == null ? null : kernels.buildFilter(input.filter());
     refused = scratch.mask();
     skipped = scratch.cells();
   }

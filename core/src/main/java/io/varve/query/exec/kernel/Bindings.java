@@ -5,6 +5,7 @@ import io.varve.query.plan.FunctionLibrary;
 import io.varve.query.plan.Params;
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
+import java.util.function.LongConsumer;
 
 /** What gives one run of a plan its meaning, apart from the rows. */
 public record Bindings(Params params, FunctionLibrary functions) {
@@ -17,7 +18,7 @@ public record Bindings(Params params, FunctionLibrary functions) {
         Value value = valueOf(cast.operand());
         yield new Value(cast.type(), value.missing(), value.bits(), value.text());
       }
-      default -> compute(expr);
+      default -> compute(expr, _ -> {});
     };
   }
 
@@ -29,11 +30,20 @@ public record Bindings(Params params, FunctionLibrary functions) {
     return new Value(param.type(), value.missing(), value.bits(), value.text());
   }
 
-  private Value compute(Expr expr) {
+  /**
+   * The same, by the kernels. {@code checkIn} is told now and then how many bytes of text they
+   * hold.
+   */
+  public Value compute(Expr expr, LongConsumer checkIn) {
     StringPool strings = new StringPool();
     Kernels kernels =
         new Kernels(
-            new Workspace(this, strings, new KeyStrings(), Scratch.forOneRow(), () -> {}),
+            new Workspace(
+                this,
+                strings,
+                new KeyStrings(),
+                Scratch.forOneRow(),
+                () -> checkIn.accept(strings.allBytes())),
             new Cells[0]);
     Cells result = kernels.build(expr).evaluate(1, null);
     if (result.isNull(0)) {

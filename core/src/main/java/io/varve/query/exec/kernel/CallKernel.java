@@ -131,7 +131,7 @@ final class CallKernel implements Kernel, ScalarFunction.Arguments, ScalarFuncti
   }
 
   private void compute(int row) {
-    if (++calls % CALLS_BETWEEN_CHECKS == 0) {
+    if (calls++ % CALLS_BETWEEN_CHECKS == 0) {
       checkIn.run();
     }
     currentRow = row;
@@ -148,6 +148,11 @@ final class CallKernel implements Kernel, ScalarFunction.Arguments, ScalarFuncti
       }
     }
     return false;
+  }
+
+  @Override
+  public void checkIn() {
+    checkIn.run();
   }
 
   @Override

@@ -1,18 +1,34 @@
 package io.varve.query.exec.kernel;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The terms of a filter, in order. Unlike in AND, a null drops a row at once. So no term runs on a
  * row that an earlier one excludes, which keeps other tenants' values out of error messages.
+ *
+ * <p>A term that fails goes last, since a later one may exclude the row. So the order in which
+ * terms are written, or in which a reader applies them, does not decide whether a query fails.
  */
 record FilterKernel(List<Kernel> terms, Cells out, boolean[] dropped) implements Kernel {
   @Override
   public Cells evaluate(int rows, boolean @Nullable [] skip) {
     Masks.copy(skip, dropped, rows);
-    for (Kernel term : terms) {
-      term.evaluate(rows, dropped).flagUntrue(dropped, rows, dropped);
+    int done = 0;
+    int failures = 0;
+    while (done < terms.size()) {
+      try {
+        terms.get(done).evaluate(rows, dropped).flagUntrue(dropped, rows, dropped);
+        done++;
+        failures = 0;
+      } catch (VarveException failure) {
+        if (failure.code() != ErrorCode.ARITHMETIC || ++failures == terms.size() - done) {
+          throw failure;
+        }
+        terms.add(terms.remove(done));
+      }
     }
     out.nulls = null;
     for (int row = 0; row < rows; row++) {

@@ -32,16 +32,28 @@ public final class Kernels {
     return switch (expr) {
       case Expr.ColumnRef column -> input(inputs[column.index()]);
       case Expr.Literal _, Expr.Param _ -> constant(bindings.valueOf(expr));
+      case Expr.Case choice -> {
+        List<Kernel> operands =
+            new ArrayList<>(choice.conditions().stream().map(this::buildFilter).toList());
+        operands.addAll(buildAll(choice.results()));
+        operands.add(build(choice.otherwise()));
+        yield operation(expr, operands);
+      }
       default -> operation(expr, buildAll(expr.children()));
     };
   }
 
   /** Builds a kernel that is true where a condition is, and otherwise false or null. */
-  Kernel buildFilter(Expr condition) {
-    return condition instanceof Expr.And(List<Expr> terms)
-        ? new FilterKernel(
-            terms.stream().map(this::buildFilter).toList(), scratch.cells(), scratch.mask())
-        : build(condition);
+  public Kernel buildFilter(Expr condition) {
+    if (!(condition instanceof Expr.And || condition instanceof Expr.Or)) {
+      return build(condition);
+    }
+    List<Kernel> terms = condition.children().stream().map(this::buildFilter).toList();
+    Kernel kernel =
+        condition instanceof Expr.And
+            ? new FilterKernel(new ArrayList<>(terms), scratch.cells(), scratch.mask())
+            : logic(1, terms);
+    return foldedIfConstant(kernel, ColumnType.BOOLEAN, terms);
   }
 
   public List<Kernel> buildAll(List<Expr> exprs) {
@@ -68,13 +80,16 @@ public final class Kernels {
   }
 
   private Kernel operation(Expr expr, List<Kernel> operands) {
-    Kernel kernel = combine(expr, operands);
+    return foldedIfConstant(combine(expr, operands), expr.type(), operands);
+  }
+
+  private Kernel foldedIfConstant(Kernel kernel, ColumnType type, List<Kernel> operands) {
     for (Kernel operand : operands) {
       if (!(operand instanceof Constant)) {
         return kernel;
       }
     }
-    return fold(kernel, expr.type());
+    return fold(kernel, type);
   }
 
   private Kernel fold(Kernel kernel, ColumnType type) {
@@ -82,6 +97,7 @@ public final class Kernels {
     try {
       result = kernel.evaluate(1, null);
     } catch (VarveException _) {
+      checkIn.run(); // Throws again if the query itself was stopped.
       return kernel; // It fails again if a row reaches it, which CASE or FILTER may prevent.
     }
     return type == ColumnType.STRING && !result.isNull(0)

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 final class LikeFunction implements ScalarFunction {
   private final @Nullable String escape;
   private String source = "";
-  private LikePattern pattern = new LikePattern("", null);
+  private @Nullable LikePattern pattern;
 
   LikeFunction(@Nullable String escape) {
     this.escape = escape;
@@ -16,8 +16,8 @@ final class LikeFunction implements ScalarFunction {
   @Override
   public void apply(Arguments arguments, Result result) {
     String wanted = arguments.getString(1);
-    if (!wanted.equals(source)) {
-      pattern = new LikePattern(wanted, escape);
+    if (pattern == null || !wanted.equals(source)) {
+      pattern = new LikePattern(wanted, escape, arguments::checkIn);
       source = wanted;
     }
     result.setBoolean(pattern.matches(arguments.getString(0)));

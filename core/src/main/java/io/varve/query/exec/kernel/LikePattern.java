@@ -16,6 +16,7 @@ public final class LikePattern {
   private static final int ANY_ONE = -1;
   private static final int ANY_MANY = -2;
   private static final int NO_ESCAPE = -1;
+  private static final int STEPS_BETWEEN_CHECKS = 1 << 20;
 
   private final int[] tokens;
 
@@ -24,7 +25,11 @@ public final class LikePattern {
 
   private final boolean needleDecides;
 
-  public LikePattern(String source, @Nullable String escape) {
+  private final Runnable checkIn;
+
+  /** A long match runs {@code checkIn} now and then, which may stop it by throwing. */
+  public LikePattern(String source, @Nullable String escape, Runnable checkIn) {
+    this.checkIn = checkIn;
     tokens =
         tokenize(source, escape == null || escape.isEmpty() ? NO_ESCAPE : escape.codePointAt(0));
     int start = 0;
@@ -75,7 +80,10 @@ public final class LikePattern {
     int token = 0;
     int retryToken = -1;
     int retryAt = 0;
-    while (at < text.length()) {
+    for (long steps = 1; at < text.length(); steps++) {
+      if (steps % STEPS_BETWEEN_CHECKS == 0) {
+        checkIn.run();
+      }
       int character = text.codePointAt(at);
       if (token < tokens.length && tokens[token] == ANY_MANY) {
         retryToken = ++token;

@@ -191,6 +191,11 @@ public final class StringPool implements StringIds {
     return bytes - pinnedBytes;
   }
 
+  /** The same, with the constants. */
+  long allBytes() {
+    return bytes;
+  }
+
   /** About how much memory it takes to hold a string. */
   public static long bytesOf(String text) {
     return (long) BYTES_PER_ENTRY + text.length();

@@ -43,8 +43,9 @@ public final class ExprShapes {
         : expr.children().stream().flatMapToInt(ExprShapes::params);
   }
 
+  /** Whether its value can be had without a row. A call that the planner has left may fail. */
   static boolean isConstant(Expr expr) {
-    return !(expr instanceof Expr.ColumnRef)
+    return !(expr instanceof Expr.ColumnRef || expr instanceof Expr.Call)
         && expr.children().stream().allMatch(ExprShapes::isConstant);
   }
 

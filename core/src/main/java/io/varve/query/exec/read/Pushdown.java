@@ -218,7 +218,8 @@ public final class Pushdown {
       Value constant = workspace.bindings().valueOf(test.condition.children().getLast());
       if (test.condition instanceof Expr.Like like) {
         String source = constant.text();
-        LikePattern pattern = source == null ? null : new LikePattern(source, like.escape());
+        LikePattern pattern =
+            source == null ? null : new LikePattern(source, like.escape(), workspace.checkIn());
         filters.add(new LikeFilter(test.column, pattern, test.wanted, workspace.checkIn()));
       } else {
         filters.add(new UnequalFilter(test.column, constant));

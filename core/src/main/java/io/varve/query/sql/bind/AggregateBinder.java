@@ -125,7 +125,7 @@ record AggregateBinder(ExprBinder exprs) {
                   plain,
                   name.endsWith("_BY")
                       ? inside.bind(operands.get(1))
-                      : exprs.input().require(Column.TIME.name()));
+                      : inside.input().require(Column.TIME.name()));
           case STRING_AGG -> joining(plain, operands, order);
           default -> plain;
         };

@@ -32,6 +32,11 @@ public record Binding(
         new RowFilters(lexed));
   }
 
+  /** Fails if the query is cancelled or out of time. */
+  void checkIn() {
+    rowFilters.lexed().checkIn();
+  }
+
   public Template template(BoundQuery query, boolean explain) {
     return Template.of(evaluation.resolved(query), literals, explain);
   }

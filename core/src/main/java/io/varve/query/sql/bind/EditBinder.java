@@ -145,7 +145,11 @@ public final class EditBinder {
           index,
           either(
               matches,
-              AssignmentCast.of(value, schema.columns().get(index), binding.coercion()),
+              AssignmentCast.of(
+                  value,
+                  Expr.ColumnRef.class::isInstance,
+                  schema.columns().get(index),
+                  binding.coercion()),
               old));
     }
     return outputs;

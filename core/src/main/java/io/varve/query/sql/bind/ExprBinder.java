@@ -60,7 +60,14 @@ record ExprBinder(
   }
 
   ExprBinder insideAggregate() {
-    return new ExprBinder(queries, "another aggregate", input, Scope.EMPTY, null, null, sharing);
+    return new ExprBinder(
+        queries,
+        "another aggregate",
+        grouping == null ? input : grouping.rows(),
+        Scope.EMPTY,
+        null,
+        null,
+        sharing);
   }
 
   Coercion coercion() {
@@ -69,6 +76,7 @@ record ExprBinder(
 
   Expr bind(SqlNode node) {
     binding().size().enter();
+    binding().checkIn();
     Expr bound =
         switch (node) {
           case SqlIdentifier name -> identifier(name);

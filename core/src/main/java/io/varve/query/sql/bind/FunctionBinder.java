@@ -16,6 +16,7 @@ import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Labels;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,10 +63,7 @@ record FunctionBinder(ExprBinder exprs) {
       case "NVL", "IFNULL" -> coalesce(bindAll(name, operands, 2, 2), coercion);
       case "NULLIF" -> nullIf(bindAll(name, operands, 2, 2));
       case "MOD", "%" -> arithmetic(Arithmetic.Op.MODULO, bindAll(name, operands, 2, 2));
-      case "DIV" ->
-          arithmetic(
-              Arithmetic.Op.DIVIDE,
-              Exprs.map(bindAll(name, operands, 2, 2), side -> coercion.cast(side, LONG)));
+      case "DIV" -> coercion.wholeQuotient(bindAll(name, operands, 2, 2));
       case "SAFE_DIVIDE" -> safeDivide(bindAll(name, operands, 2, 2));
       case "GREATEST", "LEAST" -> extreme(name, bindAll(name, operands, 1, Integer.MAX_VALUE));
       case "LOOKUP" -> new SubqueryBinder(exprs).lookup(operands);
@@ -165,7 +163,7 @@ record FunctionBinder(ExprBinder exprs) {
       }
       Value count = exprs.binding().literals().pin(digits);
       return count.missing()
-          ? exprs.coercion().cast(Exprs.NULL, LONG)
+          ? Labels.decimal(Exprs.nullOf(LONG), Decimal.ofScale(0))
           : Decimals.roundedTo(number, count.bits(), mode);
     }
     if (!decimal || !(name.equals("ABS") || name.equals("SIGN"))) {
@@ -239,7 +237,7 @@ record FunctionBinder(ExprBinder exprs) {
         };
     Expr characters = exprs.bind(operands.get(1));
     return Exprs.isNull(characters)
-        ? Exprs.NULL
+        ? Exprs.nullOf(ColumnType.STRING)
         : call(function, List.of(exprs.bind(operands.get(2)), characters));
   }
 }

@@ -2,6 +2,7 @@ package io.varve.query.sql.bind;
 
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
+import io.varve.query.sql.expr.Decimals;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Labels;
 import io.varve.query.sql.expr.Scope;
@@ -11,14 +12,23 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * The keys and aggregates of one SELECT.
  *
  * <p>Its clauses are first bound over the input, with aggregate i standing as column -1 - i. Once
  * the keys are known, {@link #regroup} turns them into expressions over a group's row.
+ *
+ * <p>A set that lacks a key makes it null, so what a key stands for says nothing of its value. With
+ * sets, keys and results are therefore bound over {@link Scope#opaque} columns.
  */
 final class Grouping {
+  /** A constant that is key i stands as a column of this number plus i. */
+  private static final int FIRST_CONSTANT = 1 << 20;
+
+  private final Scope rows;
+  private final boolean opaque;
   private final Scope input;
   private final List<Expr> keys = new ArrayList<>();
   private final Map<Expr, Integer> keyIndexes = new HashMap<>();
@@ -26,8 +36,31 @@ final class Grouping {
 
   private boolean asksForSets;
 
-  Grouping(Scope input) {
-    this.input = input;
+  Grouping(Scope rows, boolean hasSets) {
+    this.rows = rows;
+    this.opaque = hasSets;
+    this.input = hasSets ? rows.opaque() : rows;
+  }
+
+  /** The columns as keys and results see them. */
+  Scope input() {
+    return input;
+  }
+
+  /** The columns as aggregates see them. */
+  Scope rows() {
+    return rows;
+  }
+
+  /** If an expression is a constant and a key, something that stands for the key. Else itself. */
+  Expr asKey(Expr expr) {
+    Integer key = keyIndexes.get(Exprs.withoutRelabelling(Labels.bare(expr)));
+    if (key == null || !Exprs.isConstant(expr)) {
+      return expr;
+    }
+    Expr column = new Expr.ColumnRef(FIRST_CONSTANT + key, expr.type());
+    keyIndexes.put(column, key);
+    return Labels.like(expr, column);
   }
 
   Expr add(Aggregate aggregate) {
@@ -43,10 +76,12 @@ final class Grouping {
       throw SqlErrors.invalid("GROUP BY cannot hold an aggregate or a window function");
     }
     Expr key = Exprs.withoutRelabelling(Labels.bare(expr));
-    if (keyIndexes.putIfAbsent(key, keys.size()) == null) {
-      keys.add(key);
+    Integer known = keyIndexes.putIfAbsent(key, keys.size());
+    if (known != null) {
+      return known;
     }
-    return keys.indexOf(key);
+    keys.add(key);
+    return keys.size() - 1;
   }
 
   /** A call of GROUPING, which makes the query a grouped one. */
@@ -62,8 +97,10 @@ final class Grouping {
     return asksForSets;
   }
 
-  boolean hasKey(Expr expr) {
-    return keyIndexes.containsKey(Exprs.withoutRelabelling(Labels.bare(expr)));
+  /** Whether a column is a key, or a part of one. */
+  boolean groupsBy(Expr column) {
+    Expr bare = Exprs.withoutRelabelling(Labels.bare(column));
+    return keys.stream().anyMatch(key -> Exprs.contains(key, bare::equals));
   }
 
   static boolean aggregates(Expr expr) {
@@ -74,8 +111,10 @@ final class Grouping {
     return keys.isEmpty() && aggregates.isEmpty();
   }
 
+  /** Over the input's rows. */
   List<Expr> keys() {
-    return List.copyOf(keys);
+    List<Expr> columns = rows.reachable();
+    return Exprs.map(keys, key -> opaque ? Exprs.substitute(key, columns::get) : key);
   }
 
   List<Aggregate> aggregates() {
@@ -84,6 +123,9 @@ final class Grouping {
 
   /** {@code problem} ends the message about a column that is neither a key nor aggregated. */
   Expr regroup(Expr expr, String problem) {
+    if (GroupingSets.isGrouping(expr)) {
+      return Exprs.mapChildren(expr, key -> regroup(asKey(key), problem));
+    }
     if (Exprs.isConstant(expr) || Windowing.isWindow(expr)) {
       return expr;
     }
@@ -92,7 +134,7 @@ final class Grouping {
       return new Expr.ColumnRef(key, expr.type());
     }
     if (!(expr instanceof Expr.ColumnRef column)) {
-      return Exprs.mapChildren(expr, child -> regroup(child, problem));
+      return Exprs.mapChildren(withWholeKeys(expr), child -> regroup(child, problem));
     }
     if (column.index() < 0) {
       return new Expr.ColumnRef(keys.size() - 1 - column.index(), column.type());
@@ -100,5 +142,27 @@ final class Grouping {
     int named = Exprs.map(input.exprs(), Labels::bare).indexOf(column);
     throw SqlErrors.invalid(
         (named < 0 ? "An expression" : "Column " + input.names().get(named)) + problem);
+  }
+
+  /**
+   * Puts together again a key that was taken apart: by a rounding around it, or by a longer AND.
+   */
+  private Expr withWholeKeys(Expr expr) {
+    if (!(expr instanceof Expr.And(List<Expr> given))) {
+      return Decimals.unfused(expr, keyIndexes::containsKey);
+    }
+    List<Expr> terms = new ArrayList<>(given);
+    for (Expr key : keys) {
+      if (key instanceof Expr.And(List<Expr> parts) && given.containsAll(parts)) {
+        int first =
+            IntStream.range(0, terms.size())
+                .filter(i -> parts.contains(terms.get(i)))
+                .findFirst()
+                .orElse(0);
+        terms.add(first, key);
+        terms.removeAll(parts);
+      }
+    }
+    return new Expr.And(terms);
   }
 }

@@ -9,6 +9,7 @@ import io.varve.query.sql.expr.Stages;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.relation.BoundQuery;
 import io.varve.query.sql.relation.Evaluation;
+import io.varve.query.sql.relation.Shortcut;
 import io.varve.query.sql.relation.Step;
 import io.varve.schema.ColumnType;
 import io.varve.segment.column.RowBatch;
@@ -17,7 +18,9 @@ import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -25,6 +28,7 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * GROUPING SETS, ROLLUP and CUBE. If one set has every key, and the aggregates can be merged, the
@@ -35,6 +39,9 @@ import org.apache.calcite.sql.SqlNodeList;
 record GroupingSets(List<BitSet> sets) {
   static final int MAX_SETS = 64;
 
+  private static final Set<SqlKind> KINDS =
+      EnumSet.of(SqlKind.GROUPING_SETS, SqlKind.ROLLUP, SqlKind.CUBE);
+
   /** Stands for GROUPING(keys) until the sets are known. */
   static final String GROUPING = "$GROUPING";
 
@@ -43,13 +50,22 @@ record GroupingSets(List<BitSet> sets) {
     return new GroupingSets(product(clause.stream().map(item -> setsOf(item, key)).toList()));
   }
 
+  /** Whether a clause, or a part of one, has ROLLUP, CUBE or GROUPING SETS. */
+  static boolean areIn(@Nullable SqlNode node) {
+    return switch (node) {
+      case SqlNodeList list -> list.stream().anyMatch(GroupingSets::areIn);
+      case SqlCall row when row.getKind() == SqlKind.ROW ->
+          row.getOperandList().stream().anyMatch(GroupingSets::areIn);
+      case null, default -> node != null && node.isA(KINDS);
+    };
+  }
+
   private static List<BitSet> setsOf(SqlNode node, ToIntFunction<SqlNode> key) {
     if (node instanceof SqlNodeList list) {
       return of(list, key).sets;
     }
     SqlKind kind = node.getKind();
-    if (!EnumSet.of(SqlKind.ROW, SqlKind.GROUPING_SETS, SqlKind.ROLLUP, SqlKind.CUBE)
-        .contains(kind)) {
+    if (kind != SqlKind.ROW && !KINDS.contains(kind)) {
       BitSet one = new BitSet();
       one.set(key.applyAsInt(node));
       return List.of(one);
@@ -96,21 +112,33 @@ record GroupingSets(List<BitSet> sets) {
     Select groups = Stages.group(stage.filter(), stage.groupBy(), stage.aggregates());
     int keys = groups.groupBy().size();
     PartialAggregates split = PartialAggregates.of(groups);
-    IntFunction<Step> ofSet = set -> new Step(step.from(), alone(groups, set));
-    if (split != null && sets.stream().anyMatch(set -> set.cardinality() == keys)) {
-      RowBatch finest =
-          evaluation.rows(
-              new Step(
-                      step.from(),
-                      Stages.group(groups.filter(), groups.groupBy(), split.partials()))
-                  .query());
-      ofSet =
-          set ->
-              Step.over(
-                  finest,
-                  split.merging(
-                      null, keysOf(set, Exprs.references(groups.groupBy())), split.after(keys)));
-    }
+    Supplier<RowBatch> apart =
+        () -> ofAllSets(set -> new Step(step.from(), alone(groups, set)), evaluation);
+    RowBatch rows =
+        split != null && sets.stream().anyMatch(set -> set.cardinality() == keys)
+            ? Shortcut.orElse(
+                () -> rolledUp(new Step(step.from(), groups), split, evaluation), apart)
+            : apart.get();
+    Expr set = new Expr.ColumnRef(groups.outputs().size(), ColumnType.LONG);
+    UnaryOperator<Expr> restate = expr -> withGrouping(expr, set);
+    return Step.over(rows, Stages.ending(stage, Exprs.mapIfAny(stage.having(), restate), restate));
+  }
+
+  private RowBatch rolledUp(Step groups, PartialAggregates split, Evaluation evaluation) {
+    Select stage = groups.stage();
+    RowBatch finest =
+        evaluation.rows(
+            new Step(groups.from(), Stages.group(stage.filter(), stage.groupBy(), split.partials()))
+                .query());
+    List<Expr> keys = Exprs.references(stage.groupBy());
+    return ofAllSets(
+        set ->
+            Step.over(finest, split.merging(null, keys, sets.get(set), split.after(keys.size()))),
+        evaluation);
+  }
+
+  /** The groups of every set, each with the set's number last. */
+  private RowBatch ofAllSets(IntFunction<Step> ofSet, Evaluation evaluation) {
     List<BoundQuery> parts = new ArrayList<>();
     for (int set = 0; set < sets.size(); set++) {
       Step part = ofSet.apply(set);
@@ -118,19 +146,11 @@ record GroupingSets(List<BitSet> sets) {
       row.add(Exprs.of(set));
       parts.add(new Step(part.from(), Stages.withOutputs(part.stage(), row)).query());
     }
-    Expr set = new Expr.ColumnRef(groups.outputs().size(), ColumnType.LONG);
-    UnaryOperator<Expr> restate = expr -> withGrouping(expr, set);
-    return Step.over(
-        evaluation.union(parts),
-        Stages.ending(stage, Exprs.mapIfAny(stage.having(), restate), restate));
+    return evaluation.union(parts);
   }
 
-  /** The keys, with null for those that a set leaves out. */
-  private List<Expr> keysOf(int set, List<Expr> keys) {
-    return IntStream.range(0, keys.size())
-        .mapToObj(i ->
-            sets.get(set).get(i) ? keys.get(i) : new Expr.Literal(Value.nullOf(keys.get(i).type())))
-        .toList();
+  static boolean isGrouping(Expr expr) {
+    return expr instanceof Expr.Call call && call.name().equals(GROUPING);
   }
 
   /** The groups of one set, with the columns of all. */
@@ -154,14 +174,14 @@ record GroupingSets(List<BitSet> sets) {
    * GROUPING gives a bit for each of its keys, the first highest, that is 1 if the set lacks it.
    */
   private Expr withGrouping(Expr expr, Expr set) {
-    if (!(expr instanceof Expr.Call call && call.name().equals(GROUPING))) {
+    if (!isGrouping(expr)) {
       return Exprs.mapChildren(expr, child -> withGrouping(child, set));
     }
     List<Expr> conditions = new ArrayList<>();
     List<Expr> results = new ArrayList<>();
     for (BitSet keys : sets) {
       long bits = 0;
-      for (Expr argument : call.arguments()) {
+      for (Expr argument : expr.children()) {
         if (!(argument instanceof Expr.ColumnRef key)
             || sets.stream().noneMatch(any -> any.get(key.index()))) {
           throw SqlErrors.invalid("GROUPING takes only keys of GROUP BY");

@@ -105,11 +105,15 @@ final class JoinBinder {
                         Labels.bare(numbered(small.scope().reachable(), 0).get(column - SMALL))));
     RowBatch rows = queries.binding().evaluation().lookup(small.running(read));
     List<Expr> keys =
-        Exprs.map(largeKeys, key -> Exprs.substitute(key, large.scope().reachable()::get));
+        Exprs.map(largeKeys, key -> checked(Exprs.substitute(key, large.scope().reachable()::get)));
     Lookup lookup = new Lookup(rows, keys);
     return !keepsSmall && lookup.unique() && lookup.portable()
         ? lookingUp(lookup)
         : joining(keys, rows);
+  }
+
+  private Expr checked(Expr expr) {
+    return queries.binding().size().checked(expr);
   }
 
   private static List<Expr> numbered(List<Expr> exprs, int first) {
@@ -215,10 +219,13 @@ final class JoinBinder {
     return Exprs.mapIfAny(
         Exprs.andIfAny(conditions),
         all ->
-            Exprs.substitute(
-                all,
-                column ->
-                    column < SMALL ? largeColumns.get(column) : smallColumns.get(column - SMALL)));
+            checked(
+                Exprs.substitute(
+                    all,
+                    column ->
+                        column < SMALL
+                            ? largeColumns.get(column)
+                            : smallColumns.get(column - SMALL))));
   }
 
   /** The columns in the order written. Those of USING come once, and first. */

@@ -1,6 +1,5 @@
 package io.varve.query.sql.bind;
 
-import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.function.Lookups;
 import io.varve.query.plan.Expr;
@@ -9,6 +8,7 @@ import io.varve.query.rows.LookupTable;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Lookup;
 import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.relation.Shortcut;
 import io.varve.query.sql.relation.Step;
 import io.varve.segment.column.RowBatch;
 import java.util.List;
@@ -30,7 +30,7 @@ record LookupFilters(Binding binding) {
     try {
       return reversedTerm(term);
     } catch (VarveException failure) {
-      if (failure.code() != ErrorCode.ARITHMETIC) {
+      if (!Shortcut.isOfValues(failure)) {
         throw failure;
       }
       return term;

@@ -12,6 +12,7 @@ import io.varve.query.sql.expr.Lookup;
 import io.varve.query.sql.expr.PartialAggregates;
 import io.varve.query.sql.expr.Stages;
 import io.varve.query.sql.relation.BoundQuery.Relation;
+import io.varve.query.sql.relation.Shortcut;
 import io.varve.query.sql.relation.Step;
 import io.varve.segment.column.RowBatch;
 import java.util.ArrayList;
@@ -63,7 +64,7 @@ record LookupPlacement(QueryBinder queries) {
       return Objects.requireNonNullElse(afterGrouping(step, split, keys, others), step);
     } catch (VarveException failure) {
       // Keys that the table lacks may be many. Stores would put them all in one group.
-      if (failure.code() != ErrorCode.TOO_LARGE && failure.code() != ErrorCode.ARITHMETIC) {
+      if (failure.code() != ErrorCode.TOO_LARGE && !Shortcut.isOfValues(failure)) {
         throw failure;
       }
       return step;
@@ -142,12 +143,15 @@ record LookupPlacement(QueryBinder queries) {
               : new Expr.Arithmetic(
                   Expr.Arithmetic.Op.MULTIPLY, sum, restate.apply(weight), sum.type());
         };
-    return Step.over(
-        groups,
-        split.merging(
-            Exprs.mapIfAny(Exprs.andIfAny(later), restate),
-            Exprs.map(stage.groupBy(), restate),
-            column));
+    return queries
+        .binding()
+        .evaluation()
+        .merged(
+            groups,
+            split.merging(
+                Exprs.mapIfAny(Exprs.andIfAny(later), restate),
+                Exprs.map(stage.groupBy(), restate),
+                column));
   }
 
   /** An aggregate, with any looked-up factor taken out of a sum. */

@@ -4,6 +4,7 @@ import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.query.plan.SortKey;
+import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Labels;
 import io.varve.query.sql.expr.Scope;
 import io.varve.query.sql.expr.Stages;
@@ -56,13 +57,16 @@ public record QueryBinder(
     BoundQuery bound =
         switch (query) {
           case SqlSelect select ->
-              new SelectBinder(this, from(select.getFrom()), select.getWindowList())
+              new SelectBinder(
+                      this,
+                      from(select.getFrom()),
+                      select.getWindowList(),
+                      GroupingSets.areIn(select.getGroup()))
                   .bind(select, ending);
           case SqlWith with -> with(with).bind(with.body, ending);
           case SqlOrderBy ordered when ending == null -> bind(ordered.query, ordered);
           case SqlOrderBy ordered ->
-              new SelectBinder(this, bind(ordered).asRelation(List.of()), List.of())
-                  .bindAll(false, ending);
+              new SelectBinder(this, bind(ordered).asRelation(List.of())).bindAll(false, ending);
           case SqlCall union when union.getKind() == SqlKind.UNION -> union(union, ending);
           default -> throw SqlErrors.unsupported(describe(query));
         };
@@ -77,7 +81,7 @@ public record QueryBinder(
     Relation all =
         UnionSource.of(
             OperatorBinder.terms(union).stream().map(this::bind).toList(), binding.coercion());
-    return new SelectBinder(this, all, List.of())
+    return new SelectBinder(this, all)
         .bindAll(!((SqlSetOperator) union.getOperator()).isAll(), ending);
   }
 
@@ -137,7 +141,8 @@ public record QueryBinder(
 
   /**
    * A table as Druid's lookups look: the columns k and v, with one row for each key. They are the
-   * table's own of those names, or else its first two. Of a key's values, the latest counts.
+   * table's own of those names, or else its first two. Of a key's values, the latest counts, even
+   * if it is null.
    */
   Relation lookupTable(String name) {
     Relation table = relation(new Source.Table(name), List.of(name));
@@ -149,12 +154,24 @@ public record QueryBinder(
     }
     Expr key = named ? columns.require("k") : columns.exprs().get(1);
     Expr value = named ? columns.require("v") : columns.exprs().get(2);
+    Expr time = columns.exprs().getFirst();
     Aggregate latest =
-        Aggregate.of(Aggregate.Kind.LATEST, value)
-            .orderedBy(SortKey.of(columns.exprs().getFirst(), false));
-    Select stage = Stages.group(table.filter(), List.of(key), List.of(latest));
-    List<Expr> outputs =
-        List.of(stage.outputs().getFirst(), Labels.like(value, stage.outputs().getLast()));
+        Aggregate.of(Aggregate.Kind.LATEST, value).orderedBy(SortKey.of(time, false));
+    Aggregate lastSet =
+        new Aggregate(Aggregate.Kind.MAX, time, false, new Expr.Not(new Expr.IsNull(value)), 0);
+    Select stage =
+        Stages.group(
+            table.filter(),
+            List.of(key),
+            List.of(latest, lastSet, Aggregate.of(Aggregate.Kind.MAX, time)));
+    List<Expr> row = stage.outputs();
+    Expr current =
+        new Expr.Case(
+            List.of(new Expr.Compare(Expr.Compare.Op.EQ, row.get(2), row.get(3))),
+            List.of(row.get(1)),
+            Exprs.nullOf(value.type()),
+            value.type());
+    List<Expr> outputs = List.of(row.getFirst(), Labels.like(value, current));
     return table
         .then(List.of(Stages.withOutputs(stage, outputs)), LOOKUP_COLUMNS)
         .asRelation(List.of(LOOKUP_SCHEMA, name));

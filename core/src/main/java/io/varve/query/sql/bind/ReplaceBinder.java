@@ -77,20 +77,16 @@ public final class ReplaceBinder {
     List<Expr> outputs =
         columns.stream()
             .map(column ->
-                AssignmentCast.of(valueOf(column, query, rows), column, binding.coercion()))
+                AssignmentCast.of(
+                    Objects.requireNonNullElse(rows.scope().find(column.name()), Exprs.NULL),
+                    rows::stores,
+                    column,
+                    binding.coercion()))
             .toList();
     Select last =
         new Select(
             rows.filter(), List.of(), List.of(), null, outputs, List.of(), 0, Select.NO_LIMIT);
     return rows.then(List.of(last), names);
-  }
-
-  /** A bare NULL is taken as it is written, since a grouping would give it a type. */
-  private static Expr valueOf(Column column, BoundQuery query, Relation rows) {
-    int output = query.names().indexOf(column.name());
-    return output < 0 || Exprs.isNull(query.stages().getLast().outputs().get(output))
-        ? Exprs.NULL
-        : Objects.requireNonNull(rows.scope().find(column.name()));
   }
 
   private static void checkNames(List<String> given, List<String> known) {

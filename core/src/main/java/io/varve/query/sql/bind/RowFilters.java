@@ -2,12 +2,12 @@ package io.varve.query.sql.bind;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Exprs;
-import io.varve.query.sql.expr.Labels;
 import io.varve.query.sql.expr.Literals;
 import io.varve.query.sql.expr.Scope;
 import io.varve.query.sql.expr.TimePredicates;
@@ -18,7 +18,6 @@ import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.Evaluation;
 import io.varve.query.sql.relation.Source;
-import io.varve.schema.ColumnType;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +53,9 @@ record RowFilters(Lexed lexed) {
       Expr condition = bind(filter, columns, query.literals());
       return condition.equals(TRUE) ? null : condition;
     } catch (VarveException misfit) {
+      if (misfit.code() == ErrorCode.TIMEOUT || misfit.code() == ErrorCode.CANCELLED) {
+        throw misfit;
+      }
       throw SqlErrors.unusableFilter(source.toString(), misfit);
     }
   }
@@ -72,22 +74,13 @@ record RowFilters(Lexed lexed) {
         TimePredicates.simplify(ExprBinder.ofRows(own, "a filter", columns).condition(parsed));
     Expr now = literals.now();
     if (own.evaluation().used()
-        || Exprs.contains(Labels.stripped(condition), part -> part.equals(now) || mayFail(part))) {
+        // A filter runs on everyone's rows, so its errors could quote anyone's values.
+        || Exprs.mayFail(condition)
+        || Exprs.contains(condition, now::equals)) {
       throw SqlErrors.invalid(
           "It may only compare columns and constants: no subquery, function of a column or current time");
     }
+    literals.requireComputable(condition);
     return condition;
-  }
-
-  /** A filter runs on everyone's rows, so its errors could quote anyone's values. */
-  private static boolean mayFail(Expr part) {
-    return !Exprs.isConstant(part)
-        && switch (part) {
-          case Expr.Call _, Expr.Arithmetic _ -> true;
-          case Expr.Like like -> !Exprs.isConstant(like.pattern());
-          case Expr.Cast(Expr operand, _) ->
-              operand.type() == ColumnType.STRING || operand.type() == ColumnType.DOUBLE;
-          default -> false;
-        };
   }
 }

@@ -40,13 +40,18 @@ final class SelectBinder {
   private final Grouping grouping;
   private final Windowing windowing;
 
-  SelectBinder(QueryBinder queries, Relation from, List<SqlNode> windows) {
+  /** For {@link #bindAll}. */
+  SelectBinder(QueryBinder queries, Relation from) {
+    this(queries, from, List.of(), false);
+  }
+
+  SelectBinder(QueryBinder queries, Relation from, List<SqlNode> windows, boolean hasSets) {
     this.queries = queries;
     this.windowing = new Windowing(windows);
     this.binding = queries.binding();
     this.from = from;
-    this.input = from.scope();
-    this.grouping = new Grouping(input);
+    this.grouping = new Grouping(from.scope(), hasSets);
+    this.input = grouping.input();
   }
 
   /** SELECT *, with an ending. */
@@ -59,17 +64,25 @@ final class SelectBinder {
   }
 
   BoundQuery bind(SqlSelect select, @Nullable SqlOrderBy ending) {
-    Scope items = items(select.getSelectList());
-    Select stage = rows(filter(select.getWhere()), items, ending);
+    Scope written = items(select.getSelectList());
+    Expr filter = filter(select.getWhere());
     SqlNodeList keys = select.getGroup();
     GroupingSets sets =
-        GroupingSets.of(keys == null ? SqlNodeList.EMPTY : keys, key -> addKey(key, items));
-    Expr having = condition("HAVING", select.getHaving(), besideColumns(items, grouping::hasKey));
+        GroupingSets.of(keys == null ? SqlNodeList.EMPTY : keys, key -> addKey(key, written));
+    Scope items =
+        sets.sets().size() == 1
+            ? written
+            : written.with(Exprs.map(written.exprs(), grouping::asKey));
+    Select stage = rows(filter, items, ending);
+    Expr having = condition("HAVING", select.getHaving(), besideColumns(items, grouping::groupsBy));
     if (having != null && Windowing.isIn(having)) {
       throw SqlErrors.invalid("A window function cannot stand in HAVING: use QUALIFY");
     }
     Expr qualify =
-        condition("QUALIFY", select.getQualify(), besideColumns(items, _ -> grouping.isEmpty()));
+        condition(
+            "QUALIFY",
+            select.getQualify(),
+            besideColumns(items, column -> grouping.isEmpty() || grouping.groupsBy(column)));
     if (keys != null || having != null || !grouping.isEmpty()) {
       UnaryOperator<Expr> regroup =
           expr -> grouping.regroup(expr, " must be in GROUP BY or inside an aggregate");
@@ -137,7 +150,7 @@ final class SelectBinder {
       return inherited;
     }
     Expr given =
-        TimePredicates.simplify(ExprBinder.ofRows(queries, "WHERE", input).condition(where));
+        TimePredicates.simplify(ExprBinder.ofRows(queries, "WHERE", from.scope()).condition(where));
     Expr own = binding.evaluation().used() ? new LookupFilters(binding).reversed(given) : given;
     return inherited == null ? own : binding.size().checked(Exprs.and(List.of(inherited, own)));
   }
@@ -241,7 +254,7 @@ final class SelectBinder {
     }
     return new Select(
         rows.filter(),
-        grouping.keys(),
+        Exprs.map(grouping.keys(), binding.size()::checked),
         grouping.aggregates(),
         Exprs.mapIfAny(having, regroup),
         Exprs.map(rows.outputs(), regroup),
@@ -252,7 +265,7 @@ final class SelectBinder {
 
   /** DISTINCT groups by every output: in the same stage, unless that one groups already. */
   private List<Select> distinct(Select stage) {
-    Grouping outputs = new Grouping(stage.grouped() ? Scope.EMPTY : input);
+    Grouping outputs = new Grouping(stage.grouped() ? Scope.EMPTY : input, false);
     stage.outputs().forEach(outputs::addKey);
     UnaryOperator<Expr> regroup =
         expr -> outputs.regroup(expr, " in ORDER BY must be in the SELECT DISTINCT list");

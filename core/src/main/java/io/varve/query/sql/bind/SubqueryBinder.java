@@ -30,7 +30,7 @@ record SubqueryBinder(ExprBinder exprs) {
         rows.rows() == 0
             ? new Expr.Literal(Value.nullOf(output.type()))
             : Lookup.literal(rows, 0, 0);
-    // A bare null would lose its type.
+    // A null literal compares with any type, which would let the rows decide what is refused.
     return Labels.like(
         output, Exprs.isNull(value) ? new Expr.Coalesce(List.of(value), value.type()) : value);
   }

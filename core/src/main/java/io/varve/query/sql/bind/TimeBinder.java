@@ -120,11 +120,11 @@ record TimeBinder(ExprBinder exprs) {
     return TimePredicates.boundary("$TIME_CEIL", floor.time(), floor);
   }
 
-  private static Expr extract(Expr time, String unit, String zone) {
+  private Expr extract(Expr time, String unit, String zone) {
     return checked("TIME_EXTRACT", LONG, time, Exprs.of(unit), Exprs.of(zone));
   }
 
-  private static Expr parse(Operands in) {
+  private Expr parse(Operands in) {
     String pattern = in.optional(1, STRING, "pattern").text();
     return pattern == null
         ? Exprs.call("$PARSE_TIME", TIMESTAMP, in.as(0, STRING), Exprs.of(in.zone(2)))
@@ -132,7 +132,7 @@ record TimeBinder(ExprBinder exprs) {
             "TIME_PARSE", TIMESTAMP, in.as(0, STRING), Exprs.of(pattern), Exprs.of(in.zone(2)));
   }
 
-  private static Expr format(Operands in) {
+  private Expr format(Operands in) {
     String zone = in.zone(2);
 
     String pattern =
@@ -152,7 +152,7 @@ record TimeBinder(ExprBinder exprs) {
   }
 
   /** A call that was tried once, so that a bad unit or pattern is refused even without rows. */
-  private static Expr checked(String name, ColumnType type, Expr... arguments) {
+  private Expr checked(String name, ColumnType type, Expr... arguments) {
     Expr call = Exprs.call(name, type, arguments);
     Expr trial =
         Exprs.mapChildren(
@@ -161,7 +161,7 @@ record TimeBinder(ExprBinder exprs) {
                 argument instanceof Expr.Literal
                     ? argument
                     : argument.type() == STRING ? Exprs.of("") : Exprs.of(0));
-    Value _ = Constants.compile(trial).apply(List.of());
+    Value _ = Constants.compile(trial).apply(exprs.binding().literals().computation());
     return call;
   }
 

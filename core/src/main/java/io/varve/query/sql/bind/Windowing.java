@@ -101,18 +101,25 @@ final class Windowing {
    * @param run gives the rows of the first part
    */
   Step apply(Select stage, @Nullable Expr qualify, Function<Select, RowBatch> run, Limits limits) {
-    Select rest = Stages.ending(stage, Exprs.mapIfAny(qualify, this::overInputs), this::overInputs);
+    UnaryOperator<Expr> restate = expr -> overInputs(expr, qualify != null);
+    Select rest = Stages.ending(stage, Exprs.mapIfAny(qualify, restate), restate);
     input(Exprs.of(0)); // A stage needs an output.
     RowBatch rows = Windows.append(run.apply(Stages.withOutputs(stage, inputs)), windows, limits);
     return Step.over(rows, Exprs.map(rest, this::placed));
   }
 
-  private Expr overInputs(Expr expr) {
+  /** A {@code guarded} expression counts only for some rows, which only the windows can tell. */
+  private Expr overInputs(Expr expr, boolean guarded) {
     if (isWindow(expr) || Exprs.isConstant(expr)) {
       return expr;
     }
-    return isIn(expr) || Labels.isLabelled(expr)
-        ? Exprs.mapChildren(expr, this::overInputs)
+    boolean guards =
+        expr instanceof Expr.Case
+            || expr instanceof Expr.Coalesce
+            || expr instanceof Expr.Condition;
+    boolean late = guarded && Exprs.mayFail(expr) && !GroupingSets.isGrouping(expr);
+    return isIn(expr) || Labels.isLabelled(expr) || late
+        ? Exprs.mapChildren(expr, child -> overInputs(child, guarded || guards))
         : new Expr.ColumnRef(input(expr), expr.type());
   }
 

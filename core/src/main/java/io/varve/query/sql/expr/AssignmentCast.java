@@ -7,12 +7,14 @@ import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
 import java.math.RoundingMode;
+import java.util.function.Predicate;
 
 /** Fits a query's output to the column that stores it. Only what loses nothing is implicit. */
 public final class AssignmentCast {
   private AssignmentCast() {}
 
-  public static Expr of(Expr value, Column column, Coercion coercion) {
+  /** {@code stored} tells a table's own column, whose values were checked on their way in. */
+  public static Expr of(Expr value, Predicate<Expr> stored, Column column, Coercion coercion) {
     ColumnType to = column.type();
     Decimal decimal = column.decimal();
     if (Exprs.isNull(value)) {
@@ -27,7 +29,7 @@ public final class AssignmentCast {
     }
     ColumnType from = value.type();
     if (from == ColumnType.LONG && to == ColumnType.DOUBLE) {
-      return coercion.losslessDouble(value);
+      return Decimals.toSameDouble(value);
     }
     boolean relabels =
         Exprs.isLongLike(to)
@@ -35,10 +37,17 @@ public final class AssignmentCast {
     if ((from != to && !relabels) || Decimals.scaleOf(value) > 0) {
       throw needsCast(value, column);
     }
-    boolean computed = to == ColumnType.DOUBLE && !(value instanceof Expr.ColumnRef);
-    return computed
-        ? Exprs.call("$FINITE", to, value, Exprs.of(column.name()))
-        : coercion.cast(value, to);
+    Expr fitted = coercion.cast(value, to);
+    boolean isTime = column.name().equals(Column.TIME.name());
+    // Other columns of times allow more years than __time, which comes first.
+    if (from == to && stored.test(value) && (!isTime || Exprs.columnsOf(value).get(0))) {
+      return fitted;
+    }
+    return switch (to) {
+      case DOUBLE -> Exprs.call("$FINITE", to, fitted, Exprs.of(column.name()));
+      case TIMESTAMP -> Exprs.call("$STORABLE_TIME", to, fitted, Exprs.of(column.name()));
+      default -> fitted;
+    };
   }
 
   private static VarveException needsCast(Expr value, Column column) {

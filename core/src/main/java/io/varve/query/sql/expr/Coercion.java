@@ -59,13 +59,16 @@ public record Coercion(String zone, Literals literals) {
    * A conversion that the user did not ask for fails the query rather than round a whole number.
    */
   Expr losslessDouble(Expr expr) {
-    return expr.type() == DOUBLE || Exprs.isNull(expr) || Labels.isDecimal(expr)
+    return expr.type() == DOUBLE || Exprs.isNull(expr) || Decimals.scaleOf(expr) > 0
         ? cast(expr, DOUBLE)
-        : Exprs.call("$EXACT_DOUBLE", DOUBLE, Decimals.valueOf(expr), Decimals.formOf(expr));
+        : Decimals.toSameDouble(expr);
   }
 
   /** Brings the values that one expression may yield to one type, and one label. */
   public List<Expr> alternatives(List<Expr> given) {
+    if (given.stream().allMatch(Labels::isUntyped)) {
+      return given;
+    }
     Set<ColumnType> types = typesOf(given);
     if (types.contains(STRING) && (!types.contains(TIMESTAMP) || hasStringColumn(given))) {
       return Exprs.map(given, value -> cast(value, STRING));
@@ -96,8 +99,8 @@ public record Coercion(String zone, Literals literals) {
 
   /** A number for arithmetic: text is read as a double, and a boolean as 0 or 1. */
   public Expr number(Expr expr, String use) {
-    if (Exprs.isNull(expr)) {
-      return cast(expr, expr.type() == DOUBLE ? DOUBLE : LONG);
+    if (Labels.isUntyped(expr)) {
+      return cast(expr, LONG);
     }
     return switch (expr.type()) {
       case LONG, DOUBLE -> expr;
@@ -119,6 +122,20 @@ public record Coercion(String zone, Literals literals) {
         : new Expr.Arithmetic(op, cast(sides.getFirst(), type), cast(sides.getLast(), type), type);
   }
 
+  /** DIV: the whole part of a quotient, which is exact unless a side is a DOUBLE or text. */
+  public Expr wholeQuotient(List<Expr> given) {
+    List<Expr> sides =
+        Exprs.map(
+            given,
+            side ->
+                Decimals.exactIfWritten(
+                    side.type() == TIMESTAMP ? cast(side, LONG) : number(side, "DIV"), literals));
+    Expr quotient = arithmetic(Expr.Arithmetic.Op.DIVIDE, sides.getFirst(), sides.getLast());
+    return Decimals.isQuotient(quotient)
+        ? Labels.bare(Decimals.roundedTo(quotient, 0, RoundingMode.DOWN))
+        : cast(quotient, LONG);
+  }
+
   public Expr compare(Expr.Compare.Op op, Expr left, Expr right) {
     return new Comparisons(this).compare(op, left, right);
   }
@@ -132,8 +149,8 @@ public record Coercion(String zone, Literals literals) {
 
   static Set<ColumnType> typesOf(List<Expr> exprs) {
     Set<ColumnType> types = EnumSet.noneOf(ColumnType.class);
-    exprs.stream().filter(expr -> !Exprs.isNull(expr)).forEach(expr -> types.add(expr.type()));
-    return types.isEmpty() ? EnumSet.of(exprs.getFirst().type()) : types;
+    exprs.stream().filter(expr -> !Labels.isUntyped(expr)).forEach(expr -> types.add(expr.type()));
+    return types;
   }
 
   private static boolean hasStringColumn(List<Expr> exprs) {

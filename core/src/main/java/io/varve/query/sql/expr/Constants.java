@@ -1,7 +1,9 @@
 package io.varve.query.sql.expr;
 
 import io.varve.base.Texts;
-import io.varve.query.exec.CompiledSelect;
+import io.varve.base.VarveException;
+import io.varve.query.exec.kernel.Bindings;
+import io.varve.query.function.Failures;
 import io.varve.query.function.Functions;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Params;
@@ -24,10 +26,19 @@ public final class Constants {
   private static final int MAX_INLINE_LENGTH = 64;
 
   /** Computes one constant from a query's slots. */
-  public interface Recipe extends Function<List<Value>, Value> {}
+  public interface Recipe extends Function<Computation, Value> {}
 
   private final Map<Expr, Expr> lifted = new HashMap<>();
-  private final List<Recipe> recipes = new ArrayList<>();
+  private final List<Lifted> parameters = new ArrayList<>();
+  private final Computation computation;
+  private boolean quick = true;
+
+  /** A parameter of the plan. */
+  public record Lifted(Expr.Param param, Recipe recipe) {}
+
+  public Constants(Computation computation) {
+    this.computation = computation;
+  }
 
   /** Replaces each largest constant part with a parameter of the plan. */
   public Expr lift(Expr expr) {
@@ -44,58 +55,88 @@ public final class Constants {
             && value.text() != null
             && value.text().length() > MAX_INLINE_LENGTH;
     if (!large && !Exprs.contains(constant, Expr.Param.class::isInstance)) {
-      return new Expr.Literal(recipe.apply(List.of()));
+      try {
+        return new Expr.Literal(recipe.apply(computation));
+      } catch (VarveException failure) {
+        return Failures.deferred(failure, constant.type());
+      }
     }
-    recipes.add(recipe);
-    return new Expr.Param(recipes.size() - 1, constant.type());
+    quick &= isQuick(constant);
+    parameters.add(new Lifted(new Expr.Param(parameters.size(), constant.type()), recipe));
+    return parameters.getLast().param();
   }
 
-  public List<Recipe> recipes() {
-    return List.copyOf(recipes);
+  public List<Lifted> parameters() {
+    return List.copyOf(parameters);
+  }
+
+  /** Whether all of the {@link #parameters} are {@link #isQuick}. */
+  public boolean quick() {
+    return quick;
+  }
+
+  /** Whether its time is in proportion to the statement: it neither builds nor searches text. */
+  static boolean isQuick(Expr constant) {
+    return !Exprs.contains(
+        constant,
+        part ->
+            part instanceof Expr.Like
+                || (part instanceof Expr.Call call && Functions.worksOnText(call.name())));
   }
 
   /** Literals and calls are computed directly, as setting up the engine's kernels costs more. */
   public static Recipe compile(Expr constant) {
     return switch (constant) {
-      case Expr.Param param -> slots -> slots.get(param.index());
+      case Expr.Param param -> run -> run.slots().get(param.index());
       case Expr.Literal literal -> _ -> literal.value();
       case Expr.Cast cast when !Exprs.withoutRelabelling(cast).equals(cast) -> relabel(cast);
       case Expr.Call call -> call(call);
-      default -> slots -> CompiledSelect.evaluate(constant, new Params(slots), Functions.LIBRARY);
+      default ->
+          run ->
+              run.made(
+                  new Bindings(new Params(run.slots()), Functions.LIBRARY)
+                      .compute(constant, run::check));
     };
   }
 
   private static Recipe relabel(Expr.Cast cast) {
     Recipe operand = compile(cast.operand());
-    return slots -> {
-      Value value = operand.apply(slots);
+    return run -> {
+      Value value = operand.apply(run);
       return new Value(cast.type(), value.missing(), value.bits(), null);
     };
   }
 
   private static Recipe call(Expr.Call call) {
     List<Recipe> operands = call.arguments().stream().map(Constants::compile).toList();
-    return slots -> {
+    return run -> {
       ScalarFunction function = Functions.LIBRARY.bind(call);
-      Invocation invocation = new Invocation(operands.size(), call.type());
+      Invocation invocation = new Invocation(run, operands.size(), call.type());
       for (int i = 0; i < operands.size(); i++) {
-        invocation.arguments[i] = operands.get(i).apply(slots);
+        invocation.arguments[i] = operands.get(i).apply(run);
         if (invocation.isNull(i) && !function.acceptsNulls()) {
           return invocation.result;
         }
       }
       function.apply(invocation, invocation);
-      return invocation.result;
+      return run.made(invocation.result);
     };
   }
 
   private static final class Invocation implements ScalarFunction.Arguments, ScalarFunction.Result {
+    private final Computation run;
     private final Value[] arguments;
     private Value result;
 
-    Invocation(int count, ColumnType type) {
+    Invocation(Computation run, int count, ColumnType type) {
+      this.run = run;
       arguments = new Value[count];
       result = Value.nullOf(type);
+    }
+
+    @Override
+    public void checkIn() {
+      run.check(0);
     }
 
     @Override

@@ -14,7 +14,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
  * Exact arithmetic on decimals, as checked arithmetic on their longs.
@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Decimals {
   private static final String WRITTEN = "$NUMBER";
+  private static final String QUOTIENT = "$QUOTIENT";
+  private static final String RESCALE = "$RESCALE";
+  private static final String ROUNDED_QUOTIENT = "$ROUNDED_QUOTIENT";
+  private static final String ROUNDED_PRODUCT = "$ROUNDED_PRODUCT";
 
   private Decimals() {}
 
@@ -78,7 +82,7 @@ public final class Decimals {
   /** Both sides must be longs or decimals. */
   public static Expr arithmetic(Arithmetic.Op op, Expr left, Expr right) {
     if (op == Arithmetic.Op.DIVIDE) {
-      return new Arithmetic(op, toDouble(left), toDouble(right), DOUBLE);
+      return Exprs.call(QUOTIENT, DOUBLE, left, formOf(left), right, formOf(right));
     }
     if (op != Arithmetic.Op.MULTIPLY) {
       int scale = Math.max(scaleOf(left), scaleOf(right));
@@ -107,40 +111,19 @@ public final class Decimals {
             Arithmetic.Op.MULTIPLY, Labels.bare(exact), Exprs.of(Math.powExact(10L, more)), LONG);
   }
 
-  /** The label stays inside, for {@link #exactBehind}. */
   public static Expr toDouble(Expr exact) {
     Expr units = new Expr.Cast(exact, DOUBLE);
     Expr unit = new Expr.Literal(Value.ofDouble((double) Math.powExact(10L, scaleOf(exact))));
     return scaleOf(exact) == 0 ? units : new Arithmetic(Arithmetic.Op.DIVIDE, units, unit, DOUBLE);
   }
 
-  /** Undoes {@link #toDouble}, or gives null. */
-  private static @Nullable Expr exactBehind(Expr real) {
-    Expr cast = real instanceof Arithmetic quotient ? quotient.left() : real;
-    return cast instanceof Expr.Cast(Expr exact, _)
-            && exact.type() == LONG
-            && toDouble(exact).equals(real)
-        ? exact
-        : null;
-  }
-
-  /** The dividend and divisor of a quotient of decimals, or none. */
-  private static List<Expr> quotientOf(Expr expr) {
-    if (expr instanceof Arithmetic(var op, Expr left, Expr right, _)
-        && op == Arithmetic.Op.DIVIDE) {
-      Expr dividend = exactBehind(left);
-      Expr divisor = exactBehind(right);
-      if (dividend != null
-          && divisor != null
-          && (Labels.isDecimal(dividend) || Labels.isDecimal(divisor))) {
-        return List.of(dividend, divisor);
-      }
-    }
-    return List.of();
+  /** A number or text as a DOUBLE with the same digits. If there is none, the query fails. */
+  static Expr toSameDouble(Expr number) {
+    return Exprs.call("$EXACT_DOUBLE", DOUBLE, valueOf(number), formOf(number));
   }
 
   public static boolean isQuotient(Expr expr) {
-    return !quotientOf(expr).isEmpty();
+    return expr instanceof Expr.Call call && call.name().equals(QUOTIENT);
   }
 
   /** Any number or text as a decimal. One that doesn't fit fails the query. */
@@ -152,23 +135,39 @@ public final class Decimals {
     if (number.type() == LONG && roomy && scaleOf(number) <= type.scale()) {
       return Labels.decimal(units(number, type.scale()), type);
     }
-    String function = "$RESCALE";
-    List<Expr> operands = List.of(number);
+    String function = RESCALE;
+    List<Expr> arguments = new ArrayList<>(List.of(valueOf(number), formOf(number)));
     if (isQuotient(number)) {
-      function = "$ROUNDED_QUOTIENT";
-      operands = quotientOf(number);
+      function = ROUNDED_QUOTIENT;
+      arguments = new ArrayList<>(number.children());
     } else if (Labels.bare(number) instanceof Arithmetic(var op, Expr left, Expr right, _)
         && from != null
         && op == Arithmetic.Op.MULTIPLY
         && scaleOf(left) + scaleOf(right) == from.scale()) {
-      function = "$ROUNDED_PRODUCT";
-      operands = List.of(left, right);
+      function = ROUNDED_PRODUCT;
+      arguments = new ArrayList<>(List.of(left, formOf(left), right, formOf(right)));
     }
-    List<Expr> arguments = new ArrayList<>();
-    operands.forEach(operand -> arguments.addAll(List.of(valueOf(operand), formOf(operand))));
     arguments.addAll(
         List.of(Exprs.of(type.precision()), Exprs.of(type.scale()), Exprs.of(mode.ordinal())));
     return Labels.decimal(new Expr.Call(function, List.copyOf(arguments), LONG), type);
+  }
+
+  /**
+   * A rounded product or quotient in two steps, if the first is {@code known}. Anything else is
+   * unchanged.
+   */
+  public static Expr unfused(Expr expr, Predicate<Expr> known) {
+    if (!(expr instanceof Expr.Call(String name, List<Expr> parts, _))
+        || !(name.equals(ROUNDED_PRODUCT) || name.equals(ROUNDED_QUOTIENT))) {
+      return expr;
+    }
+    Expr number =
+        name.equals(ROUNDED_PRODUCT)
+            ? arithmetic(Arithmetic.Op.MULTIPLY, parts.get(0), parts.get(2))
+            : new Expr.Call(QUOTIENT, parts.subList(0, 4), DOUBLE);
+    List<Expr> arguments = new ArrayList<>(List.of(valueOf(number), formOf(number)));
+    arguments.addAll(parts.subList(4, parts.size()));
+    return known.test(valueOf(number)) ? new Expr.Call(RESCALE, arguments, LONG) : expr;
   }
 
   /** ROUND and its kin, for a decimal or a quotient. The digits may be negative. */

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** Builds, inspects and rewrites expressions. */
 public final class Exprs {
   /** SQL's NULL has no type. Coercion gives this one whatever type its place needs. */
-  public static final Expr NULL = new Expr.Literal(Value.nullOf(ColumnType.STRING));
+  public static final Expr NULL =
+      call(Labels.UNTYPED, ColumnType.STRING, nullOf(ColumnType.STRING));
 
   public static final Expr FALSE = new Expr.Literal(Value.ofBoolean(false));
 
@@ -29,6 +30,10 @@ public final class Exprs {
 
   public static Expr of(String value) {
     return new Expr.Literal(Value.ofString(value));
+  }
+
+  public static Expr nullOf(ColumnType type) {
+    return new Expr.Literal(Value.nullOf(type));
   }
 
   public static Expr call(String name, ColumnType type, Expr... arguments) {
@@ -74,8 +79,9 @@ public final class Exprs {
     return references;
   }
 
+  /** Whether this is known to be null, with a type or without. */
   public static boolean isNull(Expr expr) {
-    return expr instanceof Expr.Literal(Value value) && value.missing();
+    return Labels.isUntyped(expr) || (expr instanceof Expr.Literal(Value value) && value.missing());
   }
 
   public static boolean isConstant(Expr expr) {
@@ -92,6 +98,21 @@ public final class Exprs {
       }
     }
     return false;
+  }
+
+  /** Whether some row's values could make an expression raise an error. */
+  public static boolean mayFail(Expr expr) {
+    return contains(
+        expr,
+        part ->
+            switch (part) {
+              case Expr.Call _, Expr.Arithmetic _ -> !Labels.isLabelled(part) && !isConstant(part);
+              case Expr.Like like -> !isConstant(like.pattern());
+              case Expr.Cast(Expr operand, _) ->
+                  (operand.type() == ColumnType.STRING || operand.type() == ColumnType.DOUBLE)
+                      && !isConstant(part);
+              default -> false;
+            });
   }
 
   public static boolean isLongLike(ColumnType type) {

@@ -9,12 +9,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The SQL types that the engine lacks. A DECIMAL is a long and a DATE is a timestamp, wrapped in a
- * call that only the binder sees. A label counts only at the top of an expression.
+ * The SQL types that the engine lacks. A DECIMAL is a long, a DATE is a timestamp, and a NULL of no
+ * type is a null string, each wrapped in a call that only the binder sees. A label counts only at
+ * the top of an expression.
  */
 public final class Labels {
   private static final String DECIMAL = "$DECIMAL";
   private static final String DATE = "$DATE";
+  static final String UNTYPED = "$UNTYPED";
 
   private Labels() {}
 
@@ -44,8 +46,13 @@ public final class Labels {
     return expr instanceof Expr.Call call && call.name().equals(DATE);
   }
 
+  /** Whether this is {@link Exprs#NULL}. Any other null has a type, as a value would. */
+  public static boolean isUntyped(Expr expr) {
+    return expr instanceof Expr.Call call && call.name().equals(UNTYPED);
+  }
+
   public static boolean isLabelled(Expr expr) {
-    return isDecimal(expr) || isDate(expr);
+    return isDecimal(expr) || isDate(expr) || isUntyped(expr);
   }
 
   public static Expr bare(Expr expr) {
@@ -54,6 +61,9 @@ public final class Labels {
 
   /** Gives a value the label of another, from whose values it is chosen. */
   public static Expr like(Expr model, Expr value) {
+    if (isUntyped(model)) {
+      return model;
+    }
     Decimal decimal = decimalOf(model);
     return decimal != null ? decimal(value, decimal) : isDate(model) ? date(value) : value;
   }

@@ -1,9 +1,12 @@
 package io.varve.query.sql.expr;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.Lexer;
+import io.varve.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,7 +34,7 @@ public final class Literals {
 
   private record Spelling(Value value, boolean number) {}
 
-  private record Nullness(Constants.Recipe constant, boolean missing) {}
+  private record Nullness(Constants.Recipe constant, boolean missing, boolean quick) {}
 
   /**
    * What must hold of a query's slots for a plan to be right for it.
@@ -43,7 +46,13 @@ public final class Literals {
       Map<Integer, Value> pinned, Map<Integer, Integer> twins, List<Nullness> nullness) {
     public static final Assumptions NONE = new Assumptions(Map.of(), Map.of(), List.of());
 
-    public boolean holdFor(List<Value> slots) {
+    /** Whether {@link #holdFor} has only quick constants to compute. */
+    public boolean quick() {
+      return nullness.stream().allMatch(Nullness::quick);
+    }
+
+    public boolean holdFor(Lexed query) {
+      List<Value> slots = query.slots;
       for (Map.Entry<Integer, Value> pin : pinned.entrySet()) {
         if (!slots.get(pin.getKey()).equals(pin.getValue())) {
           return false;
@@ -54,8 +63,9 @@ public final class Literals {
           return false;
         }
       }
+      Computation run = new Computation(query);
       for (Nullness known : nullness) {
-        if (known.constant().apply(slots).missing() != known.missing()) {
+        if (known.constant().apply(run).missing() != known.missing()) {
           return false;
         }
       }
@@ -92,7 +102,10 @@ public final class Literals {
   /** A slot by itself. Its type, and whether it is null, are part of the shape. */
   public Expr separate(int slot) {
     Value value = lexed.slots.get(slot);
-    Expr param = value.missing() ? Exprs.NULL : new Expr.Param(slot, value.type());
+    if (value.missing()) {
+      return value.type() == ColumnType.DOUBLE ? Exprs.nullOf(value.type()) : Exprs.NULL;
+    }
+    Expr param = new Expr.Param(slot, value.type());
     return isDigits(slot) ? Decimals.written(param) : param;
   }
 
@@ -114,15 +127,46 @@ public final class Literals {
   /** The value of a constant expression that the plan's structure depends on. */
   public Value pin(Expr constant) {
     pinSlotsOf(constant);
-    return Constants.compile(Labels.stripped(constant)).apply(lexed.slots);
+    return Constants.compile(Labels.stripped(constant)).apply(computation());
   }
 
-  /** Whether a constant is null. The plan then serves all values for which that is the same. */
+  /**
+   * Whether a constant is null. The plan then serves all values for which that is the same. One
+   * whose arithmetic fails is not null, and raises its error only if a row reaches it.
+   */
   boolean isNull(Expr constant) {
     Constants.Recipe recipe = Constants.compile(Labels.stripped(constant));
-    boolean missing = recipe.apply(lexed.slots).missing();
-    nullness.add(new Nullness(recipe, missing));
+    return assumeNullness(
+        constant,
+        run -> {
+          try {
+            return recipe.apply(run);
+          } catch (VarveException failure) {
+            if (failure.code() != ErrorCode.ARITHMETIC) {
+              throw failure;
+            }
+            return Value.ofLong(0);
+          }
+        });
+  }
+
+  /** Makes any error of an expression's constants fail the query before it reads a row. */
+  public void requireComputable(Expr expr) {
+    if (!Exprs.isConstant(expr)) {
+      expr.children().forEach(this::requireComputable);
+    } else if (!expr.children().isEmpty()) {
+      assumeNullness(expr, Constants.compile(Labels.stripped(expr)));
+    }
+  }
+
+  private boolean assumeNullness(Expr constant, Constants.Recipe recipe) {
+    boolean missing = recipe.apply(computation()).missing();
+    nullness.add(new Nullness(recipe, missing, Constants.isQuick(constant)));
     return missing;
+  }
+
+  public Computation computation() {
+    return new Computation(lexed);
   }
 
   private void pinSlotsOf(Expr expr) {

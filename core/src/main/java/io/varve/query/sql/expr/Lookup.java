@@ -22,8 +22,11 @@ public final class Lookup {
   /** Up to so many keys become an IN list, by which stores can skip slots and rows. */
   private static final int MAX_LISTED = 1000;
 
-  /** The rows of a table that has not changed are the very same batch. */
-  private static final Cache<RowBatch, Digest> DIGESTS =
+  /**
+   * By batch, and then by the number of keys. The rows of a table that has not changed are the very
+   * same batch.
+   */
+  private static final Cache<RowBatch, Map<Integer, Digest>> DIGESTS =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
   /** Whether the keys are unique, and each column as a table, with the keys alone at -1. */
@@ -38,9 +41,13 @@ public final class Lookup {
     this.rows = rows;
     this.keys = keys;
     this.digest =
-        DIGESTS.get(
-            rows,
-            _ -> new Digest(new KeyIndex(rows, keys.size()).unique(), new ConcurrentHashMap<>()));
+        DIGESTS
+            .get(rows, _ -> new ConcurrentHashMap<>())
+            .computeIfAbsent(
+                keys.size(),
+                _ ->
+                    new Digest(
+                        new KeyIndex(rows, keys.size()).unique(), new ConcurrentHashMap<>()));
   }
 
   public boolean unique() {

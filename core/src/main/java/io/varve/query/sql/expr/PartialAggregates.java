@@ -6,6 +6,7 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
 import io.varve.schema.ColumnType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -54,12 +55,19 @@ public final class PartialAggregates {
   /**
    * The stage again, over finer groups.
    *
-   * @param keys what to group by. The stage's results read as many keys as it has, so leave out
-   *     none: make one constant instead.
+   * @param keys one for each of the stage's own
    * @param column gives each of the {@link #partials} in a finer group
    */
   public Select merging(@Nullable Expr filter, List<Expr> keys, Function<Aggregate, Expr> column) {
-    List<Expr> varying = keys.stream().filter(key -> !Exprs.isNull(key)).toList();
+    BitSet all = new BitSet();
+    all.set(0, keys.size());
+    return merging(filter, keys, all, column);
+  }
+
+  /** The same, by only some of the keys. The others are null. */
+  public Select merging(
+      @Nullable Expr filter, List<Expr> keys, BitSet kept, Function<Aggregate, Expr> column) {
+    List<Expr> varying = kept.stream().mapToObj(keys::get).toList();
     List<Aggregate> merges = new ArrayList<>();
     for (Aggregate partial : partials) {
       merges.add(
@@ -67,8 +75,12 @@ public final class PartialAggregates {
               partial.kind() == Kind.COUNT ? Kind.SUM : partial.kind(), column.apply(partial)));
     }
     List<Expr> row = new ArrayList<>();
-    keys.forEach(key ->
-        row.add(Exprs.isNull(key) ? key : new Expr.ColumnRef(varying.indexOf(key), key.type())));
+    for (Expr key : keys) {
+      row.add(
+          kept.get(row.size())
+              ? new Expr.ColumnRef(varying.indexOf(key), key.type())
+              : Exprs.nullOf(key.type()));
+    }
     stage.aggregates().forEach(aggregate -> row.add(merged(aggregate, varying.size())));
     UnaryOperator<Expr> restate = expr -> Exprs.substitute(expr, row::get);
     Select groups = Stages.group(filter, varying, merges);

@@ -4,7 +4,9 @@ import io.varve.query.plan.Expr;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.Column;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,46 @@ public record Scope(
       used += count;
     }
     return new Scope(qualifier, names, List.copyOf(others.subList(0, exprs.size())), restated);
+  }
+
+  /**
+   * The same names, each as a reference to its place among the {@link #reachable} expressions. So
+   * two columns differ even if their expressions are equal, and none is a constant.
+   */
+  public Scope opaque() {
+    return opaque(0);
+  }
+
+  private Scope opaque(int first) {
+    List<Expr> own = new ArrayList<>();
+    for (Expr expr : exprs) {
+      Expr column = new Expr.ColumnRef(first + own.size(), expr.type());
+      own.add(Labels.like(expr, column));
+    }
+    List<Scope> sides = new ArrayList<>();
+    BitSet taken = new BitSet();
+    int next = first + exprs.size();
+    for (Scope table : tables) {
+      Scope side = table.opaque(next);
+      sides.add(side);
+      next += table.reachable().size();
+      // A side's column is the same one with its qualifier and without.
+      for (int theirs = 0; theirs < table.names.size(); theirs++) {
+        int place = placeOf(table.names.get(theirs), table.exprs.get(theirs), taken);
+        if (place >= 0) {
+          taken.set(place);
+          own.set(place, side.exprs.get(theirs));
+        }
+      }
+    }
+    return new Scope(qualifier, names, own, sides);
+  }
+
+  private int placeOf(String name, Expr expr, BitSet except) {
+    return IntStream.range(0, names.size())
+        .filter(i -> !except.get(i) && names.get(i).equals(name) && exprs.get(i).equals(expr))
+        .findFirst()
+        .orElse(-1);
   }
 
   public static Scope of(List<String> qualifier, List<Column> columns) {

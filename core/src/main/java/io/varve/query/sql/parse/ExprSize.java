@@ -1,7 +1,10 @@
 package io.varve.query.sql.parse;
 
 import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
+import io.varve.query.plan.SortKey;
 import java.util.IdentityHashMap;
+import java.util.stream.Stream;
 
 /**
  * Bounds a statement's expressions. Short SQL can mean a vast tree, because an alias or a
@@ -14,11 +17,34 @@ public final class ExprSize {
   /** The sizes of all subexpressions added up, which the time to plan follows. */
   private static final int MAX_WORK = 10 * MAX_TERMS;
 
-  private record Size(int terms, int depth) {}
+  /** A union or a grouping set copies the expressions above it into each of its parts. */
+  private static final int MAX_TERMS_OF_PARTS = 40 * MAX_TERMS;
+
+  /** A constant in an IN list is one term, even with the sign and conversion that it may need. */
+  private static final int TERMS_OF_A_VALUE = 8;
+
+  /** Lists in lists would otherwise hide any number of terms. */
+  private static final int DEPTH_OF_A_VALUE = 3;
+
+  private record Size(int terms, int depth, boolean constant) {}
 
   private final IdentityHashMap<Expr, Size> measured = new IdentityHashMap<>();
   private int work;
   private int nesting;
+  private final int maxWork;
+
+  public ExprSize() {
+    this(MAX_WORK);
+  }
+
+  private ExprSize(int maxWork) {
+    this.maxWork = maxWork;
+  }
+
+  /** For the stages of all that a statement runs. */
+  public static ExprSize ofAllParts() {
+    return new ExprSize(MAX_TERMS_OF_PARTS);
+  }
 
   /** Called on the way into a syntax node, before the stack can overflow. */
   public void enter() {
@@ -34,10 +60,23 @@ public final class ExprSize {
   /** Counts an expression against the statement, each time that it is made or used again. */
   public Expr checked(Expr expr) {
     work += measure(expr).terms();
-    if (work > MAX_WORK) {
+    if (work > maxWork) {
       throw SqlErrors.pastLimit("number of terms", MAX_TERMS);
     }
     return expr;
+  }
+
+  /** Counts each expression of a stage. */
+  public void check(Select stage) {
+    Stream.of(
+            Stream.ofNullable(stage.filter()),
+            stage.groupBy().stream(),
+            stage.aggregates().stream().flatMap(aggregate -> aggregate.exprs().stream()),
+            Stream.ofNullable(stage.having()),
+            stage.outputs().stream(),
+            stage.order().stream().map(SortKey::expr))
+        .flatMap(exprs -> exprs)
+        .forEach(this::checked);
   }
 
   private Size measure(Expr expr) {
@@ -45,15 +84,22 @@ public final class ExprSize {
     if (size == null) {
       int terms = 1;
       int depth = 0;
+      boolean constant = !(expr instanceof Expr.ColumnRef);
       for (Expr child : expr.children()) {
         Size part = measure(child);
-        terms = checkTerms(terms + part.terms());
+        boolean listed =
+            expr instanceof Expr.In
+                && part.constant()
+                && part.depth() <= DEPTH_OF_A_VALUE
+                && part.terms() <= TERMS_OF_A_VALUE;
+        terms = checkTerms(terms + (listed ? 1 : part.terms()));
+        constant &= part.constant();
         depth = Math.max(depth, part.depth());
       }
       if (depth >= MAX_DEPTH) {
         throw SqlErrors.pastLimit("nesting of expressions", MAX_DEPTH);
       }
-      size = new Size(terms, depth + 1);
+      size = new Size(terms, depth + 1, constant);
       measured.put(expr, size);
     }
     return size;

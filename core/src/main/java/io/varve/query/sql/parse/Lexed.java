@@ -39,6 +39,7 @@ public final class Lexed {
   public final Map<String, Lexed> filters;
 
   private final @Nullable Tenant tenant;
+  private final Runnable checkIn;
 
   Lexed(
       SqlQuery query,
@@ -46,6 +47,17 @@ public final class Lexed {
       List<Value> slots,
       @Nullable Tenant tenant,
       Map<String, Lexed> filters) {
+    this(query, shape, slots, tenant, filters, () -> {});
+  }
+
+  private Lexed(
+      SqlQuery query,
+      Shape shape,
+      List<Value> slots,
+      @Nullable Tenant tenant,
+      Map<String, Lexed> filters,
+      Runnable checkIn) {
+    this.checkIn = checkIn;
     this.tenant = tenant;
     this.filters = filters;
     this.query = query;
@@ -88,6 +100,15 @@ public final class Lexed {
     } catch (VarveException malformed) {
       throw SqlErrors.unusableFilter(table, malformed);
     }
+  }
+
+  /** Planning runs {@code check} now and then, which may stop it by throwing. */
+  public Lexed checkedBy(Runnable check) {
+    return new Lexed(query, shape, slots, tenant, filters, check);
+  }
+
+  public void checkIn() {
+    checkIn.run();
   }
 
   public @Nullable Tenant tenant() {

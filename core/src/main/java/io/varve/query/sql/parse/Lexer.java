@@ -4,6 +4,7 @@ import io.varve.base.Texts;
 import io.varve.query.function.ExactNumbers;
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -32,6 +33,16 @@ public final class Lexer {
   public static final char DIGITS = '.';
 
   private static final char NULL = '-';
+  private static final char NULL_DOUBLE = 'd';
+
+  /**
+   * Some editors show these as line breaks and others do not, so what follows may be meant either
+   * way.
+   */
+  private static final String DOUBTFUL_LINE_ENDS = "\u000b\f\u0085\u2028\u2029";
+
+  private static final String DECIMAL = "DECIMAL";
+
   private static final String SMALLEST_LONG_DIGITS = "9223372036854775808";
 
   private final SqlQuery query;
@@ -122,8 +133,7 @@ public final class Lexer {
 
   private void symbol(char c) {
     if (c == '-' && peek(1) == '-') {
-      int end = sql.indexOf('\n', at);
-      skipTo(end < 0 ? sql.length() : end);
+      lineComment();
     } else if (c == '/' && peek(1) == '*') {
       int end = sql.indexOf("*/", at + 2);
       if (end < 0) {
@@ -141,12 +151,33 @@ public final class Lexer {
       if (depth > MAX_PARENTHESES) {
         throw SqlErrors.pastLimit("nesting of parentheses", MAX_PARENTHESES);
       }
-      if (c != ',' && c != '(' && c != ')') {
+      if (c != ',' && c != '(' && c != ')' && !signsItem(c)) {
         countWord();
       }
       text.append(c);
       at++;
     }
+  }
+
+  private void lineComment() {
+    boolean looksEnded = false;
+    for (; at < sql.length() && peek(0) != '\n' && peek(0) != '\r'; at++) {
+      if (DOUBTFUL_LINE_ENDS.indexOf(peek(0)) >= 0) {
+        looksEnded = true;
+      } else if (looksEnded && !Character.isWhitespace(peek(0))) {
+        throw SqlErrors.syntax(sql, at, "end the comment before this with an ordinary line break");
+      }
+    }
+    space();
+  }
+
+  /** The sign of a list's item is part of its number. */
+  private boolean signsItem(char c) {
+    int before = text.length() - (endsWith(' ') ? 2 : 1);
+    return (c == '-' || c == '+')
+        && before >= 0
+        && text.charAt(before) == ','
+        && (isDigit(peek(1)) || peek(1) == '.');
   }
 
   private void skipTo(int end) {
@@ -278,11 +309,29 @@ public final class Lexer {
       addSlot(Value.ofString(value.text()), DIGITS, "");
       return;
     }
-    addSlot(value, value.missing() ? NULL : value.type().name().charAt(0), "");
+    char ifMissing = value.type() == ColumnType.DOUBLE ? NULL_DOUBLE : NULL;
+    addSlot(value, value.missing() ? ifMissing : value.type().name().charAt(0), "");
   }
 
   private void addString(String value) {
-    addSlot(Value.ofString(value), 'S', "'");
+    int word = text.length() - (endsWith(' ') ? 1 : 0) - DECIMAL.length();
+    if (!isDecimalAt(word)) {
+      addSlot(Value.ofString(value), 'S', "'");
+      return;
+    }
+    // DECIMAL '1.5' is the number 1.5.
+    BigDecimal number = ExactNumbers.parse(value);
+    if (number == null) {
+      throw SqlErrors.syntax(sql, at, "DECIMAL needs a number in its quotes");
+    }
+    text.setLength(word);
+    addNumber(Value.ofDigits(number.toString()));
+  }
+
+  private boolean isDecimalAt(int start) {
+    return start >= 0
+        && (start == 0 || !isWordPart(text.charAt(start - 1)))
+        && text.substring(start, start + DECIMAL.length()).equalsIgnoreCase(DECIMAL);
   }
 
   private void addSlot(Value value, char kind, String quote) {

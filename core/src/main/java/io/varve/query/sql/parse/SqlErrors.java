@@ -2,6 +2,7 @@ package io.varve.query.sql.parse;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import java.util.List;
 
 /** The ways in which a statement is refused. */
 public final class SqlErrors {
@@ -12,8 +13,9 @@ public final class SqlErrors {
   /** A syntax error at an offset of the text as the user wrote it. */
   static VarveException syntax(String sql, int offset, String problem) {
     int at = Math.min(offset, sql.length());
-    long line = 1 + sql.chars().limit(at).filter(c -> c == '\n').count();
-    int column = at - sql.lastIndexOf('\n', at - 1);
+    List<String> lines = (sql.substring(0, at) + " ").lines().toList();
+    int line = lines.size();
+    int column = lines.getLast().length();
     String rest = sql.substring(at, Math.min(sql.length(), at + EXCERPT_LENGTH)).strip();
     String place = rest.isEmpty() ? "at the end" : "near \"" + rest + "\"";
     return new VarveException(

@@ -2,10 +2,12 @@ package io.varve.query.sql.relation;
 
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
+import io.varve.query.sql.expr.Decimals;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Scope;
 import io.varve.query.sql.expr.Stages;
 import io.varve.query.sql.expr.TimePredicates;
+import io.varve.query.sql.parse.ExprSize;
 import io.varve.schema.Column;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,9 +38,15 @@ public record BoundQuery(
     Select over(Select stage) {
       List<Expr> columns = scope.reachable();
       Select own = Stages.mapInput(stage, expr -> Exprs.substitute(expr, columns::get));
-      List<Expr> filters = Stream.of(filter, own.filter()).filter(Objects::nonNull).toList();
-      return Stages.withFilter(
-          own, Exprs.mapIfAny(Exprs.andIfAny(filters), TimePredicates::simplify));
+      Expr both = Exprs.andIfAny(Stream.of(filter, own.filter()).filter(Objects::nonNull).toList());
+      // Each column was copied to every place that names it.
+      new ExprSize().check(Stages.withFilter(own, both));
+      return Stages.withFilter(own, Exprs.mapIfAny(both, TimePredicates::simplify));
+    }
+
+    /** Whether a value is an unchanged column of a table. */
+    public boolean stores(Expr value) {
+      return source instanceof Source.Table && stages.isEmpty() && value instanceof Expr.ColumnRef;
     }
 
     public BoundQuery running(Select stage) {
@@ -75,12 +83,14 @@ public record BoundQuery(
   public Relation asRelation(List<String> qualifier) {
     Select last = stages.getLast();
     if (last.grouped() || last.offset() > 0 || last.limit() != Select.NO_LIMIT) {
-      return new Relation(
-          source,
-          input,
-          stages,
-          null,
-          new Scope(qualifier, names, Exprs.references(last.outputs())));
+      List<Expr> columns = new ArrayList<>(Exprs.references(last.outputs()));
+      for (int i = 0; i < columns.size(); i++) {
+        // A literal keeps its digits, to be exact beside a decimal.
+        if (Decimals.isWritten(last.outputs().get(i))) {
+          columns.set(i, last.outputs().get(i));
+        }
+      }
+      return new Relation(source, input, stages, null, new Scope(qualifier, names, columns));
     }
     return new Relation(
         source,

@@ -5,6 +5,8 @@ import io.varve.query.exec.Limits;
 import io.varve.query.plan.Select;
 import io.varve.query.rows.Batches;
 import io.varve.query.sql.expr.Literals;
+import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.parse.ExprSize;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.Column;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,7 @@ public final class Evaluation {
   private final Literals literals;
   private final @Nullable PlanRunner runner;
   private final Map<BoundQuery, CompletableFuture<RowBatch>> started = new HashMap<>();
+  private final ExprSize planned = ExprSize.ofAllParts();
   private int parts;
 
   public Evaluation(Lexed lexed, Literals literals, @Nullable PlanRunner runner) {
@@ -79,15 +83,28 @@ public final class Evaluation {
     return all;
   }
 
+  /**
+   * Groups some rows at once, so that a {@link Shortcut} sees any error, and gives the stage's
+   * rest.
+   */
+  public Step merged(RowBatch rows, Select stage) {
+    Step groups =
+        Step.over(rows, Stages.group(stage.filter(), stage.groupBy(), stage.aggregates()));
+    return Step.over(
+        LocalStages.runAll(Template.of(groups.query(), literals, false).fill(lexed), limits()),
+        Stages.ending(stage, stage.having(), UnaryOperator.identity()));
+  }
+
   /** The same query, over a table or over rows that are at hand. */
   public BoundQuery resolved(BoundQuery query) {
+    query.stages().forEach(planned::check);
     if (!(query.source() instanceof DerivedSource derived)) {
       return query;
     }
     Step first = derived.resolve(query.stages().getFirst(), this);
     List<Select> stages = new ArrayList<>(query.stages());
     stages.set(0, first.stage());
-    return first.from().then(stages, query.names());
+    return resolved(first.from().then(stages, query.names()));
   }
 
   private CompletableFuture<RowBatch> start(BoundQuery query, boolean lookup) {

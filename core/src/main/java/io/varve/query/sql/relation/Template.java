@@ -1,8 +1,12 @@
 package io.varve.query.sql.relation;
 
+import io.varve.base.VarveException;
+import io.varve.query.function.Failures;
+import io.varve.query.plan.Expr;
 import io.varve.query.plan.Params;
 import io.varve.query.plan.Select;
 import io.varve.query.plan.Value;
+import io.varve.query.sql.expr.Computation;
 import io.varve.query.sql.expr.Constants;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Labels;
@@ -10,15 +14,22 @@ import io.varve.query.sql.expr.Literals;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.schema.Column;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
-/** A plan for every query of one shape and zone whose slots meet its assumptions. */
+/**
+ * A plan for every query of one shape and zone whose slots meet its assumptions.
+ *
+ * @param quick whether fitting and filling it take microseconds, whatever the slots hold
+ */
 public record Template(
     Source source,
     List<Column> input,
     List<Select> stages,
-    List<Constants.Recipe> recipes,
+    List<Constants.Lifted> parameters,
+    boolean quick,
     List<Column> columns,
     boolean explain,
     Literals.Assumptions assumptions) {
@@ -30,6 +41,7 @@ public record Template(
         List.of(),
         List.of(),
         List.of(),
+        true,
         columns,
         explain,
         Literals.Assumptions.NONE);
@@ -37,7 +49,7 @@ public record Template(
 
   /** For a query that is {@link Evaluation#resolved}. */
   public static Template of(BoundQuery query, Literals literals, boolean explain) {
-    Constants constants = new Constants();
+    Constants constants = new Constants(literals.computation());
     List<Select> stages =
         query.stages().stream()
             .map(stage -> Exprs.map(stage, expr -> constants.lift(Labels.stripped(expr))))
@@ -51,25 +63,46 @@ public record Template(
         query.source(),
         query.input(),
         stages,
-        constants.recipes(),
+        constants.parameters(),
+        constants.quick() && literals.assumptions().quick(),
         columns,
         explain,
         literals.assumptions());
   }
 
   public boolean fits(Lexed query, Schemas schemas) {
-    return assumptions.holdFor(query.slots)
+    return assumptions.holdFor(query)
         && (source instanceof Source.Nothing
             || source instanceof Source.Compound
             || input.equals(schemas.columns(source)));
   }
 
   public PlannedQuery fill(Lexed query) {
-    Value[] values = new Value[recipes.size()];
+    Computation run = new Computation(query);
+    Value[] values = new Value[parameters.size()];
+    Map<Expr, Expr> failed = new HashMap<>();
     for (int i = 0; i < values.length; i++) {
-      values[i] = recipes.get(i).apply(query.slots);
+      Expr.Param param = parameters.get(i).param();
+      try {
+        values[i] = parameters.get(i).recipe().apply(run);
+      } catch (VarveException failure) {
+        failed.put(param, Failures.deferred(failure, param.type()));
+        values[i] = Value.nullOf(param.type());
+      }
     }
+    List<Select> filled =
+        failed.isEmpty()
+            ? stages
+            : stages.stream()
+                .map(stage -> Exprs.map(stage, expr -> replaced(expr, failed)))
+                .toList();
     return new PlannedQuery(
-        source, input, stages, new Params(Arrays.asList(values)), columns, explain);
+        source, input, filled, new Params(Arrays.asList(values)), columns, explain);
+  }
+
+  private static Expr replaced(Expr expr, Map<Expr, Expr> params) {
+    return expr instanceof Expr.Param
+        ? params.getOrDefault(expr, expr)
+        : Exprs.mapChildren(expr, child -> replaced(child, params));
   }
 }

@@ -3,6 +3,7 @@ package io.varve.query.sql.relation;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
+import io.varve.query.plan.SortKey;
 import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Labels;
@@ -50,13 +51,20 @@ public record UnionSource(List<Relation> branches) implements DerivedSource {
   @Override
   public Step resolve(Select stage, Evaluation evaluation) {
     PartialAggregates split = PartialAggregates.of(stage);
-    if (split != null) {
-      Select partial = Stages.group(stage.filter(), stage.groupBy(), split.partials());
-      return Step.over(
-          inEachBranch(partial, evaluation),
-          split.merging(
-              null, Exprs.references(stage.groupBy()), split.after(stage.groupBy().size())));
-    }
+    return split == null
+        ? ofRows(stage, evaluation)
+        : Shortcut.orElse(
+            () -> ofGroups(stage, split, evaluation), () -> ofRows(stage, evaluation));
+  }
+
+  private Step ofGroups(Select stage, PartialAggregates split, Evaluation evaluation) {
+    Select partial = Stages.group(stage.filter(), stage.groupBy(), split.partials());
+    List<Expr> keys = Exprs.references(stage.groupBy());
+    return evaluation.merged(
+        inEachBranch(partial, evaluation), split.merging(null, keys, split.after(keys.size())));
+  }
+
+  private Step ofRows(Select stage, Evaluation evaluation) {
     Select rest = Stages.withFilter(stage, null);
     List<Expr> all = Exprs.references(branches.getFirst().scope().exprs());
     BitSet read = Stages.columnsRead(rest);
@@ -82,13 +90,18 @@ public record UnionSource(List<Relation> branches) implements DerivedSource {
     if (stage.grouped() || stage.limit() > Select.NO_LIMIT - stage.offset() - 1) {
       return Stages.project(stage.filter(), needed);
     }
+    // Ties go by the selected columns, which are not the needed ones.
+    List<SortKey> order = new ArrayList<>(stage.order());
+    if (!order.isEmpty()) {
+      stage.outputs().forEach(output -> order.add(SortKey.of(output, false)));
+    }
     return new Select(
         stage.filter(),
         List.of(),
         List.of(),
         null,
         needed,
-        stage.order(),
+        order,
         0,
         stage.offset() + stage.limit());
   }

@@ -21,7 +21,7 @@ class LikePatternTest {
     for (int round = 0; round < 1000; round++) {
       String source =
           wildcard() + letters(4) + wildcard() + (round % 2 == 0 ? "" : letters(2) + wildcard());
-      LikePattern pattern = new LikePattern(source, null);
+      LikePattern pattern = new LikePattern(source, null, () -> {});
       String regex = source.replace("_", ".").replace("%", ".*");
       for (int i = 0; i < texts.size(); i++) {
         assertThat(pattern.matches(texts, i))

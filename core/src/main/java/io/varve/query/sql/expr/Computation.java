@@ -1,0 +1,37 @@
+package io.varve.query.sql.expr;
+
+import io.varve.query.plan.Value;
+import io.varve.query.sql.parse.Lexed;
+import io.varve.query.sql.parse.SqlErrors;
+import java.util.List;
+
+/** One round of computing a statement's constants, within its timeout and a bound on their text. */
+public final class Computation {
+  static final int MAX_BYTES = 64 << 20;
+
+  private final Lexed statement;
+  private long bytes;
+
+  public Computation(Lexed statement) {
+    this.statement = statement;
+  }
+
+  List<Value> slots() {
+    return statement.slots;
+  }
+
+  /** Counts a result, which may be held until the query ends. */
+  Value made(Value value) {
+    bytes += value.text() == null ? 0 : (long) Character.BYTES * value.text().length();
+    check(0);
+    return value;
+  }
+
+  /** Fails if the query is over, or if so many more bytes would be too many. */
+  void check(long moreBytes) {
+    statement.checkIn();
+    if (bytes + moreBytes > MAX_BYTES) {
+      throw SqlErrors.pastLimit("size in bytes of computed constants", MAX_BYTES);
+    }
+  }
+}

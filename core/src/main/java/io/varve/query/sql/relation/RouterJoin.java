@@ -1,0 +1,150 @@
+package io.varve.query.sql.relation;
+
+import io.varve.query.plan.Aggregate;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Select;
+import io.varve.query.rows.HashJoin;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Labels;
+import io.varve.query.sql.expr.PartialAggregates;
+import io.varve.query.sql.expr.Stages;
+import io.varve.schema.ColumnType;
+import io.varve.segment.column.RowBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins on the router.
+ *
+ * @param eager whether stores compute all that they can, and group by it if the stage above groups.
+ *     That may raise errors in rows that the join then drops.
+ */
+record RouterJoin(JoinSource join, boolean eager) {
+  Step resolve(Select whole, Evaluation evaluation) {
+    Expr condition = join.condition();
+    Map<Boolean, List<Expr>> terms =
+        Stream.ofNullable(whole.filter())
+            .flatMap(filter -> Exprs.conjuncts(filter).stream())
+            .collect(Collectors.partitioningBy(term -> !join.keepsSmall() && runsEarly(term)));
+    Expr early = Exprs.andIfAny(terms.getOrDefault(true, List.of()));
+    Select stage = Stages.withFilter(whole, Exprs.andIfAny(terms.getOrDefault(false, List.of())));
+    PartialAggregates split = PartialAggregates.of(stage);
+    boolean groupsFirst =
+        eager && split != null && split.partials().stream().allMatch(this::runsBeforeJoin);
+
+    // Never empty, since without a key no rows would still make one group.
+    List<Expr> pieces = new ArrayList<>(List.of(Exprs.of(0)));
+    Stream.ofNullable(condition).forEach(expr -> collect(expr, pieces));
+    Select _ =
+        Stages.mapInput(
+            groupsFirst ? Stages.group(stage.filter(), stage.groupBy(), List.of()) : stage,
+            expr -> collect(expr, pieces));
+    List<Aggregate> partials = groupsFirst && split != null ? split.partials() : List.of();
+    RowBatch rows = evaluation.rows(largeSide(early, pieces, groupsFirst ? partials : null));
+
+    int largeWidth = rows.width() - join.keys().size();
+    UnaryOperator<Expr> restate = expr -> restated(expr, pieces, largeWidth);
+    RowBatch joined =
+        new HashJoin(
+                rows,
+                join.small(),
+                join.keys().size(),
+                join.keepsLarge(),
+                join.keepsSmall(),
+                evaluation.limits())
+            .run(
+                condition == null
+                    ? null
+                    : pairs ->
+                        evaluation.rows(
+                            Step.over(
+                                    pairs, Stages.project(null, List.of(restate.apply(condition))))
+                                .query()));
+    return groupsFirst && split != null
+        ? evaluation.merged(
+            joined,
+            split.merging(
+                Exprs.mapIfAny(stage.filter(), restate),
+                Exprs.map(stage.groupBy(), restate),
+                partial -> orUnmatched(partial, split.after(pieces.size()).apply(partial))))
+        : Step.over(joined, Stages.mapInput(stage, restate));
+  }
+
+  /** Its keys, the pieces, and then the aggregates if it is grouped. */
+  private BoundQuery largeSide(
+      @Nullable Expr filter, List<Expr> pieces, @Nullable List<Aggregate> partials) {
+    Select own =
+        join.large()
+            .over(
+                partials == null
+                    ? Stages.project(filter, pieces)
+                    : new Select(
+                        filter, pieces, partials, null, List.of(), List.of(), 0, Select.NO_LIMIT));
+    List<Expr> columns = new ArrayList<>(join.keys());
+    columns.addAll(own.grouped() ? own.groupBy() : own.outputs());
+    return new Step(
+            join.large(),
+            partials == null
+                ? Stages.project(own.filter(), columns)
+                : Stages.group(own.filter(), columns, own.aggregates()))
+        .query();
+  }
+
+  private boolean runsEarly(Expr expr) {
+    return join.readsOnlyLarge(expr) && (eager || !Exprs.mayFail(expr));
+  }
+
+  /** A row that has no match in the larger side must add nothing to it, unless it counts rows. */
+  private boolean runsBeforeJoin(Aggregate partial) {
+    Expr argument = partial.argument();
+    Expr filter = partial.filter();
+    boolean plain =
+        filter == null && (argument == null || Labels.bare(argument) instanceof Expr.ColumnRef);
+    return (plain || !join.keepsSmall())
+        && Stream.of(argument, filter).filter(Objects::nonNull).allMatch(this::runsEarly);
+  }
+
+  private Expr orUnmatched(Aggregate partial, Expr column) {
+    return partial.argument() == null && join.keepsSmall()
+        ? new Expr.Coalesce(List.of(column, Exprs.of(1)), ColumnType.LONG)
+        : column;
+  }
+
+  /**
+   * Whether the larger side computes this part. If rows may lack that side, it must be null for
+   * them.
+   */
+  private boolean isPiece(Expr expr) {
+    boolean nullForNulls =
+        (expr instanceof Expr.TimeFloor floor ? floor.time() : expr) instanceof Expr.ColumnRef;
+    return !Exprs.isConstant(expr)
+        && runsEarly(expr)
+        && (nullForNulls || !join.keepsSmall())
+        && !Labels.isLabelled(expr);
+  }
+
+  private Expr collect(Expr expr, List<Expr> pieces) {
+    if (!isPiece(expr)) {
+      expr.children().forEach(child -> collect(child, pieces));
+    } else if (!pieces.contains(expr)) {
+      pieces.add(expr);
+    }
+    return expr;
+  }
+
+  /** An expression over this source's columns, as one over the joined rows. */
+  private Expr restated(Expr expr, List<Expr> pieces, int largeWidth) {
+    if (isPiece(expr)) {
+      return new Expr.ColumnRef(pieces.indexOf(expr), expr.type());
+    }
+    return expr instanceof Expr.ColumnRef(int column, ColumnType type)
+        ? new Expr.ColumnRef(column - join.largeColumns() + largeWidth, type)
+        : Exprs.mapChildren(expr, child -> restated(child, pieces, largeWidth));
+  }
+}

@@ -1,0 +1,34 @@
+package io.varve.query.sql.relation;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import java.util.function.Supplier;
+
+/**
+ * A plan that computes early can meet errors that the query as written does not: in rows that are
+ * excluded later, or in a partial sum that overflows though the total fits. Only the plain plan's
+ * errors count.
+ */
+public final class Shortcut {
+  private Shortcut() {}
+
+  public static <T> T orElse(Supplier<T> shortcut, Supplier<T> plain) {
+    try {
+      return shortcut.get();
+    } catch (VarveException early) {
+      if (!isOfValues(early)) {
+        throw early;
+      }
+      try {
+        return plain.get();
+      } catch (VarveException late) {
+        throw late.code() == ErrorCode.TOO_LARGE ? early : late;
+      }
+    }
+  }
+
+  /** Whether a row's values may have caused a failure. */
+  public static boolean isOfValues(VarveException failure) {
+    return failure.code() == ErrorCode.ARITHMETIC || failure.code() == ErrorCode.SQL_INVALID;
+  }
+}

@@ -1,0 +1,170 @@
+package io.varve.query.sql;
+
+import io.varve.query.exec.Limits;
+import io.varve.query.plan.Value;
+import io.varve.query.sql.bind.Binding;
+import io.varve.query.sql.bind.EditBinder;
+import io.varve.query.sql.bind.QueryBinder;
+import io.varve.query.sql.bind.ReplaceBinder;
+import io.varve.query.sql.parse.Lexed;
+import io.varve.query.sql.parse.Parser;
+import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.parse.Statement;
+import io.varve.query.sql.relation.LocalStages;
+import io.varve.query.sql.relation.PlanRunner;
+import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.ReplacePlan;
+import io.varve.query.sql.relation.Schemas;
+import io.varve.query.sql.relation.Source;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Decimal;
+import io.varve.schema.Granularity;
+import io.varve.schema.TableSchema;
+import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.RowBatchBuilder;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Tables in memory, and one planner for many statements in turn. As on a router, equal lookups get
+ * the very same rows.
+ */
+final class SmallTables implements Schemas, PlanRunner {
+  private record Table(List<Column> columns, RowBatch rows) {}
+
+  private final Map<String, Table> tables = new HashMap<>();
+  private final Map<List<Object>, RowBatch> lookups = new HashMap<>();
+  private final SqlPlanner planner = new SqlPlanner();
+  String zone = "UTC";
+  boolean clustered;
+  Limits limits = Limits.NONE;
+
+  /**
+   * Adds a table whose rows are a millisecond apart.
+   *
+   * @param columns such as {@code "id long, price cents"}, where cents are a decimal(18,2)
+   * @param rows such as {@code "1 9.50; 2 null"}
+   */
+  SmallTables with(String name, String columns, String rows) {
+    List<Column> all = new ArrayList<>(List.of(Column.TIME));
+    for (String column : columns.split(", ", -1)) {
+      String[] words = column.split(" ", -1);
+      all.add(
+          words[1].equals("cents")
+              ? new Column(words[0], ColumnType.LONG, new Decimal(18, 2))
+              : new Column(words[0], ColumnType.valueOf(words[1].toUpperCase(Locale.ROOT))));
+    }
+    RowBatchBuilder batch = new RowBatchBuilder(all.stream().map(Column::type).toList());
+    for (String row : rows.split("; ", -1)) {
+      batch.putLong(0, SampleSql.START + batch.rows());
+      String[] cells = row.split(" ", -1);
+      for (int i = 1; i <= cells.length; i++) {
+        put(batch, i, all.get(i), cells[i - 1]);
+      }
+      batch.endRow();
+    }
+    tables.put(name, new Table(all, batch.build()));
+    return this;
+  }
+
+  private static void put(RowBatchBuilder batch, int index, Column column, String cell) {
+    if (!cell.equals("null")) {
+      switch (column.type()) {
+        case STRING -> batch.putString(index, cell);
+        case DOUBLE -> batch.putDouble(index, Double.parseDouble(cell));
+        default -> batch.putLong(index, Long.parseLong(cell.replace(".", "")));
+      }
+    }
+  }
+
+  /** A query's rows, spelled as {@link #with} takes them. */
+  String select(String sql, Value... parameters) {
+    Lexed query = Lexed.of(new SqlQuery(sql, List.of(parameters), zone, SampleSql.NOW));
+    PlannedQuery plan = planner.plan(query, this);
+    return spelled(
+        plan.source() instanceof Source.Compound ? planner.resolve(query, this, this) : plan, 0);
+  }
+
+  /** The rows that a REPLACE, a DELETE or an UPDATE leaves, without their times. */
+  String write(String sql) {
+    Lexed lexed = Lexed.ofJob(SampleSql.query(sql));
+    QueryBinder queries = new QueryBinder(Binding.of(lexed, this), this);
+    ReplacePlan plan =
+        Parser.parse(lexed) instanceof Statement.Edit edit
+            ? new EditBinder(lexed, queries, this::schema).bind(edit)
+            : new ReplaceBinder(lexed, queries, this::schema)
+                .bind((Statement.Replace) Parser.parse(lexed));
+    return spelled(plan.query(), 1);
+  }
+
+  private TableSchema schema(String name) {
+    return new TableSchema(
+        SampleSql.SCHEMA.time(),
+        tables.get(name).columns(),
+        Granularity.HOUR,
+        List.of(),
+        List.of(),
+        null);
+  }
+
+  private String spelled(PlannedQuery plan, int firstColumn) {
+    RowBatch rows = run(plan, false).join();
+    return IntStream.range(0, rows.rows())
+        .mapToObj(row ->
+            IntStream.range(firstColumn, rows.width())
+                .mapToObj(i -> spelled(rows.value(i, row), plan.columns().get(i)))
+                .collect(Collectors.joining(" ")))
+        .collect(Collectors.joining("; "));
+  }
+
+  private static String spelled(Object value, Column column) {
+    if (value instanceof Long units && column.decimal() != null) {
+      return BigDecimal.valueOf(units, column.decimal().scale()).toPlainString();
+    }
+    return value instanceof Long millis && column.type() == ColumnType.TIMESTAMP
+        ? Instant.ofEpochMilli(millis).toString()
+        : String.valueOf(value);
+  }
+
+  @Override
+  public List<Column> columns(Source table) {
+    return tables.get(table.toString()).columns();
+  }
+
+  @Override
+  public boolean isDimension(Source table, int column) {
+    return clustered;
+  }
+
+  @Override
+  public long approximateRows(Source table) {
+    return table instanceof Source.Table(String name) ? tables.get(name).rows().rows() : 0;
+  }
+
+  @Override
+  public CompletableFuture<RowBatch> run(PlannedQuery plan, boolean lookup) {
+    if (!(plan.source() instanceof Source.Table(String name))) {
+      return CompletableFuture.completedFuture(LocalStages.runAll(plan, limits));
+    }
+    Supplier<RowBatch> scan = () -> LocalStages.run(plan, 0, tables.get(name).rows(), limits);
+    return CompletableFuture.completedFuture(
+        lookup
+            ? lookups.computeIfAbsent(List.of(name, plan.stages(), plan.params()), _ -> scan.get())
+            : scan.get());
+  }
+
+  @Override
+  public Limits limits() {
+    return limits;
+  }
+}

@@ -1,0 +1,16 @@
+# W3: `ROLLUP`'s total keeps a constant key
+
+**Found by** an independent tester, which was a model.
+
+**How it showed.** With `'EUR' AS cur` in a subquery, or a joined table of one row, the total row said `EUR` too, so subtotals added up to double.
+
+**Cause.** Keys were matched by expression after subqueries had dissolved. That is right only if every key is present.
+
+**Fix.** With grouping sets, keys and results are bound over opaque columns, and the expressions are put back into the keys afterwards. Filters and
+aggregates still see the expressions. A constant that is itself a key stands for that key.
+
+Opaque columns for every `GROUP BY` were rejected: a key such as `1.19` would stop being exact beside a decimal.
+
+**Test.** `RewritesTest.aSetThatLacksAKeyMakesItNull`.
+
+**Cost.** With sets, selecting a subquery's column that is no key gets 400 even if it is constant, as SQL requires.
