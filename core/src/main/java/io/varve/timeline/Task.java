@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param partitions empty for the one task that first looks the topic up
  * @param inherits whether an earlier task may have shown rows that this one has to read again
  * @param error why the owner cannot read some of the partitions
+ * @param notice set while the owner may still read records by an outdated definition
  */
 public record Task(
     long id,
@@ -19,8 +20,30 @@ public record Task(
     long session,
     List<Integer> partitions,
     boolean inherits,
-    @Nullable String error) {
+    @Nullable String error,
+    @Nullable Notice notice) {
   static final Order<Long, Task> ORDER = Order.byLong(Task::id);
+
+  /**
+   * A change to how the table reads records, which the owner has yet to confirm.
+   *
+   * @param deadline on the lease clock, when the task is replaced instead
+   */
+  public record Notice(long commit, long deadline) {}
+
+  public Task(
+      long id,
+      String stream,
+      long session,
+      List<Integer> partitions,
+      boolean inherits,
+      @Nullable String error) {
+    this(id, stream, session, partitions, inherits, error, null);
+  }
+
+  public Task withNotice(@Nullable Notice other) {
+    return new Task(id, stream, session, partitions, inherits, error, other);
+  }
 
   /** What holds up a {@link Flush} that awaits this task. */
   public String whyUnflushed() {

@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.Producer;
@@ -24,7 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A stream's connections to one real broker: slow ones, and new ones that lead to another log. */
+/** A stream of one real broker, whose connections are slow, lag, or come to lead to another log. */
 class KafkaConnectionTest extends OnStreams {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
   private static final int BYTES_A_TURN = 2_000;
@@ -106,6 +108,33 @@ class KafkaConnectionTest extends OnStreams {
     produce(0, 10);
     startStream();
     awaitExactRows();
+  }
+
+  @Test
+  void aRecordProducedAfterItsPathWasChangedHasItsValueThoughTheWritersLag() {
+    startStream();
+    produce(0, 1);
+    awaitExactRows();
+    try (Producer<String, String> producer = producer(Map.of())) {
+      for (int round = 0; round < 5; round++) {
+        cluster.nodes("writer").forEach(node -> cluster.pause(node.name()));
+        var resumed =
+            CompletableFuture.runAsync(
+                cluster::resumeAll, CompletableFuture.delayedExecutor(700, TimeUnit.MILLISECONDS));
+        varve.putTable(
+            name,
+            """
+            {"time": {"field": "ts", "format": "millis"},
+             "columns": [{"name": "id", "type": "long", "path": "$.id%d"}]}\
+            """
+                .formatted(round));
+        expected.add(100L + round);
+        String record = "{\"ts\":1800000000000,\"id%d\":%d}".formatted(round, 100 + round);
+        assertThat(producer.send(new ProducerRecord<>(name, record))).succeedsWithin(PATIENCE);
+        resumed.join();
+        awaitExactRows();
+      }
+    }
   }
 
   private static Path logOf(String topic) {

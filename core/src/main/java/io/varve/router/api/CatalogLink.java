@@ -7,18 +7,24 @@ import io.varve.cluster.metadata.TimelineFeed;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.router.scatter.QueryRunner;
+import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** How the endpoints read and change the catalog. */
 record CatalogLink(Metadata metadata, TimelineFeed feed, QueryRunner queries) {
   /** For work that grows with the timeline or with a body, and so must leave the I/O threads. */
   static final Executor SLOW = Thread::startVirtualThread;
+
+  /** The catalog ends each wait at a deadline, so a feed that is silent this long is cut off. */
+  private static final Duration FEED_SILENCE_LIMIT = Duration.ofSeconds(8);
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -50,6 +56,17 @@ record CatalogLink(Metadata metadata, TimelineFeed feed, QueryRunner queries) {
 
   CompletableFuture<Timeline> atLeast(long commit) {
     return Metadata.reaching(feed, commit, Metadata.FEED_LAG_LIMIT);
+  }
+
+  /** Follows a table from a commit on, for as long as it exists and is busy. */
+  CompletableFuture<Void> waitWhile(String name, long fromCommit, Predicate<TableView> busy) {
+    return Metadata.reaching(feed, fromCommit, FEED_SILENCE_LIMIT)
+        .thenCompose(timeline -> {
+          TableView table = timeline.table(name);
+          return table != null && busy.test(table)
+              ? waitWhile(name, timeline.commit() + 1, busy)
+              : CompletableFuture.completedFuture(null);
+        });
   }
 
   /** Shows the latest timeline or, without quorum, the last known one marked as stale. */

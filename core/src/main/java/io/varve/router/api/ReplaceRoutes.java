@@ -5,14 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
-import io.varve.cluster.metadata.Metadata;
 import io.varve.http.Access;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
 import io.varve.timeline.Job;
 import io.varve.timeline.Positions;
-import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.time.Duration;
@@ -24,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** Locks, commits, renews and gives up replaces whose rows come from outside. */
 record ReplaceRoutes(CatalogLink catalog) {
   private static final Duration DEFAULT_LEASE = Duration.ofMinutes(5);
-
-  /** The catalog ends a flush at its deadline, so a feed that is silent this long is cut off. */
-  private static final Duration FEED_SILENCE_LIMIT = Duration.ofSeconds(8);
 
   private record LockRequest(
       @Nullable String interval, @Nullable Long exportedAt, @Nullable Long leaseSeconds) {
@@ -105,17 +100,10 @@ record ReplaceRoutes(CatalogLink catalog) {
         .metadata()
         .submit(
             new Command.RequestFlush(CatalogLink.newRequest(), table, interval), Outcome.Done.class)
-        .thenCompose(done -> awaitFlush(table, done.commit(), done.commit()));
-  }
-
-  private CompletableFuture<Long> awaitFlush(String name, long flush, long fromCommit) {
-    return Metadata.reaching(catalog.feed(), fromCommit, FEED_SILENCE_LIMIT)
-        .thenCompose(timeline -> {
-          TableView table = timeline.table(name);
-          return table != null && table.flushing(flush)
-              ? awaitFlush(name, flush, timeline.commit() + 1)
-              : completedFuture(flush);
-        });
+        .thenCompose(done ->
+            catalog
+                .waitWhile(table, done.commit(), view -> view.flushing(done.commit()))
+                .thenApply(_ -> done.commit()));
   }
 
   private CompletableFuture<HttpResponse> commit(HttpRequest request) {

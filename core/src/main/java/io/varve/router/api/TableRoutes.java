@@ -56,14 +56,26 @@ record TableRoutes(CatalogLink catalog) {
   private CompletableFuture<HttpResponse> put(HttpRequest request) {
     String name = request.path("table");
     TableSchema schema = request.json(TableDefinition.class).toSchema();
-    return change(name, new Command.PutTable(CatalogLink.newRequest(), name, schema));
+    return catalog
+        .write(new Command.PutTable(CatalogLink.newRequest(), name, schema))
+        .thenCompose(commit ->
+            catalog
+                .waitWhile(name, commit, TableRoutes::mayReadByOldDefinition)
+                .thenApply(_ -> changed(name, commit)));
+  }
+
+  /** A repeated request changes nothing, but must wait as the first did. */
+  private static boolean mayReadByOldDefinition(TableView table) {
+    return table.tasks().stream().anyMatch(task -> task.notice() != null);
   }
 
   private CompletableFuture<HttpResponse> drop(String name) {
-    return change(name, new Command.DropTable(CatalogLink.newRequest(), name));
+    return catalog
+        .write(new Command.DropTable(CatalogLink.newRequest(), name))
+        .thenApply(commit -> changed(name, commit));
   }
 
-  private CompletableFuture<HttpResponse> change(String name, Command command) {
-    return catalog.write(command).thenApply(commit -> HttpResponse.json(new Changed(name, commit)));
+  private static HttpResponse changed(String name, long commit) {
+    return HttpResponse.json(new Changed(name, commit));
   }
 }

@@ -160,6 +160,7 @@ public final class Catalog {
       case Command.Place place -> sessions.place(place.placement());
       case Command.StartTask start -> streams.startTask(start);
       case Command.StopPartition stop -> streams.stopPartition(stop);
+      case Command.ConfirmDefinition confirm -> tasks.confirm(confirm.task(), confirm.commit());
       case Command.ReportTask report -> tasks.report(report.task(), report.error());
       case Command.Allocate allocate -> appends.allocate(allocate);
       case Command.CommitAppend commit -> appends.commit(commit);
@@ -212,6 +213,7 @@ public final class Catalog {
     boolean more = false;
     for (TableView table : state.tables) {
       flushes.expire(table);
+      tasks.replaceUnconfirmed(table);
       if (state.rules.since(Rules.V2)) {
         rejects.tick(table.name());
       }

@@ -71,7 +71,9 @@ final class StreamRules {
   /** Starts a dropped table's stream again. It notices if its topic is another by now. */
   void revive(String table, StreamView old) {
     boolean staysFailed = state.rules.since(Rules.V3) && old.state() == StreamView.State.FAILED;
-    restart(table, staysFailed ? old : startingAgain(old, old.spec()));
+    // Its tasks may have shown rows when the table was dropped.
+    boolean inherits = state.rules.since(Rules.V3);
+    update(table, staysFailed ? old : startingAgain(old, old.spec()), _ -> true, inherits);
   }
 
   /** The topic's id is kept, so that a namesake in another cluster is noticed. So is a reset. */
@@ -81,13 +83,8 @@ final class StreamRules {
     return new StreamView(old.name(), spec, start, old.topicId(), 0, null);
   }
 
-  /**
-   * Gives a table's streams new tasks, which read what is not committed again. A task learns of a
-   * changed definition some time after the producers do, but its successor never knows an older
-   * one.
-   */
   void restartAll(String table) {
-    state.table(table).streams().forEach(stream -> restart(table, stream));
+    tasks.giveNotice(table);
   }
 
   /** Call it before a stream forgets its topic's id, whose offsets stay with the table. */
@@ -137,7 +134,8 @@ final class StreamRules {
           }
           place(table, topicId, partition, LogPosition.at(offset));
         });
-    update(table, stream, task -> !Collections.disjoint(task.partitions(), offsets.keySet()));
+    update(
+        table, stream, task -> !Collections.disjoint(task.partitions(), offsets.keySet()), false);
     return state.done();
   }
 
@@ -327,17 +325,17 @@ final class StreamRules {
   }
 
   private void restart(String table, StreamView stream) {
-    update(table, stream, _ -> true);
+    update(table, stream, _ -> true, false);
   }
 
   private void update(String table, StreamView stream) {
-    update(table, stream, _ -> false);
+    update(table, stream, _ -> false, false);
   }
 
   /**
    * Stores a stream and gives it the tasks that it needs, keeping those that fit and are not stale.
    */
-  private void update(String name, StreamView stream, Predicate<Task> stale) {
+  private void update(String name, StreamView stream, Predicate<Task> stale, boolean inherited) {
     TableView table = state.table(name);
     state.put(table.withStreams(table.streamIndex().with(stream)));
     if (state.rules.since(Rules.V2)) {
@@ -350,7 +348,8 @@ final class StreamRules {
             task ->
                 task.stream().equals(stream.name())
                     && (stale.test(task) || !missing.remove(task.partitions())));
-    missing.forEach(partitions -> tasks.create(name, stream.name(), 0, partitions, inherits));
+    missing.forEach(
+        partitions -> tasks.create(name, stream.name(), 0, partitions, inherits || inherited));
     tasks.balance();
   }
 

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class TaskRules {
   private static final int MAX_ERROR_CHARS = 2_000;
 
+  /** Longer than a lease and an election, which end the usual silences. */
+  static final long NOTICE_MILLIS = 5_000;
+
   private final State state;
 
   private record Placed(String table, Task task) {}
@@ -65,8 +68,41 @@ final class TaskRules {
             task.session(),
             task.partitions(),
             task.inherits(),
-            error == null ? null : shorten(state.rules, error)));
+            error == null ? null : shorten(state.rules, error),
+            task.notice()));
     return state.done();
+  }
+
+  /**
+   * Asks a table's tasks to confirm that they read by its present definition. The change is not
+   * acknowledged until each has, or has ended: a successor never knows an older definition.
+   */
+  void giveNotice(String table) {
+    Task.Notice notice = new Task.Notice(state.commit, state.now + NOTICE_MILLIS);
+    for (Task task : state.table(table).tasks()) {
+      if (task.session() != 0) {
+        put(table, task.withNotice(notice));
+      }
+    }
+  }
+
+  Outcome confirm(long id, long commit) {
+    TaskBook book = book(id);
+    Task task = task(book);
+    if (task.notice() != null && task.notice().commit() <= commit) {
+      put(book.table(), task.withNotice(null));
+    }
+    return state.done();
+  }
+
+  void replaceUnconfirmed(TableView table) {
+    for (Task task : table.tasks()) {
+      if (task.notice() != null && state.now >= task.notice().deadline()) {
+        Placed placed = new Placed(table.name(), task);
+        dropPending(List.of(placed));
+        move(placed, task.session());
+      }
+    }
   }
 
   /** Makes a task under a fresh epoch. */

@@ -130,6 +130,9 @@ public sealed interface Command {
    */
   record StopPartition(long task, int partition, String why) implements Command {}
 
+  /** Says that a task reads by the definition of this commit from now on. {@link Outcome.Done}. */
+  record ConfirmDefinition(long task, long commit) implements Command {}
+
   /** Sets or clears {@link Task#error}. {@link Outcome.Done}. */
   record ReportTask(long task, @Nullable String error) implements Command {}
 

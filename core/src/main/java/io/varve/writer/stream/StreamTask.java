@@ -71,9 +71,9 @@ public final class StreamTask {
   private final OriginPool origins = new OriginPool();
   private final Offsets offsets = new Offsets();
   private final Deque<Records> unpublished = new ArrayDeque<>();
-  private final RecordReader decoder;
-  private final int maxBuckets;
   private TableSchema schema;
+  private RecordReader decoder;
+  private long confirmed;
   private Generation open = new Generation();
   private @Nullable Generation committing;
   private long allocations;
@@ -98,7 +98,6 @@ public final class StreamTask {
     stream = task.stream();
     schema = table.schema();
     decoder = new RecordReader(schema);
-    maxBuckets = maxBuckets(schema);
     channel = new TaskChannel(task.id(), task.error(), loop, env.metadata());
     reader = new PartitionReader(channel, source, this::takePositions);
     committer = new Committer(channel, env);
@@ -135,13 +134,14 @@ public final class StreamTask {
     checkCaughtUp();
   }
 
-  /**
-   * Takes up a changed layout, and commits at once if a replace is waiting for live rows. A change
-   * to how records are read ends the task instead.
-   */
+  /** Takes up a changed schema, and commits at once if a replace is waiting for live rows. */
   public void update(TableView table) {
     channel.execute(() -> {
-      schema = table.schema();
+      if (!schema.equals(table.schema())) {
+        schema = table.schema();
+        decoder = new RecordReader(schema);
+      }
+      confirm(table.task(channel.task()));
       StreamView view = table.stream(stream);
       rejectsFull = view != null && view.rejecting() == StreamView.Rejecting.FULL;
       stalled = rejectsFull || channel.hasProblems();
@@ -152,6 +152,14 @@ public final class StreamTask {
       }
       commitIfDue();
     });
+  }
+
+  /** Whoever changed the definition waits for this, so no later record is read by the old one. */
+  private void confirm(@Nullable Task own) {
+    if (own != null && own.notice() != null && own.notice().commit() > confirmed) {
+      confirmed = own.notice().commit();
+      channel.submit(new Command.ConfirmDefinition(own.id(), confirmed), _ -> {});
+    }
   }
 
   public CompletableFuture<LiveReply> poll(LivePoll poll) {
@@ -190,7 +198,7 @@ public final class StreamTask {
   private void readOn() {
     paused =
         uncommittedBytes() >= memoryBytes()
-            || origins.openCount() >= maxBuckets
+            || origins.openCount() >= maxBuckets(schema)
             // The rows that a predecessor showed are read again in any case.
             || (rejectsFull && live.caughtUp());
     if (paused) {
@@ -216,7 +224,7 @@ public final class StreamTask {
         cells > MAX_CHUNK_CELLS
             ? null
             : DecodedRecords.decode(records.records(), decoder, schema, retentionClock.millis());
-    if (chunk != null && chunk.rows().buckets().length <= maxBuckets) {
+    if (chunk != null && chunk.rows().buckets().length <= maxBuckets(schema)) {
       allocateAndPublish(chunk, records);
     } else {
       splitInHalves(records);

@@ -102,7 +102,7 @@ final class CatalogTest extends RaceSetting {
     world.push(H - HOUR, World.ids(-10, 0));
     long lock = world.lock(World.hours(-2, -1));
     world.done(put(World.schema(Duration.ofHours(2), ID)));
-    new FakeWriter(world, 0).read(H, 10);
+    world.done(new Command.ConfirmDefinition(writer.task.id(), world.follower.commit()));
     world.wall = H + 2 * HOUR + 1;
     world.done(new Command.AcceptCalendar(world.wall));
     world.submit(new Tick());

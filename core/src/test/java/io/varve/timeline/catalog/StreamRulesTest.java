@@ -45,9 +45,17 @@ class StreamRulesTest extends RaceSetting {
 
   @ParameterizedTest
   @MethodSource("otherReadings")
-  void recordsThatWereReadUnderAnOldDefinitionAreReadAgain(TableSchema changed) {
+  void aTaskThatDoesNotConfirmAChangedDefinitionIsReplaced(TableSchema changed) {
     CommitAppend stale = writer.prepare();
-    world.done(new PutTable(world.request(), TABLE, changed));
+    long other = world.taskOf(1).id();
+    long change = world.done(new PutTable(world.request(), TABLE, changed));
+    world.done(new Command.ConfirmDefinition(other, change));
+    world.done(new Command.ConfirmDefinition(writer.task.id(), change - 1));
+    world.done(new Command.ReportTask(writer.task.id(), null));
+    world.restart();
+    world.pass(Duration.ofMillis(TaskRules.NOTICE_MILLIS));
+    assertThat(world.taskOf(1).id()).isEqualTo(other);
+    assertThat(world.table().tasks()).extracting(Task::notice).containsOnlyNulls();
     world.refuses(stale, Reason.FENCED);
     assertThat(world.taskOf(0).inherits()).isTrue();
     assertThat(new FakeWriter(world, 0).readOffset()).isZero();
@@ -56,8 +64,7 @@ class StreamRulesTest extends RaceSetting {
   @Test
   void aChangeOfLayoutLeavesTheTasksAlone() {
     world.done(new PutTable(world.request(), TABLE, clusteredAndUndoable()));
-    writer.commit();
-    assertThat(world.offsets()).isEqualTo(COMMITTED);
+    assertThat(world.table().tasks()).extracting(Task::notice).containsOnlyNulls();
   }
 
   @Test
@@ -133,6 +140,16 @@ class StreamRulesTest extends RaceSetting {
     world.done(new Command.Undo(world.request(), TABLE, drop, "admin", true));
     assertThat(world.table().tasks()).extracting(Task::stream).containsExactly(STREAM);
     assertThat(world.table().stream("twin").error()).contains("already reads");
+  }
+
+  @Test
+  void afterADropIsUndoneTheTasksOweTheRowsThatWereLive() {
+    world.done(new PutTable(world.request(), TABLE, clusteredAndUndoable()));
+    long drop = world.done(new Command.DropTable(world.request(), TABLE));
+    world.done(new Command.Undo(world.request(), TABLE, drop, "admin", true));
+    assertThat(world.table().tasks()).extracting(Task::inherits).containsExactly(true);
+    lookUp(STREAM, TOPIC_ID, World.ranges(2));
+    assertThat(world.table().tasks()).extracting(Task::inherits).containsExactly(true, true);
   }
 
   @Test

@@ -186,20 +186,22 @@ class StreamTaskTest {
   }
 
   @Test
-  void aColumnIsNullOnlyInRowsThatWereCommittedBeforeItWasAdded() {
+  void aColumnAddedBetweenTwoChunksIsNullInTheEarlierOne() {
     rig.topic.add(0, "{\"ts\":0,\"id\":0,\"tag\":\"early\"}");
-    rig.loop.run(1_000);
+    rig.loop.run(200);
     rig.feedLags = true;
     rig.putTable(new Column("tag", ColumnType.STRING));
-    rig.topic.add(0, "{\"ts\":0,\"id\":1,\"tag\":\"late\"}");
-    rig.loop.run(3_000);
+    rig.loop.run(200);
+    assertThat(rig.table().tasks().getFirst().notice()).isNotNull();
     rig.feedLags = false;
     rig.meta.apply(new Command.Tick());
-    rig.loop.run(2_000);
-    List<RowBatch> segments =
-        rig.table().buckets().getFirst().committed().stream().map(rig::rowsOf).toList();
-    assertThat(segments).extracting(each -> each.types().size()).containsExactly(2, 3);
-    assertThat(segments.getLast().value(2, 0)).isEqualTo("late");
+    rig.loop.run(10);
+    assertThat(rig.table().tasks().getFirst().notice()).isNull();
+    rig.topic.add(0, "{\"ts\":0,\"id\":1,\"tag\":\"late\"}");
+    rig.loop.run(1_000);
+    RowBatch rows = rig.rowsOf(rig.table().buckets().getFirst().committed().getFirst());
+    assertThat(rows.value(2, 0)).isNull();
+    assertThat(rows.value(2, 1)).isEqualTo("late");
   }
 
   @Test
