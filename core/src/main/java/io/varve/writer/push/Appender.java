@@ -79,6 +79,7 @@ public final class Appender {
   private final RecentPacks recent;
   private final PushThrottle throttle;
   private final AppendWindows windows;
+  private final RepeatedBatches repeats;
 
   /** When each batch that waits for a decoder began to. */
   private final Queue<Long> undecoded = new ConcurrentLinkedQueue<>();
@@ -116,6 +117,7 @@ public final class Appender {
     this.decoders = decoders;
     this.random = random;
     windows = new AppendWindows(loop);
+    repeats = new RepeatedBatches(env.metadata(), decoders);
     throttle = new PushThrottle(loop, rpc, bounds.minWindowBytes);
     memory = new MemoryBudget(bounds.memoryBytes);
     recent = new RecentPacks(loop, bounds.memoryBytes / RECENT_SHARE);
@@ -147,7 +149,12 @@ public final class Appender {
             append.body().length,
             () -> {
               admit(append, share);
-              return latest.get().thenCompose(timeline -> append(append, timeline, share, other));
+              return latest
+                  .get()
+                  .thenCompose(timeline ->
+                      append(append, timeline, share, other)
+                          .exceptionallyCompose(
+                              failure -> repeats.recall(append, timeline, failure)));
             })
         .whenComplete((_, failure) -> {
           share.release();

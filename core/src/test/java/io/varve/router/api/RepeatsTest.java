@@ -2,7 +2,6 @@ package io.varve.router.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.known.KnownBug;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +21,6 @@ final class RepeatsTest extends ApiSetting {
         "'columns': [{'name': 'n', 'type': 'long'}, {'name': 's', 'type': 'string', 'required': true}]",
         WITH_LATER_COLUMN
       })
-  @KnownBug(id = "W5", failsWith = "Bad row")
   void aBatchIsADuplicateThoughItWouldBeRefusedToday(String definition) throws IOException {
     String batch = "POST " + table + "/append?producer=p&seq=";
     ok(batch + 0, ROWS, CSV);
