@@ -62,6 +62,7 @@ public final class Main {
     CommandLine line = new CommandLine(new Main());
     (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
     return line.setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionStrategy(Main::execute)
         .setExecutionExceptionHandler((failure, command, _) -> {
           if (!(failure instanceof VarveException)) {
             throw failure;
@@ -69,5 +70,17 @@ public final class Main {
           command.getErr().println("varve: " + failure.getMessage());
           return 1;
         });
+  }
+
+  /** Java has put U+FFFD for any bytes that it could not decode, so the text is not the user's. */
+  private static int execute(CommandLine.ParseResult parsed) {
+    if (parsed.expandedArgs().stream().anyMatch(word -> word.contains("\uFFFD"))) {
+      throw new CommandLine.ParameterException(
+          parsed.asCommandLineList().getLast(),
+          "An argument holds U+FFFD, or bytes that are not "
+              + System.getProperty("native.encoding")
+              + " as the locale says. Set LC_ALL to match, or give SQL on standard input");
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLHandshakeException;
@@ -117,8 +118,16 @@ public final class Api {
         retention.value() == null ? null : Duration.parse(retention.text()));
   }
 
+  /** Takes no stale answer, which could lack a column or a commit. */
   Json get(String path) {
-    return patiently(() -> send("GET", path, null)).json();
+    return patiently(() -> {
+      Reply reply = send("GET", path, null);
+      if (reply.stale()) {
+        throw new VarveException(
+            ErrorCode.UNAVAILABLE, base + " cannot confirm that it is up to date. See /v1/status.");
+      }
+      return reply.json();
+    });
   }
 
   Json postRows(String path, byte[] rows) {
@@ -139,6 +148,11 @@ public final class Api {
 
   /** Repeats a request through an outage. A router that never answered is a wrong address. */
   <T> T patiently(Supplier<T> request) {
+    return patiently(request, _ -> true);
+  }
+
+  /** The same, but only for the failures that pass a test. */
+  <T> T patiently(Supplier<T> request, Predicate<ErrorCode> worthRepeating) {
     long deadline = System.nanoTime() + patience.toNanos();
     for (long pause = FIRST_PAUSE.toNanos();
         ;
@@ -146,7 +160,10 @@ public final class Api {
       try {
         return request.get();
       } catch (VarveException failure) {
-        if (!reached || !PASSING.contains(failure.code()) || System.nanoTime() - deadline > 0) {
+        if (!reached
+            || !PASSING.contains(failure.code())
+            || !worthRepeating.test(failure.code())
+            || System.nanoTime() - deadline > 0) {
           throw failure;
         }
         LockSupport.parkNanos(pause);

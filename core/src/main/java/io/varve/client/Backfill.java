@@ -45,7 +45,13 @@ public record Backfill(
   /** Takes a lock of its own. Rows that it would hide stop it, unless told to overwrite them. */
   public void over(Interval interval, boolean overwrite) {
     FileBatches batches = checked(interval);
-    Path lockFile = Disk.stateFile("backfill", table, interval, FileBatches.realPaths(files));
+    Path lockFile =
+        Disk.stateFile(
+            "backfill",
+            TableNow.of(api, table).cluster(),
+            table,
+            interval,
+            FileBatches.realPaths(files));
     try (SentLog log = SentLog.open(Path.of(lockFile + ".sent"))) {
       Lock lock = Lock.resume(api, lockFile, table, interval);
       if (lock == null) {

@@ -9,7 +9,6 @@ import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -60,19 +59,29 @@ public final class Export {
   /** Exports without a lock, and fails if a replace could have mixed two versions into the file. */
   public void unlocked(@Nullable Interval asked, Path path) {
     try (ExportFile file = new ExportFile(path, schema)) {
-      Map<String, Object> context =
-          snapshot == null ? Map.of("live", false) : Map.of("snapshot", snapshot);
-      Interval interval = asked == null ? span(context) : asked;
-      List<String> before = versions(interval);
-      long rows = new Copy(context, file).of(interval, snapshot != null);
-      if (!before.equals(versions(interval))) {
-        throw new VarveException(
-            ErrorCode.CONFLICT,
-            "Some of the rows were replaced during the export. Run it again, or give --lock");
-      }
+      long rows = snapshot == null ? copyLatest(asked, file) : copySnapshot(snapshot, asked, file);
       file.publish();
       output.result("Exported " + Output.rows(rows) + " to " + path);
     }
+  }
+
+  private long copySnapshot(String name, @Nullable Interval asked, ExportFile file) {
+    Map<String, Object> context = Map.of("snapshot", name);
+    return new Copy(context, file).of(asked == null ? span(context) : asked, true);
+  }
+
+  /** Each page is read at a commit between those of the two lists of versions. */
+  private long copyLatest(@Nullable Interval asked, ExportFile file) {
+    BucketVersions before = versions();
+    Map<String, Object> context = TableNow.atLeast(before.commit());
+    Interval interval = asked == null ? span(context) : asked;
+    long rows = new Copy(context, file).of(interval, false);
+    if (versions().replacedSince(before, interval)) {
+      throw new VarveException(
+          ErrorCode.CONFLICT,
+          "Some of the rows were replaced during the export. Run it again, or give --lock");
+    }
+    return rows;
   }
 
   private Interval span(Map<String, Object> context) {
@@ -88,39 +97,17 @@ public final class Export {
         : new Interval(ends.at(0).number(), ends.at(1).number() + 1);
   }
 
-  /** The buckets that have ever been replaced, each with its version. */
-  private List<String> versions(Interval interval) {
+  private BucketVersions versions() {
     try {
-      return snapshot == null ? currentVersions(interval) : List.of();
+      return BucketVersions.now(api, table);
     } catch (VarveException failure) {
-      throw failure.code() != ErrorCode.SQL_INVALID
+      throw failure.code() != ErrorCode.FORBIDDEN
           ? failure
           : new VarveException(
               ErrorCode.FORBIDDEN,
               "A tenant cannot see whether a replace mixes two versions into the file: give --snapshot",
               failure);
     }
-  }
-
-  private List<String> currentVersions(Interval interval) {
-    String sql =
-        "SELECT DISTINCT \"start\", \"end\", version FROM sys.segments"
-            + " WHERE datasource = '"
-            + table
-            + "' AND version <> '0' ORDER BY 1";
-    return api
-        .patiently(() -> api.send("POST", "/v1/sql", Map.of("query", sql, "resultFormat", "array")))
-        .json()
-        .list()
-        .stream()
-        .filter(
-            bucket -> interval.overlaps(new Interval(millis(bucket.at(0)), millis(bucket.at(1)))))
-        .map(bucket -> bucket.at(0).text() + " " + bucket.at(2).text())
-        .toList();
-  }
-
-  private static long millis(Json time) {
-    return Instant.parse(time.text()).toEpochMilli();
   }
 
   private final class Copy {

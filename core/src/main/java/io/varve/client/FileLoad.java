@@ -4,9 +4,8 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.client.FileBatches.Batch;
+import io.varve.client.LoadRecords.Attempt;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,14 +22,22 @@ import java.util.regex.Pattern;
 final class FileLoad {
   private static final int LANES = 32;
 
-  /** A day less than the cluster remembers a producer. */
-  private static final Duration REMEMBERED = Duration.ofDays(6);
+  /**
+   * Bytes that went on from an attempt with other bytes have no lanes of their own. A producer with
+   * this after their name says so, by an empty batch before their first and another after their
+   * last.
+   */
+  private static final String CONTINUED = "-continued";
+
+  private static final int BEGUN = 1;
+  private static final int FINISHED = 2;
 
   private static final Pattern EXPECTED_SEQ = Pattern.compile("expected seq is (\\d+)");
 
   /** What all the files of a command share. */
   record Job(
       Api api,
+      String cluster,
       String table,
       String label,
       FileBatches batches,
@@ -48,10 +55,12 @@ final class FileLoad {
 
   private final Job job;
   private final SentLog log;
+  private final String producer;
+  private final String ofTheseBytes;
   private final InFlight<Boolean> sending;
   private final long[] nextSeqs = new long[LANES];
   private final List<Numbered> held = new ArrayList<>();
-  private String producer = "";
+  private boolean marked;
   private int count;
   private int resumedAt;
   private long rows;
@@ -59,58 +68,75 @@ final class FileLoad {
   private long latest = Long.MIN_VALUE;
   private volatile boolean skipped;
 
-  private FileLoad(Job job, SentLog log, InFlight<Boolean> sending) {
+  private FileLoad(Job job, Attempt attempt, String ofTheseBytes, InFlight<Boolean> sending) {
     this.job = job;
-    this.log = log;
+    this.log = attempt.log();
+    this.producer = attempt.producer();
+    this.ofTheseBytes = ofTheseBytes;
     this.sending = sending;
   }
 
   static Loaded run(Job job, Path file) {
-    try (SentLog log = SentLog.open(Disk.stateFile("load", job.table(), file, job.label()));
+    try (var records = new LoadRecords(job.cluster(), job.table(), file, job.label());
         var sending = new InFlight<Boolean>(Math.min(LANES, job.parallel()), _ -> {})) {
-      return new FileLoad(job, log, sending).load(file);
+      String own = "load-" + Disk.digest(file, job.label());
+      Attempt attempt = records.latest(name -> nextSeq(job, lane(name, 0)) > 0);
+      // Where these very bytes have lanes, going on with other lanes would add their rows again.
+      if (attempt == null || (!attempt.producer().equals(own) && nextSeq(job, lane(own, 0)) > 0)) {
+        attempt = records.begin(own);
+      }
+      return new FileLoad(job, attempt, own, sending).load(file);
     }
   }
 
   private Loaded load(Path file) {
-    if (!resume(file)) {
-      producer = "load-" + Disk.digest(file, job.label());
-      log.restart(producer + " " + Instant.now());
-    }
     resumedAt = log.batches();
+    if (resumedAt > 0) {
+      Arrays.setAll(nextSeqs, lane -> lane < resumedAt ? nextSeq(job, lane(producer, lane)) : 0);
+    } else if (wasContinued(file)) {
+      job.batches().read(file, job.files(), batch -> count(measure(batch), true));
+      return loaded(file);
+    }
     job.batches().read(file, job.files(), this::offer);
     if (count < log.batches()) {
       throw changed();
     }
     sending.finish();
+    markContinued(FINISHED);
+    return loaded(file);
+  }
+
+  private Loaded loaded(Path file) {
     return new Loaded(
         file, rows, rows == 0 ? Interval.ALL : new Interval(earliest, latest), skipped);
   }
 
-  /** Whether this table holds any of an earlier attempt. */
-  private boolean resume(Path file) {
-    String title = log.title();
-    if (title == null || log.batches() == 0) {
-      return false;
-    }
-    producer = title.substring(0, title.indexOf(' '));
-    Instant began = Instant.parse(title.substring(producer.length() + 1));
-    if (began.plus(REMEMBERED).isBefore(Instant.now())) {
+  private boolean wasContinued(Path file) {
+    long stage = nextSeq(job, ofTheseBytes + CONTINUED);
+    if (stage == BEGUN) {
       throw new VarveException(
           ErrorCode.CONFLICT,
           file
-              + ": a load of it began at "
-              + began
-              + ", too long ago to tell which rows the table has. To add all its rows, give --as with a new name");
+              + ": a load of these bytes went on from an earlier version of the file, and did not"
+              + " finish. Finish it under its first path and with its state folder, or give --as"
+              + " with a new name to add the whole file beside its rows");
     }
-    Arrays.setAll(nextSeqs, lane -> lane < log.batches() ? nextSeq(lane) : 0);
-    return Arrays.stream(nextSeqs).anyMatch(seq -> seq > 0);
+    return stage == FINISHED;
+  }
+
+  private void markContinued(int stage) {
+    if (!producer.equals(ofTheseBytes)) {
+      String marker = ofTheseBytes + CONTINUED;
+      for (long seq = nextSeq(job, marker); seq < stage; seq++) {
+        job.api().postRows(path(job, marker, seq), job.batches().emptyBody());
+      }
+    }
   }
 
   /** A batch that skips ahead is refused with the number that was expected. */
-  private long nextSeq(int lane) {
+  private static long nextSeq(Job job, String producer) {
     try {
-      job.api().postRows(path(lane, Integer.MAX_VALUE), job.batches().emptyBody());
+      job.api().postRows(path(job, producer, Integer.MAX_VALUE), job.batches().emptyBody());
     } catch (VarveException refusal) {
       Matcher expected = EXPECTED_SEQ.matcher(refusal.getMessage());
       if (expected.find()) {
@@ -121,12 +147,16 @@ final class FileLoad {
     throw new VarveException(ErrorCode.INTERNAL, "The cluster took a batch out of order");
   }
 
-  /** Nothing is sent until every batch that an earlier run may have sent has proved unchanged. */
-  private void offer(Batch batch) {
-    var next = new Numbered(count++, batch);
+  private Batch measure(Batch batch) {
     rows += batch.rows();
     earliest = Math.min(earliest, batch.times().start());
     latest = Math.max(latest, batch.times().end());
+    return batch;
+  }
+
+  /** Nothing is sent until every batch that an earlier run may have sent has proved unchanged. */
+  private void offer(Batch batch) {
+    var next = new Numbered(count++, measure(batch));
     sending.makeRoom();
     if (!log.admit(next.index(), batch.digest())) {
       throw changed();
@@ -137,6 +167,10 @@ final class FileLoad {
       held.add(next);
     }
     if (count >= log.batches()) {
+      if (!marked) {
+        markContinued(BEGUN);
+        marked = true;
+      }
       held.forEach(each -> sending.start(() -> send(each)));
       if (next.index() == 0 || next.index() < resumedAt) {
         // The first batch shows whether the cluster has this file cut in another way.
@@ -147,7 +181,7 @@ final class FileLoad {
     }
     if (next.index() == 0 && resumedAt == 0 && skipped) {
       // These bytes were loaded from elsewhere. Only a producer's latest batches can be sent again.
-      Arrays.setAll(nextSeqs, this::nextSeq);
+      Arrays.setAll(nextSeqs, lane -> nextSeq(job, lane(producer, lane)));
       resumedAt = Math.toIntExact(LANES * Arrays.stream(nextSeqs).max().orElseThrow());
     }
   }
@@ -157,7 +191,10 @@ final class FileLoad {
     job.requests().acquireUninterruptibly();
     try {
       Json answer =
-          job.api().postRows(path(next.index() % LANES, next.index() / LANES), next.batch().body());
+          job.api()
+              .postRows(
+                  path(job, lane(producer, next.index() % LANES), next.index() / LANES),
+                  next.batch().body());
       count(next.batch(), answer.get("duplicate").text().equals("true"));
       return true;
     } finally {
@@ -173,8 +210,12 @@ final class FileLoad {
     job.progress().advance(batch.fileBytes(), batch.rows());
   }
 
-  private String path(int lane, int seq) {
-    return Api.tablePath(job.table()) + "/append?producer=" + producer + "-" + lane + "&seq=" + seq;
+  private static String lane(String producer, int lane) {
+    return producer + "-" + lane;
+  }
+
+  private static String path(Job job, String producer, long seq) {
+    return Api.tablePath(job.table()) + "/append?producer=" + producer + "&seq=" + seq;
   }
 
   private VarveException changed() {

@@ -6,7 +6,6 @@ import io.varve.schema.TableSchema;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -49,6 +48,7 @@ public final class Load {
       var job =
           new FileLoad.Job(
               api,
+              TableNow.of(api, table).cluster(),
               table,
               label,
               batches,
@@ -97,6 +97,8 @@ public final class Load {
   /** A replace may have removed what an earlier run added. Other rows can hide that. */
   private boolean isGone(FileLoad.Loaded file) {
     return file.skipped()
-        && new TableQueries(api, table, Map.of()).count(Filter.of(file.times())) < file.rows();
+        && new TableQueries(api, table, TableNow.atLeast(TableNow.of(api, table).commit()))
+                .count(Filter.of(file.times()))
+            < file.rows();
   }
 }

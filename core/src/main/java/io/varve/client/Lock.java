@@ -22,7 +22,10 @@ public record Lock(long id, String table, Interval interval) {
         Map.of("interval", interval.toString(), "leaseSeconds", lease.toSeconds());
     try {
       return new Lock(
-          api.send("POST", Api.tablePath(table) + "/replaces", request).json().get("id").number(),
+          api.patiently(() -> api.send("POST", Api.tablePath(table) + "/replaces", request))
+              .json()
+              .get("id")
+              .number(),
           table,
           interval);
     } catch (VarveException refusal) {

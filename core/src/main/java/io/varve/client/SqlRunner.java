@@ -1,5 +1,6 @@
 package io.varve.client;
 
+import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import java.util.HashMap;
 import java.util.Map;
@@ -76,20 +77,23 @@ public final class SqlRunner {
           case NDJSON -> "objectLines";
         };
     long start = System.nanoTime();
+    Map<String, ?> request =
+        Map.of(
+            "query",
+            sql,
+            "context",
+            settings,
+            "resultFormat",
+            asked,
+            "header",
+            table || format == Format.CSV,
+            "sqlTypesHeader",
+            table);
+    // A query that has used up its own timeout is too slow, and no outage.
     Api.Reply reply =
-        api.sql(
-            Map.of(
-                "query",
-                sql,
-                "context",
-                settings,
-                "resultFormat",
-                asked,
-                "header",
-                table || format == Format.CSV,
-                "sqlTypesHeader",
-                table),
-            Integer.MAX_VALUE);
+        api.patiently(
+            () -> api.sql(request, Integer.MAX_VALUE),
+            code -> code != ErrorCode.TIMEOUT && running != null);
     long millis = (System.nanoTime() - start) / 1_000_000;
     if (table) {
       long rows = TablePrinter.print(reply.body(), output.results());
@@ -144,6 +148,7 @@ public final class SqlRunner {
   /** Cancels the running query, from another thread. */
   void cancel() {
     String id = running;
+    running = null;
     try {
       if (id != null) {
         api.send("DELETE", "/v1/sql/" + id, null);

@@ -67,7 +67,10 @@ public record SqlShell(SqlRunner runner, Output output) {
 
   private void obey(String text) {
     try {
-      if (text.startsWith("\\")) {
+      if (text.contains("\uFFFD")) {
+        output.note(
+            "Error: the terminal sent bytes that its locale cannot decode. Set LC_ALL to match");
+      } else if (text.startsWith("\\")) {
         command(text.replaceFirst(";$", "").split("\\s+", 3));
       } else {
         runner.runAll(text);

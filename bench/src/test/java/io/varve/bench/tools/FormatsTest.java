@@ -2,7 +2,9 @@ package io.varve.bench.tools;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -201,6 +203,34 @@ final class FormatsTest extends OnToolsCluster {
                     delete + "; UPDATE edited SET id = id + 5; SELECT id FROM edited")
                 .succeeded())
         .endsWith("id\n7\n");
+  }
+
+  /** The shell spells the bytes, so that this JVM's own locale plays no part. */
+  private static Ran sqlInLocale(String locale, String escapedSql) throws Exception {
+    ProcessBuilder command = command();
+    command.environment().keySet().removeIf(name -> name.matches("LANG|LC_.*"));
+    command.environment().put("LANG", locale);
+    String script = "exec \"$0\" sql -f csv \"$(printf \"$1\")\"";
+    return run(command.command("bash", "-c", script, command.command().getFirst(), escapedSql));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "C", "xx_YY.UTF-8", "C.UTF-8"})
+  void anArgumentIsUtf8WithoutALocaleAndIsNeverMended(String locale) throws Exception {
+    assertThat(sqlInLocale(locale, "SELECT 'Z\\303\\274rich' AS city").succeeded())
+        .isEqualTo("city\nZürich\n");
+    assertThat(sqlInLocale(locale, "SELECT 'Z\\374rich' AS city").exited(2)).contains("UTF-8");
+  }
+
+  @Test
+  void standardInputMustBeUtf8() throws Exception {
+    Path sql = dir.resolve("city.sql");
+    ProcessBuilder command = command("sql", "-f", "csv").redirectInput(sql.toFile());
+
+    Files.writeString(sql, "\uFEFFSELECT 'Zürich\uFFFD' AS city");
+    assertThat(run(command).succeeded()).isEqualTo("city\nZürich\uFFFD\n");
+    Files.writeString(sql, "SELECT 'Zürich' AS city", StandardCharsets.ISO_8859_1);
+    assertThat(run(command).failed()).contains("not UTF-8");
   }
 
   @Test

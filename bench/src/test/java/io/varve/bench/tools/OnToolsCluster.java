@@ -13,6 +13,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -82,6 +83,10 @@ abstract class OnToolsCluster {
   }
 
   static Process start(String... arguments) throws IOException {
+    return command(arguments).start();
+  }
+
+  static ProcessBuilder command(String... arguments) {
     List<String> command =
         new ArrayList<>(List.of(Path.of("../bin/varve").toAbsolutePath().toString()));
     command.addAll(List.of(arguments));
@@ -93,12 +98,21 @@ abstract class OnToolsCluster {
     builder.environment().put("VARVE_JAVA_OPTS_CLIENT", "-Xmx400m");
     return builder
         .redirectOutput(dir.resolve("out").toFile())
-        .redirectError(dir.resolve("err").toFile())
-        .start();
+        .redirectError(dir.resolve("err").toFile());
   }
 
   static Ran varve(String... arguments) throws Exception {
-    int exit = start(arguments).waitFor();
+    return run(command(arguments));
+  }
+
+  static Ran varve(Map<String, String> environment, String... arguments) throws Exception {
+    ProcessBuilder command = command(arguments);
+    command.environment().putAll(environment);
+    return run(command);
+  }
+
+  static Ran run(ProcessBuilder command) throws Exception {
+    int exit = command.start().waitFor();
     return new Ran(
         exit, Files.readString(dir.resolve("out")), Files.readString(dir.resolve("err")));
   }

@@ -3,6 +3,7 @@ package io.varve.bench.tools;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Mappers;
+import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 /** Loads and backfills that are interrupted, repeated or raced lose no row and double none. */
 final class RerunsTest extends OnToolsCluster {
   private static final int MANY = 1_500_000;
+  private static final int THREE_BATCHES = 400_000;
 
   private static void killWhen(BooleanSupplier begun, String... arguments) throws Exception {
     Process command = start(arguments);
@@ -63,6 +65,67 @@ final class RerunsTest extends OnToolsCluster {
     varve("load", "typo", "typo.csv").succeeded();
 
     assertThat(row(TOTALS + "typo")).isEqualTo(totalsOf(200_000));
+  }
+
+  /** Loads the first batch of a file with two bad rows, each in a later batch. */
+  private static Path loadUpToABadRow(String table) throws Exception {
+    createTable(table, "millis");
+    Path file = ids(table + ".csv", THREE_BATCHES);
+    edit(file, ",200000,1\n", ",200000,one\n");
+    edit(file, ",390000,1\n", ",390000,uno\n");
+    varve("load", table, table + ".csv").failed();
+    assertThat(row("SELECT COUNT(*) FROM " + table)).isNotEqualTo("0");
+    return file;
+  }
+
+  @Test
+  void aFileThatWasFixedOnTheWayCountsOnceUnderAnotherPath() throws Exception {
+    Path file = loadUpToABadRow("mended");
+    edit(file, ",one\n", ",1\n");
+    varve("load", "mended", "mended.csv").failed();
+    Files.copy(file, dir.resolve("half-mended.csv"));
+    assertThat(varve("load", "mended", "half-mended.csv").failed()).contains("did not finish");
+    edit(file, ",uno\n", ",1\n");
+    varve("load", "mended", "mended.csv").succeeded();
+
+    Files.move(file, dir.resolve("moved.csv"));
+    assertThat(varve("load", "mended", "moved.csv").exited(3)).contains("Nothing was loaded");
+    assertThat(varve("load", "mended", "moved.csv").exited(3)).contains("Nothing was loaded");
+
+    assertThat(row(TOTALS + "mended")).isEqualTo(totalsOf(THREE_BATCHES));
+  }
+
+  @Test
+  void aTryOnAnotherClusterLeavesTheRecordOfThisOne() throws Exception {
+    Path file = loadUpToABadRow("staged");
+    edit(file, ",one\n", ",1\n");
+    edit(file, ",uno\n", ",1\n");
+    try (LocalCluster staging =
+        LocalCluster.up(dir.resolve("staging"), new LocalCluster.Shape(1, 1, 1, 1, 0))) {
+      staging.client().putTable("staged", client.get("/v1/tables/staged").toString());
+      varve("load", "staged", "staged.csv", "--url=" + staging.client().base()).succeeded();
+    }
+
+    assertThat(varve("load", "staged", "staged.csv").succeeded()).contains("skipped");
+
+    assertThat(row(TOTALS + "staged")).isEqualTo(totalsOf(THREE_BATCHES));
+  }
+
+  @Test
+  void aTryOnAStandInLeavesTheRecordOfADroppedTable() throws Exception {
+    Path file = loadUpToABadRow("undropped");
+    edit(file, ",one\n", ",1\n");
+    edit(file, ",uno\n", ",1\n");
+    String drop =
+        client.send("DELETE", "/v1/tables/undropped", "").json().path("commit").asString();
+    createTable("undropped", "millis");
+    varve("load", "undropped", "undropped.csv").succeeded();
+    client.send("DELETE", "/v1/tables/undropped", "").orThrow();
+    client.send("POST", "/v1/tables/undropped/undo", "{\"commit\": " + drop + "}").orThrow();
+
+    varve("load", "undropped", "undropped.csv").succeeded();
+
+    assertThat(row(TOTALS + "undropped")).isEqualTo(totalsOf(THREE_BATCHES));
   }
 
   @Test

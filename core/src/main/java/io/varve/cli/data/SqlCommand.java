@@ -1,7 +1,6 @@
 package io.varve.cli.data;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.varve.base.Texts;
 import io.varve.base.VarveException;
 import io.varve.client.Output;
 import io.varve.client.SqlRunner;
@@ -49,7 +48,7 @@ public final class SqlCommand implements Callable<Integer> {
     if (sql == null && Boolean.getBoolean("varve.typed")) {
       new SqlShell(runner, output).run();
     } else {
-      runner.runAll(sql == null ? new String(System.in.readAllBytes(), UTF_8) : sql);
+      runner.runAll(sql == null ? Texts.ofUtf8(System.in.readAllBytes(), "Standard input") : sql);
     }
     if (output.results().checkError()) {
       throw VarveException.badInput("The result could not be written in full");

@@ -11,7 +11,7 @@ public final class ApiRoutes {
   public static void install(NodeContext node, MetaClient meta, QueryRunner queries) {
     var catalog = new CatalogLink(meta, meta.feed(), queries);
     new TableRoutes(catalog).addTo(node.routes());
-    new TimelineRoutes(catalog).addTo(node.routes());
+    new TimelineRoutes(catalog, node.identity()).addTo(node.routes());
     new JobRoutes(catalog).addTo(node.routes());
     new HistoryRoutes(catalog, meta).addTo(node.routes());
     new ReplaceRoutes(catalog).addTo(node.routes());

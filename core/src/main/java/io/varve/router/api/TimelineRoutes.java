@@ -3,6 +3,7 @@ package io.varve.router.api;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
+import io.varve.cluster.node.Identity;
 import io.varve.http.Access;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
@@ -15,15 +16,21 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a table's visible segments and its locks. */
-record TimelineRoutes(CatalogLink catalog) {
+record TimelineRoutes(CatalogLink catalog, Identity identity) {
   private static final int MAX_SEGMENTS = 250_000;
 
-  private record Listing(long commit, List<SegmentView> segments, List<LockView> locks) {}
+  private record Listing(
+      @Nullable UUID cluster,
+      long tableId,
+      long commit,
+      List<SegmentView> segments,
+      List<LockView> locks) {}
 
   /** Metadata does not know a pending segment's size, so it shows 0 rows and bytes. */
   private record SegmentView(
@@ -55,7 +62,7 @@ record TimelineRoutes(CatalogLink catalog) {
     return catalog.show(timeline -> listing(timeline, request.path("table"), interval));
   }
 
-  private static Listing listing(Timeline timeline, String name, Interval interval) {
+  private Listing listing(Timeline timeline, String name, Interval interval) {
     TableView table = timeline.requireTable(name);
     List<Bucket> buckets = table.buckets(interval);
     long count =
@@ -77,7 +84,7 @@ record TimelineRoutes(CatalogLink catalog) {
             .filter(lock -> lock.table().equals(name) && lock.interval().overlaps(interval))
             .map(LockView::of)
             .toList();
-    return new Listing(timeline.commit(), segments, locks);
+    return new Listing(identity.cluster(), table.id(), timeline.commit(), segments, locks);
   }
 
   private static SegmentView view(String table, Bucket bucket, String span, Entry entry) {

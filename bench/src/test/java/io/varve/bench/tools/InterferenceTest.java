@@ -1,0 +1,204 @@
+package io.varve.bench.tools;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.varve.bench.rig.VarveClient;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commands whose cluster changes, lags or refuses between two of their requests. */
+final class InterferenceTest extends OnToolsCluster {
+  /** A page of the wide table holds one hour of these, and not two. */
+  private static final int HOURLY_ROWS = 4_000;
+
+  /** Runs a command through a relay, which answers 429 to the requests that it is told to. */
+  private static Ran relayed(Predicate<String> passes, String... arguments) throws Exception {
+    HttpServer relay =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    relay.createContext("/", exchange -> forward(exchange, passes));
+    relay.start();
+    try {
+      return varve(
+          Map.of("VARVE_URL", "http://127.0.0.1:" + relay.getAddress().getPort()), arguments);
+    } finally {
+      relay.stop(0);
+    }
+  }
+
+  private static void forward(HttpExchange exchange, Predicate<String> passes) throws IOException {
+    try (exchange) {
+      String path = exchange.getRequestURI().toString();
+      String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      int status = 429;
+      String answer = "{\"error\": \"OVERLOADED\", \"errorMessage\": \"Busy\"}";
+      if (passes.test(path + " " + body)) {
+        VarveClient.Reply reply = client.send(exchange.getRequestMethod(), path, body);
+        status = reply.status();
+        answer = reply.body();
+        reply
+            .headers()
+            .map()
+            .forEach((name, values) -> {
+              if (name.regionMatches(true, 0, "x-", 0, 2)) {
+                exchange.getResponseHeaders().put(name, values);
+              }
+            });
+      }
+      byte[] bytes = answer.getBytes(UTF_8);
+      exchange.sendResponseHeaders(status, bytes.length);
+      exchange.getResponseBody().write(bytes);
+    }
+  }
+
+  private static String rows(int hour, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(row -> "{\"ts\": " + (HOUR + hour * 3_600_000L + row) + "}\n")
+        .collect(Collectors.joining());
+  }
+
+  private static void defineWide(String table) {
+    client.putTable(
+        table,
+        IntStream.range(0, 200)
+            .mapToObj(column -> "{\"name\": \"c" + column + "\", \"type\": \"long\"}")
+            .collect(
+                Collectors.joining(
+                    ",",
+                    "{\"time\": {\"field\": \"ts\", \"format\": \"millis\"}, \"columns\": [",
+                    "]}")));
+  }
+
+  private static void fillWide(String table) {
+    defineWide(table);
+    IntStream.range(0, 3).forEach(hour -> client.append(table, rows(hour, HOURLY_ROWS)));
+  }
+
+  private static Ran exportWith(String table, Runnable beforeSecondPage) throws Exception {
+    fillWide(table);
+    AtomicInteger pages = new AtomicInteger();
+    return relayed(
+        request -> {
+          if (request.contains("c199") && pages.incrementAndGet() == 2) {
+            beforeSecondPage.run();
+          }
+          return true;
+        },
+        "export",
+        table,
+        table + ".csv",
+        "--parallel=1");
+  }
+
+  @Test
+  void appendsAloneDoNotFailAnExport() throws Exception {
+    exportWith("grown", () -> client.append("grown", rows(1, 5) + rows(7, 5))).succeeded();
+
+    assertThat(Files.readAllLines(dir.resolve("grown.csv"))).hasSize(1 + 3 * HOURLY_ROWS + 5);
+  }
+
+  @Test
+  void anExportFailsIfBucketsAreEmptiedWhileOthersGrow() throws Exception {
+    Ran export =
+        exportWith(
+            "emptied",
+            () -> {
+              String lock =
+                  client
+                      .send(
+                          "POST",
+                          "/v1/tables/emptied/replaces",
+                          "{\"interval\": \"2027-01-05T10:00Z/PT2H\"}")
+                      .orThrow()
+                      .json()
+                      .path("id")
+                      .asString();
+              client.send("POST", "/v1/replaces/" + lock + "/commit", "{\"parts\": 0}").orThrow();
+              client.append("emptied", rows(2, HOURLY_ROWS));
+            });
+
+    assertThat(export.failed()).contains("replaced during the export");
+    assertThat(dir.resolve("emptied.csv")).doesNotExist();
+  }
+
+  @Test
+  void anExportFailsIfItsTableIsCreatedAgain() throws Exception {
+    Ran export =
+        exportWith(
+            "reborn",
+            () -> {
+              client.send("DELETE", "/v1/tables/reborn", "").orThrow();
+              fillWide("reborn");
+            });
+
+    assertThat(export.failed()).contains("replaced during the export");
+  }
+
+  /**
+   * The router's snapshot is not yet marked stale after the first wait, and is after the second.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2_500})
+  void anExportHoldsRowsThatStoresHaveYetToLoad(int waitMillis) throws Exception {
+    String table = "behind" + waitMillis;
+    createTable(table, "millis");
+    client.append(table, rows(0, 100));
+    VarveClient writer = new VarveClient(cluster.nodes("writer").getFirst().http());
+    AtomicBoolean begun = new AtomicBoolean();
+
+    relayed(
+            _ -> {
+              if (!begun.getAndSet(true)) {
+                cluster.nodes("store").forEach(store -> cluster.pause(store.name()));
+                writer.append(table, rows(1, 50));
+                new CompletableFuture<>()
+                    .completeOnTimeout(0, waitMillis, TimeUnit.MILLISECONDS)
+                    .join();
+                CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(cluster::resumeAll);
+              }
+              return true;
+            },
+            "export",
+            table,
+            table + ".ndjson")
+        .succeeded();
+
+    assertThat(Files.readAllLines(dir.resolve(table + ".ndjson"))).hasSize(150);
+  }
+
+  @Test
+  void aQueryAndALockAreTriedAgain() throws Exception {
+    createTable("refused", "millis");
+    AtomicInteger queries = new AtomicInteger();
+    AtomicInteger locks = new AtomicInteger();
+
+    assertThat(
+            relayed(_ -> queries.incrementAndGet() > 2, "sql", "-f", "csv", "SELECT 7 AS n")
+                .succeeded())
+        .isEqualTo("n\n7\n");
+    relayed(
+            request -> !request.contains("/replaces") || locks.incrementAndGet() > 2,
+            "export",
+            "refused",
+            "refused.csv",
+            "--lock",
+            "--interval=" + INTERVAL)
+        .succeeded();
+    assertThat(relayed(_ -> false, "sql", "--retry=1", "SELECT 7").failed()).contains("Busy");
+  }
+}
