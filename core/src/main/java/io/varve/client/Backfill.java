@@ -23,7 +23,7 @@ public record Backfill(
 
   /** Replaces exactly the rows of the export that wrote this lock file. */
   public void underLock(Path lockFile) {
-    Lock lock = Lock.read(lockFile);
+    Lock lock = Lock.readOfFinishedExport(lockFile);
     if (!lock.table().equals(table)) {
       throw VarveException.badInput(
           lockFile + " locks the table " + lock.table() + ", not " + table);
@@ -56,7 +56,7 @@ public record Backfill(
       Lock lock = Lock.resume(api, lockFile, table, interval);
       if (lock == null) {
         lock = Lock.take(api, table, interval, LEASE);
-        lock.write(lockFile);
+        lock.write(lockFile, false);
         log.restart(lock.toString());
       }
       try {

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Writes an interval's acknowledged rows to a file, a page at a time. */
@@ -45,12 +47,13 @@ public final class Export {
       Lock lock = Lock.resume(api, lockFile, table, interval);
       if (lock == null) {
         lock = Lock.take(api, table, interval, lease);
-        lock.write(lockFile);
+        lock.write(lockFile, true);
         Disk.delete(Path.of(lockFile + ".sent"));
       }
       output.note("Holding lock " + lock.id() + ". To give it up: varve unlock " + lock.id());
-      long rows = new Copy(lock.context(), file).of(interval, true);
+      long rows = new Copy(new TableQueries(api, table, lock.context()), file).of(interval, true);
       file.publish();
+      lock.write(lockFile, false);
       output.result("Exported " + Output.rows(rows) + " to " + path);
       output.note("To put them back: varve backfill " + table + " FIXED_FILE --lock " + lockFile);
     }
@@ -66,16 +69,35 @@ public final class Export {
   }
 
   private long copySnapshot(String name, @Nullable Interval asked, ExportFile file) {
-    Map<String, Object> context = Map.of("snapshot", name);
-    return new Copy(context, file).of(asked == null ? span(context) : asked, true);
+    Set<Long> commits = ConcurrentHashMap.newKeySet();
+    TableQueries queries =
+        new TableQueries(
+            api,
+            table,
+            Map.of("snapshot", name),
+            commit -> {
+              if (commits.add(commit) && commits.size() > 1) {
+                throw takenAgain();
+              }
+            });
+    long rows = new Copy(queries, file).of(asked == null ? span(queries) : asked, true);
+    if (!api.schema(table, name).equals(schema)) {
+      throw takenAgain();
+    }
+    return rows;
+  }
+
+  private static VarveException takenAgain() {
+    return new VarveException(
+        ErrorCode.CONFLICT, "The snapshot was taken again during the export. Run it again");
   }
 
   /** Each page is read at a commit between those of the two lists of versions. */
   private long copyLatest(@Nullable Interval asked, ExportFile file) {
     BucketVersions before = versions();
-    Map<String, Object> context = TableNow.atLeast(before.commit());
-    Interval interval = asked == null ? span(context) : asked;
-    long rows = new Copy(context, file).of(interval, false);
+    TableQueries queries = new TableQueries(api, table, TableNow.atLeast(before.commit()));
+    Interval interval = asked == null ? span(queries) : asked;
+    long rows = new Copy(queries, file).of(interval, false);
     if (versions().replacedSince(before, interval)) {
       throw new VarveException(
           ErrorCode.CONFLICT,
@@ -84,9 +106,9 @@ public final class Export {
     return rows;
   }
 
-  private Interval span(Map<String, Object> context) {
+  private static Interval span(TableQueries queries) {
     Json ends =
-        new TableQueries(api, table, context)
+        queries
             .select(
                 "TIMESTAMP_TO_MILLIS(MIN(__time)), TIMESTAMP_TO_MILLIS(MAX(__time))",
                 new Filter("TRUE", List.of()),
@@ -115,8 +137,8 @@ public final class Export {
     private final ExportFile file;
     private long written;
 
-    Copy(Map<String, Object> context, ExportFile file) {
-      this.queries = new TableQueries(api, table, context);
+    Copy(TableQueries queries, ExportFile file) {
+      this.queries = queries;
       this.file = file;
     }
 

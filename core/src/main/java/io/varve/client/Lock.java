@@ -38,6 +38,15 @@ public record Lock(long id, String table, Interval interval) {
   }
 
   static Lock read(Path file) {
+    return read(file, false);
+  }
+
+  /** Until its export has finished, any file beside a lock holds the rows of an earlier time. */
+  static Lock readOfFinishedExport(Path file) {
+    return read(file, true);
+  }
+
+  private static Lock read(Path file, boolean finished) {
     byte[] bytes =
         Disk.at(
             file,
@@ -46,15 +55,27 @@ public record Lock(long id, String table, Interval interval) {
                 return in.readNBytes(1 << 10);
               }
             });
+    Lock read;
+    boolean unfinished;
     try {
       Json lock = Json.parse(bytes);
-      return new Lock(
-          lock.get("id").number(),
-          lock.get("table").text(),
-          new Interval(lock.get("start").number(), lock.get("end").number()));
+      unfinished = "true".equals(lock.get("unfinished").textOrNull());
+      read =
+          new Lock(
+              lock.get("id").number(),
+              lock.get("table").text(),
+              new Interval(lock.get("start").number(), lock.get("end").number()));
     } catch (VarveException | NumberFormatException _) {
       throw VarveException.badInput(file + " is not the .lock file of an export");
     }
+    if (finished && unfinished) {
+      throw new VarveException(
+          ErrorCode.CONFLICT,
+          "The export that wrote "
+              + file
+              + " did not finish, so your files may lack rows. Run it again");
+    }
+    return read;
   }
 
   /** The lock in the file, if it is still held on just these rows. */
@@ -72,10 +93,20 @@ public record Lock(long id, String table, Interval interval) {
     api.patiently(() -> api.send("DELETE", "/v1/replaces/" + id, null));
   }
 
-  void write(Path file) {
+  void write(Path file, boolean unfinished) {
     byte[] json =
         Json.write(
-            Map.of("id", id, "table", table, "start", interval.start(), "end", interval.end()));
+            Map.of(
+                "id",
+                id,
+                "table",
+                table,
+                "start",
+                interval.start(),
+                "end",
+                interval.end(),
+                "unfinished",
+                unfinished));
     Path draft = Path.of(file + ".part");
     Disk.change(
         file,

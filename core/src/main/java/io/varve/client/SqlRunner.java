@@ -1,7 +1,10 @@
 package io.varve.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import java.net.URLEncoder;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -19,12 +22,17 @@ public final class SqlRunner {
     NDJSON
   }
 
+  private static final String REQUEST_ID = "requestId";
+
   private final Api api;
   private final Output output;
   private final Map<String, String> context;
   private Format format;
   private volatile @Nullable String running;
   private boolean marked;
+
+  /** Since the request id was set. Each write needs an id of its own, and the same in a repeat. */
+  private int writes;
 
   public SqlRunner(Api api, Output output, Format format, Map<String, String> context) {
     this.api = api;
@@ -39,6 +47,9 @@ public final class SqlRunner {
 
   void set(String key, String value) {
     context.put(key, value);
+    if (key.equals(REQUEST_ID)) {
+      writes = 0;
+    }
   }
 
   /** Whether any answer was stale or partial. */
@@ -54,12 +65,14 @@ public final class SqlRunner {
   private void run(String sql) {
     String id = "cli-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
     Map<String, String> settings = new HashMap<>(context);
-    settings.put("sqlQueryId", id);
+    String given = settings.remove(REQUEST_ID);
     if (Statements.isWrite(sql)) {
-      runJob(Map.of("query", sql, "context", context, "requestId", id));
+      writes++;
+      String request = given == null ? id : writes == 1 ? given : given + "-" + writes;
+      runJob(Map.of("query", sql, "context", settings, REQUEST_ID, request));
       return;
     }
-    running = id;
+    running = settings.computeIfAbsent("sqlQueryId", _ -> id);
     try {
       query(sql, settings);
     } finally {
@@ -151,7 +164,7 @@ public final class SqlRunner {
     running = null;
     try {
       if (id != null) {
-        api.send("DELETE", "/v1/sql/" + id, null);
+        api.send("DELETE", "/v1/sql/" + URLEncoder.encode(id, UTF_8).replace("+", "%20"), null);
       }
     } catch (VarveException _) {
       // It has just ended, or the query is about to report the same failure.

@@ -1,8 +1,8 @@
 package io.varve.client;
 
 import io.varve.base.ErrorCode;
-import io.varve.base.VarveException;
 import io.varve.base.Interval;
+import io.varve.base.VarveException;
 import java.util.Map;
 
 /**

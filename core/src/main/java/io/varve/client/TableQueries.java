@@ -8,14 +8,19 @@ import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.RowBatchBuilder;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
-/** Queries on one table, all in one context. */
-record TableQueries(Api api, String table, Map<String, Object> context) {
+/** Queries on one table, all in one context. {@code commits} hears of each answer's commit. */
+record TableQueries(Api api, String table, Map<String, Object> context, LongConsumer commits) {
   /** Bounds the memory that a page of long strings takes here. */
   private static final int MAX_ANSWER_BYTES = 32 << 20;
+
+  TableQueries(Api api, String table, Map<String, Object> context) {
+    this(api, table, context, _ -> {});
+  }
 
   static String quoted(String name) {
     return '"' + name.replace("\"", "\"\"") + '"';
@@ -88,6 +93,8 @@ record TableQueries(Api api, String table, Map<String, Object> context) {
             "array",
             "context",
             context);
-    return api.patiently(() -> api.sql(request, MAX_ANSWER_BYTES));
+    Api.Reply reply = api.patiently(() -> api.sql(request, MAX_ANSWER_BYTES));
+    commits.accept(reply.commit());
+    return reply;
   }
 }

@@ -91,6 +91,11 @@ final class InterferenceTest extends OnToolsCluster {
 
   private static Ran exportWith(String table, Runnable beforeSecondPage) throws Exception {
     fillWide(table);
+    return exportWith(table, "--parallel=1", beforeSecondPage);
+  }
+
+  private static Ran exportWith(String table, String options, Runnable beforeSecondPage)
+      throws Exception {
     AtomicInteger pages = new AtomicInteger();
     return relayed(
         request -> {
@@ -99,10 +104,7 @@ final class InterferenceTest extends OnToolsCluster {
           }
           return true;
         },
-        "export",
-        table,
-        table + ".csv",
-        "--parallel=1");
+        "export %1$s %1$s.csv %2$s".formatted(table, options).split(" "));
   }
 
   @Test
@@ -169,7 +171,9 @@ final class InterferenceTest extends OnToolsCluster {
                 new CompletableFuture<>()
                     .completeOnTimeout(0, waitMillis, TimeUnit.MILLISECONDS)
                     .join();
-                CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(cluster::resumeAll);
+                CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS)
+                    .execute(() ->
+                        cluster.nodes("store").forEach(store -> cluster.resume(store.name())));
               }
               return true;
             },
@@ -179,6 +183,59 @@ final class InterferenceTest extends OnToolsCluster {
         .succeeded();
 
     assertThat(Files.readAllLines(dir.resolve(table + ".ndjson"))).hasSize(150);
+  }
+
+  @Test
+  void anExportFailsIfItsSnapshotIsTakenAgain() throws Exception {
+    fillWide("retaken");
+    client.send("PUT", "/v1/snapshots/nightly", "").orThrow();
+    String options = "--parallel=1 --snapshot=nightly";
+    exportWith("retaken", options, () -> client.append("retaken", rows(1, 5))).succeeded();
+
+    Ran export =
+        exportWith(
+            "retaken",
+            options,
+            () -> {
+              client.send("DELETE", "/v1/tables/retaken", "").orThrow();
+              fillWide("retaken");
+              client.send("DELETE", "/v1/snapshots/nightly", "").orThrow();
+              client.send("PUT", "/v1/snapshots/nightly", "").orThrow();
+            });
+
+    assertThat(export.failed()).contains("taken again");
+  }
+
+  @Test
+  void theLockOfAFailedExportTakesNoBackfill() throws Exception {
+    createTable("paired", "millis");
+    client.append("paired", rows(0, 10));
+    String[] export = {
+      "export", "paired", "paired.csv", "--lock", "--interval=" + INTERVAL, "--retry=0"
+    };
+    String[] backfill = {"backfill", "paired", "paired.csv", "--lock=paired.csv.lock"};
+    varve(export).succeeded();
+    varve(backfill).succeeded();
+    client.append("paired", rows(0, 5));
+
+    relayed(request -> !request.startsWith("/v1/sql"), export).failed();
+
+    assertThat(varve(backfill).failed()).contains("did not finish");
+    varve(export).succeeded();
+    varve(backfill).succeeded();
+    assertThat(row("SELECT COUNT(*) FROM paired")).isEqualTo("15");
+  }
+
+  @Test
+  void writesWithARequestIdAreSafeToRepeat() throws Exception {
+    createTable("billed", "millis");
+    client.append("billed", "{\"ts\": " + HOUR + ", \"id\": 100}");
+    String sql = "UPDATE billed SET id = id * 2; UPDATE billed SET id = id + 1";
+
+    varve("sql", "--set", "requestId=fix-17", sql).succeeded();
+    varve("sql", "--set", "requestId=fix-17", sql).succeeded();
+
+    assertThat(row("SELECT id FROM billed")).isEqualTo("201");
   }
 
   @Test
