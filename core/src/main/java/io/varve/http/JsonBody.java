@@ -55,11 +55,15 @@ public final class JsonBody {
 
   private JsonBody() {}
 
-  /** No bytes at all read as an empty object. */
-  public static <T> T parse(byte[] json, Class<T> type) {
+  public static void requireShort(byte[] json) {
     if (json.length > MAX_BYTES) {
       throw new VarveException(ErrorCode.TOO_LARGE, "A JSON body may be at most 4 MiB");
     }
+  }
+
+  /** No bytes at all read as an empty object. */
+  public static <T> T parse(byte[] json, Class<T> type) {
+    requireShort(json);
     try {
       T value = json.length == 0 ? STRICT.readValue("{}", type) : STRICT.readValue(json, type);
       if (value == null) {

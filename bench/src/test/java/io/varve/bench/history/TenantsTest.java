@@ -310,6 +310,28 @@ class TenantsTest {
   }
 
   @Test
+  void anOpenJdbcResultEndsWhenItsFilterChanges() throws Exception {
+    String url =
+        "jdbc:avatica:remote:url=%s/druid/v2/sql/avatica/;authentication=BASIC;avatica_user=any;avatica_password=%s"
+            .formatted(admin.base(), tokenOf("fickle"));
+    String seen = "SELECT COUNT(DISTINCT advertiser) AS x FROM clicks";
+    writeTokens(Map.of("fickle", "advertiser IN (2, 3)"));
+    await(() -> as("fickle").sql(seen, Map.of()).ok());
+    String many =
+        "SELECT a.k FROM names a, names b, names c, names d, names e, names f, names g, names h";
+    try (Connection jdbc = DriverManager.getConnection(url)) {
+      ResultSet open = jdbc.createStatement().executeQuery(many);
+      writeTokens(Map.of("fickle", "advertiser = 2"));
+      await(() -> column(as("fickle"), seen).equals("1"));
+
+      assertThatThrownBy(() -> strings(open, 1)).hasMessageContaining("rights have changed");
+      assertThat(strings(jdbc.createStatement().executeQuery(many), 1)).hasSize(6561);
+    } finally {
+      writeTokens(Map.of());
+    }
+  }
+
+  @Test
   void jdbcKeepsToTheTenant() throws SQLException {
     String url =
         "jdbc:avatica:remote:url=%s/druid/v2/sql/avatica/;authentication=BASIC;avatica_user=any;avatica_password=%s"

@@ -2,16 +2,24 @@ package io.varve.bench.ingest;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.bench.rig.KafkaBroker;
+import io.varve.bench.rig.Processes;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -185,6 +193,44 @@ class KafkaStreamTest extends OnStreams {
     produce(0, 100);
     awaitExactRows();
     cluster.start(writer);
+  }
+
+  private long countOverJdbc(String setting, String value) throws SQLException {
+    Properties settings = new Properties();
+    settings.setProperty(setting, value);
+    String url = "jdbc:avatica:remote:url=" + varve.base() + "/druid/v2/sql/avatica/";
+    try (Connection jdbc = DriverManager.getConnection(url, settings);
+        ResultSet count = jdbc.createStatement().executeQuery("SELECT COUNT(*) FROM " + name)) {
+      assertThat(count.next()).isTrue();
+      return count.getLong(1);
+    }
+  }
+
+  @Test
+  void jdbcWaitsForLiveRowsOrFails() throws SQLException {
+    startStream();
+    produce(0, 100);
+    awaitExactRows();
+    cluster.nodes("writer").forEach(node -> cluster.kill(node.name()));
+    CompletableFuture<Void> back;
+    try {
+      Processes.await(
+          "a partial answer",
+          PATIENCE,
+          () -> varve.sql("SELECT COUNT(*) FROM " + name, Map.of()).partial());
+      produce(0, 50);
+
+      assertThatThrownBy(() -> countOverJdbc("timeout", "1000")).hasMessageContaining("live=false");
+      assertThat(countOverJdbc("live", "false")).isEqualTo(100);
+    } finally {
+      back = CompletableFuture.runAsync(cluster::resumeAll, Thread::startVirtualThread);
+    }
+    try {
+      assertThat(countOverJdbc("timeout", "120000")).isBetween(100L, 150L);
+    } finally {
+      back.join();
+    }
+    awaitExactRows();
   }
 
   @Test

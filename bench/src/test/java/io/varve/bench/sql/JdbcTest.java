@@ -1,10 +1,15 @@
 package io.varve.bench.sql;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.bench.rig.Processes;
+import io.varve.bench.rig.VarveClient;
+import io.varve.known.KnownBug;
 import java.math.BigDecimal;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.DriverManager;
@@ -20,10 +25,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Apache Avatica's own driver against a real router. */
 class JdbcTest extends OnEventsCluster {
+  private static final String PATH = "/druid/v2/sql/avatica";
+
   private static Connection connect() throws SQLException {
     Properties settings = new Properties();
     settings.setProperty("sqlTimeZone", "America/New_York");
@@ -133,21 +143,204 @@ class JdbcTest extends OnEventsCluster {
     }
   }
 
+  private static void restartRouter() {
+    String router = cluster.nodes("router").getFirst().name();
+    cluster.kill(router);
+    cluster.start(router);
+    Processes.await(
+        "the router", Duration.ofMinutes(1), () -> client.sql("SELECT 1", Map.of()).ok());
+  }
+
+  private static Object cell(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int i = 0; i < parameters.length; i++) {
+        statement.setObject(i + 1, parameters[i]);
+      }
+      return rows(statement.executeQuery()).getFirst().getFirst();
+    }
+  }
+
   @Test
   void aResultCutOffByARestartFailsAndTheConnectionRecovers() throws SQLException {
     try (Connection connection = connect();
         Statement statement = connection.createStatement()) {
       ResultSet unfinished = statement.executeQuery("SELECT id FROM events");
-      String router = cluster.nodes("router").getFirst().name();
-      cluster.kill(router);
-      cluster.start(router);
-      Processes.await(
-          "the router", Duration.ofMinutes(1), () -> client.sql("SELECT 1", Map.of()).ok());
+      restartRouter();
 
       assertThatThrownBy(() -> rows(unfinished))
           .hasMessageContaining("no longer has the rest of this result");
       assertThat(rows(statement.executeQuery("SELECT COUNT(*) FROM events")))
           .containsExactly(List.of((long) ROWS.size()));
     }
+  }
+
+  @Test
+  void statementsFromBeforeARestartAreNotTakenForLaterOnes() throws SQLException {
+    restartRouter();
+    try (Connection connection = connect()) {
+      PreparedStatement prepared = connection.prepareStatement("SELECT 1");
+      ResultSet unfinished = connection.createStatement().executeQuery("SELECT id FROM events");
+      restartRouter();
+      PreparedStatement later = connection.prepareStatement("SELECT 2");
+      ResultSet other = connection.createStatement().executeQuery("SELECT -id FROM events");
+
+      assertThatThrownBy(prepared::executeQuery).hasMessageContaining("prepare it again");
+      assertThatThrownBy(() -> rows(unfinished)).hasMessageContaining("no longer has the rest");
+      prepared.close();
+      assertThat(rows(later.executeQuery())).containsExactly(List.of(2L));
+      assertThat(rows(other)).hasSameSizeAs(ROWS);
+    }
+  }
+
+  @Test
+  void settingsInTheUrlHoldBeforeAndAfterARestart() throws SQLException {
+    String url = "jdbc:avatica:remote:url=" + client.base() + "/v1/jdbc;sqlTimeZone=Asia/Tokyo";
+    String midnight = "SELECT TIMESTAMP_TO_MILLIS(TIMESTAMP '1970-01-02 00:00:00')";
+    try (Connection connection =
+        DriverManager.getConnection(url + ";transparent_reconnection=true")) {
+      assertThat(column(connection.getMetaData().getCatalogs(), "TABLE_CAT")).hasSize(1);
+      assertThat(cell(connection, midnight)).isEqualTo(Duration.ofHours(15).toMillis());
+      restartRouter();
+      assertThat(rows(connection.createStatement().executeQuery(midnight)))
+          .containsExactly(List.of(Duration.ofHours(15).toMillis()));
+    }
+    try (Connection connection = DriverManager.getConnection(url)) {
+      for (int tries = 0; tries < 2; tries++) {
+        assertThatThrownBy(() -> cell(connection, midnight))
+            .hasStackTraceContaining("transparent_reconnection=true");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"100.00", "100", "1E+2"})
+  void aWholeDecimalDividesAsADecimal(String digits) throws SQLException {
+    BigDecimal hundred = new BigDecimal(digits);
+    try (Connection connection = connect();
+        PreparedStatement statement = connection.prepareStatement("SELECT 75 / ?")) {
+      statement.setBigDecimal(1, hundred);
+      assertThat(rows(statement.executeQuery())).containsExactly(List.of(0.75));
+      assertThat(cell(connection, "SELECT 75 / ?", hundred)).isEqualTo(0.75);
+      assertThat(cell(connection, "SELECT 75 / ?", 100)).isEqualTo(0L);
+    }
+  }
+
+  @Test
+  void aWholeDecimalStillNamesOneLargeId() throws SQLException {
+    String sql =
+        "SELECT COUNT(*) FROM (SELECT id + 9007199254740992 AS big FROM events) WHERE big = ?";
+    try (Connection connection = connect()) {
+      assertThat(cell(connection, sql, new BigDecimal("9007199254740997"))).isEqualTo(1L);
+      assertThat(
+              cell(
+                  connection,
+                  "SELECT id FROM events ORDER BY id LIMIT ? OFFSET ?",
+                  BigDecimal.ONE,
+                  BigDecimal.TEN))
+          .isEqualTo(10L);
+    }
+  }
+
+  @Test
+  void anInfinityIsReadAndANaNIsRefusedByName() throws SQLException {
+    String ratio = "SELECT CAST(? AS DOUBLE) / CAST(0 AS DOUBLE) AS ratio";
+    try (Connection connection = connect()) {
+      assertThat(cell(connection, ratio, 5)).isEqualTo(Double.POSITIVE_INFINITY);
+      assertThat(cell(connection, ratio, -5)).isEqualTo(Double.NEGATIVE_INFINITY);
+      assertThatThrownBy(() -> cell(connection, ratio, 0))
+          .isInstanceOf(SQLException.class)
+          .hasMessageContaining("ratio holds a NaN");
+      assertThatThrownBy(() -> cell(connection, ratio, Double.NaN)).hasMessageContaining("NaN");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "B11", failsWith = "Expected size: 2 but was: 10")
+  void aPreparedStatementKeepsToItsMaxRows() throws SQLException {
+    try (Connection connection = connect();
+        PreparedStatement statement =
+            connection.prepareStatement("SELECT id FROM events LIMIT 10")) {
+      statement.setMaxRows(2);
+      assertThat(rows(statement.executeQuery())).hasSize(2);
+    }
+  }
+
+  private static String hoursOff(String jvmZone, String zone, String urlEnd) throws Exception {
+    Process clocks =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Duser.timezone=" + jvmZone,
+                "-cp",
+                System.getProperty("java.class.path"),
+                JdbcClocks.class.getName(),
+                "jdbc:avatica:remote:url=" + client.base() + "/druid/v2/sql/avatica/" + urlEnd,
+                zone)
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    String printed = new String(clocks.getInputStream().readAllBytes(), UTF_8);
+    assertThat(clocks.waitFor()).isZero();
+    return printed;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"America/New_York", "Australia/Sydney"})
+  void timesAreExactInAJvmOfTheirZone(String zone) throws Exception {
+    assertThat(hoursOff(zone, zone, "")).isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "W25", failsWith = "an hour off: 2027-03-14")
+  void timesAreExactInAJvmOfAnotherZone() throws Exception {
+    assertThat(hoursOff("UTC", "America/New_York", ";timeZone=America/New_York")).isEmpty();
+  }
+
+  @Test
+  void wideRowsComeAFewAtATimeAndOneThatIsTooWideIsRefused() throws SQLException {
+    String wide = "SELECT REPEAT('x', 60000) FROM events LIMIT 5000";
+    String open = "{\"request\": \"openConnection\", \"connectionId\": \"wide\"}";
+    client.send("POST", PATH, open).orThrow();
+    String statement =
+        client
+            .send("POST", PATH, open.replace("openConnection", "createStatement"))
+            .json()
+            .path("statementId")
+            .asString();
+    String execute =
+        "{\"request\": \"prepareAndExecute\", \"connectionId\": \"wide\", \"maxRowsTotal\": -1, \"statementId\": %s, \"sql\": \"%s\"}";
+
+    assertThat(
+            client.send("POST", PATH, execute.formatted(statement, wide)).orThrow().body().length())
+        .isLessThan(2 << 20);
+    try (Connection connection = connect();
+        Statement plain = connection.createStatement()) {
+      assertThat(
+              column(
+                  plain.executeQuery(
+                      "SELECT id, REPEAT('x', 60000) FROM events ORDER BY id LIMIT 100"),
+                  "id"))
+          .containsExactlyElementsOf(IntStream.range(0, 100).mapToObj(Integer::toString).toList());
+      String cells = "s" + ", s".repeat(999);
+      assertThatThrownBy(() ->
+              plain.executeQuery(
+                  "SELECT " + cells + " FROM (SELECT REPEAT('" + (char) 1 + "', 65000) AS s)"))
+          .hasMessageContaining("TOO_LARGE");
+    }
+  }
+
+  @Test
+  void aRequestIsBoundedAndMustBeUtf8() {
+    String open =
+        "{\"request\": \"openConnection\", \"connectionId\": \"%s\", \"info\": {\"%s\": \"%s\"}}";
+    String much = "x".repeat(100_000);
+
+    assertThat(client.send("POST", PATH, open.formatted("a", "sqlQueryId", much)).body())
+        .contains("TOO_LARGE");
+    assertThat(client.send("POST", PATH, open.formatted(much, "live", "true")).body())
+        .contains("TOO_LARGE");
+    assertThat(client.send("POST", PATH, open.formatted("a", "other", much.repeat(50))).body())
+        .contains("4 MiB");
+    byte[] latin = open.formatted("Zürich", "live", "true").getBytes(ISO_8859_1);
+    assertThat(client.send("POST", PATH, VarveClient.JSON, latin).body()).contains("not UTF-8");
   }
 }

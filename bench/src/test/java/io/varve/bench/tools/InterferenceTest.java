@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -19,8 +21,6 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands whose cluster changes, lags or refuses between two of their requests. */
 final class InterferenceTest extends OnToolsCluster {
@@ -151,38 +151,55 @@ final class InterferenceTest extends OnToolsCluster {
     assertThat(export.failed()).contains("replaced during the export");
   }
 
-  /**
-   * The router's snapshot is not yet marked stale after the first wait, and is after the second.
-   */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 2_500})
-  void anExportHoldsRowsThatStoresHaveYetToLoad(int waitMillis) throws Exception {
-    String table = "behind" + waitMillis;
-    createTable(table, "millis");
-    client.append(table, rows(0, 100));
-    VarveClient writer = new VarveClient(cluster.nodes("writer").getFirst().http());
+  /** Has a writer acknowledge 50 rows that no store has seen, and leaves the stores paused. */
+  private static void appendUnseen(String table) {
+    cluster.nodes("store").forEach(store -> cluster.pause(store.name()));
+    new VarveClient(cluster.nodes("writer").getFirst().http()).append(table, rows(1, 50));
+  }
+
+  private static void resumeStores() {
+    cluster.nodes("store").forEach(store -> cluster.resume(store.name()));
+  }
+
+  @Test
+  void anExportHoldsRowsThatStoresHaveYetToLoad() throws Exception {
+    createTable("behind", "millis");
+    client.append("behind", rows(0, 100));
     AtomicBoolean begun = new AtomicBoolean();
 
     relayed(
             _ -> {
               if (!begun.getAndSet(true)) {
-                cluster.nodes("store").forEach(store -> cluster.pause(store.name()));
-                writer.append(table, rows(1, 50));
-                new CompletableFuture<>()
-                    .completeOnTimeout(0, waitMillis, TimeUnit.MILLISECONDS)
-                    .join();
+                appendUnseen("behind");
                 CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS)
-                    .execute(() ->
-                        cluster.nodes("store").forEach(store -> cluster.resume(store.name())));
+                    .execute(InterferenceTest::resumeStores);
               }
               return true;
             },
             "export",
-            table,
-            table + ".ndjson")
+            "behind",
+            "behind.ndjson")
         .succeeded();
 
-    assertThat(Files.readAllLines(dir.resolve(table + ".ndjson"))).hasSize(150);
+    assertThat(Files.readAllLines(dir.resolve("behind.ndjson"))).hasSize(150);
+  }
+
+  @Test
+  void anExportTakesNoStaleAnswer() throws Exception {
+    createTable("stale", "millis");
+    cluster.nodes("meta").forEach(replica -> cluster.pause(replica.name()));
+    try {
+      Processes.await(
+          "a stale answer",
+          Duration.ofMinutes(1),
+          () -> client.sql("SELECT COUNT(*) FROM stale", Map.of()).stale());
+
+      assertThat(varve("export", "stale", "stale.csv", "--retry=1").failed())
+          .contains("cannot confirm");
+    } finally {
+      cluster.nodes("meta").forEach(replica -> cluster.resume(replica.name()));
+    }
+    varve("export", "stale", "stale.csv").succeeded();
   }
 
   @Test

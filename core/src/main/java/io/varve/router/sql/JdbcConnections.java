@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.calcite.avatica.NoSuchConnectionException;
 import org.jspecify.annotations.Nullable;
 
@@ -21,31 +21,32 @@ final class JdbcConnections {
   private static final Duration MAX_IDLE = Duration.ofMinutes(30);
   private static final long MAX_HELD_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
+  /** Of a connection's id, and of each setting that is kept with it. */
+  private static final int MAX_CHARS = 1024;
+
   /** So that one tenant cannot take them all. */
   private static final int MAX_CONNECTIONS_OF_TENANT = MAX_CONNECTIONS / 8;
 
-  private final AtomicInteger lastStatement;
   private final Cache<Key, Connection> connections;
 
   /** Prepared SQL and results that are being fetched, by statement. */
-  private final Cache<Integer, Held> held;
+  private final Cache<Statement, Held> held;
 
   private final @Nullable String tenant;
 
   JdbcConnections() {
-    lastStatement = new AtomicInteger();
     connections = Caffeine.newBuilder().expireAfterAccess(MAX_IDLE).build();
     held =
         Caffeine.newBuilder()
             .expireAfterAccess(MAX_IDLE)
+            .executor(Runnable::run)
             .maximumWeight(MAX_HELD_BYTES)
-            .<Integer, Held>weigher((_, it) -> Math.clamp(it.bytes(), 0, Integer.MAX_VALUE))
+            .<Statement, Held>weigher((_, it) -> Math.clamp(it.bytes(), 0, Integer.MAX_VALUE))
             .build();
     tenant = null;
   }
 
   private JdbcConnections(JdbcConnections all, String tenant) {
-    lastStatement = all.lastStatement;
     connections = all.connections;
     held = all.held;
     this.tenant = tenant;
@@ -58,7 +59,19 @@ final class JdbcConnections {
 
   private record Key(@Nullable String tenant, String id) {}
 
-  private record Connection(QueryContext context, Set<Integer> statements) {}
+  private record Statement(Key connection, int id) {}
+
+  /**
+   * The driver sends the settings in its URL only when it opens a connection again. So one that
+   * starts as new is reported missing at its first statement, and is ready once it is reopened.
+   */
+  enum Stage {
+    NEW,
+    REPORTED_MISSING,
+    READY
+  }
+
+  private record Connection(QueryContext context, Set<Integer> statements, Stage stage) {}
 
   /** {@code result} is null once it has all been sent in one frame, or before there is one. */
   record Held(String sql, @Nullable JdbcResult result) {
@@ -68,7 +81,35 @@ final class JdbcConnections {
   }
 
   /** Of the driver's properties, which include the password, only query settings are kept. */
-  void open(String id, Map<String, String> properties) {
+  void open(String id, Map<String, String> properties, Stage first) {
+    ContextKeys.checkQuery(properties.keySet());
+    Map<String, String> settings = new HashMap<>(properties);
+    settings
+        .entrySet()
+        .removeIf(it ->
+            it.getValue() == null
+                || (!ContextKeys.OF_QUERY.contains(it.getKey())
+                    && !it.getKey().equals(JdbcMeta.REFUSE_STALE)));
+    settings.forEach(JdbcConnections::requireShort);
+    requireShort("id", id);
+    Connection earlier = connections.getIfPresent(new Key(tenant, id));
+    close(id);
+    requireRoom();
+    Stage stage = earlier == null || earlier.stage() == Stage.NEW ? first : Stage.READY;
+    connections.put(
+        new Key(tenant, id),
+        new Connection(new QueryContext(settings), ConcurrentHashMap.newKeySet(), stage));
+  }
+
+  private static void requireShort(String what, String text) {
+    if (text.length() > MAX_CHARS) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "A connection's " + what + " may have at most " + MAX_CHARS + " characters");
+    }
+  }
+
+  private void requireRoom() {
     connections.cleanUp();
     if (connections.estimatedSize() >= MAX_CONNECTIONS) {
       throw tooMany(MAX_CONNECTIONS + " JDBC connections are open on this router");
@@ -78,20 +119,12 @@ final class JdbcConnections {
             >= MAX_CONNECTIONS_OF_TENANT) {
       throw tooMany(MAX_CONNECTIONS_OF_TENANT + " JDBC connections of this tenant are open");
     }
-    ContextKeys.checkQuery(properties.keySet());
-    Map<String, String> settings = new HashMap<>(properties);
-    settings
-        .keySet()
-        .removeIf(key -> !ContextKeys.OF_QUERY.contains(key) && !key.equals(JdbcMeta.REFUSE_STALE));
-    connections.put(
-        new Key(tenant, id),
-        new Connection(new QueryContext(settings), ConcurrentHashMap.newKeySet()));
   }
 
   void close(String id) {
     Connection closed = connections.asMap().remove(new Key(tenant, id));
     if (closed != null) {
-      held.invalidateAll(closed.statements());
+      closed.statements().forEach(statement -> held.invalidate(key(id, statement)));
     }
   }
 
@@ -99,18 +132,40 @@ final class JdbcConnections {
     return connection(id).context();
   }
 
-  int createStatement(String id) {
+  /** Only a new statement may ask for a reopening: the driver fails at one in any earlier call. */
+  void requireReady(String id) {
     Connection connection = connection(id);
-    if (connection.statements().size() >= MAX_STATEMENTS) {
+    if (connection.stage() != Stage.READY) {
+      connections
+          .asMap()
+          .replace(
+              new Key(tenant, id),
+              connection,
+              new Connection(
+                  connection.context(), connection.statements(), Stage.REPORTED_MISSING));
+      throw new NoSuchConnectionException(id);
+    }
+  }
+
+  int createStatement(String id) {
+    requireReady(id);
+    Set<Integer> statements = connection(id).statements();
+    if (statements.size() >= MAX_STATEMENTS) {
       throw tooMany(MAX_STATEMENTS + " statements are open on this connection");
     }
-    int statement = unusedStatementId();
-    connection.statements().add(statement);
+    int statement;
+    do {
+      statement = newStatementId();
+    } while (!statements.add(statement));
     return statement;
   }
 
-  int unusedStatementId() {
-    return lastStatement.incrementAndGet();
+  /**
+   * Random, since a driver keeps its statements when it reopens a connection, and this router does
+   * not know which numbers it or another gave out before.
+   */
+  static int newStatementId() {
+    return ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
   }
 
   boolean isOpen(String id, int statement) {
@@ -120,16 +175,20 @@ final class JdbcConnections {
   void closeStatement(String id, int statement) {
     Connection connection = connections.getIfPresent(new Key(tenant, id));
     if (connection != null && connection.statements().remove(statement)) {
-      held.invalidate(statement);
+      held.invalidate(key(id, statement));
     }
   }
 
-  void hold(int statement, Held state) {
-    held.put(statement, state);
+  void hold(String id, int statement, Held state) {
+    held.put(key(id, statement), state);
   }
 
   @Nullable Held held(String id, int statement) {
-    return isOpen(id, statement) ? held.getIfPresent(statement) : null;
+    return isOpen(id, statement) ? held.getIfPresent(key(id, statement)) : null;
+  }
+
+  private Statement key(String id, int statement) {
+    return new Statement(new Key(tenant, id), statement);
   }
 
   private Connection connection(String id) {

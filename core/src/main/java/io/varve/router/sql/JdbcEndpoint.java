@@ -1,21 +1,26 @@
 package io.varve.router.sql;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonProcessingException;
+import io.varve.base.Texts;
 import io.varve.base.VarveException;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
+import io.varve.http.JsonBody;
+import io.varve.query.exec.MemoryPool;
+import io.varve.query.exec.QueryMemory;
+import io.varve.router.sql.JdbcConnections.Stage;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.calcite.avatica.AvaticaSeverity;
 import org.apache.calcite.avatica.NoSuchConnectionException;
-import org.apache.calcite.avatica.metrics.noop.NoopMetricsSystem;
-import org.apache.calcite.avatica.remote.Handler;
-import org.apache.calcite.avatica.remote.JsonHandler;
 import org.apache.calcite.avatica.remote.JsonService;
 import org.apache.calcite.avatica.remote.LocalService;
+import org.apache.calcite.avatica.remote.Service;
 import org.apache.calcite.avatica.remote.Service.ErrorResponse;
 
 /** Avatica's JSON protocol. Its server side blocks, so each request gets a virtual thread. */
@@ -23,62 +28,90 @@ final class JdbcEndpoint {
   /** The only failing status whose body the driver reads. */
   private static final int FAILED = 500;
 
+  private static final int USUAL_BYTES = 8 << 10;
+
   private final JdbcConnections connections = new JdbcConnections();
   private final SqlService service;
   private final QueryMetrics metrics;
+  private final MemoryPool memory;
 
-  JdbcEndpoint(SqlService service, QueryMetrics metrics) {
+  JdbcEndpoint(SqlService service, QueryMetrics metrics, MemoryPool memory) {
     this.service = service;
     this.metrics = metrics;
+    this.memory = memory;
   }
 
-  CompletableFuture<HttpResponse> handle(HttpRequest http) {
-    return CompletableFuture.supplyAsync(() -> respond(http), Thread::startVirtualThread);
+  /** {@code first} is where a connection starts that is opened at this path. */
+  CompletableFuture<HttpResponse> handle(HttpRequest http, Stage first) {
+    return CompletableFuture.supplyAsync(() -> respond(http, first), Thread::startVirtualThread);
   }
 
-  private HttpResponse respond(HttpRequest http) {
-    JdbcMeta meta =
-        new JdbcMeta(
-            connections.of(http.tenant()), service, metrics, http.abandoned(), http.grant());
-    Handler.HandlerResponse<String> response =
-        new Protocol(meta).apply(new String(http.body(), UTF_8));
-    return HttpResponse.of(
-        response.getStatusCode(), HttpResponse.JSON, response.getResponse().getBytes(UTF_8));
+  private HttpResponse respond(HttpRequest http, Stage first) {
+    try (QueryMemory account = memory.open()) {
+      JdbcMeta meta =
+          new JdbcMeta(connections.of(http.tenant()), first, service, metrics, http, account);
+      return write(200, apply(new LocalService(meta), read(http.body())), account);
+    } catch (RuntimeException failure) {
+      return write(FAILED, error(failure), QueryMemory.UNCOUNTED);
+    }
+  }
+
+  private static Service.Request read(byte[] body) {
+    JsonBody.requireShort(body);
+    try {
+      return JsonService.MAPPER.readValue(Texts.ofUtf8(body, "The body"), Service.Request.class);
+    } catch (JsonProcessingException _) {
+      throw VarveException.badInput(
+          "The body is not an Avatica request in JSON, or a parameter is a NaN or an infinity");
+    }
+  }
+
+  /** Avatica's own handler would build the whole answer as a string, which nothing counts. */
+  private static Service.Response apply(Service service, Service.Request request) {
+    try {
+      return (Service.Response)
+          Service.class.getMethod("apply", request.getClass()).invoke(service, request);
+    } catch (ReflectiveOperationException e) {
+      throw e.getCause() instanceof RuntimeException failure
+          ? failure
+          : new IllegalStateException(e);
+    }
+  }
+
+  private static HttpResponse write(int status, Service.Response response, QueryMemory account) {
+    TextBuffer text = new TextBuffer(USUAL_BYTES, account);
+    OutputStream out =
+        new OutputStream() {
+          @Override
+          public void write(int one) {
+            text.put(new byte[] {(byte) one});
+          }
+
+          @Override
+          public void write(byte[] bytes, int offset, int length) {
+            text.put(Arrays.copyOfRange(bytes, offset, offset + length));
+          }
+        };
+    try {
+      JsonService.MAPPER.writeValue(out, response);
+    } catch (IOException e) {
+      throw e.getCause() instanceof VarveException refusal ? refusal : new UncheckedIOException(e);
+    }
+    return new HttpResponse(status, HttpResponse.JSON, Map.of(), text.finish());
   }
 
   /** Reports a failure by its message, where Avatica would send stack traces. */
-  private static final class Protocol extends JsonHandler {
-    Protocol(JdbcMeta meta) {
-      super(new LocalService(meta), NoopMetricsSystem.getInstance());
-    }
-
-    @Override
-    public Handler.HandlerResponse<String> convertToErrorResponse(Exception failure) {
-      ErrorResponse error =
-          new ErrorResponse(
-              List.of(),
-              message(failure),
-              failure instanceof NoSuchConnectionException
-                  ? ErrorResponse.MISSING_CONNECTION_ERROR_CODE
-                  : ErrorResponse.UNKNOWN_ERROR_CODE,
-              ErrorResponse.UNKNOWN_SQL_STATE,
-              AvaticaSeverity.ERROR,
-              null);
-      try {
-        return new Handler.HandlerResponse<>(JsonService.MAPPER.writeValueAsString(error), FAILED);
-      } catch (JsonProcessingException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-
-    private static String message(Exception failure) {
-      return switch (failure) {
-        case NoSuchConnectionException _ ->
-            "This router does not know the connection: it was idle too long, or the router restarted";
-        case JsonProcessingException _ -> "The body is not an Avatica request in JSON";
-        default ->
-            VarveException.of(failure).code() + ": " + VarveException.of(failure).getMessage();
-      };
-    }
+  private static ErrorResponse error(RuntimeException failure) {
+    boolean unknown = failure instanceof NoSuchConnectionException;
+    return new ErrorResponse(
+        List.of(),
+        unknown
+            ? "This router does not know the connection: it is new or was idle too long, or the router"
+                + " restarted. With transparent_reconnection=true in the URL the driver reopens it"
+            : VarveException.of(failure).code() + ": " + VarveException.of(failure).getMessage(),
+        unknown ? ErrorResponse.MISSING_CONNECTION_ERROR_CODE : ErrorResponse.UNKNOWN_ERROR_CODE,
+        ErrorResponse.UNKNOWN_SQL_STATE,
+        AvaticaSeverity.ERROR,
+        null);
   }
 }

@@ -3,6 +3,8 @@ package io.varve.router.sql;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.http.Grant;
+import io.varve.http.HttpRequest;
+import io.varve.query.exec.QueryMemory;
 import io.varve.query.function.Times;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.parse.Lexed;
@@ -10,15 +12,19 @@ import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.router.sql.JdbcConnections.Held;
+import io.varve.router.sql.JdbcConnections.Stage;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.calcite.avatica.ColumnMetaData;
 import org.apache.calcite.avatica.MetaImpl;
 import org.apache.calcite.avatica.NoSuchStatementException;
@@ -30,29 +36,37 @@ import org.jspecify.annotations.Nullable;
 final class JdbcMeta extends MetaImpl {
   static final String REFUSE_STALE = "refuseStale";
 
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(2);
+
   private final JdbcConnections connections;
   private final SqlService service;
   private final QueryMetrics metrics;
   private final CompletableFuture<Void> abandoned;
   private final Grant grant;
+  private final Stage firstStage;
+  private final QueryMemory memory;
 
   JdbcMeta(
       JdbcConnections connections,
+      Stage firstStage,
       SqlService service,
       QueryMetrics metrics,
-      CompletableFuture<Void> abandoned,
-      Grant grant) {
+      HttpRequest http,
+      QueryMemory memory) {
     super(null);
-    this.grant = grant;
+    this.grant = http.grant();
+    this.firstStage = firstStage;
+    this.memory = memory;
     this.connections = connections;
     this.service = service;
     this.metrics = metrics;
-    this.abandoned = abandoned;
+    this.abandoned = http.abandoned();
   }
 
   @Override
   public void openConnection(ConnectionHandle handle, @Nullable Map<String, String> properties) {
-    connections.open(handle.id, properties == null ? Map.of() : properties);
+    connections.open(handle.id, properties == null ? Map.of() : properties, firstStage);
   }
 
   @Override
@@ -72,12 +86,13 @@ final class JdbcMeta extends MetaImpl {
 
   @Override
   public StatementHandle prepare(ConnectionHandle handle, String sql, long maxRows) {
+    connections.requireReady(handle.id);
     int parameters = Lexed.countParameters(sql);
     Signature signature =
         JdbcTypes.signature(
             sql, columnsOf(sql, parameters, connections.context(handle.id)), parameters);
     int statement = connections.createStatement(handle.id);
-    connections.hold(statement, new Held(sql, null));
+    connections.hold(handle.id, statement, new Held(sql, null));
     return new StatementHandle(handle.id, statement, signature);
   }
 
@@ -125,11 +140,11 @@ final class JdbcMeta extends MetaImpl {
 
   private ExecuteResult execute(
       StatementHandle statement, String sql, List<TypedValue> values, long maxRows) {
-    connections.hold(statement.id, new Held(sql, null));
+    connections.hold(statement.connectionId, statement.id, new Held(sql, null));
     JdbcResult result = run(statement.connectionId, sql, values, maxRows);
-    Frame first = result.frame(0);
+    Frame first = result.frame(0, memory);
     if (!first.done) {
-      connections.hold(statement.id, new Held(sql, result));
+      connections.hold(statement.connectionId, statement.id, new Held(sql, result));
     }
     Signature signature = JdbcTypes.signature(sql, result.result().columns(), values.size());
     if (result.result().stale()) {
@@ -150,22 +165,31 @@ final class JdbcMeta extends MetaImpl {
       SqlResult result = answer(query(sql, parameters, context), context);
       metrics.answered(result, start);
       int rows = result.rows().rows();
-      return new JdbcResult(result, maxRows > 0 ? (int) Math.min(maxRows, rows) : rows, zone);
+      return new JdbcResult(
+          result, maxRows > 0 ? (int) Math.min(maxRows, rows) : rows, zone, grant.tenant());
     } catch (RuntimeException e) {
       metrics.failed(VarveException.of(e), start);
       throw e;
     }
   }
 
-  /**
-   * The protocol has no warnings, so a partial answer is replaced by a whole one of acknowledged
-   * rows.
-   */
+  /** The protocol has no warnings, so a query is repeated until its answer is not partial. */
   private SqlResult answer(SqlQuery query, QueryContext context) {
     QueryOptions options = context.options(abandoned);
+    long deadline = System.nanoTime() + options.timeout().toNanos();
     SqlResult result = ask(query, options);
-    if (result.partial()) {
-      result = ask(query, options.withoutLiveRows());
+    for (long pause = FIRST_PAUSE.toNanos();
+        result.partial();
+        pause = Math.min(2 * pause, LONGEST_PAUSE.toNanos())) {
+      long left = deadline - System.nanoTime() - pause;
+      if (left < pause || abandoned.isDone()) {
+        throw new VarveException(
+            ErrorCode.UNAVAILABLE,
+            "Some rows that are not yet acknowledged are out of reach. Try again, or connect with"
+                + " live=false to count only acknowledged ones");
+      }
+      LockSupport.parkNanos(pause);
+      result = ask(query, options.withTimeout(Duration.ofNanos(left)));
     }
     if (context.isOn(REFUSE_STALE) && result.stale()) {
       throw new VarveException(
@@ -187,7 +211,7 @@ final class JdbcMeta extends MetaImpl {
 
   private static SqlQuery query(String sql, List<Value> parameters, QueryContext context) {
     return new SqlQuery(
-        sql,
+        JdbcTypes.requireWhole(sql),
         parameters,
         context.zone(),
         context.now(System.currentTimeMillis()),
@@ -204,7 +228,11 @@ final class JdbcMeta extends MetaImpl {
     if (held == null || held.result() == null) {
       throw lostResult();
     }
-    return held.result().frame(offset);
+    if (!Objects.equals(held.result().tenant(), grant.tenant())) {
+      throw new VarveException(
+          ErrorCode.FORBIDDEN, "The token's rights have changed since the query: run it again");
+    }
+    return held.result().frame(offset, memory);
   }
 
   @Override
@@ -250,11 +278,11 @@ final class JdbcMeta extends MetaImpl {
     JdbcResult result = run(handle.id, sql, List.of(), 0);
     List<Object> rows = new ArrayList<>();
     while (rows.size() < result.rows()) {
-      result.frame(rows.size()).rows.forEach(rows::add);
+      result.frame(rows.size(), memory).rows.forEach(rows::add);
     }
     Signature signature = JdbcTypes.signature(sql, result.result().columns(), 0);
     return MetaResultSet.create(
-        handle.id, connections.unusedStatementId(), true, signature, Frame.create(0, true, rows));
+        handle.id, JdbcConnections.newStatementId(), true, signature, Frame.create(0, true, rows));
   }
 
   @Override
@@ -265,7 +293,7 @@ final class JdbcMeta extends MetaImpl {
       Frame empty) {
     Signature signature =
         Signature.create(columns, "", List.of(), CursorFactory.LIST, StatementType.SELECT);
-    return MetaResultSet.create("", connections.unusedStatementId(), true, signature, empty);
+    return MetaResultSet.create("", JdbcConnections.newStatementId(), true, signature, empty);
   }
 
   /** Queries change nothing, so there is nothing to commit or roll back. */

@@ -1,45 +1,89 @@
 package io.varve.router.sql;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.Tenant;
+import io.varve.base.VarveException;
+import io.varve.query.exec.QueryMemory;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
-import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.Vector;
+import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.avatica.Meta.Frame;
+import org.jspecify.annotations.Nullable;
 
-/** A whole result, which a JDBC client reads a frame at a time. */
-record JdbcResult(SqlResult result, int rows, ZoneId zone) {
+/**
+ * A whole result, which a JDBC client reads a frame at a time.
+ *
+ * @param tenant the filters under which it was made
+ */
+record JdbcResult(SqlResult result, int rows, ZoneId zone, @Nullable Tenant tenant) {
   private static final int MAX_FRAME_ROWS = 5000;
+
+  /** A frame ends with the row that passes this. */
+  private static final int FRAME_BYTES = 1 << 20;
+
+  /** About what a boxed value takes. */
+  private static final int CELL_BYTES = 24;
+
+  /** The driver reads only JSON's numbers as doubles, and this one overflows to an infinity. */
+  private static final BigDecimal INFINITY = new BigDecimal("1E+999");
+
+  JdbcResult {
+    for (int column = 0; column < result.columns().size(); column++) {
+      if (result.columns().get(column).type() == ColumnType.DOUBLE) {
+        requireNumbers(result.rows().column(column), rows, result.columns().get(column).name());
+      }
+    }
+  }
+
+  private static void requireNumbers(Vector doubles, int rows, String name) {
+    for (int row = 0; row < rows; row++) {
+      if (!doubles.isNull(row) && Double.isNaN(Double.longBitsToDouble(doubles.values()[row]))) {
+        throw new VarveException(
+            ErrorCode.SQL_UNSUPPORTED,
+            "The column "
+                + name
+                + " holds a NaN, which the JDBC driver cannot read. Divide by"
+                + " NULLIF(divisor, 0), or cast the column to VARCHAR");
+      }
+    }
+  }
 
   long heapBytes() {
     return result.rows().heapBytes();
   }
 
-  /** The driver asks for 100 rows unless told otherwise, and takes more if it is given more. */
-  Frame frame(long offset) {
+  /** The driver asks for 100 rows unless told otherwise, and takes as many as it is given. */
+  Frame frame(long offset, QueryMemory memory) {
     int from = Math.clamp(offset, 0, rows);
-    int to = Math.min(rows, from + MAX_FRAME_ROWS);
+    int most = Math.min(rows - from, MAX_FRAME_ROWS);
+    QueryMemory.Charge charge = memory.charge();
     List<Object> frame = new ArrayList<>();
-    for (int row = from; row < to; row++) {
-      frame.add(row(result.rows(), row));
+    for (long bytes = 0; frame.size() < most && bytes < FRAME_BYTES; ) {
+      List<Object> cells = new ArrayList<>();
+      for (int column = 0; column < result.columns().size(); column++) {
+        Object cell = cell(column, from + frame.size());
+        bytes += CELL_BYTES + (cell instanceof String text ? 2L * text.length() : 0);
+        charge.growTo(bytes);
+        cells.add(cell);
+      }
+      frame.add(cells);
     }
-    return Frame.create(from, to == rows, frame);
+    return Frame.create(from, from + frame.size() == rows, frame);
   }
 
-  private List<Object> row(RowBatch batch, int row) {
-    List<Object> cells = new ArrayList<>();
-    for (int column = 0; column < result.columns().size(); column++) {
-      Object cell = batch.value(column, row);
-      boolean time = result.columns().get(column).type() == ColumnType.TIMESTAMP;
-      Decimal decimal = result.columns().get(column).decimal();
-      cells.add(
-          switch (cell) {
-            case Long millis when time -> JdbcTypes.toWallClock(millis, zone);
-            case Long units when decimal != null -> decimal.valueOf(units);
-            case null, default -> cell;
-          });
-    }
-    return cells;
+  private @Nullable Object cell(int column, int row) {
+    boolean time = result.columns().get(column).type() == ColumnType.TIMESTAMP;
+    Decimal decimal = result.columns().get(column).decimal();
+    Object value = result.rows().value(column, row);
+    return switch (value) {
+      case Long millis when time -> JdbcTypes.toWallClock(millis, zone);
+      case Long units when decimal != null -> decimal.valueOf(units);
+      case Double real when real.isInfinite() -> real > 0 ? INFINITY : INFINITY.negate();
+      case null, default -> value;
+    };
   }
 }

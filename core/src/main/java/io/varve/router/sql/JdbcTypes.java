@@ -1,6 +1,7 @@
 package io.varve.router.sql;
 
 import io.varve.base.ErrorCode;
+import io.varve.base.Texts;
 import io.varve.base.VarveException;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.expr.SqlTypes;
@@ -8,6 +9,7 @@ import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.sql.Types;
 import java.time.Duration;
 import java.time.Instant;
@@ -90,9 +92,17 @@ final class JdbcTypes {
       case Boolean flag -> Value.ofBoolean(flag);
       case Number number -> number(number, typed.type, zone);
       case String text when typed.type == Rep.STRING || typed.type == Rep.CHARACTER ->
-          Value.ofString(text);
+          Value.ofString(requireWhole(text));
       default -> throw unsupported(typed.type);
     };
+  }
+
+  static String requireWhole(String text) {
+    if (!Texts.isWhole(text)) {
+      throw VarveException.badInput(
+          "A text holds half of a character, as when an emoji is cut in two");
+    }
+    return text;
   }
 
   private static Value number(Number number, Rep type, ZoneId zone) {
@@ -102,9 +112,9 @@ final class JdbcTypes {
       case JAVA_SQL_TIME -> throw unsupported(type);
       case FLOAT, DOUBLE, PRIMITIVE_FLOAT, PRIMITIVE_DOUBLE -> Value.ofDouble(number.doubleValue());
       default ->
-          new BigDecimal(number.toString()).compareTo(BigDecimal.valueOf(number.longValue())) == 0
-              ? Value.ofLong(number.longValue())
-              : Value.ofDigits(number.toString());
+          type == Rep.NUMBER || number instanceof BigDecimal || number instanceof BigInteger
+              ? Value.ofDigits(number.toString())
+              : Value.ofLong(number.longValue());
     };
   }
 

@@ -11,7 +11,12 @@ import io.varve.schema.Decimal;
 import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.Vector;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -46,9 +51,31 @@ final class ResultWriter {
     this.rowEnd = format.rowEnd.getBytes(UTF_8);
     this.betweenRows = format.betweenRows.getBytes(UTF_8);
     this.beforeCell = new byte[columns.size()][];
+    List<String> names = columns.stream().map(Column::name).toList();
+    List<String> keys = format.keyed() ? distinct(names) : names;
     for (int i = 0; i < beforeCell.length; i++) {
-      beforeCell[i] = beforeCell(columns.get(i).name(), i == 0, format);
+      beforeCell[i] = beforeCell(keys.get(i), i == 0, format);
     }
+  }
+
+  /** Readers of JSON keep one value of a key, so a repeated name gets the first free number. */
+  private static List<String> distinct(List<String> names) {
+    Set<String> taken = new HashSet<>(names);
+    if (taken.size() == names.size()) {
+      return names;
+    }
+    Map<String, Integer> nextNumbers = new HashMap<>();
+    List<String> keys = new ArrayList<>();
+    for (String name : names) {
+      String key = name;
+      if (nextNumbers.putIfAbsent(name, 0) != null) {
+        do {
+          key = name + (nextNumbers.merge(name, 1, Integer::sum) - 1);
+        } while (!taken.add(key));
+      }
+      keys.add(key);
+    }
+    return keys;
   }
 
   static ByteBuf write(

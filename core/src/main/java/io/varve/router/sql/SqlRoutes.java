@@ -12,7 +12,9 @@ import io.varve.cluster.metadata.TimelineFeed;
 import io.varve.cluster.node.NodeContext;
 import io.varve.http.Access;
 import io.varve.http.HttpRoutes;
+import io.varve.query.exec.MemoryPool;
 import io.varve.router.scatter.QueryRunner;
+import io.varve.router.sql.JdbcConnections.Stage;
 import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
@@ -35,12 +37,13 @@ public final class SqlRoutes {
       NodeContext node, QueryRunner runner, TimelineFeed feed, Metadata metadata, Session session) {
     Executor pool = pool();
     TenantCores cores = new TenantCores(pool);
+    MemoryPool memory = QueryLimits.pool(node, QUERIES_HEAP_PERCENT);
     SqlService service =
         new SqlService(
             runner,
             feed,
             cores,
-            QueryLimits.pool(node, QUERIES_HEAP_PERCENT),
+            memory,
             new QueryLog(
                 Clock.SYSTEM,
                 Duration.ofMillis(node.config().setting("query.slowMillis", SLOW_MILLIS))));
@@ -58,8 +61,10 @@ public final class SqlRoutes {
     routes.add("DELETE", "/druid/v2/sql/{id}", Access.TENANT, queries::cancel);
     routes.add("POST", "/v1/sql/task", Access.WRITE, tasks::submit);
     routes.add("POST", "/druid/v2/sql/task", Access.WRITE, tasks::submit);
+    JdbcEndpoint jdbc = new JdbcEndpoint(service, metrics, memory);
+    routes.add("POST", "/v1/jdbc", Access.TENANT, http -> jdbc.handle(http, Stage.NEW));
     routes.add(
-        "POST", "/druid/v2/sql/avatica", Access.TENANT, new JdbcEndpoint(service, metrics)::handle);
+        "POST", "/druid/v2/sql/avatica", Access.TENANT, http -> jdbc.handle(http, Stage.READY));
   }
 
   private static byte[] refusal(ErrorStyle style) {

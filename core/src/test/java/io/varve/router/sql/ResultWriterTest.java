@@ -16,6 +16,8 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -44,6 +46,23 @@ class ResultWriterTest {
 
   private static String write(RowBatch rows, ResultWriter.Layout layout, ZoneId zone) {
     return ResultWriter.write(COLUMNS, rows, layout, zone, QueryMemory.UNCOUNTED).toString(UTF_8);
+  }
+
+  @Test
+  void columnsOfOneNameGetDistinctKeys() {
+    List<Column> columns =
+        Stream.of("a", "a", "a0", "a").map(name -> new Column(name, ColumnType.LONG)).toList();
+    RowBatchBuilder builder = new RowBatchBuilder(columns.stream().map(Column::type).toList());
+    IntStream.range(0, 4).forEach(column -> builder.putLong(column, column));
+    builder.endRow();
+    RowBatch rows = builder.build();
+
+    assertThat(Stream.of(ResultFormat.OBJECT, ResultFormat.CSV))
+        .map(format -> new ResultWriter.Layout(format, format == ResultFormat.CSV, false, false))
+        .map(layout ->
+            ResultWriter.write(columns, rows, layout, ZoneOffset.UTC, QueryMemory.UNCOUNTED)
+                .toString(UTF_8))
+        .containsExactly("[{\"a\":0,\"a1\":1,\"a0\":2,\"a2\":3}]\n", "a,a,a0,a\n0,1,2,3\n\n");
   }
 
   @Test

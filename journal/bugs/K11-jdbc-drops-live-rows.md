@@ -1,0 +1,16 @@
+# K11: JDBC dropped all live rows with no mark
+
+**Found** in the manual, by the review of its promises. An answer that would have been partial was replaced by one of acknowledged rows alone, so a
+sum fell for a moment and nothing said why.
+
+**Cause.** Avatica's protocol has no warnings.
+
+**Fix.** The router repeats the query, with growing pauses, until its answer is whole, and fails it at its `timeout`. `live=false` asks for
+acknowledged rows.
+
+**Kept.** A stale answer is still served, as the promise for a cluster without quorum requires. It is right for its commit, has the catalog name
+`stale`, and fails with `refuseStale=true`.
+
+**Test.** `KafkaStreamTest.jdbcWaitsForLiveRowsOrFails`.
+
+**Cost.** While a stream has no writer, its table's JDBC queries wait or fail.

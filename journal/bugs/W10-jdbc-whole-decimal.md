@@ -1,0 +1,9 @@
+# W10: JDBC bound 19.00 as a BIGINT
+
+**Found by** two independent testers, which were models. `cents / ?` truncated whenever the rate happened to be whole.
+
+**Cause.** The parameter's type was chosen from its value.
+
+**Fix.** A `BigDecimal` is always bound as HTTP's `DECIMAL` is.
+
+**Tests.** `JdbcTest.aWholeDecimalDividesAsADecimal`. `aWholeDecimalStillNamesOneLargeId` guards ids and limits that tools send as decimals.
