@@ -83,7 +83,7 @@ final class StreamRules {
     return new StreamView(old.name(), spec, start, old.topicId(), 0, null);
   }
 
-  void restartAll(String table) {
+  void readingChanged(String table) {
     tasks.giveNotice(table);
   }
 

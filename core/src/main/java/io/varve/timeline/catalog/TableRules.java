@@ -76,7 +76,7 @@ final class TableRules {
                 old.id(), name, schema, old.buckets(), old.streams(), old.tasks(), old.flushes()));
       }
       if (state.rules.since(Rules.V3) && !readAlike(old.schema(), schema)) {
-        streams.restartAll(name);
+        streams.readingChanged(name);
       }
     }
     return state.done();

@@ -5,13 +5,11 @@ import io.varve.segment.EncodedSegment;
 import io.varve.segment.SegmentWriter;
 import io.varve.segment.bytes.HeapBudget;
 import io.varve.segment.column.Block;
-import io.varve.segment.column.RowBatch;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredSegment;
 import io.varve.writer.live.BucketedRows;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 
 /** Puts all of a commit's segments in one object, so that late events cost no extra upload. */
@@ -24,12 +22,9 @@ public final class SegmentPack {
 
   private SegmentPack() {}
 
-  /** One segment for each bucket, in order. */
-  public static List<EncodedSegment> encode(TableSchema schema, Collection<RowBatch> buckets) {
-    return buckets.stream().map(run -> encode(schema, run, HeapBudget.unlimited())).toList();
-  }
-
-  /** The same within a budget, which is left charged for the segments and for their upload. */
+  /**
+   * One segment for each bucket, in order. The budget is left charged for them and their upload.
+   */
   public static List<EncodedSegment> encode(
       TableSchema schema, BucketedRows rows, HeapBudget budget) {
     List<EncodedSegment> segments = new ArrayList<>();
@@ -42,7 +37,7 @@ public final class SegmentPack {
     return segments;
   }
 
-  private static EncodedSegment encode(TableSchema schema, Block run, HeapBudget budget) {
+  public static EncodedSegment encode(TableSchema schema, Block run, HeapBudget budget) {
     return SegmentWriter.write(schema, List.of(run), run.rows() >= MIN_ROWS_FOR_ROLLUPS, budget);
   }
 

@@ -2,6 +2,8 @@ package io.varve.writer.stream;
 
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.schema.TableSchema;
+import io.varve.segment.EncodedSegment;
+import io.varve.segment.bytes.HeapBudget;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.FileRef;
@@ -67,8 +69,13 @@ final class Generation {
         runs.computeIfAbsent(batch.buckets()[run], _ -> new ArrayList<>()).add(batch.run(run));
       }
     }
-    List<RowBatch> all = runs.values().stream().map(RowBatch::concat).toList();
-    List<StoredSegment> stored = SegmentPack.upload(env, SegmentPack.encode(schema, all));
+    // One bucket's copy at a time: in a wide table, even that of one row is large.
+    List<EncodedSegment> segments =
+        runs.values().stream()
+            .map(blocks ->
+                SegmentPack.encode(schema, RowBatch.concat(blocks), HeapBudget.unlimited()))
+            .toList();
+    List<StoredSegment> stored = SegmentPack.upload(env, segments);
     return IntStream.range(0, stored.size())
         .mapToObj(run -> new Sealed(origins.get(run), stored.get(run)))
         .toList();

@@ -5,6 +5,7 @@ import io.varve.cluster.api.WriterApi.Replayed;
 import io.varve.cluster.node.StreamKeys;
 import io.varve.input.RecordReader;
 import io.varve.schema.TableSchema;
+import io.varve.segment.bytes.HeapBudget;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.RejectFile;
@@ -15,6 +16,7 @@ import io.varve.timeline.command.LogPosition;
 import io.varve.timeline.command.Outcome;
 import io.varve.writer.env.SegmentPack;
 import io.varve.writer.env.WriterEnv;
+import io.varve.writer.live.BucketedRows;
 import io.varve.writer.source.RecordSource.SourceRecord;
 import io.varve.writer.source.SchemaRegistry;
 import java.time.Duration;
@@ -129,7 +131,11 @@ final class RejectRewriter {
     left.addAll(records.subList(done, records.size()));
     List<StoredSegment> segments =
         SegmentPack.upload(
-            env, SegmentPack.encode(schema, rows.byBucket(schema.segmentGranularity()).values()));
+            env,
+            SegmentPack.encode(
+                schema,
+                BucketedRows.of(rows, schema.segmentGranularity()),
+                HeapBudget.unlimited()));
     long commit = swap(table.name(), stream, inputs, left, segments);
     return new Replayed(rows.rows(), rejected, whole ? inputs.getLast().commit() : after, commit);
   }

@@ -16,6 +16,7 @@ import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Command.Advance;
 import io.varve.timeline.command.LogPosition;
 import io.varve.timeline.command.Outcome;
+import io.varve.writer.env.SegmentPack;
 import io.varve.writer.env.WriterEnv;
 import io.varve.writer.live.LiveLog;
 import io.varve.writer.source.RecordSource;
@@ -44,6 +45,8 @@ import org.jspecify.annotations.Nullable;
 public final class StreamTask {
   /** Bounds how fast scattered times can add segments. */
   static final int MAX_BUCKETS = 1_000;
+
+  private static final int MIN_BUCKETS = 16;
 
   /** The most that a command takes for one segment, apart from its columns' totals. */
   private static final int SEGMENT_BYTES = 256;
@@ -198,7 +201,7 @@ public final class StreamTask {
   private void readOn() {
     paused =
         uncommittedBytes() >= memoryBytes()
-            || origins.openCount() >= maxBuckets(schema)
+            || origins.openCount() >= bucketRoom()
             // The rows that a predecessor showed are read again in any case.
             || (rejectsFull && live.caughtUp());
     if (paused) {
@@ -224,7 +227,7 @@ public final class StreamTask {
         cells > MAX_CHUNK_CELLS
             ? null
             : DecodedRecords.decode(records.records(), decoder, schema, retentionClock.millis());
-    if (chunk != null && chunk.rows().buckets().length <= maxBuckets(schema)) {
+    if (chunk != null && chunk.rows().buckets().length <= bucketRoom()) {
       allocateAndPublish(chunk, records);
     } else {
       splitInHalves(records);
@@ -362,6 +365,12 @@ public final class StreamTask {
 
   private long uncommittedBytes() {
     return open.heapBytes() + (committing == null ? 0 : committing.heapBytes());
+  }
+
+  /** A segment takes room for each column however few its rows are, until it is uploaded. */
+  private int bucketRoom() {
+    long fitting = memoryBytes() / SegmentPack.leastBytes(schema, 2);
+    return Math.clamp(fitting, MIN_BUCKETS, maxBuckets(schema));
   }
 
   private long memoryBytes() {

@@ -1,0 +1,17 @@
+# K3: a log that regrows under the same epoch goes unnoticed
+
+**Found by** a review of the project's assumptions. An independent tester, which was a model, showed it on a real broker.
+
+**How it showed.** A broker was put back on an old disk, reached the same leader epoch, and took new records past the stored offset. Those
+below it were skipped.
+
+**Cause.** Kafka's epochs cannot tell those two logs apart.
+
+**Fix.** A position stores a CRC of the time and value of what lies just before it, be that a record or a transaction's marker. A broker
+cannot lose records and keep a connection, so the first fetch on each connection begins one offset early and compares. The batch's own
+checksum would not do, as compaction rewrites it.
+
+**Test.** `KafkaConnectionTest`, `FetchedLogTest`.
+
+**Cost.** One batch is fetched again for each partition on a new connection. The error cannot say where the logs part. Nothing is left to
+compare if that offset has expired or been compacted away, or if nothing was read since a reset.
