@@ -79,11 +79,10 @@ public record Timeline(
     return null;
   }
 
-  /** Whether a job is queued, its flush is over, and no lock or earlier job is in its way. */
+  /** Whether a job is queued, its flushes are over, and no lock or earlier job is in its way. */
   public boolean claimable(Job job) {
     JobSpec spec = job.spec();
-    TableView table = table(spec.table());
-    if (job.state() != Job.State.QUEUED || table == null || table.flushing(job.id())) {
+    if (job.state() != Job.State.QUEUED || table(spec.table()) == null) {
       return false;
     }
     return lockOver(spec.table(), spec.interval()) == null
@@ -91,7 +90,8 @@ public record Timeline(
             .noneMatch(earlier ->
                 !earlier.finished()
                     && earlier.spec().table().equals(spec.table())
-                    && earlier.spec().interval().overlaps(spec.interval()));
+                    && earlier.spec().interval().overlaps(spec.interval()))
+        && tables.stream().noneMatch(table -> table.flushing(job.id()));
   }
 
   public long pendingSegments() {

@@ -2,17 +2,16 @@ package io.varve.router.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.schema.Column;
-import io.varve.timeline.Flush;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Positions;
-import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
 import io.varve.timeline.Timeline;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A job as users see it. */
@@ -85,13 +84,14 @@ record JobView(
   }
 
   private static @Nullable String waitingFor(Job job, Timeline timeline) {
-    TableView table = timeline.table(job.spec().table());
-    Flush flush = table == null ? null : table.flushIndex().find(job.id());
-    if (table == null || flush == null || job.finished()) {
+    if (job.state() != Job.State.QUEUED) {
       return null;
     }
-    return table.tasks().stream()
-        .filter(task -> flush.tasks().contains(task.id()))
+    return timeline.tables().stream()
+        .flatMap(table ->
+            Stream.ofNullable(table.flushIndex().find(job.id()))
+                .flatMap(flush ->
+                    table.tasks().stream().filter(task -> flush.tasks().contains(task.id()))))
         .map(Task::whyUnflushed)
         .findFirst()
         .orElse(null);

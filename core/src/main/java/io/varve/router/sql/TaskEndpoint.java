@@ -21,11 +21,15 @@ import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.ReplacePlan;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -37,6 +41,9 @@ record TaskEndpoint(
 
   /** Druid's clients read {@code taskId}. */
   private record Submitted(long job, String taskId) {}
+
+  /** A statement, and the tables that it may read beyond the interval that it changes. */
+  private record Planned(ReplacePlan plan, List<String> reads) {}
 
   CompletableFuture<HttpResponse> submit(HttpRequest http) {
     SqlRequest request = SqlRequest.ofWrite(http);
@@ -53,12 +60,14 @@ record TaskEndpoint(
         .latest(feed)
         .thenApplyAsync(timeline -> plan(query, reaching(minCommit, timeline)), pool)
         .thenApplyAsync(
-            plan -> job(plan, query, request.queryContext(), requestId, http.askedBy()),
+            planned ->
+                new Command.SubmitJob(
+                    ThreadLocalRandom.current().nextLong(),
+                    job(planned.plan(), query, request.queryContext(), requestId, http.askedBy()),
+                    contents,
+                    planned.reads()),
             Thread::startVirtualThread)
-        .thenCompose(job ->
-            metadata.submit(
-                new Command.SubmitJob(ThreadLocalRandom.current().nextLong(), job, contents),
-                Outcome.Done.class))
+        .thenCompose(command -> metadata.submit(command, Outcome.Done.class))
         .thenApply(Outcome.Done::commit)
         .exceptionallyCompose(failure ->
             requestId == null
@@ -145,13 +154,34 @@ record TaskEndpoint(
   }
 
   /** A column that is added later fails the job only if it has values by then. */
-  private static ReplacePlan plan(SqlQuery query, Timeline timeline) {
+  private static Planned plan(SqlQuery query, Timeline timeline) {
     ReplacePlan plan = SqlPlanner.planReplace(query, timeline, null);
     if (!plan.leftOut().isEmpty()) {
       throw VarveException.badInput(
           "The query leaves out the columns %s, whose values would be lost. To empty one, write NULL AS %s"
               .formatted(plan.leftOut(), plan.leftOut().getFirst()));
     }
-    return plan;
+    return new Planned(plan, streamedSources(query, plan, timeline));
+  }
+
+  /** Planning it again shows which tables it names, in joins, subqueries and lookups too. */
+  private static List<String> streamedSources(SqlQuery query, ReplacePlan plan, Timeline timeline) {
+    if (timeline.tables().stream().allMatch(table -> table.streams().isEmpty())) {
+      return List.of();
+    }
+    Set<String> streamed = new TreeSet<>();
+    SqlPlanner.planReplace(
+        query,
+        name -> {
+          TableView table = timeline.table(name);
+          if (table != null && !table.streams().isEmpty()) {
+            streamed.add(name);
+          }
+          return table == null ? null : table.schema();
+        });
+    if (!plan.compound()) {
+      streamed.remove(plan.target());
+    }
+    return List.copyOf(streamed);
   }
 }

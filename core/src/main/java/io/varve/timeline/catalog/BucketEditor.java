@@ -7,6 +7,7 @@ import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
+import io.varve.timeline.command.Outcome;
 import io.varve.timeline.index.Index;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -49,6 +50,11 @@ final class BucketEditor {
   }
 
   long bucketOf(StoredSegment segment) {
+    if (state.rules.since(Rules.V3)
+        && segment.summary().totals().length > 2 * table.schema().columns().size()) {
+      throw new Refusal(
+          Outcome.Reason.EXPIRED, "The segment has columns that a restore took from the table");
+    }
     return bucketOf(table.schema(), segment);
   }
 

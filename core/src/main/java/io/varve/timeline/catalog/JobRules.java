@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.base.Interval;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
@@ -47,7 +48,9 @@ final class JobRules {
         "unfinished jobs");
     records.add(spec, KEPT_JOBS);
     // A compaction changes no row, so it may leave some out.
-    return flushes.request(spec.table(), spec.compaction() ? null : spec.interval());
+    flushes.request(spec.table(), spec.compaction() ? null : spec.interval());
+    command.reads().forEach(table -> flushes.request(table, Interval.ALL));
+    return state.done();
   }
 
   /** Records a job that this very commit has carried out. */

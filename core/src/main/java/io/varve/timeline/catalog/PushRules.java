@@ -87,6 +87,11 @@ final class PushRules {
   private Outcome push(String table, Command.Batch batch) {
     Refusal.limit(
         batch.segments().size(), BucketEditor.MAX_SEGMENTS_A_COMMAND, "buckets in one batch");
+    // A restore keeps the table's id, but may take columns away.
+    if (batch.readAt() != 0 && batch.readAt() < state.restoredAt) {
+      throw new Refusal(
+          Outcome.Reason.EXPIRED, "Metadata was restored during the append: send it again");
+    }
     long rows = batch.segments().stream().mapToLong(segment -> segment.summary().rows()).sum();
     String id = batch.producer();
     if (id != null) {

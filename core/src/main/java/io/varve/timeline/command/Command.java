@@ -15,6 +15,7 @@ import io.varve.timeline.StreamSpec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -196,11 +197,17 @@ public sealed interface Command {
    * @param hash of its contents
    * @param sending drawn at random for the client's request, so that the cluster's own repeats of
    *     it are not called duplicates; or 0
+   * @param readAt the commit whose definition of the table its rows were read under, or 0
    */
   record Batch(
-      @Nullable String producer, long seq, long hash, List<StoredSegment> segments, long sending) {
+      @Nullable String producer,
+      long seq,
+      long hash,
+      List<StoredSegment> segments,
+      long sending,
+      long readAt) {
     public Batch(@Nullable String producer, long seq, long hash, List<StoredSegment> segments) {
-      this(producer, seq, hash, segments, 0);
+      this(producer, seq, hash, segments, 0, 0);
     }
   }
 
@@ -311,8 +318,17 @@ public sealed interface Command {
   /**
    * Queues a job. The commit of {@link Outcome.Done} is the job's id, also for a repeated request
    * id.
+   *
+   * @param contents as in {@link RecallJob}
+   * @param reads the tables whose live rows it needs, whatever their times
    */
-  record SubmitJob(long request, JobSpec spec, long contents) implements Identified {
+  record SubmitJob(long request, JobSpec spec, long contents, List<String> reads)
+      implements Identified {
+    /** Earlier releases named no tables. */
+    public SubmitJob {
+      reads = Objects.requireNonNullElse(reads, List.of());
+    }
+
     /** For a job whose spec holds all that was asked. */
     public SubmitJob(long request, JobSpec spec) {
       this(
@@ -323,7 +339,8 @@ public sealed interface Command {
               spec.table(),
               "" + spec.interval(),
               "" + spec.sql(),
-              "" + spec.mode()));
+              "" + spec.mode()),
+          List.of());
     }
   }
 

@@ -192,7 +192,7 @@ public final class Appender {
         .thenComposeAsync(
             window -> {
               undecoded.remove();
-              ParsedBatch batch = parse(append, table.schema(), window, share);
+              ParsedBatch batch = parse(append, timeline.commit(), table.schema(), window, share);
               if (!batch.scattered(scatteredBuckets)) {
                 return commitAlone(batch, table, share);
               }
@@ -225,7 +225,7 @@ public final class Appender {
   }
 
   private ParsedBatch parse(
-      Append append, TableSchema schema, TimeWindow window, MemoryBudget.Share share) {
+      Append append, long commit, TableSchema schema, TimeWindow window, MemoryBudget.Share share) {
     BatchReader.Batch batch =
         BatchReader.read(
             append.body(),
@@ -236,7 +236,7 @@ public final class Appender {
     BucketedRows rows = BucketedRows.of(batch.rows(), schema.segmentGranularity());
     requireFewBuckets(schema, rows.buckets().length);
     return new ParsedBatch(
-        append.producer(), append.seq(), append.sending(), batch.digest(), schema, rows);
+        append.producer(), append.seq(), append.sending(), batch.digest(), commit, schema, rows);
   }
 
   private void requireFewBuckets(TableSchema schema, int buckets) {
@@ -263,6 +263,7 @@ public final class Appender {
         batch.seq(),
         batch.sending(),
         batch.digest(),
+        batch.readAt(),
         SegmentPack.encode(batch.schema(), batch.bucketed(), budget),
         batch.bucketed());
   }

@@ -11,6 +11,7 @@ record ParsedBatch(
     long seq,
     long sending,
     long digest,
+    long readAt,
     TableSchema schema,
     BucketedRows bucketed) {
 

@@ -33,6 +33,7 @@ final class PushQueue {
       long seq,
       long sending,
       long digest,
+      long readAt,
       List<EncodedSegment> segments,
       BucketedRows rows) {}
 
@@ -121,7 +122,8 @@ final class PushQueue {
               batch.seq(),
               batch.digest(),
               stored.subList(from, to),
-              batch.sending()));
+              batch.sending(),
+              batch.readAt()));
       from = to;
     }
     return named;

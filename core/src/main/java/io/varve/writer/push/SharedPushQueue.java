@@ -169,7 +169,12 @@ final class SharedPushQueue {
         batches.stream()
             .map(each ->
                 new Command.Batch(
-                    each.producer(), each.seq(), each.digest(), List.of(), each.sending()))
+                    each.producer(),
+                    each.seq(),
+                    each.digest(),
+                    List.of(),
+                    each.sending(),
+                    each.readAt()))
             .toList(),
         stored);
   }

@@ -43,6 +43,19 @@ final class FlushTest extends RaceSetting {
   }
 
   @Test
+  void aJobWaitsForTheLiveRowsOfAnotherTableThatItReads() {
+    world.done(new Command.PutTable(world.request(), "copy", World.SCHEMA));
+    var spec = new JobSpec("copy", World.hours(5, 6), "sql", null);
+    long job = world.done(new Command.SubmitJob(world.request(), spec, 0, List.of(TABLE)));
+    world.pass(LONG);
+    world.refuses(claim(job), Reason.CONFLICT);
+
+    writer.send(writer.prepare(List.of(), job));
+
+    world.done(claim(job));
+  }
+
+  @Test
   void aCancelledJobLeavesNoFlush() {
     world.done(new Command.CancelJob(submit(THE_HOUR)));
     world.pass(LONG);
