@@ -1,19 +1,19 @@
 package io.varve.meta;
 
-import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
-import io.varve.base.VarveException;
 import io.varve.cluster.metadata.StoredImages;
 import io.varve.cluster.metadata.StoredImages.Stored;
 import io.varve.meta.log.Archive;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 
 /**
  * Copies the catalog to object storage. A backup's files are pinned before it is written, and let
@@ -21,10 +21,12 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 final class Backups {
   private static final Duration CHECK_EVERY = Duration.ofSeconds(1);
+  private static final Duration HOLDS_EVERY = Duration.ofSeconds(5);
 
   private final Leader leader;
   private final StoredImages stored;
   private final Archive archive;
+  private final Holds holds;
   private final Path scratch;
   private final Duration every;
   private final long kept;
@@ -44,6 +46,7 @@ final class Backups {
     this.leader = leader;
     this.stored = stored;
     this.archive = archive;
+    this.holds = new Holds(stored.objects());
     this.scratch = scratch;
     this.every = every;
     this.kept = kept;
@@ -53,6 +56,7 @@ final class Backups {
 
   void start() {
     loop.execute(() -> leader.repeat(loop, CHECK_EVERY, "back metadata up", this::takeIfDue));
+    loop.execute(() -> leader.repeat(loop, HOLDS_EVERY, "keep a copy's files", this::pinHeld));
   }
 
   CompletableFuture<Long> takeNow() {
@@ -67,8 +71,8 @@ final class Backups {
     if (knowsLatest && loop.nanos() - takenNanos < every.toNanos()) {
       return;
     }
-    // Another leader may have taken one since. One from before a restore is no longer pinned, and
-    // the log since one from before this process may have gaps, as after an upgrade from 0.1.0.
+    // Another leader may have taken one since. One that is not pinned does not count, nor one
+    // from before this process, which may be an earlier release's.
     List<Stored> all = stored.list();
     long ageMillis = all.isEmpty() ? -1 : loop.wallMillis() - all.getLast().taken().toEpochMilli();
     if (ageMillis >= 0
@@ -88,28 +92,43 @@ final class Backups {
     long request = ThreadLocalRandom.current().nextLong();
     prune(commit); // A run of failed uploads must not pile up pins.
     leader.submit(new Command.KeepBackup(request, commit, image.timeline().nextOrigin()));
-    try {
-      stored.write(commit, image, scratch);
-    } catch (IOException e) {
-      throw new VarveException(ErrorCode.UNAVAILABLE, "Could not write " + scratch + ": " + e, e);
-    }
+    stored.write(commit, image, scratch);
     takenNanos = loop.nanos();
     knowsLatest = true;
     prune(commit);
     return commit;
   }
 
-  /** Leaves the newest backups, and unpins the files of every other one up to a commit. */
+  /** Well within the grace, through which the files of a recent commit stay anyway. */
+  private void pinHeld() {
+    for (long commit : held()) {
+      CatalogImage image = leader.image();
+      if (commit <= image.timeline().commit() && !image.backups().contains(commit)) {
+        long request = ThreadLocalRandom.current().nextLong();
+        // If it comes too late and is refused, the holder finds that files are gone.
+        leader
+            .proposer()
+            .submit(new Command.KeepBackup(request, commit, image.timeline().nextOrigin()))
+            .join();
+      }
+    }
+  }
+
+  private Set<Long> held() {
+    return holds.commitsAt(Instant.ofEpochMilli(loop.wallMillis()));
+  }
+
+  /** Leaves the newest backups and what is held, and unpins all else up to a commit. */
   private void prune(long through) {
     List<Long> all = stored.list().stream().map(Stored::number).toList();
     List<Long> pinned = leader.confirmedImage().backups();
-    List<Long> keep = all.reversed().stream().filter(pinned::contains).limit(kept).toList();
-    if (!keep.isEmpty()) {
-      all.stream().filter(n -> n <= through && !keep.contains(n)).forEach(stored::delete);
-      archive.deleteThrough(keep.getLast());
+    List<Long> newest = all.reversed().stream().filter(pinned::contains).limit(kept).toList();
+    Set<Long> held = held();
+    Predicate<Long> goes = n -> n <= through && !newest.contains(n) && !held.contains(n);
+    if (!newest.isEmpty()) {
+      all.stream().filter(goes).forEach(stored::delete);
+      archive.deleteThrough(newest.getLast());
     }
-    pinned.stream()
-        .filter(commit -> commit <= through && !keep.contains(commit))
-        .forEach(commit -> leader.submit(new Command.DropBackup(commit)));
+    pinned.stream().filter(goes).forEach(commit -> leader.submit(new Command.DropBackup(commit)));
   }
 }

@@ -1,7 +1,6 @@
 package io.varve.meta;
 
 import io.varve.base.Mappers;
-import io.varve.cluster.metadata.StoredImages;
 import io.varve.meta.log.LogStateMachine;
 import io.varve.timeline.catalog.Catalog;
 import io.varve.timeline.catalog.CatalogImage;
@@ -13,13 +12,13 @@ import java.util.List;
 
 /** Runs the catalog on the log. What it decides goes to the feed first, and then to the askers. */
 final class CatalogMachine implements LogStateMachine {
-  private final StoredImages beginnings;
+  private final Beginnings beginnings;
   private final Feed feed;
   private final Proposer proposer;
   private final Agreement agreement;
   private Catalog catalog = new Catalog();
 
-  CatalogMachine(StoredImages beginnings, Feed feed, Proposer proposer, Agreement agreement) {
+  CatalogMachine(Beginnings beginnings, Feed feed, Proposer proposer, Agreement agreement) {
     this.beginnings = beginnings;
     this.feed = feed;
     this.proposer = proposer;
@@ -28,7 +27,7 @@ final class CatalogMachine implements LogStateMachine {
 
   @Override
   public Change begin(long incarnation) {
-    return adopt(incarnation == 0 ? new Catalog().image() : beginnings.read(incarnation));
+    return adopt(beginnings.read(incarnation));
   }
 
   @Override

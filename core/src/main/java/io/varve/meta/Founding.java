@@ -13,6 +13,7 @@ import io.varve.cluster.node.Identity;
 import io.varve.cluster.node.NodeContext;
 import io.varve.meta.log.ReplicatedLog;
 import io.varve.meta.log.Witness;
+import io.varve.objects.ObjectStores;
 import io.varve.rpc.Empty;
 import io.varve.timeline.command.Command;
 import java.io.IOException;
@@ -59,6 +60,11 @@ final class Founding {
    */
   void start(Runnable joined) {
     node.rpcServer().serve(MetaApi.CLUSTER, _ -> recordedOrFailure());
+    log.ifOnACopy(() ->
+        node.identity()
+            .refuse(
+                "This replica knows of commits that %s lacks, so that is a copy or was rolled back. Check the objects setting, and that the share is mounted. To give those commits up, empty every replica's folder and run `bin/varve restore`."
+                    .formatted(node.config().objects())));
     loop.execute(() -> join(joined));
   }
 
@@ -94,13 +100,13 @@ final class Founding {
     try {
       recorded = readFile();
       // Peers come first: by the time that one has an id, the storage has it too.
-      String objection = objection(recorded == null ? askPeers() : recorded);
+      UUID expected = recorded == null ? askPeers() : recorded;
+      String objection = objection(expected);
       if (objection != null) {
         node.identity().refuse(objection);
         return;
       }
-      node.identity()
-          .join(recorded == null ? Identity.establishIn(node.objects(), null) : recorded);
+      node.identity().join(adoptStorage(expected));
       problem = null;
     } catch (IOException | VarveException e) {
       String found = "Its disk or object storage is failing: " + VarveException.of(e).getMessage();
@@ -113,6 +119,19 @@ final class Founding {
     }
     joined.run();
     recordOnceInQuorum();
+  }
+
+  /** Only the founding of a cluster makes a folder into storage. */
+  private UUID adoptStorage(@Nullable UUID expected) {
+    UUID id = expected;
+    if (id == null) {
+      id = Identity.establishIn(ObjectStores.open(node.config().objects()), null);
+    }
+    Identity.adopt(node.objects());
+    if (!id.equals(Identity.storedIn(node.objects()))) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, "Another folder has taken its place");
+    }
+    return id;
   }
 
   /** A damaged copy is as good as none, since peers and storage have it too. */
@@ -143,7 +162,10 @@ final class Founding {
 
   private @Nullable String objection(@Nullable UUID expected) throws IOException {
     String location = node.config().objects();
-    UUID stored = Identity.storedIn(node.objects());
+    UUID stored =
+        recorded == null && Identity.isNowhere(node.objects())
+            ? null
+            : Identity.storedIn(node.objects());
     if (expected != null && !expected.equals(stored)) {
       return Identity.wrongStorage(location, stored, expected)
           + (recorded == null ? "" : " To join another cluster, start it on an empty folder.");
@@ -151,7 +173,8 @@ final class Founding {
     // Release 0.1.0 had no ids, but left a mark in storage before it wrote a log entry.
     if (stored == null
         && log.existsOnDisk()
-        && new Witness(node.objects(), Clock.SYSTEM).isBlank()) {
+        && (Identity.isNowhere(node.objects())
+            || new Witness(node.objects(), Clock.SYSTEM).isBlank())) {
       return "This replica has a log, but %s holds no cluster. Check the objects setting, and that the share is mounted. For a new cluster, start it on an empty folder."
           .formatted(location);
     }

@@ -85,8 +85,7 @@ public final class MetaNode implements RoleNode {
     measure(node.metrics(), feed, backups, reaper);
     new Vitals(log, feed).export(node.metrics());
     var machine =
-        new CatalogMachine(
-            StoredImages.beginnings(node.objects()), feed, proposer, agree(node, feed));
+        new CatalogMachine(new Beginnings(node.objects()), feed, proposer, agree(node, feed));
     founding.start(() -> log.start(machine, node.rpcServer()));
     founding.holdCatalogToId(new Leader(log, feed, proposer));
     new Timekeeper(log, feed, proposer, leases, commands).start();

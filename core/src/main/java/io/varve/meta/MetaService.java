@@ -15,16 +15,19 @@ import io.varve.meta.log.Log;
 import io.varve.meta.log.ReplicatedLog;
 import io.varve.rpc.Method;
 import io.varve.rpc.RpcServer;
+import io.varve.timeline.FileRef;
 import io.varve.timeline.Node;
 import io.varve.timeline.Positions;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.CatalogImage;
+import io.varve.timeline.catalog.NeededFile;
 import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -87,6 +90,7 @@ final class MetaService {
     serveRead(MetaApi.POSITIONS_AT, MetaService::positionsAt);
     serveRead(MetaApi.PROGRESS, (image, name) -> image.progress(name.table(), name.stream()));
     serveRead(MetaApi.HISTORY, CatalogImage::history);
+    serveRead(MetaApi.UNDO_FILES, MetaService::undoFiles);
     serveRead(MetaApi.NAMED_SNAPSHOTS, (image, _) -> image.snapshots());
     serveRead(MetaApi.INPUT, (image, lock) -> transfers.offer(image.input(lock)));
   }
@@ -97,6 +101,14 @@ final class MetaService {
       throw new VarveException(ErrorCode.NOT_FOUND, "No positions are kept for replace " + lock);
     }
     return positions;
+  }
+
+  private static MetaApi.Files undoFiles(CatalogImage image, MetaApi.TableCommit undone) {
+    Map<String, FileRef> lastByObject = new TreeMap<>();
+    for (NeededFile each : NeededFile.byUndoIn(image, undone.table(), undone.commit())) {
+      lastByObject.merge(each.file().key(), each.file(), (a, b) -> a.offset() > b.offset() ? a : b);
+    }
+    return new MetaApi.Files(List.copyOf(lastByObject.values()));
   }
 
   /** Reads run apart from the proposer's loop, since one may visit a million producers. */

@@ -36,11 +36,10 @@ import java.util.concurrent.Semaphore;
 /**
  * Objects as files under one directory, which many processes may share.
  *
- * <p>An upload is written and synced in a hidden folder and then renamed into place, so a crash
- * leaves either the whole object or none.
+ * <p>An upload is written and synced in this process's {@link Foothold} and then renamed into
+ * place, so a crash leaves either the whole object or none.
  */
 final class DirectoryObjectStore implements ObjectStore {
-  private static final String UPLOADS = ".uploads";
   private static final int MAX_REMEMBERED_FOLDERS = 10_000;
 
   /** The JDK moves heap bytes through a native buffer of the same size, which the thread keeps. */
@@ -58,6 +57,7 @@ final class DirectoryObjectStore implements ObjectStore {
   private static final int SMALL_BYTES = 256 << 10;
 
   private final Path root;
+  private final Foothold foothold;
   private final Set<Path> syncedFolders = ConcurrentHashMap.newKeySet();
   private final Semaphore turns = new Semaphore(STEPS_AT_ONCE, true);
 
@@ -69,15 +69,25 @@ final class DirectoryObjectStore implements ObjectStore {
     T read(FileChannel file) throws IOException;
   }
 
-  /** Without {@code create}, a missing or empty folder is left alone, and takes no upload. */
+  /** Without {@code create}, the folder is left alone until it is adopted. */
   DirectoryObjectStore(Path root, boolean create) {
     this.root = root.toAbsolutePath().normalize();
+    this.foothold = new Foothold(this.root);
     try {
-      if (create || holdsAnything(this.root)) {
-        Files.createDirectories(this.root.resolve(UPLOADS));
+      if (create) {
+        foothold.create();
       }
     } catch (IOException e) {
       throw Keys.failed("open", root.toString(), e);
+    }
+  }
+
+  @Override
+  public void adopt(String key) {
+    try {
+      foothold.adopt(pathOf(key));
+    } catch (IOException e) {
+      throw Keys.failed("get", key, e);
     }
   }
 
@@ -139,8 +149,11 @@ final class DirectoryObjectStore implements ObjectStore {
     int slash = prefix.lastIndexOf('/');
     Path folder = slash < 0 ? root : pathOf(prefix.substring(0, slash));
     try {
-      return filesUnder(folder).stream()
-          .filter(info -> info.key().startsWith(prefix) && !info.key().startsWith(UPLOADS))
+      foothold.requireOwn();
+      List<ObjectInfo> found = filesUnder(folder);
+      foothold.requireOwn();
+      return found.stream()
+          .filter(info -> info.key().startsWith(prefix) && !info.key().startsWith(Foothold.UPLOADS))
           .sorted(Comparator.comparing(ObjectInfo::key))
           .toList();
     } catch (IOException e) {
@@ -151,17 +164,13 @@ final class DirectoryObjectStore implements ObjectStore {
   @Override
   public void delete(String key) {
     try {
-      if (!Files.deleteIfExists(pathOf(key)) && !Files.isDirectory(root)) {
-        throw new NoSuchFileException(root.toString());
+      foothold.requireOwn();
+      if (!Files.deleteIfExists(pathOf(key))) {
+        foothold.requireOwn();
       }
     } catch (IOException e) {
       throw Keys.failed("delete", key, e);
     }
-  }
-
-  private static boolean holdsAnything(Path folder) {
-    String[] names = folder.toFile().list();
-    return names != null && names.length > 0;
   }
 
   private Path pathOf(String key) {
@@ -170,7 +179,12 @@ final class DirectoryObjectStore implements ObjectStore {
 
   private boolean store(String key, long size, Contents contents, boolean overwrite) {
     Path target = pathOf(key);
-    Path upload = root.resolve(UPLOADS).resolve(UUID.randomUUID().toString());
+    Path upload;
+    try {
+      upload = foothold.folder().resolve(UUID.randomUUID().toString());
+    } catch (IOException e) {
+      throw Keys.failed("put", key, e);
+    }
     try {
       try (FileChannel file = FileChannel.open(upload, CREATE_NEW, WRITE)) {
         long done = 0;
@@ -185,6 +199,7 @@ final class DirectoryObjectStore implements ObjectStore {
       createDurably(folder);
       boolean created = publish(upload, target, overwrite);
       Durable.sync(folder);
+      foothold.requireOwn(); // Or else it may have been another folder that was synced.
       return created;
     } catch (IOException e) {
       syncedFolders.clear();
@@ -229,7 +244,7 @@ final class DirectoryObjectStore implements ObjectStore {
     if (syncedFolders.contains(folder)) {
       return;
     }
-    Files.createDirectories(folder);
+    foothold.makeWithinRoot(folder);
     for (Path made = folder; made.startsWith(root); made = parentOf(made)) {
       Durable.sync(parentOf(made));
     }
@@ -253,8 +268,8 @@ final class DirectoryObjectStore implements ObjectStore {
     } catch (IOException e) {
       boolean absent =
           e instanceof NoSuchFileException gone && path.toString().equals(gone.getFile());
-      // A vanished root is an outage, and must not look like proof that the object is gone.
-      throw (absent || Files.isDirectory(path)) && Files.isDirectory(root)
+      // An unmounted share is an outage, and must not look like proof that the object is gone.
+      throw (absent || Files.isDirectory(path)) && foothold.isOwn()
           ? Keys.missing(key)
           : Keys.failed("get", key, e);
     }
@@ -299,13 +314,13 @@ final class DirectoryObjectStore implements ObjectStore {
   @Override
   public void abortUploads(String prefix, Instant horizon) {
     try {
-      for (ObjectInfo upload : filesUnder(root.resolve(UPLOADS))) {
+      for (ObjectInfo upload : filesUnder(root.resolve(Foothold.UPLOADS))) {
         if (upload.modified().isBefore(horizon)) {
           Files.deleteIfExists(root.resolve(upload.key()));
         }
       }
     } catch (IOException e) {
-      throw Keys.failed("clear", UPLOADS, e);
+      throw Keys.failed("clear", Foothold.UPLOADS, e);
     }
   }
 

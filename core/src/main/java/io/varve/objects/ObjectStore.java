@@ -1,5 +1,7 @@
 package io.varve.objects;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -28,6 +30,26 @@ public interface ObjectStore {
   byte[] get(String key);
 
   byte[] get(String key, long offset, int length);
+
+  /** Whether a small object exists. */
+  default boolean has(String key) {
+    try {
+      get(key);
+      return true;
+    } catch (VarveException e) {
+      if (e.code() == ErrorCode.NOT_FOUND) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * Takes the place that now holds a small object for the storage. A folder takes no upload until
+   * then, and afterwards any other folder at its path is an outage, unless it holds that object
+   * too.
+   */
+  default void adopt(String key) {}
 
   /** Writes a range to {@code target}, replacing it. A failure may leave part of it there. */
   void download(String key, long offset, long length, Path target);

@@ -13,7 +13,10 @@ public final class ObjectStores {
     return open(location, true);
   }
 
-  /** The same, but makes no directory, which at a mistyped or unmounted path would take uploads. */
+  /**
+   * The same, but a directory is neither made nor written until it is {@link ObjectStore#adopt
+   * adopted}.
+   */
   public static ObjectStore openExisting(String location) {
     return open(location, false);
   }

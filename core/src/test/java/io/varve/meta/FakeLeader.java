@@ -1,7 +1,6 @@
 package io.varve.meta;
 
 import io.varve.base.VirtualLoop;
-import io.varve.cluster.metadata.StoredImages;
 import io.varve.meta.log.Log;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.timeline.command.Command;
@@ -25,7 +24,7 @@ final class FakeLeader implements Log {
   final List<String> stops = new ArrayList<>();
   final CatalogMachine machine =
       new CatalogMachine(
-          StoredImages.beginnings(new MemoryObjectStore()),
+          new Beginnings(new MemoryObjectStore()),
           feed,
           proposer,
           new Agreement(

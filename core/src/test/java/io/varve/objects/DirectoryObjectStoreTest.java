@@ -1,6 +1,7 @@
 package io.varve.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.ErrorCode;
 import java.io.IOException;
@@ -9,6 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 final class DirectoryObjectStoreTest extends ObjectStoreContract {
   @Override
@@ -29,6 +32,57 @@ final class DirectoryObjectStoreTest extends ObjectStoreContract {
     Files.move(scratch.resolve("away"), scratch.resolve("objects"));
     store.put("a/c", bytes("y"));
     assertThat(store.list("a/")).hasSize(2);
+  }
+
+  /** What an unmounted share uncovers. */
+  enum MountPoint {
+    EMPTY,
+    STRAY_FILE,
+    OPENED_BY_ANOTHER_PROCESS,
+    EARLIER_COPY
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anotherFolderAtItsPathIsAnOutage(MountPoint uncovered) throws IOException {
+    Path root = scratch.resolve("objects");
+    store.put("id", bytes("ours"));
+    store.put("probe", bytes("fresh"));
+    ObjectStore node = ObjectStores.openExisting(root.toString());
+    node.adopt("probe");
+    node.put("a/b", bytes("x"));
+
+    Files.move(root, scratch.resolve("share"));
+    Files.createDirectory(root);
+    switch (uncovered) {
+      case EMPTY -> {}
+      case STRAY_FILE -> Files.createFile(root.resolve("NOT_MOUNTED"));
+      case OPENED_BY_ANOTHER_PROCESS -> emptyStore().put("a/z", bytes("z"));
+      case EARLIER_COPY -> emptyStore().put("id", bytes("ours"));
+    }
+    ObjectStore started = ObjectStores.openExisting(root.toString());
+
+    assertFails(ErrorCode.UNAVAILABLE, "a/c", () -> started.put("a/c", bytes("y")));
+    assertFails(ErrorCode.UNAVAILABLE, "a/c", () -> node.put("a/c", bytes("y")));
+    assertFails(ErrorCode.UNAVAILABLE, "a/c", () -> node.putIfAbsent("a/c", bytes("y")));
+    assertFails(ErrorCode.UNAVAILABLE, "a/b", () -> node.get("a/b"));
+    assertFails(ErrorCode.UNAVAILABLE, "a/", () -> node.list("a/"));
+    assertFails(ErrorCode.UNAVAILABLE, "a/b", () -> node.delete("a/b"));
+
+    Files.move(root, scratch.resolve("covered"));
+    Files.move(scratch.resolve("share"), root);
+    store.delete("probe");
+    node.put("a/c", bytes("y"));
+    assertThat(node.list("a/")).hasSize(2);
+  }
+
+  @Test
+  void anUploadThatIsUnderWayDoesNotMakeTheDirectoryAgain() throws IOException {
+    Path root = scratch.resolve("gone");
+
+    assertThatThrownBy(() -> new Foothold(root).makeWithinRoot(root.resolve("data")))
+        .isInstanceOf(IOException.class);
+    assertThat(root).doesNotExist();
   }
 
   @Test

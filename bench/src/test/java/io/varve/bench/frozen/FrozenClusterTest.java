@@ -3,6 +3,7 @@ package io.varve.bench.frozen;
 import static io.varve.bench.frozen.Freeze.TABLE;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Interval;
 import io.varve.base.Mappers;
@@ -98,10 +99,15 @@ class FrozenClusterTest {
   void restoresItsBackupWithoutTheReplicasDisk() {
     Processes.deleteTree(cluster.dir().resolve("meta-1"));
 
-    cluster.varve("restore");
+    if (isFirst()) {
+      // That release kept no log in object storage.
+      assertThatThrownBy(() -> cluster.varve("restore")).hasMessageContaining("Lost: commits");
+      cluster.varve("restore", "--accept-loss");
+    } else {
+      cluster.varve("restore");
+    }
     VarveClient varve = startWithoutWorker();
 
-    // The first release kept no log in object storage.
     List<Visit> expected = isFirst() ? BACKED_UP : ALL;
     assertThat(dir.resolve("cluster.log"))
         .content()

@@ -1,11 +1,15 @@
 package io.varve.bench.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.varve.bench.rig.Processes;
 import io.varve.cluster.metadata.StoredImages;
 import io.varve.timeline.ObjectKeys;
+import io.varve.timeline.StoredSegment;
 import io.varve.timeline.Timeline;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -23,16 +27,16 @@ class RestoreTest extends OnReplicas {
   @Test
   void afterEveryDiskIsLostARestoreLosesNothingAndRunningNodesFollow() throws Exception {
     start(3, BACKUPS_ON_REQUEST);
-    producer.push(5);
+    pushFiles(5);
     assertThat(varve("backup").output()).contains("Backed up commit");
-    producer.push(5);
+    pushFiles(5);
     String leader = cluster.awaitLeader();
     cluster.kill(leader);
-    producer.push(5);
+    pushFiles(5);
     cluster.start(leader);
     Processes.await(
         "an archive", MetaCluster.PATIENCE, () -> !cluster.objects().list("meta/log/").isEmpty());
-    producer.push(5);
+    pushFiles(5);
     Timeline before = router.awaitCommit(producer.commit());
     long session = router.awaitSession();
     assertThat(varve("restore").output()).contains("add --force");
@@ -56,10 +60,10 @@ class RestoreTest extends OnReplicas {
   @Test
   void aForcedRestoreEndsARunningLeaderAndOutlivesAnOldDisk() throws Exception {
     start(3, BACKUPS_ON_REQUEST);
-    producer.push(5);
+    pushFiles(5);
     cluster.admin().backUp();
     List<String> backedUp = producer.acknowledged();
-    producer.push(5);
+    pushFiles(5);
     String late = cluster.othersThan(cluster.awaitLeader()).getFirst();
     cluster.kill(late);
 
@@ -110,6 +114,81 @@ class RestoreTest extends OnReplicas {
     producer.push(5);
 
     assertThat(Producer.filesOf(cluster.admin().timeline())).isEqualTo(producer.acknowledged());
+  }
+
+  @Test
+  void aSecondRestoreAtOnceLosesNothingEither() throws Exception {
+    start(1, BACKUPS_ON_REQUEST);
+    for (int round = 0; round < 2; round++) {
+      pushFiles(3);
+      long session = router.awaitSession();
+      cluster.kill(cluster.names());
+      cluster.names().forEach(this::wipe);
+
+      assertThat(varve("restore").output()).contains("Lost: no commit", "Restored");
+      cluster.start(cluster.names());
+      Processes.await("a new session", MetaCluster.PATIENCE, () -> router.awaitSession() > session);
+    }
+    producer.assertNothingLostOrDoubled();
+  }
+
+  @Test
+  void aLastMarkThatIsWhollyLostStopsTheClusterOnlyUntilEveryReplicaRuns() throws Exception {
+    start(3, BACKUPS_ON_REQUEST);
+    pushFiles(5);
+    cluster.kill(cluster.names());
+    cluster.objects().put(cluster.objects().list("meta/witness/").getLast().key(), new byte[0]);
+
+    cluster.start(cluster.names().subList(0, 2));
+    awaitProblem("it takes every replica");
+    cluster.start(cluster.names().getLast());
+
+    pushFiles(1);
+    assertThat(varve("restore", "--dry-run").output()).contains("Lost: no commit", "from seq 6");
+    producer.assertNothingLostOrDoubled();
+  }
+
+  @Test
+  void aReplicaTakesNothingOnACopyThatItsStorageHasLeftBehind() throws Exception {
+    start(1, BACKUPS_ON_REQUEST);
+    String only = cluster.awaitLeader();
+    Path copy = copyOf("objects"); // In the middle of a term.
+    producer.push(5);
+    Path heardOf = cluster.diskOf(only).resolve("log-0/witnessed");
+    for (int writes = 0; writes < 2; writes++) {
+      Files.deleteIfExists(heardOf);
+      Processes.await("its note", MetaCluster.PATIENCE, () -> Files.exists(heardOf));
+    }
+    cluster.kill(only);
+    Path own = copyOf("objects");
+
+    rollBack("objects", copy);
+    catchThrowable(() -> cluster.start(only)); // It may exit before it has answered.
+    Path log = dir.resolve("logs/" + only + ".log");
+    Processes.await(
+        "its refusal", MetaCluster.PATIENCE, () -> holds(log, "is a copy or was rolled"));
+    cluster.kill(only);
+
+    rollBack("objects", own);
+    cluster.start(only);
+    producer.assertNothingLostOrDoubled();
+  }
+
+  private static boolean holds(Path file, String text) {
+    try {
+      return Files.readString(file).contains(text);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A restore looks for the files. */
+  private void pushFiles(int batches) {
+    for (int i = 0; i < batches; i++) {
+      StoredSegment segment = router.segment(0);
+      cluster.objects().put(segment.file().key(), new byte[(int) segment.file().length()]);
+      producer.push(segment);
+    }
   }
 
   private long backUp() {

@@ -1,5 +1,6 @@
 package io.varve.cli.admin;
 
+import io.varve.base.Clock;
 import io.varve.cli.launch.ClusterFile;
 import io.varve.cli.launch.ClusterFolder;
 import io.varve.cli.node.NodeFile;
@@ -7,6 +8,7 @@ import io.varve.cluster.link.MetaAdmin;
 import io.varve.cluster.node.Identity;
 import io.varve.cluster.node.NodeConfig;
 import io.varve.cluster.node.Role;
+import io.varve.meta.log.Witness;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStores;
 import io.varve.rpc.NettyRpc;
@@ -39,7 +41,7 @@ final class MetaTarget {
     NodeFile file = nodeFile();
     NodeConfig node = file.toConfig();
     ObjectStore objects = ObjectStores.openExisting(node.objects());
-    UUID cluster = Identity.storedIn(objects);
+    UUID cluster = Identity.readableIn(objects);
     try (Transport transport = new Transport(1);
         MetaAdmin metadata =
             new MetaAdmin(
@@ -48,6 +50,16 @@ final class MetaTarget {
                 new NettyRpc(transport, file.loadSecrets().clusterKey(), () -> cluster))) {
       return work.run(node, objects, metadata);
     }
+  }
+
+  /** The storage for a command that writes to it, which must hold a cluster's metadata. */
+  static ObjectStore adopted(ObjectStore objects) {
+    if (Identity.readableIn(objects) != null) {
+      Identity.adopt(objects);
+    } else {
+      new Witness(objects, Clock.SYSTEM).adoptByFirstMark();
+    }
+    return objects;
   }
 
   /** The replicas of a local cluster whose folders are missing or empty. */

@@ -31,7 +31,7 @@ public final class MoveReplicaCommand implements Callable<Integer> {
         throw VarveException.badInput(
             name + " still answers at its present address; stop it first");
       }
-      ReplicaAddresses.move(objects, name, address);
+      ReplicaAddresses.move(MetaTarget.adopted(objects), name, address);
       System.out.printf(
           "Start %s at %s, on an empty folder. It catches up by itself.%n", name, address);
       return 0;

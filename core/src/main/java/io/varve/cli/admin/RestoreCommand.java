@@ -2,11 +2,13 @@ package io.varve.cli.admin;
 
 import io.varve.base.Clock;
 import io.varve.cli.node.NodeFile;
-import io.varve.cluster.metadata.StoredImages;
+import io.varve.cluster.link.MetaAdmin;
+import io.varve.meta.log.Mark;
 import io.varve.meta.log.Witness;
 import io.varve.meta.recovery.Restore;
 import io.varve.meta.recovery.RestoreGuard;
 import io.varve.meta.recovery.RestoreReport;
+import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStores;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -40,35 +42,61 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Go back to the backup, even if the replicas have lost nothing.")
   boolean force;
 
+  @Option(
+      names = "--accept-loss",
+      description = "Go on although damaged or missing objects lose commits or rows.")
+  boolean acceptLoss;
+
   @Override
   public Integer call() {
     return target.connect((_, objects, metadata) -> {
-      Restore restore = new Restore(objects, backup, backup == null && !force);
-      if (dryRun) {
-        StoredImages.backups(objects)
-            .list()
-            .forEach(kept ->
-                System.out.printf(
-                    "Kept: the backup of commit %d, stored at %s%n", kept.number(), kept.taken()));
-        print(restore.preview(), "Nothing was changed.");
-      } else if (to != null) {
-        String location = NodeFile.absolute(to);
-        print(
-            restore.copyTo(ObjectStores.open(location)),
-            "That is the state of the copy, and the old cluster is unchanged. Start new nodes, on empty folders, with --objects "
-                + location);
-      } else {
-        if (!force) {
-          new RestoreGuard(
-                  new Witness(objects, Clock.SYSTEM), metadata.replicas(), target.emptiedReplicas())
-              .check();
+      try {
+        if (dryRun) {
+          preview(restoreOf(objects).preview());
+        } else if (to != null) {
+          copy(restoreOf(MetaTarget.adopted(objects)), NodeFile.absolute(to));
+        } else {
+          restore(MetaTarget.adopted(objects), metadata);
         }
+        return 0;
+      } catch (Restore.WouldLose refused) {
         print(
-            restore.run(),
-            "Restored. Replicas go on from here by themselves; start any that are down.");
+            refused.report(),
+            "Nothing was changed. Put back the damaged or missing objects, or to lose what this says, add --accept-loss.");
+        return 1;
       }
-      return 0;
     });
+  }
+
+  private Restore restoreOf(ObjectStore objects) {
+    return new Restore(objects, backup, backup == null && !force, acceptLoss);
+  }
+
+  private static void preview(RestoreReport report) {
+    report
+        .backups()
+        .forEach(kept ->
+            System.out.printf(
+                "Kept: the backup of commit %d, stored at %s%n", kept.number(), kept.taken()));
+    print(report, "Nothing was changed.");
+  }
+
+  private static void copy(Restore restore, String location) throws Restore.WouldLose {
+    print(
+        restore.copyTo(ObjectStores.open(location)),
+        "That is the state of the copy, and the old cluster is unchanged. Start new nodes, on empty folders, with --objects "
+            + location);
+  }
+
+  private void restore(ObjectStore objects, MetaAdmin metadata) throws Restore.WouldLose {
+    Witness witness = new Witness(objects, Clock.SYSTEM);
+    Mark still =
+        force
+            ? null
+            : new RestoreGuard(witness, metadata.replicas(), target.emptiedReplicas()).check();
+    print(
+        restoreOf(objects).run(still),
+        "Restored. Replicas go on from here by themselves; start any that are down.");
   }
 
   private static void print(RestoreReport report, String ending) {

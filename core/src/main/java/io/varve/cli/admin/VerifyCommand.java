@@ -1,9 +1,9 @@
 package io.varve.cli.admin;
 
-import io.varve.base.VarveException;
 import io.varve.cluster.metadata.StoredImages;
+import io.varve.meta.recovery.Inspection;
 import io.varve.meta.recovery.Verify;
-import io.varve.objects.ObjectStore;
+import io.varve.timeline.catalog.NeededFile;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -25,37 +25,35 @@ public final class VerifyCommand implements Callable<Integer> {
       if (!metadata.status().quorum()) {
         System.out.println("No metadata quorum: checking the newest timeline that can be had.");
       }
-      Verify.Report report = new Verify(objects, !quick).run(metadata::timeline);
-      System.out.printf(
-          "Commit %d: %d segments, %d bytes%n", report.commit(), report.segments(), report.bytes());
-      System.out.printf(
-          "Hidden, kept for a backup or not yet committed: %d objects, %d bytes%n",
-          report.otherObjects(), report.otherBytes());
+      Inspection found = Inspection.of(objects, metadata.timeline());
+      Verify.Report report =
+          new Verify(objects, !quick)
+              .run(found.files(), () -> Inspection.of(objects, metadata.timeline()).files());
+      describe(found, report);
+      found.problems().forEach(problem -> System.out.println("FAULT " + problem));
       report.faults().forEach(fault -> System.out.println("FAULT " + fault));
-      int faults = report.faults().size() + (checkBackup(objects) ? 0 : 1);
+      int faults = found.problems().size() + report.faults().size();
       System.out.println(faults == 0 ? "No faults" : "Faults: " + faults);
       return faults == 0 ? 0 : 1;
     });
   }
 
-  private static boolean checkBackup(ObjectStore objects) {
-    StoredImages backups = StoredImages.backups(objects);
-    List<StoredImages.Stored> stored = backups.list();
-    if (stored.isEmpty()) {
+  private static void describe(Inspection found, Verify.Report report) {
+    List<NeededFile> visible = NeededFile.in(found.timeline());
+    System.out.printf(
+        "Commit %d: %d segments, %d bytes%n",
+        found.timeline().commit(),
+        visible.size(),
+        visible.stream().mapToLong(each -> each.file().length()).sum());
+    System.out.printf(
+        "Hidden or not yet committed, and not checked: %d objects, %d bytes%n",
+        report.otherObjects(), report.otherBytes());
+    if (found.backups().isEmpty()) {
       System.out.println("There is no backup yet");
-      return true;
-    }
-    StoredImages.Stored latest = stored.getLast();
-    try {
-      Verify.Report report =
-          new Verify(objects, false).run(backups.read(latest.number())::timeline);
-      report.faults().forEach(fault -> System.out.println("FAULT in the backup: " + fault));
+    } else {
+      StoredImages.Stored latest = found.backups().getLast();
       System.out.printf(
           "Latest backup: commit %d, stored at %s%n", latest.number(), latest.taken());
-      return report.faults().isEmpty();
-    } catch (VarveException e) {
-      System.out.println("FAULT " + e.getMessage());
-      return false;
     }
   }
 }

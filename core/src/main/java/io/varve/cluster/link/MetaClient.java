@@ -213,6 +213,14 @@ public final class MetaClient implements Metadata, AutoCloseable {
     return link.call(MetaApi.HISTORY, table);
   }
 
+  /** Fails with {@code CONFLICT} if undoing a commit would bring back files that are gone. */
+  public CompletableFuture<?> checkUndo(String table, long commit) {
+    return link.call(MetaApi.UNDO_FILES, new MetaApi.TableCommit(table, commit))
+        .thenAcceptAsync(
+            back -> new UndoCheck(node.objects()).require(commit, back.files()),
+            Thread::startVirtualThread);
+  }
+
   @Override
   public CompletableFuture<NamedSnapshot.All> snapshots() {
     return link.call(MetaApi.NAMED_SNAPSHOTS, Empty.INSTANCE);

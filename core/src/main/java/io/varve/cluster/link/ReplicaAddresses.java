@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.Clock;
 import io.varve.base.VarveException;
+import io.varve.cluster.metadata.MetaApi;
 import io.varve.cluster.node.NodeConfig;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStore.ObjectInfo;
+import io.varve.rpc.Empty;
 import io.varve.rpc.Method;
 import io.varve.rpc.Rpc;
 import java.time.Duration;
@@ -16,19 +18,23 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Calls metadata replicas by name. A replica is where the configuration says, unless an operator
- * has recorded a new address in object storage, which we look for whenever one does not answer.
+ * Calls metadata replicas by name. A replica is where the configuration says, or at an address that
+ * an operator has recorded in object storage. Either may be the outdated one, so whenever a replica
+ * does not answer, we ask at both.
  */
 public final class ReplicaAddresses {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaAddresses.class);
   private static final String PREFIX = "meta/replicas/";
   private static final Duration LOOK_EVERY = Duration.ofSeconds(3);
+  private static final Duration ASK = Duration.ofSeconds(2);
 
   private final List<String> names;
+  private final Map<String, String> configured;
   private final Map<String, String> addresses;
   private final ObjectStore objects;
   private final Rpc rpc;
@@ -39,6 +45,7 @@ public final class ReplicaAddresses {
    */
   public ReplicaAddresses(Map<String, String> configured, ObjectStore objects, Rpc rpc) {
     this.names = configured.keySet().stream().sorted().toList();
+    this.configured = Map.copyOf(configured);
     this.addresses = new ConcurrentHashMap<>(configured);
     this.objects = objects;
     this.rpc = rpc;
@@ -79,15 +86,36 @@ public final class ReplicaAddresses {
     try {
       for (ObjectInfo info : objects.list(PREFIX)) {
         String name = info.key().substring(PREFIX.length());
-        String http = new String(objects.get(info.key()), UTF_8);
-        String address = NodeConfig.shifted(http, NodeConfig.RPC_PORT_OFFSET);
-        String before = addresses.replace(name, address);
-        if (before != null && !before.equals(address)) {
-          LOG.info("Metadata replica {} has moved to {}", name, http);
+        if (names.contains(name)) {
+          follow(name, new String(objects.get(info.key()), UTF_8));
         }
       }
     } catch (VarveException e) {
       LOG.debug("Could not look for moved metadata replicas", e);
     }
+  }
+
+  private void follow(String name, String movedTo) {
+    Stream<String> moved =
+        Stream.of(movedTo)
+            .filter(http -> http.matches(".+:[0-9]{1,5}"))
+            .map(http -> NodeConfig.shifted(http, NodeConfig.RPC_PORT_OFFSET));
+    Stream.concat(moved, Stream.of(Objects.requireNonNull(configured.get(name))))
+        .filter(address -> answersAt(name, address))
+        .findFirst()
+        .ifPresent(address -> {
+          if (!address.equals(addresses.put(name, address))) {
+            LOG.info(
+                "Metadata replica {} has moved to {}",
+                name,
+                NodeConfig.shifted(address, -NodeConfig.RPC_PORT_OFFSET));
+          }
+        });
+  }
+
+  private boolean answersAt(String name, String address) {
+    return rpc.call(address, MetaApi.STATUS, Empty.INSTANCE, ASK)
+        .handle((status, failure) -> failure == null && status.name().equals(name))
+        .join();
   }
 }

@@ -59,24 +59,13 @@ final class StorageCheck {
     // To a reader, a directory that does not exist is only out of reach.
     boolean nowhere =
         objects.localFile(key).filter(file -> Files.notExists(file.resolveSibling(""))).isPresent();
-    if (!nowhere && exists(objects, key)) {
+    if (!nowhere && objects.has(key)) {
+      objects.adopt(key);
       node.identity().join(cluster);
       return Optional.empty();
     }
     return Optional.of(
         Identity.wrongStorage(node.config().objects(), idOf(objects, nowhere), cluster));
-  }
-
-  private static boolean exists(ObjectStore objects, String key) {
-    try {
-      objects.get(key);
-      return true;
-    } catch (VarveException e) {
-      if (e.code() == ErrorCode.NOT_FOUND) {
-        return false;
-      }
-      throw e;
-    }
   }
 
   private static @Nullable UUID idOf(ObjectStore objects, boolean nowhere) {

@@ -6,6 +6,7 @@ import io.varve.rpc.Empty;
 import io.varve.rpc.Method;
 import io.varve.rpc.Wire;
 import io.varve.timeline.Change;
+import io.varve.timeline.FileRef;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
 import io.varve.timeline.StreamProgress;
@@ -78,6 +79,10 @@ public final class MetaApi {
   public static final Method<String, Change.History> HISTORY =
       Method.of("meta.history", String.class, Change.History.class);
 
+  /** The files that an undo would bring back. */
+  public static final Method<TableCommit, Files> UNDO_FILES =
+      Method.bulk("meta.undoFiles", Codec.of(TableCommit.class), Codec.of(Files.class));
+
   /** Offers a replace lock's input, or a named snapshot. */
   public static final Method<Long, Transfers.Ticket> INPUT =
       new Method<>("meta.input", LONG, Codec.of(Transfers.Ticket.class));
@@ -119,6 +124,11 @@ public final class MetaApi {
   }
 
   public record StreamName(String table, String stream) {}
+
+  public record TableCommit(String table, long commit) {}
+
+  /** Of the files that share an object, only the one that ends last. */
+  public record Files(List<FileRef> files) {}
 
   /**
    * The latest timeline that a node can give.

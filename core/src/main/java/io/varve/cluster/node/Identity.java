@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.objects.ObjectStore;
+import java.nio.file.Files;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,26 @@ public final class Identity {
     }
   }
 
+  /** Null if the storage has none, or a damaged one. Blocks. */
+  public static @Nullable UUID readableIn(ObjectStore objects) {
+    try {
+      return storedIn(objects);
+    } catch (VarveException e) {
+      if (e.code() == ErrorCode.DAMAGED) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  /** As {@link #establishIn}, but a known id also takes the place of a damaged one. */
+  public static void mendIn(ObjectStore objects, @Nullable UUID id) {
+    if (id != null && objects.has(KEY) && readableIn(objects) == null) {
+      objects.put(KEY, (id + "\n").getBytes(UTF_8));
+    }
+    establishIn(objects, id);
+  }
+
   /**
    * Gives the storage that id, or a new one, unless it has one, and returns the one that it has.
    * Blocks.
@@ -42,6 +63,16 @@ public final class Identity {
   public static UUID establishIn(ObjectStore objects, @Nullable UUID id) {
     objects.putIfAbsent(KEY, ((id == null ? UUID.randomUUID() : id) + "\n").getBytes(UTF_8));
     return parse(new String(objects.get(KEY), UTF_8), KEY);
+  }
+
+  /** Takes the place that holds the id for the storage, from now on. Blocks. */
+  public static void adopt(ObjectStore objects) {
+    objects.adopt(KEY);
+  }
+
+  /** Whether the storage is a folder that is not there, or has no metadata. */
+  public static boolean isNowhere(ObjectStore objects) {
+    return objects.localFile(KEY).filter(id -> Files.notExists(id.resolveSibling(""))).isPresent();
   }
 
   /** Reads an id as it is stored. */

@@ -90,6 +90,11 @@ public final class MeteredObjects implements ObjectStore {
   }
 
   @Override
+  public void adopt(String key) {
+    run(gets, () -> objects.adopt(key));
+  }
+
+  @Override
   public Optional<Path> localFile(String key) {
     return objects.localFile(key);
   }

@@ -15,7 +15,6 @@ import io.varve.http.Access;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
 import io.varve.http.HttpServer;
-import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStores;
 import io.varve.rpc.NettyRpc;
 import io.varve.rpc.NettyRpcServer;
@@ -140,7 +139,7 @@ public final class NodeServer implements AutoCloseable {
     new UptimeMetrics().bindTo(metrics);
     own(new JvmGcMetrics()).bindTo(metrics);
     var rpc = new NettyRpc(transport, secrets.clusterKey(), identity::cluster);
-    var objects = new MeteredObjects(openObjects(), metrics);
+    var objects = new MeteredObjects(ObjectStores.openExisting(config.objects()), metrics);
     role =
         own(
             startRole.apply(
@@ -157,13 +156,6 @@ public final class NodeServer implements AutoCloseable {
     // The last requests need the role to answer them, so HTTP closes first.
     resources.remove(http);
     resources.push(http);
-  }
-
-  /** Only a replica that belongs to no cluster yet may make the storage's directory. */
-  private ObjectStore openObjects() {
-    return config.role() == Role.META && Files.notExists(config.dataDir().resolve(Identity.FILE))
-        ? ObjectStores.open(config.objects())
-        : ObjectStores.openExisting(config.objects());
   }
 
   private <T extends AutoCloseable> T own(T resource) {

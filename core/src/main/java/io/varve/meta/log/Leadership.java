@@ -3,7 +3,9 @@ package io.varve.meta.log;
 import io.varve.base.ThreadLoop;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.Dependency;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -23,25 +25,29 @@ final class Leadership implements AutoCloseable {
   /** A mark that takes longer is reported, and a probe that does counts as lost. */
   private static final Duration OVERDUE = Duration.ofSeconds(1);
 
-  private static final String ON_A_COPY =
-      "Its object storage lacks what the leader has written, so it does not lead. Check that the objects setting names no copy.";
+  static final String ON_A_COPY =
+      "Its object storage lacks what a leader has written, so it does not lead. Check that the share is mounted, and that the objects setting names no copy.";
 
-  private record Progress(Position position, long commit) {}
+  private record Progress(Position position, long commit, LogStateMachine.Image state) {}
 
   /** From the first try at a mark until it is written. */
-  private record Wait(Witness.Claim claim, long sinceNanos) {}
+  private record Wait(Claim claim, long sinceNanos) {}
 
   private final Witness witness;
   private final long incarnation;
   private final WitnessGate gate;
+  private final HeardOf heardOf;
+  private final Path scratch;
   private final Dependency storage;
   private final Runnable onDeposed;
   private final Unwitnessed unwitnessed = new Unwitnessed();
   private final ThreadLoop recorder = new ThreadLoop("meta-witness");
   private final ThreadLoop sweeper = new ThreadLoop("meta-witness-sweep");
-  private final AtomicReference<Witness.@Nullable Claim> claim = new AtomicReference<>();
+  private final ThreadLoop watcher = new ThreadLoop("meta-witness-watch");
+  private final AtomicReference<@Nullable Claim> claim = new AtomicReference<>();
 
-  private volatile Progress applied = new Progress(Position.NONE, 0);
+  private volatile Progress applied = new Progress(Position.NONE, 0, _ -> {});
+  private volatile @Nullable Mark excused;
   private volatile @Nullable Wait waiting;
   private volatile @Nullable String lastFailure;
   private volatile @Nullable String found;
@@ -52,14 +58,22 @@ final class Leadership implements AutoCloseable {
    * @param onDeposed hears that a term of ours is over
    */
   Leadership(
-      Witness witness, long incarnation, WitnessGate gate, Dependency storage, Runnable onDeposed) {
+      Witness witness,
+      long incarnation,
+      Path folder,
+      WitnessGate gate,
+      Dependency storage,
+      Runnable onDeposed) {
     this.witness = witness;
     this.incarnation = incarnation;
     this.gate = gate;
+    this.heardOf = new HeardOf(folder);
+    this.scratch = folder.resolve("state.draft");
     this.storage = storage;
     this.onDeposed = onDeposed;
     sweeper.schedule(SWEEP_EVERY, this::sweep);
-    sweeper.schedule(INSPECT_EVERY, this::inspect);
+    watcher.schedule(SWEEP_EVERY, this::giveWayIfAsked);
+    watcher.schedule(INSPECT_EVERY, this::inspect);
   }
 
   long incarnation() {
@@ -67,12 +81,12 @@ final class Leadership implements AutoCloseable {
   }
 
   boolean holds(long term) {
-    Witness.Claim held = claim.get();
+    Claim held = claim.get();
     return held != null && held.term() == term;
   }
 
   boolean mayWin(long term, Position logEnd) {
-    Witness.Claim held = claim.get();
+    Claim held = claim.get();
     return held != null && held.term() == term && held.isBackedBy(logEnd);
   }
 
@@ -96,11 +110,34 @@ final class Leadership implements AutoCloseable {
         && recorder.nanos() - wait.sinceNanos() > time.toNanos();
   }
 
+  /**
+   * Whether storage lacks what this replica knows of. A mark that says so is read again. Blocks.
+   */
+  boolean isOnACopy(Mark seen, Position logEnd) {
+    Position known = heardOf.orLater(gate.witnessed());
+    return seen.isOutdatedBy(incarnation, known, logEnd)
+        && witness.read().isOutdatedBy(incarnation, known, logEnd);
+  }
+
+  /** Lets this replica go on from a damaged mark, since no other can hold more than it does. */
+  void excuse(Mark unreadable) {
+    excused = unreadable;
+  }
+
   /** Blocks, and is for one thread at a time. */
   boolean claim(long term, Position logEnd, boolean sole) {
     if (!holds(term)) {
-      Witness.Claim taken =
-          ON_A_COPY.equals(found) ? null : witness.claim(incarnation, term, logEnd, sole);
+      Position known = heardOf.orLater(gate.witnessed());
+      Claim taken =
+          witness.claim(
+              incarnation,
+              term,
+              logEnd,
+              sole,
+              last ->
+                  last.kind() == Mark.Kind.UNREADABLE
+                      ? last.equals(excused)
+                      : !last.isOutdatedBy(incarnation, known, logEnd));
       if (taken == null) {
         return false;
       }
@@ -130,16 +167,16 @@ final class Leadership implements AutoCloseable {
   }
 
   /** Records an entry, if it is of our term. Entries applied meanwhile share the next mark. */
-  void applied(Position position, long commit, byte[] entry) {
+  void applied(Position position, long commit, byte[] entry, LogStateMachine.Image state) {
     unwitnessed.add(position, commit, entry, gate.witnessed());
-    applied = new Progress(position, commit);
+    applied = new Progress(position, commit, state);
     if (holds(position.term())) {
       recorder.execute(this::record);
     }
   }
 
   private void record() {
-    Witness.Claim held = claim.get();
+    Claim held = claim.get();
     Progress next = applied;
     Position position = next.position();
     if (retrying
@@ -153,8 +190,10 @@ final class Leadership implements AutoCloseable {
       waiting = new Wait(held, recorder.nanos());
     }
     try {
+      List<Witnessed.Entry> entries = unwitnessed.between(gate.witnessed(), position);
       boolean recorded =
-          held.advance(position, next.commit(), unwitnessed.between(gate.witnessed(), position));
+          held.advance(
+              position, next.commit(), held.wayTo(next.commit(), entries, next.state(), scratch));
       waiting = null;
       lastFailure = null;
       if (recorded) {
@@ -186,7 +225,7 @@ final class Leadership implements AutoCloseable {
   }
 
   /** Without its claim a leader sends nothing more, so the others elect one of themselves. */
-  private void giveUp(Witness.Claim held, String why) {
+  private void giveUp(Claim held, String why) {
     if (claim.compareAndSet(held, null)) {
       LOG.warn("Term {} is over: {}", held.term(), why);
       onDeposed.run();
@@ -194,7 +233,8 @@ final class Leadership implements AutoCloseable {
   }
 
   private void sweep() {
-    Witness.Claim held = claim.get();
+    Claim held = claim.get();
+    heardOf.raiseTo(gate.witnessed());
     try {
       if (held != null) {
         held.sweep();
@@ -205,26 +245,34 @@ final class Leadership implements AutoCloseable {
     sweeper.schedule(SWEEP_EVERY, this::sweep);
   }
 
+  /** Apart from sweeping, which never catches up with a leader that is busy enough. */
+  private void giveWayIfAsked() {
+    Claim held = claim.get();
+    try {
+      if (held != null) {
+        held.giveWayIfAsked();
+      }
+    } catch (VarveException e) {
+      LOG.debug("Could not look for a restore; will try again", e);
+    }
+    watcher.schedule(SWEEP_EVERY, this::giveWayIfAsked);
+  }
+
   /** A follower needs no storage until an election, which is too late to learn that it has none. */
   private void inspect() {
-    Position heardOf = gate.witnessed();
     try {
-      if (!holds(heardOf.term())) {
-        Mark last = witness.read();
-        found =
-            last.incarnation() == incarnation && last.position().isBehind(heardOf)
-                ? ON_A_COPY
-                : null;
+      if (!holds(gate.witnessed().term())) {
+        found = isOnACopy(witness.read(), Position.NONE) ? ON_A_COPY : null;
       }
     } catch (VarveException e) {
       found = "It cannot reach object storage, so it could not lead: " + e.getMessage();
     }
-    sweeper.schedule(INSPECT_EVERY, this::inspect);
+    watcher.schedule(INSPECT_EVERY, this::inspect);
   }
 
   @Override
   public void close() {
-    recorder.close();
-    sweeper.close();
+    List.of(recorder, sweeper, watcher).forEach(ThreadLoop::close);
+    heardOf.raiseTo(gate.witnessed());
   }
 }

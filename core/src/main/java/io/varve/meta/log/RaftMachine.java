@@ -40,7 +40,7 @@ final class RaftMachine extends BaseStateMachine {
   /** What the replica around this machine needs to hear, all on the applying thread. */
   interface Events {
     /** The entry has no bytes if the change is a whole state. */
-    void applied(Position position, Change change, byte[] entry);
+    void applied(Position position, Change change, byte[] entry, LogStateMachine.Image state);
 
     /** This replica leads, and has applied all that earlier leaders committed. */
     void elected();
@@ -114,7 +114,7 @@ final class RaftMachine extends BaseStateMachine {
 
   private void load(@Nullable SingleFileSnapshotInfo snapshot) throws IOException {
     if (snapshot == null) {
-      events.applied(Position.NONE, machine.begin(incarnation), new byte[0]);
+      events.applied(Position.NONE, machine.begin(incarnation), new byte[0], machine.image());
       return;
     }
     try (InputStream in = SnapshotFiles.open(snapshot)) {
@@ -123,7 +123,7 @@ final class RaftMachine extends BaseStateMachine {
       bytesSinceSnapshot = 0;
       setLastAppliedTermIndex(snapshot.getTermIndex());
       applied = Position.of(snapshot.getTermIndex());
-      events.applied(applied, change, new byte[0]);
+      events.applied(applied, change, new byte[0], machine.image());
     }
   }
 
@@ -135,7 +135,8 @@ final class RaftMachine extends BaseStateMachine {
 
     applied = Position.of(TermIndex.valueOf(entry));
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-    events.applied(applied, change, bytes);
+    LogStateMachine.Image image = machine.image();
+    events.applied(applied, change, bytes, image);
     bytesSinceSnapshot += bytes.length + ENTRY_OVERHEAD_BYTES;
     long due = Math.max(settings.snapshotEveryBytes(), snapshotBytes / SNAPSHOT_TO_LOG_RATIO);
     if (bytesSinceSnapshot >= due * dueShare && !snapshotting) {
@@ -143,7 +144,6 @@ final class RaftMachine extends BaseStateMachine {
       bytesSinceSnapshot = 0;
       snapshotting = true;
       Position position = applied;
-      LogStateMachine.Image image = machine.image();
       background.execute(() -> snapshot(position, image));
     }
     return CompletableFuture.completedFuture(Message.EMPTY);

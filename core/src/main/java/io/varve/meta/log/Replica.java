@@ -84,7 +84,12 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
     this.onChange = onChange;
     leadership =
         new Leadership(
-            witness, incarnation, gate, new WitnessStorage(witness, settings, peers), onChange);
+            witness,
+            incarnation,
+            folder,
+            gate,
+            new WitnessStorage(witness, settings, peers),
+            onChange);
     transport =
         new RaftTransport(
             peers, leadership, new Candidacy(witness, leadership, settings), gate, disk);
@@ -170,6 +175,17 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
     Position last = Position.of(division.getRaftLog().getLastEntryTermIndex());
     Position snapshot = machine.snapshotPosition();
     return last.isBehind(snapshot) ? snapshot : last;
+  }
+
+  /** Whether object storage lacks what this replica knows to have been written there. Blocks. */
+  boolean isOnACopy(Mark seen) {
+    // A sole replica's log gains an entry of a new term before that is claimed.
+    return leadership.isOnACopy(seen, settings.isSole() ? machine.applied() : logEnd());
+  }
+
+  /** See {@link Leadership#excuse}. */
+  void excuse(Mark unreadable) {
+    leadership.excuse(unreadable);
   }
 
   /** Applies and reveals what the witness shows to be committed, without waiting for a leader. */
@@ -284,9 +300,10 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
   }
 
   @Override
-  public void applied(Position position, LogStateMachine.Change change, byte[] entry) {
+  public void applied(
+      Position position, LogStateMachine.Change change, byte[] entry, LogStateMachine.Image state) {
     gate.hold(position, change.reveal());
-    leadership.applied(position, change.commit(), entry);
+    leadership.applied(position, change.commit(), entry, state);
   }
 
   @Override

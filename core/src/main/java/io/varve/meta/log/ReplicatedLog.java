@@ -41,6 +41,8 @@ public final class ReplicatedLog implements Log, AutoCloseable {
   private final ThreadLoop loop = new ThreadLoop("meta-log");
   private final ExecutorService handlers = Pools.growing("meta-raft");
 
+  private final CompletableFuture<Boolean> onACopy = new CompletableFuture<>();
+
   private volatile @Nullable Replica replica;
   private volatile @Nullable String problem;
   private volatile @Nullable String stoppedFor;
@@ -106,6 +108,11 @@ public final class ReplicatedLog implements Log, AutoCloseable {
     stoppedFor = why;
   }
 
+  /** Runs an action if the log, as it is opened, proves to be ahead of object storage. */
+  public void ifOnACopy(Runnable action) {
+    var _ = onACopy.thenRun(action);
+  }
+
   /** Whether the folder holds a log from an earlier run. */
   public boolean existsOnDisk() throws IOException {
     return folders.incarnations().length > 0;
@@ -135,7 +142,9 @@ public final class ReplicatedLog implements Log, AutoCloseable {
         Mark mark = witness.read();
         if (open != null && open.incarnation() == mark.incarnation()) {
           open.catchUpTo(mark.position());
-          whenApplied(open, () -> settled.complete(OptionalLong.of(mark.commit())));
+          boolean last = mark.kind() != Mark.Kind.UNREADABLE && !open.isOnACopy(mark);
+          OptionalLong commit = last ? OptionalLong.of(mark.commit()) : OptionalLong.empty();
+          whenApplied(open, () -> settled.complete(commit));
           return;
         }
       } catch (RuntimeException e) {
@@ -198,7 +207,9 @@ public final class ReplicatedLog implements Log, AutoCloseable {
     long incarnation = mark.incarnation();
     for (long local : folders.incarnations()) {
       if (local > incarnation) {
-        return "Its log is newer than object storage's metadata. Check the objects setting.";
+        return mark.kind() == Mark.Kind.UNREADABLE
+            ? "The mark that began its log is damaged. Run `bin/varve restore` again."
+            : "Its log is newer than object storage's metadata. Check the objects setting.";
       } else if (local < incarnation) {
         LOG.warn("Metadata was restored. The old log is in {}", folders.setAside(local));
       }
@@ -227,6 +238,9 @@ public final class ReplicatedLog implements Log, AutoCloseable {
     opened.catchUpTo(mark.position());
     unusable = false;
     replica = opened;
+    if (opened.isOnACopy(mark)) {
+      onACopy.complete(true);
+    }
     return null;
   }
 
@@ -280,7 +294,28 @@ public final class ReplicatedLog implements Log, AutoCloseable {
     if (mark.kind() == Mark.Kind.SEAL) {
       return "A restore has begun. If it is no longer running, run `bin/varve restore` again.";
     }
-    return mark.isHeldBy(open.incarnation(), open.logEnd()) ? null : whatToDoBehind(mark);
+    if (!mark.isHeldBy(open.incarnation(), open.logEnd())) {
+      return whatToDoBehind(mark);
+    }
+    if (mark.kind() == Mark.Kind.UNREADABLE) {
+      return passOver(open, mark);
+    }
+    return open.isOnACopy(mark) ? Leadership.ON_A_COPY : null;
+  }
+
+  /** Whatever a damaged mark recorded is in the longest log, so only that one's replica goes on. */
+  private @Nullable String passOver(Replica open, Mark unreadable) {
+    Position end = open.logEnd();
+    Mark further = unreadable.advancedTo(new Position(end.term(), end.index() + 1), 0);
+    List<Optional<Boolean>> answers = whoHolds(further);
+    if (answers.contains(Optional.empty())) {
+      return "The last mark in object storage is damaged, so it takes every replica to go on. "
+          + advice(answers);
+    }
+    if (!answers.contains(Optional.of(true))) {
+      open.excuse(unreadable);
+    }
+    return null;
   }
 
   /**

@@ -9,7 +9,7 @@ import java.util.List;
  * them too: a new leader's first mark covers what its predecessor committed last.
  */
 final class Unwitnessed {
-  /** Past this, in a long outage, the oldest go. A restore then needs a later backup. */
+  /** Past this, in a long outage, the oldest go. The next mark then carries the whole state. */
   private static final long MAX_BYTES = 64 << 20;
 
   private record Applied(Position position, Witnessed.Entry entry) {}

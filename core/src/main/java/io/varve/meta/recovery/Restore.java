@@ -6,206 +6,116 @@ import io.varve.base.VarveException;
 import io.varve.cluster.metadata.StoredImages;
 import io.varve.cluster.metadata.StoredImages.Stored;
 import io.varve.cluster.node.Identity;
-import io.varve.meta.Replay;
 import io.varve.meta.log.Mark;
 import io.varve.meta.log.Witness;
 import io.varve.objects.ObjectStore;
-import io.varve.objects.ObjectStore.ObjectInfo;
-import io.varve.timeline.ObjectKeys;
-import io.varve.timeline.catalog.CatalogImage;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
-import java.util.stream.Gatherers;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts a new incarnation of metadata from a backup, and the log that the witness has kept since.
- * It works on object storage alone: replicas find the new incarnation there, whether or not they
- * are running.
+ * Starts a new incarnation of metadata from the history in object storage, or from one of its
+ * backups. It works on storage alone: replicas find the new incarnation there, whether or not they
+ * are running. Nothing that it writes counts until one mark names it, so it may be paused, killed
+ * or overtaken at any point.
+ *
+ * @param wanted the commit of the backup to go back to, or null for the newest
+ * @param replays whether to apply what was committed after that, and not go back
+ * @param acceptsLoss whether to go on with commits lost or files unreadable that nobody chose
  */
-public final class Restore {
-  private static final int PARALLEL_COPIES = 8;
+public record Restore(
+    ObjectStore objects, @Nullable Long wanted, boolean replays, boolean acceptsLoss) {
 
-  private final ObjectStore objects;
-  private final Witness witness;
-  private final @Nullable Long wanted;
-  private final boolean replays;
+  /** A restore that changed nothing, because it would have lost more than was asked for. */
+  public static final class WouldLose extends Exception {
+    private static final long serialVersionUID = 1;
 
-  /** A backup, and why each newer one was passed over. */
-  private record Choice(Stored backup, CatalogImage image, List<String> skipped) {}
+    private final transient RestoreReport report;
 
-  /**
-   * @param wanted the commit of the backup to use, or null for the newest that can be read
-   * @param replays whether to apply what was committed after it, and not go back
-   */
-  public Restore(ObjectStore objects, @Nullable Long wanted, boolean replays) {
-    this.replays = replays;
-    this.wanted = wanted;
-    this.objects = objects;
-    this.witness = new Witness(objects, Clock.SYSTEM);
+    WouldLose(RestoreReport report) {
+      super(String.join("\n", report.lines()));
+      this.report = report;
+    }
+
+    public RestoreReport report() {
+      return report;
+    }
   }
 
   /** What a restore would lose if it ran now. Changes nothing. */
   public RestoreReport preview() {
-    Mark last = witness.read();
-    return report(objects, bringUpTo(last, choose()), last);
-  }
-
-  /** May be run again if it is cut short. */
-  public RestoreReport run() {
-    choose(); // Without a backup, the old incarnation must be left alone.
-    Mark seal = witness.seal();
-    Choice choice = bringUpTo(seal, choose()); // Its leader may have replaced the backup meanwhile.
-    RestoreReport report = report(objects, choice, seal);
-    // The new incarnation keeps the files of this state alone, so it must be a backup too.
-    write(StoredImages.backups(objects), choice.image().timeline().commit(), choice.image());
-    Identity.establishIn(objects, choice.image().cluster());
-    begin(objects, seal, choice.image().restored(seal.commit()));
-    return report;
+    RestorePlan plan = plan();
+    return plan.report(objects, plan.history().last(), plan.faultsIn(objects));
   }
 
   /**
-   * Makes a new cluster in other storage from the backup and its files, and changes nothing here.
-   * May be run again if it is cut short while it copies them.
+   * @param still the last mark, if the restore is to happen only as long as no other follows it
    */
-  public RestoreReport copyTo(ObjectStore target) {
-    if (!target.list("meta/").isEmpty()) {
-      throw new VarveException(ErrorCode.CONFLICT, "The other location already holds a cluster");
-    }
-    Mark last = witness.read();
-    Choice choice = bringUpTo(last, choose());
-    CatalogImage image = choice.image().ofNoCluster();
-    objects.list(ObjectKeys.PREFIX).stream()
-        .filter(object -> !image.unaccounted(object.key()))
-        .gather(Gatherers.mapConcurrent(PARALLEL_COPIES, object -> copy(object, target)))
-        .forEach(_ -> {});
-    RestoreReport report = report(target, choice, last);
-    if (!report.faults().isEmpty()) {
-      throw new VarveException(
-          ErrorCode.DAMAGED,
-          "The copy lacks %d segments, such as %s. If a running cluster has deleted them meanwhile, run this again."
-              .formatted(report.faults().size(), report.faults().getFirst()));
-    }
-    write(StoredImages.backups(target), image.timeline().commit(), image);
-    begin(target, new Witness(target, Clock.SYSTEM).seal(), image.restored(last.commit()));
-    Identity.establishIn(target, null);
-    return report;
-  }
-
-  /** False if the object is gone, as one that the backup only remembers as hidden may be. */
-  private boolean copy(ObjectInfo object, ObjectStore target) {
-    Path scratch = scratch();
-    try {
-      objects.download(object.key(), 0, object.size(), scratch);
-      target.put(object.key(), scratch);
-      return true;
-    } catch (VarveException e) {
-      if (e.code() == ErrorCode.NOT_FOUND) {
-        return false;
+  public RestoreReport run(@Nullable Mark still) throws WouldLose {
+    RestorePlan plan = plan();
+    try (var _ = new Hold(objects, plan.commit())) {
+      Mark planned = plan.history().last();
+      RestoreReport report = plan.report(objects, planned, plan.faultsIn(objects));
+      requireAskedFor(plan, report);
+      StoredImages backups = StoredImages.backups(objects);
+      boolean pinned =
+          plan.goesBack()
+              && plan.history().keeps(plan.commit())
+              && plan.commit() < planned.commit();
+      if (!plan.goesBack() && !backups.has(plan.commit())) {
+        Opening.store(backups, plan.state());
       }
-      throw e;
-    } finally {
-      scratch.toFile().delete();
+      // A leader deletes a backup before it lets go of its files, which takes another mark.
+      Predicate<Mark> allowed =
+          last ->
+              last.sharesHistoryWith(planned)
+                  && (still == null || last.equals(still))
+                  && (pinned ? backups.has(plan.commit()) : last.equals(planned));
+      List<Long> kept = plan.history().backups().stream().map(Stored::number).toList();
+      Identity.mendIn(objects, plan.state().cluster());
+      Mark ended = new Opening(objects, planned, plan.state(), kept).make(planned, allowed);
+      if (ended == null) {
+        throw overtaken(planned);
+      }
+      return report.after(ended);
     }
   }
 
-  private static void begin(ObjectStore storage, Mark seal, CatalogImage beginning) {
-    StoredImages beginnings = StoredImages.beginnings(storage);
-    write(beginnings, seal.incarnation() + 1, beginning);
-    new Witness(storage, Clock.SYSTEM).reopen(seal, beginning.timeline().commit());
-    beginnings.list().stream()
-        .filter(old -> old.number() <= seal.incarnation())
-        .forEach(old -> beginnings.delete(old.number()));
-  }
-
-  private static void write(StoredImages images, long number, CatalogImage image) {
-    try {
-      images.write(number, image, scratch());
-    } catch (IOException e) {
-      throw noScratch(e);
+  /** Makes a new cluster in other storage, and changes nothing that counts here. */
+  public RestoreReport copyTo(ObjectStore target) throws WouldLose {
+    Copy copy = new Copy(objects, target);
+    copy.requireRoom();
+    RestorePlan plan = plan();
+    Mark last = plan.history().last();
+    try (var _ = new Hold(objects, plan.commit())) {
+      RestoreReport report = plan.report(objects, last, plan.faultsIn(objects));
+      requireAskedFor(plan, report);
+      copy.make(plan.state().ofNoCluster(), last, report.faults());
+      return report;
     }
   }
 
-  private static Path scratch() {
-    try {
-      return Files.createTempFile("varve-restore", null);
-    } catch (IOException e) {
-      throw noScratch(e);
+  private RestorePlan plan() {
+    return replays
+        ? RestorePlan.replaying(objects)
+        : RestorePlan.goingBack(objects, wanted, StoredImages.backups(objects).list());
+  }
+
+  private void requireAskedFor(RestorePlan plan, RestoreReport report) throws WouldLose {
+    boolean loses = !report.faults().isEmpty() || (!plan.goesBack() && report.losesCommits());
+    // Whoever goes back to the newest backup has not asked for the one before it.
+    if ((loses || (plan.goesBack() && !plan.skipped().isEmpty())) && !acceptsLoss) {
+      throw new WouldLose(report);
     }
   }
 
-  private static VarveException noScratch(IOException cause) {
+  private VarveException overtaken(Mark planned) {
+    boolean same = new Witness(objects, Clock.SYSTEM).read().sharesHistoryWith(planned);
     return new VarveException(
-        ErrorCode.UNAVAILABLE, "Cannot use a temporary file: " + cause, cause);
-  }
-
-  /** A state short of the last may name files that are gone, and the backup is then the better. */
-  private Choice bringUpTo(Mark last, Choice choice) {
-    if (!replays) {
-      return choice;
-    }
-    CatalogImage image =
-        Replay.onto(
-            choice.image(), witness.entriesAfter(choice.backup().number(), last.incarnation()));
-    boolean usable =
-        image.timeline().commit() >= last.commit()
-            || new Verify(objects, false).run(image::timeline).faults().isEmpty();
-    return usable ? new Choice(choice.backup(), image, choice.skipped()) : choice;
-  }
-
-  private Choice choose() {
-    StoredImages backups = StoredImages.backups(objects);
-    List<Stored> all = backups.list().reversed();
-    List<String> skipped = new ArrayList<>();
-    for (Stored backup : all) {
-      try {
-        if (wanted == null || wanted == backup.number()) {
-          return new Choice(backup, requireOwn(backups.read(backup.number())), skipped);
-        }
-      } catch (VarveException e) {
-        if (e.code() != ErrorCode.DAMAGED) {
-          throw e;
-        }
-        skipped.add(e.getMessage());
-      }
-    }
-    String which =
-        wanted == null
-            ? ""
-            : " of commit %d. It has those of %s"
-                .formatted(wanted, all.stream().map(Stored::number).toList());
-    throw new VarveException(
-        ErrorCode.NOT_FOUND,
-        ("Object storage holds no readable backup" + which + ". " + String.join(". ", skipped))
-            .strip());
-  }
-
-  private CatalogImage requireOwn(CatalogImage backup) {
-    UUID own = backup.cluster();
-    UUID stored = Identity.storedIn(objects);
-    if (own != null && stored != null && !own.equals(stored)) {
-      throw new VarveException(
-          ErrorCode.CONFLICT,
-          "The backup of commit %d is of cluster %s, and this storage belongs to cluster %s"
-              .formatted(backup.timeline().commit(), own, stored));
-    }
-    return backup;
-  }
-
-  private static RestoreReport report(ObjectStore objects, Choice choice, Mark last) {
-    CatalogImage image = choice.image();
-    List<ObjectInfo> unnamed =
-        objects.list(ObjectKeys.PREFIX).stream().filter(o -> image.unaccounted(o.key())).toList();
-    return new RestoreReport(
-        image,
-        choice.backup(),
-        last.commit(),
-        choice.skipped(),
-        unnamed,
-        new Verify(objects, false).run(image::timeline).faults());
+        ErrorCode.CONFLICT,
+        (same
+                ? "A cluster is running on this object storage, and no longer keeps that state."
+                : "Another restore ran at the same time.")
+            + " This one changed nothing.");
   }
 }

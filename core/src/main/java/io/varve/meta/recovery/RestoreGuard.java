@@ -23,11 +23,15 @@ public record RestoreGuard(Witness witness, ReplicaAddresses replicas, Set<Strin
 
   private static final Duration ASK = Duration.ofSeconds(2);
 
-  /** Fails with {@code CONFLICT} unless a restore is the only way on. Blocks for some seconds. */
-  public void check() {
+  /**
+   * Fails with {@code CONFLICT} unless a restore is the only way on. Blocks for some seconds.
+   *
+   * @return the mark that this holds for, as long as it is the last
+   */
+  public Mark check() {
     Mark last = witness.read();
     if (last.kind() == Mark.Kind.SEAL) {
-      return; // An earlier restore was cut short, and nobody can lead until one ends.
+      return last; // An earlier restore was cut short, and nobody can lead until one ends.
     }
     new CompletableFuture<Boolean>()
         .completeOnTimeout(true, WATCH.toMillis(), TimeUnit.MILLISECONDS)
@@ -43,6 +47,7 @@ public record RestoreGuard(Witness witness, ReplicaAddresses replicas, Set<Strin
                 + " holds every acknowledged commit. Start a majority of the replicas, on empty disks if need be, and nothing is lost.");
       }
     }
+    return last;
   }
 
   private boolean holds(String name, Mark last) {

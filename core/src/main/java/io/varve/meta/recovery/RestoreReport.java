@@ -1,6 +1,7 @@
 package io.varve.meta.recovery;
 
 import io.varve.cluster.metadata.StoredImages.Stored;
+import io.varve.meta.log.Mark;
 import io.varve.objects.ObjectStore.ObjectInfo;
 import io.varve.timeline.Positions;
 import io.varve.timeline.TableView;
@@ -12,34 +13,52 @@ import java.util.TreeMap;
 /**
  * What a restore loses.
  *
- * @param state the backup, and what could be replayed onto it
- * @param lastCommit the last one that was acknowledged before the restore
- * @param skipped why each newer backup could not be used
- * @param unnamed the uploads that the backup knows nothing of
- * @param faults the backup's segments that object storage lacks
+ * @param state the start, and what was replayed onto it
+ * @param last the witness's last mark before the restore
+ * @param backups those that can be gone back to, oldest first
+ * @param skipped why each later start could not be used
+ * @param unnamed the uploads that the state knows nothing of
+ * @param faults the state's files that object storage lacks
  */
 public record RestoreReport(
     CatalogImage state,
-    Stored backup,
-    long lastCommit,
+    History.Start start,
+    Mark last,
+    List<Stored> backups,
     List<String> skipped,
     List<ObjectInfo> unnamed,
     List<Verify.Fault> faults) {
+
+  RestoreReport after(Mark ended) {
+    return new RestoreReport(state, start, ended, backups, skipped, unnamed, faults);
+  }
+
+  boolean losesCommits() {
+    return last.kind() == Mark.Kind.UNREADABLE || last.commit() > state.timeline().commit();
+  }
 
   /** The report as an operator reads it. */
   public List<String> lines() {
     long commit = state.timeline().commit();
     List<String> lines = new ArrayList<>();
     skipped.forEach(why -> lines.add("Skipped a newer backup: " + why));
-    lines.add("Backup: commit %d, stored at %s".formatted(backup.number(), backup.taken()));
-    if (commit > backup.number()) {
-      lines.add("Replayed: commits %d to %d".formatted(backup.number() + 1, commit));
+    lines.add(start.what());
+    if (commit > start.commit()) {
+      lines.add("Replayed: commits %d to %d".formatted(start.commit() + 1, commit));
     }
-    lines.add(
-        lastCommit <= commit
-            ? "Lost: no commit that object storage has a record of"
-            : "Lost: commits %d to %d, with any append, replace or table change among them"
-                .formatted(commit + 1, lastCommit));
+    if (last.commit() > commit) {
+      lines.add(
+          "Lost: commits %d to %d, with any append, replace or table change among them"
+              .formatted(commit + 1, last.commit()));
+    }
+    if (last.kind() == Mark.Kind.UNREADABLE) {
+      lines.add(
+          "Lost: any commit after %d, since the last object in meta/witness/ is damaged"
+              .formatted(last.commit()));
+    }
+    if (!losesCommits()) {
+      lines.add("Lost: no commit that object storage has a record of");
+    }
     lines.add(
         "Uploads that this state does not name, and that will be deleted: %d, with %d bytes"
             .formatted(unnamed.size(), unnamed.stream().mapToLong(ObjectInfo::size).sum()));

@@ -9,118 +9,113 @@ import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStore.ObjectInfo;
 import io.varve.segment.Segment;
 import io.varve.segment.SegmentSummary;
-import io.varve.timeline.Bucket;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.ObjectKeys;
-import io.varve.timeline.StoredSegment;
-import io.varve.timeline.Timeline;
+import io.varve.timeline.catalog.NeededFile;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /**
- * Checks that object storage holds what a timeline names.
+ * Checks that object storage holds what metadata names.
  *
  * @param readContents whether to download each segment, or only compare sizes with a listing
  */
 public record Verify(ObjectStore objects, boolean readContents) {
   private static final int PARALLEL_READS = 8;
 
-  /** A committed segment that can't be read as metadata describes it. */
-  public record Fault(String table, Instant bucket, FileRef file, long rows, String cause) {
+  /** A file that can't be read as metadata describes it. */
+  public record Fault(NeededFile needed, String cause) {
+    public FileRef file() {
+      return needed.file();
+    }
+
     @Override
     public String toString() {
-      return "%s at %s, %d rows: %s %s".formatted(table, bucket, rows, file.key(), cause);
+      SegmentSummary segment = needed.segment();
+      String rows = segment == null ? "" : ", " + segment.rows() + " rows";
+      return "%s%s: %s %s".formatted(needed.what(), rows, file().key(), cause);
     }
   }
 
   /**
    * What was checked, and what was wrong.
    *
-   * @param otherObjects uploads that no visible segment lies in: hidden, kept for a backup, or not
-   *     committed. They are no fault.
+   * @param otherObjects uploads that nothing needs: hidden, or not committed. They are no fault.
    */
-  public record Report(
-      long commit,
-      long segments,
-      long bytes,
-      long otherObjects,
-      long otherBytes,
-      List<Fault> faults) {}
+  public record Report(long otherObjects, long otherBytes, List<Fault> faults) {}
 
-  private record Placed(String table, long bucket, StoredSegment segment) {
-    FileRef file() {
-      return segment.file();
-    }
-  }
-
-  /** Files die while we read, so a fault counts only if a later timeline still names the file. */
-  public Report run(Supplier<Timeline> timelines) {
-    Timeline timeline = timelines.get();
-    List<Placed> segments = segmentsOf(timeline).toList();
-    Map<String, Long> sizes =
-        objects.list(ObjectKeys.PREFIX).stream().collect(toMap(ObjectInfo::key, ObjectInfo::size));
-    List<Fault> faults =
-        segments.stream()
-            .gather(Gatherers.mapConcurrent(PARALLEL_READS, placed -> check(placed, sizes)))
-            .flatMap(Optional::stream)
-            .toList();
+  /**
+   * Files die while we read, so a fault counts only if the file is still needed afterwards.
+   *
+   * @param later says what is needed then
+   */
+  public Report run(List<NeededFile> needed, Supplier<List<NeededFile>> later) {
+    Map<String, Long> sizes = sizes();
+    List<Fault> faults = faultsOf(needed, Set.of(), sizes);
     if (!faults.isEmpty()) {
-      Set<FileRef> named = segmentsOf(timelines.get()).map(Placed::file).collect(toSet());
+      Set<FileRef> named = later.get().stream().map(NeededFile::file).collect(toSet());
       faults = faults.stream().filter(fault -> named.contains(fault.file())).toList();
     }
-    segments.forEach(placed -> sizes.remove(placed.file().key()));
+    needed.forEach(each -> sizes.remove(each.file().key()));
     return new Report(
-        timeline.commit(),
-        segments.size(),
-        segments.stream().mapToLong(placed -> placed.file().length()).sum(),
-        sizes.size(),
-        sizes.values().stream().mapToLong(Long::longValue).sum(),
-        faults);
+        sizes.size(), sizes.values().stream().mapToLong(Long::longValue).sum(), faults);
   }
 
-  private static Stream<Placed> segmentsOf(Timeline timeline) {
-    return timeline.tables().stream()
-        .flatMap(table -> table.buckets().stream().flatMap(bucket -> in(table.name(), bucket)));
+  /**
+   * @param condemned the keys of objects that a leader may delete at any moment
+   */
+  List<Fault> faultsOf(List<NeededFile> needed, Set<String> condemned) {
+    return faultsOf(needed, condemned, sizes());
   }
 
-  private static Stream<Placed> in(String table, Bucket bucket) {
-    return bucket.committed().stream().map(e -> new Placed(table, bucket.start(), e.stored()));
+  private List<Fault> faultsOf(
+      List<NeededFile> needed, Set<String> condemned, Map<String, Long> sizes) {
+    Set<FileRef> seen = new HashSet<>();
+    return needed.stream()
+        .filter(each -> seen.add(each.file()))
+        .gather(Gatherers.mapConcurrent(PARALLEL_READS, each -> check(each, condemned, sizes)))
+        .flatMap(Optional::stream)
+        .toList();
   }
 
-  private Optional<Fault> check(Placed placed, Map<String, Long> sizes) {
-    FileRef file = placed.file();
+  private Map<String, Long> sizes() {
+    return objects.list(ObjectKeys.PREFIX).stream()
+        .collect(toMap(ObjectInfo::key, ObjectInfo::size));
+  }
+
+  private Optional<Fault> check(NeededFile needed, Set<String> condemned, Map<String, Long> sizes) {
+    FileRef file = needed.file();
+    SegmentSummary segment = needed.segment();
     Long size = sizes.get(file.key());
     Optional<String> cause = Optional.empty();
     if (size == null) {
       cause = Optional.of("is missing");
+    } else if (condemned.contains(file.key())) {
+      cause = Optional.of("is being deleted");
     } else if (size < file.offset() + file.length()) {
       cause = Optional.of("has %d bytes, not %d".formatted(size, file.offset() + file.length()));
-    } else if (readContents) {
-      cause = checkContents(placed.segment());
+    } else if (readContents && segment != null) {
+      cause = checkContents(file, segment);
     }
-    Instant bucket = Instant.ofEpochMilli(placed.bucket());
-    long rows = placed.segment().summary().rows();
-    return cause.map(why -> new Fault(placed.table(), bucket, file, rows, why));
+    return cause.map(why -> new Fault(needed, why));
   }
 
-  private Optional<String> checkContents(StoredSegment stored) {
+  private Optional<String> checkContents(FileRef file, SegmentSummary expected) {
     try {
       Path copy = Files.createTempFile("varve-verify", null);
       try {
-        FileRef file = stored.file();
         objects.download(file.key(), file.offset(), file.length(), copy);
-        return compare(copy, stored.summary());
+        return compare(copy, expected);
       } finally {
         Files.deleteIfExists(copy);
       }

@@ -62,14 +62,15 @@ record HistoryRoutes(CatalogLink catalog, MetaClient meta) {
     if (commit == null) {
       throw VarveException.badInput("'commit' is required: the table's history lists them");
     }
-    return catalog
-        .write(
-            new Command.Undo(
-                CatalogLink.newRequest(),
-                request.path("table"),
-                commit,
-                request.askedBy(),
-                request.access().includes(Access.ADMIN)))
+    var undo =
+        new Command.Undo(
+            CatalogLink.newRequest(),
+            request.path("table"),
+            commit,
+            request.askedBy(),
+            request.access().includes(Access.ADMIN));
+    return meta.checkUndo(undo.table(), commit)
+        .thenCompose(_ -> catalog.write(undo))
         .thenApply(job -> HttpResponse.json(Map.of("job", job)));
   }
 

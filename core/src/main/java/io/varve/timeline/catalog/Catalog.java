@@ -22,7 +22,7 @@ public final class Catalog {
   static final long MAX_CLOCK_STEP_MILLIS = 2_000;
 
   /** Each incarnation numbers its commits and origins from a multiple of 2^46. */
-  private static final int INCARNATION_SHIFT = 46;
+  static final int INCARNATION_SHIFT = 46;
 
   private static final int FILES_SWEPT_A_TICK = 2_048;
 
@@ -228,12 +228,13 @@ public final class Catalog {
   }
 
   /** See {@link CatalogImage#restored}. */
-  CatalogImage reincarnate(long commitFloor) {
-    // The lost history may have dropped any other backup, and, under the first rules,
-    // deleted files of rejected records.
+  CatalogImage reincarnate(long commitFloor, List<Long> kept) {
+    List<FileBook.Hold> holds =
+        state.files.backups.stream().filter(hold -> kept.contains(hold.commit())).toList();
     state.files.backups =
-        Index.empty(state.files.backups.order())
+        Index.of(state.files.backups.order(), holds)
             .with(new FileBook.Hold(state.commit, state.nextId));
+    // Under the first rules, the lost history may have deleted files of rejected records.
     state.tables.forEach(table ->
         table.streams().forEach(stream -> streams.dropRejectFiles(table.name(), stream.name())));
     long incarnation = (Math.max(state.commit, commitFloor) >> INCARNATION_SHIFT) + 1;

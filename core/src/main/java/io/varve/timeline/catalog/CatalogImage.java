@@ -60,9 +60,15 @@ public final class CatalogImage {
    * with commits and origins above any that the lost history can have issued.
    *
    * @param commitFloor any commit of the latest incarnation that has existed
+   * @param kept the backups whose files the lost history has kept too
    */
-  public CatalogImage restored(long commitFloor) {
-    return new Catalog(this).reincarnate(commitFloor);
+  public CatalogImage restored(long commitFloor, List<Long> kept) {
+    return new Catalog(this).reincarnate(commitFloor, kept);
+  }
+
+  /** The commit that began the incarnation of another. */
+  public static long firstCommitOfIncarnationAt(long commit) {
+    return commit >> Catalog.INCARNATION_SHIFT << Catalog.INCARNATION_SHIFT;
   }
 
   /** A checksum of the whole state, for replicas to compare. It costs as much as a snapshot. */

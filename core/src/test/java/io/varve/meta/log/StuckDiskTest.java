@@ -136,7 +136,7 @@ class StuckDiskTest {
 
     @Override
     public Image image() {
-      throw new UnsupportedOperationException("This log is too short for a snapshot");
+      return _ -> {};
     }
   }
 }

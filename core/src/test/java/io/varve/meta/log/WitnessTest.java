@@ -1,15 +1,23 @@
 package io.varve.meta.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.base.VirtualLoop;
 import io.varve.objects.MemoryObjectStore;
+import io.varve.objects.ObjectStores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class WitnessTest {
   private static final long PAST_KEEP = Witness.KEEP.toMillis() + 1;
@@ -34,11 +42,11 @@ class WitnessTest {
       };
   private final Witness witness = new Witness(objects, clock);
 
-  private Witness.Claim lead(long term, Position logEnd) {
+  private Claim lead(long term, Position logEnd) {
     return requireNonNull(witness.claim(0, term, logEnd, false));
   }
 
-  private static void advance(Witness.Claim claim, long from, long to) {
+  private static void advance(Claim claim, long from, long to) {
     for (long index = from; index <= to; index++) {
       assertThat(
               claim.advance(
@@ -69,9 +77,9 @@ class WitnessTest {
 
   @Test
   void aPausedLeaderIsStoppedEvenAfterItsSuccessorHasSwept() {
-    Witness.Claim old = lead(1, Position.NONE);
+    Claim old = lead(1, Position.NONE);
     advance(old, 1, 3);
-    Witness.Claim next = lead(2, new Position(1, 3));
+    Claim next = lead(2, new Position(1, 3));
     advance(next, 4, 100);
     clock.run(PAST_KEEP);
     next.sweep();
@@ -83,7 +91,7 @@ class WitnessTest {
 
   @Test
   void aCandidateLosesToAMarkWrittenWhileItLooked() {
-    Witness.Claim leader = lead(1, Position.NONE);
+    Claim leader = lead(1, Position.NONE);
     advance(leader, 1, 3);
     beforeNextPut = () -> advance(leader, 4, 4);
 
@@ -93,7 +101,7 @@ class WitnessTest {
 
   @Test
   void aPausedCandidateDoesNotLeadFromThePlaceOfADeletedMark() {
-    Witness.Claim leader = lead(1, Position.NONE);
+    Claim leader = lead(1, Position.NONE);
     advance(leader, 1, 3);
     beforeNextPut =
         () -> {
@@ -109,7 +117,7 @@ class WitnessTest {
 
   @Test
   void aLeaderRecognizesItsOwnMarkAfterALostReply() {
-    Witness.Claim leader = lead(1, Position.NONE);
+    Claim leader = lead(1, Position.NONE);
     loseNextReply = true;
     assertThatThrownBy(() -> leader.advance(new Position(1, 1), 1, List.of()))
         .hasMessage("timed out");
@@ -120,13 +128,13 @@ class WitnessTest {
 
   @Test
   void everyEntryOutlivesItsMarkAndItsLeaderUntilABackupHoldsIt() {
-    Witness.Claim first = lead(1, Position.NONE);
+    Claim first = lead(1, Position.NONE);
     advance(first, 1, 20);
     clock.run(PAST_KEEP);
     advance(first, 21, 30);
     first.sweep();
     advance(first, 31, 40);
-    Witness.Claim second = lead(2, new Position(1, 40));
+    Claim second = lead(2, new Position(1, 40));
     advance(second, 41, 50);
     clock.run(PAST_KEEP);
     second.sweep();
@@ -139,29 +147,131 @@ class WitnessTest {
   }
 
   @Test
-  void aChangeToAnyByteOfAMarkIsNoticed() {
+  void aChangeToAnyByteOfAMarkIsNoticedOrChangesNothingAndTheMarkStillReads() {
     advance(lead(1, Position.NONE), 1, 1);
-    String key = objects.list("meta/witness/").getLast().key();
-    for (int at = 0; at < objects.get(key).length; at++) {
-      byte[] bytes = objects.get(key);
+    Mark sound = witness.read();
+    String key = lastKey();
+    byte[] whole = objects.get(key);
+    for (int at = 0; at < whole.length; at++) {
+      byte[] bytes = whole.clone();
       bytes[at] ^= 1;
-      assertThatThrownBy(() -> Witnessed.decode(key, bytes)).hasMessageContaining("damaged");
+      objects.put(key, bytes);
+
+      assertThat(witness.read()).isEqualTo(sound);
+      if (at < Witnessed.HEAD_BYTES) {
+        assertThat(Witnessed.decode(key, bytes).encode()).isEqualTo(whole);
+      } else {
+        assertThatThrownBy(() -> Witnessed.decode(key, bytes)).hasMessageContaining("damaged");
+      }
     }
   }
 
   @Test
-  void aRestoreEndsTheIncarnationForItsLeaderAndItsLogs() {
-    Witness.Claim leader = lead(1, Position.NONE);
-    advance(leader, 1, 3);
+  void aMarkThatIsWhollyLostIsPassedOnlyOnPurposeAndStopsItsLeader() {
+    Claim old = lead(1, Position.NONE);
+    advance(old, 1, 3);
+    objects.put(lastKey(), new byte[0]);
 
-    Mark seal = witness.seal();
-    assertThat(seal.commit()).isEqualTo(3);
+    Mark unreadable = witness.read();
+    assertThat(unreadable.kind()).isEqualTo(Mark.Kind.UNREADABLE);
+    assertThat(witness.claim(0, 2, new Position(1, 3), false)).isNull();
+    assertThat(witness.claim(0, 2, new Position(1, 1), false, unreadable::equals)).isNull();
+    assertThat(witness.claim(0, 2, new Position(1, 3), false, unreadable::equals)).isNotNull();
+    assertThat(old.advance(new Position(1, 4), 4, List.of())).isFalse();
+  }
+
+  @Test
+  void foreignObjectsAmongTheMarksGiveNoTermTwoLeaders() {
+    Claim old = lead(1, Position.NONE);
+    advance(old, 1, 3);
+    objects.put(lastKey() + ".keep", new byte[1]);
+    objects.put("meta/witness/notes", new byte[1]);
+    objects.put("meta/log/notes", new byte[1]);
+    assertThat(witness.read().commit()).isEqualTo(3);
+    assertThat(witness.entriesAfter(0, 0)).hasSize(3);
+
+    objects.put("meta/witness/0000000000000001000", new byte[9]);
+    Claim next = requireNonNull(witness.claim(0, 2, new Position(1, 3), false, _ -> true));
+
+    assertThat(old.advance(new Position(1, 4), 4, List.of())).isFalse();
+    advance(next, 4, 5);
+    assertThat(witness.read().commit()).isEqualTo(5);
+  }
+
+  @Test
+  void aMarkWhoseEntriesLeaveAGapCarriesTheWholeState(@TempDir Path dir) {
+    Claim leader = lead(1, Position.NONE);
+    advance(leader, 1, 3);
+    var next = List.of(new Witnessed.Entry(3, 5, new byte[] {7}));
+    var later = List.of(new Witnessed.Entry(4, 5, new byte[] {7}));
+    LogStateMachine.Image state = out -> out.write(42);
+
+    assertThat(leader.wayTo(5, next, state, dir.resolve("draft"))).isEqualTo(next);
+    leader.advance(new Position(1, 5), 5, leader.wayTo(5, later, state, dir.resolve("draft")));
+
+    Witnessed.Entry whole = requireNonNull(witness.entriesAfter(0, 0).get(Witnessed.Entry.ANY));
+    assertThat(whole.after()).isEqualTo(5);
+    assertThat(objects.get(new String(whole.bytes(), UTF_8))).containsExactly(42);
+  }
+
+  @Test
+  void aRestoreEndsTheIncarnationForItsLeaderAndItsLogs() {
+    Claim leader = lead(1, Position.NONE);
+    advance(leader, 1, 3);
+    Mark planned = witness.read();
+
+    assertThat(witness.open(Mark.opening(1, 1000), planned::sharesHistoryWith)).isEqualTo(planned);
+
     assertThat(leader.advance(new Position(1, 4), 4, List.of())).isFalse();
     assertThat(witness.claim(0, 2, new Position(1, 4), false)).isNull();
-
-    witness.reopen(seal, 1000);
-    assertThat(witness.claim(0, 2, new Position(1, 4), false)).isNull();
     assertThat(witness.claim(1, 1, Position.NONE, false)).isNotNull();
-    assertThatThrownBy(() -> witness.reopen(seal, 1000)).hasMessageContaining("Another restore");
+    assertThat(witness.open(Mark.opening(1, 1000), planned::sharesHistoryWith)).isNull();
+  }
+
+  @Test
+  void aRestoreWinsAgainstALeaderThatIsAlwaysFirst() {
+    Claim leader = lead(1, Position.NONE);
+    AtomicLong index = new AtomicLong();
+
+    Mark ended =
+        witness.open(
+            Mark.opening(1, 1000),
+            _ -> {
+              clock.run(100);
+              leader.giveWayIfAsked();
+              catchThrowable(() -> advance(leader, index.incrementAndGet(), index.get()));
+              return true;
+            });
+
+    assertThat(requireNonNull(ended).commit()).isPositive();
+    assertThat(leader.advance(new Position(1, 99), 99, List.of())).isFalse();
+  }
+
+  @Test
+  void aLeaderGoesOnIfTheRestoreThatItGaveWayToDies() {
+    Claim leader = lead(1, Position.NONE);
+    objects.put(Witness.GIVE_WAY, new byte[1]);
+    leader.giveWayIfAsked();
+    assertThatThrownBy(() -> advance(leader, 1, 1))
+        .hasMessageContaining("asked the leader to wait");
+
+    clock.run(PAST_KEEP);
+    leader.giveWayIfAsked();
+    advance(leader, 1, 1);
+  }
+
+  @Test
+  void aLeaderExtendsNoChainThatIsNotThere(@TempDir Path dir) throws IOException {
+    var folder = new Witness(ObjectStores.open(dir.toString()), clock);
+    Claim leader = requireNonNull(folder.claim(0, 1, Position.NONE, false));
+    advance(leader, 1, 3);
+    Files.delete(dir.resolve("meta/witness/0000000000000000004")); // As in an earlier copy.
+
+    assertThatThrownBy(() -> advance(leader, 4, 4)).hasMessageContaining("lacks this leader's");
+    assertThat(folder.read().commit()).isEqualTo(2);
+  }
+
+  private String lastKey() {
+    return objects.list("meta/witness/").getLast().key();
   }
 }

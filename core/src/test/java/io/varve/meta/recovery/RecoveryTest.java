@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.varve.base.Clock;
 import io.varve.cluster.metadata.StoredImages;
 import io.varve.cluster.node.Identity;
+import io.varve.meta.Beginnings;
 import io.varve.meta.log.Mark;
 import io.varve.meta.log.Witness;
+import io.varve.meta.recovery.Restore.WouldLose;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.objects.ObjectStore.ObjectInfo;
 import io.varve.schema.TableSchema;
@@ -20,11 +22,11 @@ import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.Catalog;
+import io.varve.timeline.catalog.CatalogImage;
+import io.varve.timeline.catalog.NeededFile;
 import io.varve.timeline.command.Command;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -60,10 +62,17 @@ class RecoveryTest {
     return key;
   }
 
-  private long backUp(Path dir) throws IOException {
+  private long backUp(Path dir) {
     long commit = catalog.timeline().commit();
-    StoredImages.backups(objects).write(commit, catalog.image(), dir.resolve("scratch"));
+    CatalogImage image = catalog.image();
+    apply(new Command.KeepBackup(random.nextLong(), commit, image.timeline().nextOrigin()));
+    StoredImages.backups(objects).write(commit, image, dir.resolve("scratch"));
     return commit;
+  }
+
+  private Verify.Report verify(boolean readContents) {
+    List<NeededFile> needed = NeededFile.in(catalog.image());
+    return new Verify(objects, readContents).run(needed, () -> needed);
   }
 
   private void flipAByte(String key) {
@@ -79,18 +88,18 @@ class RecoveryTest {
     String cut = push();
     String damaged = push();
     objects.put(ObjectKeys.of(session, 99), new byte[7]);
-    assertThat(new Verify(objects, true).run(catalog::timeline).faults()).isEmpty();
+    assertThat(verify(true).faults()).isEmpty();
 
     objects.delete(missing);
     objects.put(cut, Arrays.copyOf(objects.get(cut), 10));
     flipAByte(damaged);
 
-    Verify.Report report = new Verify(objects, true).run(catalog::timeline);
+    Verify.Report report = verify(true);
     assertThat(report.faults())
         .extracting(f -> f.file().key())
         .containsExactly(missing, cut, damaged);
     assertThat(report.otherBytes()).isEqualTo(7);
-    assertThat(new Verify(objects, false).run(catalog::timeline).faults()).hasSize(2);
+    assertThat(verify(false).faults()).hasSize(2);
   }
 
   @Test
@@ -98,20 +107,23 @@ class RecoveryTest {
     objects.delete(push());
     Timeline before = catalog.timeline();
     apply(new Command.DropTable(3, "t"));
-    Iterator<Timeline> timelines = List.of(before, catalog.timeline()).iterator();
 
-    assertThat(new Verify(objects, true).run(timelines::next).faults()).isEmpty();
+    assertThat(
+            new Verify(objects, true)
+                .run(NeededFile.in(before), () -> NeededFile.in(catalog.timeline()))
+                .faults())
+        .isEmpty();
   }
 
   @Test
-  void restorePassesOverADamagedBackupAndSaysSo(@TempDir Path dir) throws IOException {
+  void restorePassesOverADamagedBackupAndSaysSo(@TempDir Path dir) throws WouldLose {
     push();
     long older = backUp(dir);
     push();
     backUp(dir);
     flipAByte(objects.list("meta/backups/").getLast().key());
 
-    RestoreReport report = new Restore(objects, null, true).run();
+    RestoreReport report = new Restore(objects, null, true, false).run(null);
 
     assertThat(report.state().timeline().commit()).isEqualTo(older);
     assertThat(report.unnamed()).hasSize(1);
@@ -121,7 +133,7 @@ class RecoveryTest {
   }
 
   @Test
-  void aRestoreCanChooseItsBackupAndGoElsewhere(@TempDir Path dir) throws IOException {
+  void aRestoreCanChooseItsBackupAndGoElsewhere(@TempDir Path dir) throws WouldLose {
     String kept = push();
     long older = backUp(dir);
     push();
@@ -129,24 +141,22 @@ class RecoveryTest {
     List<ObjectInfo> before = objects.list("");
     MemoryObjectStore elsewhere = new MemoryObjectStore();
 
-    new Restore(objects, older, true).copyTo(elsewhere);
+    new Restore(objects, older, false, false).copyTo(elsewhere);
 
     assertThat(objects.list("")).isEqualTo(before);
     assertThat(elsewhere.list(ObjectKeys.PREFIX)).extracting(ObjectInfo::key).containsExactly(kept);
     assertThat(Identity.storedIn(elsewhere)).isNotNull();
-    assertThat(
-            new Verify(elsewhere, true)
-                .run(StoredImages.beginnings(elsewhere).read(1)::timeline)
-                .segments())
-        .isEqualTo(1);
-    assertThatThrownBy(() -> new Restore(objects, null, true).copyTo(elsewhere))
+    List<NeededFile> copied = NeededFile.in(History.read(elsewhere).latest());
+    assertThat(copied).hasSize(1);
+    assertThat(new Verify(elsewhere, true).run(copied, () -> copied).faults()).isEmpty();
+    assertThatThrownBy(() -> new Restore(objects, null, true, false).copyTo(elsewhere))
         .hasMessageContaining("already holds a cluster");
-    assertThatThrownBy(new Restore(objects, newer + 1, true)::run)
+    assertThatThrownBy(() -> new Restore(objects, newer + 1, false, false).run(null))
         .hasMessageContaining(List.of(newer, older).toString());
   }
 
   @Test
-  void aBackupIsReadFromABucketThatListsOnlyWholeFolders(@TempDir Path dir) throws IOException {
+  void aBackupIsReadFromABucketThatListsOnlyWholeFolders(@TempDir Path dir) throws WouldLose {
     var express =
         new MemoryObjectStore() {
           @Override
@@ -158,29 +168,28 @@ class RecoveryTest {
     StoredImages.backups(express)
         .write(catalog.timeline().commit(), catalog.image(), dir.resolve("scratch"));
 
-    assertThat(new Restore(express, null, true).run().state().timeline().tables()).hasSize(1);
+    assertThat(new Restore(express, null, true, false).run(null).state().timeline().tables())
+        .hasSize(1);
   }
 
   @Test
-  void aPreviewOrAMissingBackupChangesNothing(@TempDir Path dir) throws IOException {
+  void aPreviewOrAMissingBackupChangesNothing(@TempDir Path dir) throws WouldLose {
     Mark before = witness.read();
-    assertThatThrownBy(new Restore(objects, null, true)::run)
+    assertThatThrownBy(() -> new Restore(objects, null, true, false).run(null))
         .hasMessageContaining("no readable backup");
     backUp(dir);
-    new Restore(objects, null, true).preview();
+    new Restore(objects, null, true, false).preview();
 
     assertThat(witness.read()).isEqualTo(before);
   }
 
   @Test
-  void aRestoreThatWasCutShortRunsAgainAndASecondReusesNoNumber(@TempDir Path dir)
-      throws IOException {
+  void aSecondRestoreReusesNoNumber(@TempDir Path dir) throws WouldLose {
     backUp(dir);
-    witness.seal();
-    new Restore(objects, null, true).run();
-    Timeline first = StoredImages.beginnings(objects).read(1).timeline();
-    new Restore(objects, null, true).run();
-    Timeline second = StoredImages.beginnings(objects).read(2).timeline();
+    new Restore(objects, null, true, false).run(null);
+    Timeline first = new Beginnings(objects).read(witness.read()).timeline();
+    new Restore(objects, null, true, false).run(null);
+    Timeline second = new Beginnings(objects).read(witness.read()).timeline();
 
     assertThat(second.commit()).isGreaterThan(first.commit());
     assertThat(second.nextOrigin()).isGreaterThan(first.nextOrigin());

@@ -92,14 +92,14 @@ final class FileRulesTest extends RaceSetting {
     world.collectAfterGrace();
     Timeline lost = world.follower;
 
-    CatalogImage restored = World.image(World.bytes(backup)).restored(lost.commit());
+    CatalogImage restored = World.image(World.bytes(backup)).restored(lost.commit(), List.of());
     world.catalog = new Catalog(restored);
     world.follower = restored.timeline();
     shows(0, 100);
     assertThat(world.follower.commit()).isGreaterThan(lost.commit());
     assertThat(world.follower.nextOrigin()).isGreaterThan(lost.nextOrigin());
     assertThat(world.follower.nodes()).isEmpty();
-    assertThat(backup.restored(restored.timeline().commit()).timeline().commit())
+    assertThat(backup.restored(restored.timeline().commit(), List.of()).timeline().commit())
         .isGreaterThan(world.follower.nextOrigin());
     world.refuses(new CommitReplace(lostLock, null), Reason.FENCED);
     world.refuses(world.lockOf(THE_HOUR, lost.commit()), Reason.CONFLICT);

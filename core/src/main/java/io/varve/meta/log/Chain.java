@@ -1,0 +1,121 @@
+package io.varve.meta.log;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.objects.NumberedKey;
+import io.varve.objects.ObjectStore;
+import io.varve.objects.ObjectStore.ObjectInfo;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Witness}'s marks as numbered objects. All methods block. */
+record Chain(ObjectStore objects) {
+  static final String PREFIX = "meta/witness/";
+
+  private static final int PARALLEL_READS = 16;
+
+  /**
+   * The chain's end.
+   *
+   * @param number of the last object
+   * @param readable the number of the last object that can be read, or 0
+   * @param mayFollowAGap whether the entries in storage may not lead to the mark's commit
+   */
+  record End(long number, long readable, Mark mark, boolean mayFollowAGap) {}
+
+  /** The marks in order, without whatever else lies among them. */
+  List<ObjectInfo> list() {
+    return objects.list(PREFIX).stream().filter(object -> numberOf(object) > 0).toList();
+  }
+
+  /** Leaves the entries out, which may be too large to read in an election's time. */
+  End end() {
+    List<ObjectInfo> marks = list();
+    if (marks.isEmpty()) {
+      return new End(0, 0, Mark.NEW_CLUSTER, false);
+    }
+    long last = numberOf(marks.getLast());
+    for (ObjectInfo object : marks.reversed()) {
+      Witnessed.Head head = headOf(object);
+      if (head != null) {
+        return numberOf(object) == last
+            ? new End(last, last, head.mark(), head.mayFollowAGap())
+            : new End(last, numberOf(object), head.mark().beforeDamage(), true);
+      }
+    }
+    return new End(last, 0, Mark.NEW_CLUSTER.beforeDamage(), true);
+  }
+
+  /** Returns whichever mark has that number afterwards, or null if that is damaged. */
+  @Nullable Witnessed occupy(long number, Witnessed mark) {
+    String key = key(number);
+    return objects.putIfAbsent(key, mark.encode())
+        ? mark
+        : unlessDamaged(() -> Witnessed.decode(key, objects.get(key)));
+  }
+
+  /** Whether the storage is a folder that lacks this mark, which costs no request to find out. */
+  boolean folderLacks(long number) {
+    return number > 0 && objects.localFile(key(number)).filter(Files::notExists).isPresent();
+  }
+
+  boolean has(long number) {
+    return objects.has(key(number));
+  }
+
+  void delete(long number) {
+    objects.delete(key(number));
+  }
+
+  /** Reads marks, or objects of the {@link Archive}, and leaves out the damaged and the deleted. */
+  List<Witnessed> readAll(List<ObjectInfo> stored) {
+    return stored.stream()
+        .gather(Gatherers.mapConcurrent(PARALLEL_READS, this::readIfWhole))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  Optional<Witnessed> readIfWhole(ObjectInfo object) {
+    try {
+      return Optional.of(
+          Witnessed.decode(
+              object.key(), objects.get(object.key(), 0, Math.toIntExact(object.size()))));
+    } catch (VarveException e) {
+      if (e.code() != ErrorCode.DAMAGED && e.code() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  static long numberOf(ObjectInfo mark) {
+    return NumberedKey.numberOf(PREFIX, mark.key());
+  }
+
+  private Witnessed.@Nullable Head headOf(ObjectInfo object) {
+    int length = (int) Math.min(object.size(), Witnessed.HEAD_BYTES);
+    return length == 0
+        ? null
+        : unlessDamaged(
+            () -> Witnessed.decodeHead(object.key(), objects.get(object.key(), 0, length)));
+  }
+
+  private static <T> @Nullable T unlessDamaged(Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (VarveException e) {
+      if (e.code() != ErrorCode.DAMAGED) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  private static String key(long number) {
+    return new NumberedKey(number).in(PREFIX);
+  }
+}

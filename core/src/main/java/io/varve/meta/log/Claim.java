@@ -1,0 +1,156 @@
+package io.varve.meta.log;
+
+import io.varve.base.Clock;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.meta.log.Mark.Kind;
+import io.varve.objects.ObjectStore;
+import io.varve.objects.ObjectStore.ObjectInfo;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * The right to extend the {@link Witness}'s chain. One thread may advance it while another sweeps.
+ * All methods that touch storage block.
+ */
+final class Claim {
+  private static final Duration KEEP_CLAIMS = Duration.ofDays(30);
+
+  private record Link(long number, Witnessed stored) {
+    Mark mark() {
+      return stored.mark();
+    }
+  }
+
+  private record Superseded(Link link, long atNanos) {}
+
+  private final ObjectStore objects;
+  private final Chain chain;
+  private final Archive archive;
+  private final Clock clock;
+  private final Link claim;
+  private final long claimedAt;
+  private final Queue<Superseded> superseded = new ConcurrentLinkedQueue<>();
+  private volatile long givesWayUntil;
+  private Link last;
+  private boolean mayFollowAGap;
+  private long archivedThrough;
+  private boolean sweptPredecessors;
+
+  Claim(ObjectStore objects, Clock clock, Chain.End claimed) {
+    this.objects = objects;
+    this.chain = new Chain(objects);
+    this.archive = new Archive(objects);
+    this.clock = clock;
+    this.claim = new Link(claimed.number(), new Witnessed(claimed.mark(), List.of()));
+    this.last = claim;
+    this.mayFollowAGap = claimed.mayFollowAGap();
+    this.claimedAt = clock.nanos();
+    this.givesWayUntil = claimedAt;
+  }
+
+  long term() {
+    return claim.mark().leaderTerm();
+  }
+
+  boolean isBackedBy(Position logEnd) {
+    return !logEnd.isBehind(claim.mark().position());
+  }
+
+  /**
+   * What the next mark must carry for storage to hold an unbroken way to a commit: the entries if
+   * they lead there from the last mark, and otherwise the whole state, which this stores.
+   */
+  List<Witnessed.Entry> wayTo(
+      long commit, List<Witnessed.Entry> entries, LogStateMachine.Image state, Path scratch) {
+    long reached = last.mark().commit();
+    for (Witnessed.Entry entry : entries) {
+      reached = entry.before() == reached ? entry.after() : reached;
+    }
+    return reached == commit && !mayFollowAGap
+        ? entries
+        : List.of(archive.addState(commit, state, scratch));
+  }
+
+  /** Records a committed entry of this term. False means that another has taken over for good. */
+  boolean advance(Position position, long commit, List<Witnessed.Entry> entries) {
+    Witnessed next = new Witnessed(claim.mark().advancedTo(position, commit), entries);
+    while (!last.mark().equals(next.mark())) {
+      long number = last.number() + 1;
+      requireTurn(number);
+      Witnessed found = chain.occupy(number, next);
+      if (found == null || !found.mark().writer().equals(claim.mark().writer())) {
+        return false;
+      }
+      if (last.mark().kind() == Kind.PROGRESS) {
+        superseded.add(new Superseded(last, clock.nanos()));
+      }
+      last = new Link(number, found);
+    }
+    mayFollowAGap = false;
+    return true;
+  }
+
+  /** A place that is taken is always looked at, since that is how a leader learns of its end. */
+  private void requireTurn(long number) {
+    String obstacle =
+        chain.folderLacks(number - 1)
+            ? "The folder lacks this leader's last mark. Check that the share is mounted."
+            : clock.nanos() - givesWayUntil < 0 ? "A restore has asked the leader to wait." : "";
+    if (!obstacle.isEmpty() && !chain.has(number)) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, obstacle);
+    }
+  }
+
+  /** Leaves the next place free for a while, if a restore has asked for that. */
+  void giveWayIfAsked() {
+    if (objects.has(Witness.GIVE_WAY)) {
+      givesWayUntil = clock.nanos() + Witness.MAX_VISIT.toNanos();
+      objects.delete(Witness.GIVE_WAY);
+    }
+  }
+
+  /** Deletes the marks that no reader needs any more. */
+  void sweep() {
+    for (Superseded old; (old = superseded.peek()) != null && isOld(old.atNanos()); ) {
+      if (old.link().number() > archivedThrough) {
+        List<Link> due = superseded.stream().map(Superseded::link).toList();
+        archive.add(due.stream().map(Link::stored).toList());
+        archivedThrough = due.getLast().number();
+      }
+      chain.delete(old.link().number());
+      superseded.remove();
+    }
+    if (!sweptPredecessors && isOld(claimedAt)) {
+      sweepPredecessors();
+      sweptPredecessors = true;
+    }
+  }
+
+  private void sweepPredecessors() {
+    long horizon = clock.wallMillis() - KEEP_CLAIMS.toMillis();
+    List<Witnessed> progress = new ArrayList<>();
+    List<String> needless = new ArrayList<>();
+    for (ObjectInfo info : chain.list()) {
+      if (Chain.numberOf(info) < claim.number()) {
+        var stored = chain.readIfWhole(info).filter(each -> each.mark().kind() == Kind.PROGRESS);
+        stored
+            .filter(each -> each.mark().incarnation() == claim.mark().incarnation())
+            .ifPresent(progress::add);
+        if (stored.isPresent() || info.modified().toEpochMilli() < horizon) {
+          needless.add(info.key());
+        }
+      }
+    }
+    archive.add(progress);
+    needless.forEach(objects::delete);
+  }
+
+  private boolean isOld(long nanos) {
+    return clock.nanos() - nanos > Witness.KEEP.toNanos();
+  }
+}

@@ -1,0 +1,118 @@
+package io.varve.meta.recovery;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
+
+import io.varve.base.Clock;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.cluster.metadata.StoredImages;
+import io.varve.cluster.node.Identity;
+import io.varve.meta.log.Mark;
+import io.varve.meta.log.Witness;
+import io.varve.objects.ObjectStore;
+import io.varve.objects.ObjectStore.ObjectInfo;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.ObjectKeys;
+import io.varve.timeline.catalog.CatalogImage;
+import io.varve.timeline.catalog.NeededFile;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Gatherers;
+
+/**
+ * Makes a new cluster from a state and its files. The target holds no cluster until the last step,
+ * and a second run goes on where the first one stopped.
+ */
+record Copy(ObjectStore source, ObjectStore target) {
+  private static final int PARALLEL_COPIES = 8;
+
+  /** Says whose files an unfinished copy has, since clusters name theirs alike. */
+  private static final String ORIGIN = "meta/copy-of";
+
+  /** Fails unless the target is empty, or holds an unfinished copy of this cluster. */
+  void requireRoom() {
+    if (!new Witness(target, Clock.SYSTEM).isBlank()) {
+      throw holdsACluster();
+    }
+    boolean room =
+        target.has(ORIGIN)
+            ? Arrays.equals(target.get(ORIGIN), origin())
+            : target.list("meta/").isEmpty() && target.list(ObjectKeys.PREFIX).isEmpty();
+    if (!room) {
+      throw new VarveException(
+          ErrorCode.CONFLICT, "The other location is not empty, and holds no copy to go on with");
+    }
+  }
+
+  /**
+   * @param last the source's last mark
+   * @param accepted the faults that the source has
+   */
+  void make(CatalogImage state, Mark last, List<Verify.Fault> accepted) {
+    target.putIfAbsent(ORIGIN, origin());
+    requireRoom();
+    List<NeededFile> needed = NeededFile.in(state);
+    copyFiles(needed.stream().map(each -> each.file().key()).collect(toSet()));
+    Set<FileRef> excused = accepted.stream().map(Verify.Fault::file).collect(toSet());
+    List<Verify.Fault> lacking =
+        new Verify(target, false)
+            .faultsOf(needed, Set.of()).stream()
+                .filter(fault -> !excused.contains(fault.file()))
+                .toList();
+    if (!lacking.isEmpty()) {
+      throw new VarveException(
+          ErrorCode.DAMAGED,
+          "The copy lacks %d files, such as %s. If a running cluster has deleted them meanwhile, run this again."
+              .formatted(lacking.size(), lacking.getFirst()));
+    }
+    Opening.store(StoredImages.backups(target), state);
+    Identity.establishIn(target, null);
+    Opening opening = new Opening(target, last, state, List.of());
+    if (opening.make(Mark.NEW_CLUSTER, Mark.NEW_CLUSTER::equals) == null) {
+      throw holdsACluster();
+    }
+    target.delete(ORIGIN);
+  }
+
+  private byte[] origin() {
+    return String.valueOf(Identity.readableIn(source)).getBytes(UTF_8);
+  }
+
+  private static VarveException holdsACluster() {
+    return new VarveException(
+        ErrorCode.CONFLICT,
+        "The other location already holds a cluster. If an earlier copy made it, that is complete.");
+  }
+
+  private void copyFiles(Set<String> keys) {
+    Map<String, Long> copied =
+        target.list(ObjectKeys.PREFIX).stream().collect(toMap(ObjectInfo::key, ObjectInfo::size));
+    source.list(ObjectKeys.PREFIX).stream()
+        .filter(each -> keys.contains(each.key()))
+        .filter(each -> copied.getOrDefault(each.key(), -1L) != each.size())
+        .gather(Gatherers.mapConcurrent(PARALLEL_COPIES, this::copy))
+        .forEach(_ -> {});
+  }
+
+  /** False if the object is gone. */
+  private boolean copy(ObjectInfo object) {
+    Path scratch = Opening.scratch();
+    try {
+      source.download(object.key(), 0, object.size(), scratch);
+      target.put(object.key(), scratch);
+      return true;
+    } catch (VarveException e) {
+      if (e.code() == ErrorCode.NOT_FOUND) {
+        return false;
+      }
+      throw e;
+    } finally {
+      scratch.toFile().delete();
+    }
+  }
+}

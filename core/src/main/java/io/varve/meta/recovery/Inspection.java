@@ -1,0 +1,75 @@
+package io.varve.meta.recovery;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.cluster.metadata.StoredImages;
+import io.varve.cluster.metadata.StoredImages.Stored;
+import io.varve.meta.Beginnings;
+import io.varve.meta.log.Mark;
+import io.varve.objects.ObjectStore;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.catalog.NeededFile;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Everything that a query, an undo, a snapshot, a replay or a restore may read.
+ *
+ * @param problems what is wrong with the objects of metadata itself
+ */
+public record Inspection(
+    Timeline timeline, List<NeededFile> files, List<Stored> backups, Set<String> problems) {
+
+  /** Reads the history and each of its backups. */
+  public static Inspection of(ObjectStore objects, Timeline timeline) {
+    List<NeededFile> files = new ArrayList<>(NeededFile.in(timeline));
+    List<Stored> backups = new ArrayList<>();
+    Set<String> problems = new LinkedHashSet<>();
+    note(
+        problems,
+        () -> {
+          History history = History.read(objects);
+          problems.addAll(history.skipped());
+          if (!history.isWhole()) {
+            problems.add(gapIn(history));
+          }
+          files.addAll(NeededFile.in(history.latest()));
+          files.addAll(NeededFile.byLocksIn(history.latest()));
+          backups.addAll(history.backups());
+          new Beginnings(objects).check(history.last());
+        });
+    for (Stored backup : backups) {
+      Set<String> own = new LinkedHashSet<>();
+      note(
+          own,
+          () ->
+              NeededFile.in(History.readBackup(objects, backup).image())
+                  .forEach(
+                      file -> files.add(file.within("the backup of commit " + backup.number()))));
+      if (!own.isEmpty() && StoredImages.backups(objects).has(backup.number())) {
+        problems.addAll(own);
+      }
+    }
+    return new Inspection(timeline, files, backups, problems);
+  }
+
+  private static String gapIn(History history) {
+    return history.last().kind() == Mark.Kind.UNREADABLE
+        ? "The last object in meta/witness/ is damaged"
+        : "The log in object storage leads to commit %d, and not on to %d. A new backup ends that"
+            .formatted(history.latest().timeline().commit(), history.last().commit());
+  }
+
+  private static void note(Set<String> problems, Runnable check) {
+    try {
+      check.run();
+    } catch (VarveException e) {
+      if (e.code() == ErrorCode.UNAVAILABLE) {
+        throw e; // An outage says nothing about the object.
+      }
+      problems.add(e.getMessage());
+    }
+  }
+}

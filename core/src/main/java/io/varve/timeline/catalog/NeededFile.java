@@ -1,0 +1,102 @@
+package io.varve.timeline.catalog;
+
+import io.varve.segment.SegmentSummary;
+import io.varve.timeline.Bucket;
+import io.varve.timeline.Entry;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.Job;
+import io.varve.timeline.Timeline;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file that something may come to read.
+ *
+ * @param what says to an operator what it holds, and for whom
+ * @param segment null if it is no segment
+ */
+public record NeededFile(String what, FileRef file, @Nullable SegmentSummary segment) {
+  /** What queries on a timeline read. */
+  public static List<NeededFile> in(Timeline timeline) {
+    return in("", timeline);
+  }
+
+  /** All that outlives a restore: tables, snapshots, history, rejected records and jobs. */
+  public static List<NeededFile> in(CatalogImage image) {
+    State state = image.thaw();
+    List<NeededFile> files = new ArrayList<>(in(image.timeline()));
+    state.snapshots.forEach(snapshot ->
+        files.addAll(
+            in(
+                "snapshot " + snapshot.name() + " of ",
+                Objects.requireNonNull(state.named.find(snapshot.commit())))));
+    state.histories.forEach(
+        history -> history.revisions().forEach(revision -> files.addAll(in(history, revision))));
+    for (RejectBook book : state.rejectBooks) {
+      String what = "rejected records of stream " + book.stream() + " of " + book.table();
+      book.files().forEach(kept -> files.add(new NeededFile(what, kept.file(), null)));
+    }
+    for (Job job : state.jobs) {
+      FileRef request = job.spec().request();
+      if (request != null && !job.finished()) {
+        files.add(new NeededFile("the request of job " + job.id(), request, null));
+      }
+    }
+    return files;
+  }
+
+  /** What running replaces read, and have staged. */
+  public static List<NeededFile> byLocksIn(CatalogImage image) {
+    List<NeededFile> files = new ArrayList<>();
+    image
+        .timeline()
+        .locks()
+        .forEach(lock -> {
+          String whose = "replace " + lock.id() + " of ";
+          files.addAll(in(whose, image.input(lock.id())));
+          files.addAll(in(whose + lock.table(), lock.staged()));
+        });
+    return files;
+  }
+
+  /** What undoing a commit of a table would bring back. Empty if there is no such commit. */
+  public static List<NeededFile> byUndoIn(CatalogImage image, String table, long commit) {
+    for (TableHistory history : image.thaw().histories) {
+      TableHistory.Revision revision = history.revisionIndex().find(commit);
+      if (revision != null && history.name().equals(table)) {
+        return in(history, revision);
+      }
+    }
+    return List.of();
+  }
+
+  /** The same file, as part of something else. */
+  public NeededFile within(String whole) {
+    return new NeededFile(whole + ": " + what, file, segment);
+  }
+
+  private static List<NeededFile> in(TableHistory history, TableHistory.Revision revision) {
+    return in(
+        "the undo of commit " + revision.commit() + " of " + history.name(), revision.before());
+  }
+
+  private static List<NeededFile> in(String whose, Timeline timeline) {
+    return timeline.tables().stream()
+        .flatMap(table -> in(whose + table.name(), table.buckets()).stream())
+        .toList();
+  }
+
+  private static List<NeededFile> in(String whose, List<Bucket> buckets) {
+    List<NeededFile> files = new ArrayList<>();
+    for (Bucket bucket : buckets) {
+      String what = whose + " at " + Instant.ofEpochMilli(bucket.start());
+      for (Entry entry : bucket.committed()) {
+        files.add(new NeededFile(what, entry.stored().file(), entry.stored().summary()));
+      }
+    }
+    return files;
+  }
+}

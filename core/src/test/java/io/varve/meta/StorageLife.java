@@ -1,0 +1,463 @@
+package io.varve.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.Interval;
+import io.varve.base.VarveException;
+import io.varve.base.VirtualLoop;
+import io.varve.cluster.metadata.StoredImages;
+import io.varve.meta.log.Mark;
+import io.varve.meta.log.Witness;
+import io.varve.meta.recovery.History;
+import io.varve.meta.recovery.Inspection;
+import io.varve.meta.recovery.Restore;
+import io.varve.meta.recovery.RestoreReport;
+import io.varve.meta.recovery.Verify;
+import io.varve.objects.InterruptedStore;
+import io.varve.objects.MemoryObjectStore;
+import io.varve.objects.ObjectStore;
+import io.varve.objects.ObjectStore.ObjectInfo;
+import io.varve.schema.TableSchema;
+import io.varve.segment.EncodedSegment;
+import io.varve.segment.SampleRows;
+import io.varve.segment.SegmentWriter;
+import io.varve.timeline.Change;
+import io.varve.timeline.FileRef;
+import io.varve.timeline.Node;
+import io.varve.timeline.ObjectKeys;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.catalog.CatalogImage;
+import io.varve.timeline.catalog.NeededFile;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One seed's steps on a cluster's storage, and a model of what that must hold after each. */
+final class StorageLife {
+  private static final TableSchema SCHEMA = SampleRows.schema(List.of());
+  private static final EncodedSegment SEGMENT =
+      SegmentWriter.write(SCHEMA, SampleRows.random(new Random(1), 3, 0));
+  private static final Interval BUCKET =
+      SCHEMA.segmentGranularity().bucketOf(SEGMENT.summary().minTime());
+
+  private final Random random;
+  private final Path dir;
+  private final VirtualLoop time = new VirtualLoop();
+  private final MemoryObjectStore objects = new MemoryObjectStore(time);
+  private final List<String> story = new ArrayList<>();
+
+  /** The model: by commit, the last being current. Going back forgets all after a backup. */
+  private final TreeMap<Long, Contents> model = new TreeMap<>();
+
+  private StoredLeader leader;
+  private long session;
+  private long uploads;
+
+  /** The keys of the table's files, of each correction's input, and of each snapshot's files. */
+  private record Contents(
+      List<String> table, Map<Long, Undoable> history, Map<Long, List<String>> snapshots) {
+    Contents with(List<String> files) {
+      return new Contents(files, history, snapshots);
+    }
+
+    List<String> all() {
+      List<String> keys = new ArrayList<>(table);
+      history.values().forEach(each -> keys.addAll(each.input()));
+      snapshots.values().forEach(keys::addAll);
+      return keys;
+    }
+  }
+
+  private record Undoable(List<String> input, String output) {}
+
+  StorageLife(long seed, Path dir) {
+    this.random = new Random(seed);
+    this.dir = dir;
+    leader = new StoredLeader(objects, time, null, dir, seed);
+    model.put(0L, new Contents(List.of(), Map.of(), Map.of()));
+    openSession();
+    done(new Command.PutTable(random.nextLong(), "t", SCHEMA));
+    time.run(0);
+  }
+
+  List<String> story() {
+    return story;
+  }
+
+  void step() {
+    switch (random.nextInt(16)) {
+      case 0, 1 -> push();
+      case 2, 3 -> correct();
+      case 4 -> undo();
+      case 5 -> nameOrDropSnapshot();
+      case 6 -> note("backup " + leader.backUp());
+      case 7 -> pass(random.nextInt(100_000));
+      case 8 -> pushIntoAnOutage();
+      case 9 -> loseDiskAndRestore();
+      case 10, 11 -> goBack();
+      case 12 -> copy();
+      case 13 -> loseAFileForAWhile();
+      case 14 -> damageMetadataForAWhile();
+      default -> merge();
+    }
+  }
+
+  /** Storage alone gives the model's contents, and so does each backup that it lists. */
+  void check() {
+    History history = History.read(objects);
+    assertThat(history.isWhole()).as("the way to the last commit").isTrue();
+    assertHolds(objects, history.latest(), now());
+    assertHolds(objects, leader.image(), now());
+    assertThat(history.backups()).isNotEmpty();
+    for (StoredImages.Stored backup : history.backups()) {
+      assertHolds(
+          objects, StoredImages.backups(objects).read(backup.number()), at(backup.number()));
+    }
+    assertThat(verify()).isEmpty();
+  }
+
+  private static void assertHolds(ObjectStore storage, CatalogImage image, Contents expected) {
+    assertThat(keysIn(image.timeline())).containsExactlyInAnyOrderElementsOf(expected.table());
+    assertThat(image.history("t").changes().stream().map(Change::commit))
+        .containsExactlyInAnyOrderElementsOf(expected.history().keySet());
+    assertThat(image.snapshots().snapshots()).hasSameSizeAs(expected.snapshots().keySet());
+    expected
+        .snapshots()
+        .forEach((commit, keys) ->
+            assertThat(keysIn(image.input(commit))).containsExactlyInAnyOrderElementsOf(keys));
+    assertThat(expected.all()).as("files of " + image.timeline().commit()).allMatch(storage::has);
+  }
+
+  private static List<String> keysIn(Timeline timeline) {
+    return NeededFile.in(timeline).stream().map(each -> each.file().key()).toList();
+  }
+
+  private List<String> verify() {
+    Inspection found = Inspection.of(objects, leader.image().timeline());
+    List<String> faults = new ArrayList<>(found.problems());
+    new Verify(objects, false)
+        .run(found.files(), found::files)
+        .faults()
+        .forEach(fault -> faults.add(fault.file().key()));
+    return faults;
+  }
+
+  // Ordinary work
+
+  private void push() {
+    StoredSegment segment = upload();
+    leader.submit(pushOf(segment));
+    record(now().with(plus(now().table(), List.of(segment.file().key()))));
+    note("push");
+  }
+
+  private Command pushOf(StoredSegment segment) {
+    long table = leader.image().timeline().requireTable("t").id();
+    var batch = new Command.Batch(null, 0, 0, List.of(segment));
+    return new Command.Push(random.nextLong(), "t", table, List.of(batch));
+  }
+
+  private void correct() {
+    long lock =
+        done(new Command.LockReplace(random.nextLong(), "t", BUCKET, null, Duration.ofMinutes(1)));
+    StoredSegment output = upload();
+    leader.submit(new Command.StagePart(lock, 0, List.of(output)));
+    leader.submit(new Command.CommitReplace(lock, null));
+    String key = output.file().key();
+    Map<Long, Undoable> history = new TreeMap<>(now().history());
+    history.put(commit(), new Undoable(now().table(), key));
+    record(new Contents(List.of(key), history, now().snapshots()));
+    note("correction");
+  }
+
+  /** Rewrites the latest push, whose file then dies unless something keeps it. */
+  private void merge() {
+    push();
+    pass(random.nextInt(3) * 20_000);
+    var entry =
+        leader.image().timeline().requireTable("t").buckets().getFirst().committed().getLast();
+    StoredSegment output = upload();
+    var swap = new Command.Swap(BUCKET.start(), List.of(entry.key()), List.of(output));
+    leader.submit(new Command.Merge(random.nextLong(), "t", List.of(swap)));
+    record(now().with(swapped(entry.stored().file().key(), List.of(output.file().key()))));
+    note("merge");
+  }
+
+  private void undo() {
+    TreeMap<Long, Undoable> history = new TreeMap<>(now().history());
+    Map.Entry<Long, Undoable> last = history.pollLastEntry();
+    if (last != null) {
+      done(new Command.Undo(random.nextLong(), "t", last.getKey(), "someone", false));
+      List<String> table = swapped(last.getValue().output(), last.getValue().input());
+      record(new Contents(table, history, now().snapshots()));
+      note("undo");
+    }
+  }
+
+  private void nameOrDropSnapshot() {
+    Map<Long, List<String>> snapshots = Map.of();
+    if (now().snapshots().isEmpty()) {
+      snapshots = Map.of(done(new Command.PutSnapshot(random.nextLong(), "s")), now().table());
+    } else {
+      done(new Command.DropSnapshot(random.nextLong(), "s"));
+    }
+    record(new Contents(now().table(), now().history(), snapshots));
+    note("snapshot");
+  }
+
+  private void pass(long millis) {
+    time.run(millis);
+    note("time");
+  }
+
+  // Faults
+
+  /** The entry is in the replica's snapshot and in no mark, until the next run acknowledges it. */
+  private void pushIntoAnOutage() {
+    StoredSegment segment = upload();
+    objects.setFailing(true);
+    assertThat(catchThrowable(() -> leader.submit(pushOf(segment)))).isNotNull();
+    objects.setFailing(false);
+    leader = new StoredLeader(objects, time, leader.kill(), dir, random.nextLong());
+    record(now().with(plus(now().table(), List.of(segment.file().key()))));
+    note("unacknowledged push");
+  }
+
+  private void loseDiskAndRestore() {
+    leader.kill();
+    Mark still = last();
+    Runnable meanwhile = random.nextBoolean() ? this::kill : this::overtakeWithoutDisks;
+    Throwable failure =
+        catchThrowable(() -> new Restore(stoppedBy(meanwhile), null, true, false).run(still));
+    if (last().equals(still)) {
+      assertThat(failure).hasMessage("killed");
+      restore(new Restore(objects, null, true, false));
+    }
+    resumeIfRestored(commit());
+    note("restored");
+  }
+
+  private void overtakeWithoutDisks() {
+    restore(new Restore(objects, null, true, false));
+    leader = new StoredLeader(objects, time, null, dir, random.nextLong());
+    openSession();
+    push();
+    note("overtaken");
+  }
+
+  private void goBack() {
+    long backup = anyBackup();
+    long[] reached = {backup};
+    Runnable overtake =
+        () -> {
+          resumeIfRestored(backup);
+          reached[0] = anyBackup();
+          restore(new Restore(objects, reached[0], false, false));
+          resumeIfRestored(reached[0]);
+          push();
+          note("overtaken");
+        };
+    Runnable pause =
+        () -> {
+          resumeIfRestored(backup);
+          merge();
+          pass(random.nextBoolean() ? 130_000 : 800_000);
+        };
+    Runnable meanwhile = anyOf(List.of(this::kill, overtake, pause));
+    Throwable failure =
+        catchThrowable(() -> new Restore(stoppedBy(meanwhile), backup, false, false).run(null));
+    requireNoBug(failure);
+    if (resumeIfRestored(backup)) {
+      note("went back");
+    }
+  }
+
+  private void copy() {
+    MemoryObjectStore target = new MemoryObjectStore(time);
+    Long backup = random.nextBoolean() ? anyBackup() : null;
+    if (backup == null) {
+      push(); // A file that no backup keeps.
+    }
+    Contents expected = backup == null ? now() : at(backup);
+    Restore restore = new Restore(objects, backup, backup == null, false);
+    Runnable slowCopy =
+        () -> {
+          if (!objects.list("meta/holds/").isEmpty()) {
+            mergeAllPushedAndWait();
+          }
+        };
+    var stopped =
+        new InterruptedStore(target, random.nextInt(20), anyOf(List.of(this::kill, slowCopy)));
+    Throwable failure = catchThrowable(() -> restore.copyTo(stopped));
+    if (failure != null) {
+      assertThat(failure).hasMessage("killed");
+      if (new Witness(target, time).isBlank()) {
+        assertThat(catchThrowable(() -> restore.copyTo(target))).isNull();
+      }
+    }
+    History copied = History.read(target);
+    assertThat(copied.isWhole()).isTrue();
+    assertHolds(target, copied.latest(), expected);
+    note("copied");
+  }
+
+  private void mergeAllPushedAndWait() {
+    correct();
+    undo();
+    List<String> inputs = new ArrayList<>(now().table());
+    now().history().values().forEach(each -> inputs.remove(each.output()));
+    for (var bucket : leader.image().timeline().requireTable("t").buckets()) {
+      for (var entry : bucket.committed()) {
+        if (inputs.contains(entry.stored().file().key())) {
+          StoredSegment output = upload();
+          var swap = new Command.Swap(BUCKET.start(), List.of(entry.key()), List.of(output));
+          leader.submit(new Command.Merge(random.nextLong(), "t", List.of(swap)));
+          record(now().with(swapped(entry.stored().file().key(), List.of(output.file().key()))));
+        }
+      }
+    }
+    pass(200_000);
+  }
+
+  private void loseAFileForAWhile() {
+    if (!now().all().isEmpty()) {
+      String key = anyOf(now().all());
+      Mark before = last();
+      objects.delete(key);
+
+      assertThat(verify()).containsExactly(key);
+      Restore restore = new Restore(objects, null, true, false);
+      assertThat(catchThrowable(() -> restore.run(null))).isInstanceOf(Restore.WouldLose.class);
+      assertThat(catchThrowable(() -> restore.copyTo(new MemoryObjectStore())))
+          .isInstanceOf(Restore.WouldLose.class);
+      assertThat(last()).isEqualTo(before);
+
+      objects.put(key, SEGMENT.bytes());
+      note("refused a loss");
+    }
+  }
+
+  /** Whichever object it is, a restore gives all that was acknowledged, or says that it cannot. */
+  private void damageMetadataForAWhile() {
+    ObjectInfo object = anyOf(objects.list("meta/"));
+    byte[] sound = objects.get(object.key());
+    objects.put(object.key(), new byte[random.nextInt(2) * sound.length]);
+    objects.put(object.key() + ".keep", sound);
+
+    RestoreReport report = new Restore(objects, null, true, false).preview();
+    if (report.lines().contains("Lost: no commit that object storage has a record of")) {
+      assertHolds(objects, report.state(), now());
+    } else {
+      assertThat(object.key()).doesNotStartWith("meta/incarnations/");
+      assertThat(verify()).isNotEmpty();
+    }
+
+    objects.put(object.key(), sound);
+    objects.delete(object.key() + ".keep");
+    note("damaged");
+  }
+
+  private ObjectStore stoppedBy(Runnable meanwhile) {
+    return new InterruptedStore(objects, random.nextInt(12), meanwhile);
+  }
+
+  private void kill() {
+    note("killed");
+    throw new InterruptedStore.Killed();
+  }
+
+  private static void requireNoBug(@Nullable Throwable failure) {
+    boolean expected =
+        failure == null
+            || failure instanceof InterruptedStore.Killed
+            || (failure instanceof VarveException e && e.code() == ErrorCode.CONFLICT);
+    if (!expected) {
+      throw new AssertionError(failure);
+    }
+  }
+
+  private static void restore(Restore restore) {
+    assertThat(catchThrowable(() -> restore.run(null))).isNull();
+  }
+
+  /** Starts a replica on an empty disk if there is a new incarnation, of the state at a commit. */
+  private boolean resumeIfRestored(long from) {
+    if (last().kind() != Mark.Kind.OPEN) {
+      return false;
+    }
+    leader.kill();
+    model.tailMap(from, false).clear();
+    assertHolds(objects, History.read(objects).latest(), now());
+    leader = new StoredLeader(objects, time, null, dir, random.nextLong());
+    openSession();
+    return true;
+  }
+
+  // Plumbing
+
+  private void openSession() {
+    session = done(new Command.OpenSession(random.nextLong(), "w", Node.WRITER, "h:1", "h:2"));
+  }
+
+  private StoredSegment upload() {
+    String key = ObjectKeys.of(session, uploads++);
+    objects.put(key, SEGMENT.bytes());
+    return new StoredSegment(new FileRef(key, 0, SEGMENT.bytes().length), SEGMENT.summary());
+  }
+
+  private long done(Command command) {
+    return leader.submit(command).expect(Outcome.Done.class).commit();
+  }
+
+  private long commit() {
+    return leader.image().timeline().commit();
+  }
+
+  private Mark last() {
+    return new Witness(objects, time).read();
+  }
+
+  private long anyBackup() {
+    return anyOf(History.read(objects).backups()).number();
+  }
+
+  private Contents now() {
+    return model.lastEntry().getValue();
+  }
+
+  private Contents at(long commit) {
+    return model.floorEntry(commit).getValue();
+  }
+
+  private void record(Contents contents) {
+    model.put(commit(), contents);
+  }
+
+  private List<String> swapped(String gone, List<String> others) {
+    return plus(now().table().stream().filter(key -> !key.equals(gone)).toList(), others);
+  }
+
+  private static List<String> plus(List<String> some, List<String> others) {
+    List<String> all = new ArrayList<>(some);
+    all.addAll(others);
+    return all;
+  }
+
+  private <T> T anyOf(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  private void note(String what) {
+    story.add(what);
+  }
+}
