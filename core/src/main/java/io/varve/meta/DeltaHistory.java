@@ -49,6 +49,12 @@ final class DeltaHistory {
     }
   }
 
+  /** Followers from before this delta must then load the timeline. */
+  void forgetThrough(Item last) {
+    items.removeIf(item -> item.to() <= last.to());
+    floor = Math.max(floor, last.to());
+  }
+
   /**
    * The deltas after a commit and through another, oldest first, or null if some of them are gone.
    */

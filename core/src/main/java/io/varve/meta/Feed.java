@@ -32,6 +32,9 @@ final class Feed {
   /** A reply takes no more deltas once it has this many bytes. */
   private static final int FULL_REPLY_BYTES = 1 << 20;
 
+  /** A delta is one message. Past this size the whole timeline is sent, which goes in pieces. */
+  static final int MAX_DELTA_BYTES = 64 << 20;
+
   /** The least time between epochs. A commit after a longer silence ends one at once. */
   static final Duration EPOCH = Duration.ofMillis(50);
 
@@ -198,6 +201,10 @@ final class Feed {
       if (bytes >= FULL_REPLY_BYTES) {
         return new Changes(false, poll.after(), 0, Changes.UNCONFIRMED, encoded, span.epochs());
       }
+      if (item.encoded().length > MAX_DELTA_BYTES) {
+        forgetThrough(poll, item);
+        return Changes.GAP;
+      }
       encoded.add(item.encoded());
       bytes += encoded.getLast().length;
     }
@@ -212,6 +219,10 @@ final class Feed {
         confirmedNanos,
         encoded,
         span.epochs());
+  }
+
+  private synchronized void forgetThrough(Poll poll, DeltaHistory.Item last) {
+    channelOf(poll).history.forgetThrough(last);
   }
 
   private synchronized Span span(Poll poll) {

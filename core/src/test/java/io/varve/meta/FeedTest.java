@@ -90,4 +90,16 @@ class FeedTest {
     assertThat(poll(0, false, PollMode.HELD).resultNow().gap()).isTrue();
     assertThat(poll(1, false, PollMode.HELD).resultNow().gap()).isFalse();
   }
+
+  @Test
+  void aChangeThatIsTooLargeForOneMessageComesAsASnapshot() {
+    long before = leader.run(new Command.RenewLeases());
+    leader.openSession("x".repeat(Feed.MAX_DELTA_BYTES), Node.STORE);
+    long after = leader.feed.commit();
+    leader.run(new Command.RenewLeases());
+
+    assertThat(poll(before, false, PollMode.NOW).resultNow().gap()).isTrue();
+    assertThat(leader.feed.continuesFrom(before)).isFalse();
+    assertThat(poll(after, false, PollMode.NOW).resultNow().deltas()).hasSize(1);
+  }
 }
