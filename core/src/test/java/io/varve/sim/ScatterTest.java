@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -191,6 +192,22 @@ final class ScatterTest {
     List<Network.Message> requests = record(SCAN);
     script.ask(1, ONE_KEY);
     assertThat(requests).map(Network.Message::to).isEqualTo(answer.nodes());
+  }
+
+  @Test
+  void aRequestThatIsStuckOnAStoreThatAnswersAllElseIsHedged() {
+    String first = script.ask(1, ONE_KEY).nodes().getFirst();
+    AtomicInteger sent = new AtomicInteger();
+    script.hold(SCAN, message -> !message.reply() && sent.getAndIncrement() == 0);
+
+    CompletableFuture<Answer> stuck = script.router(1).ask(ONE_KEY);
+    for (int step = 0; step < 1_200 && !stuck.isDone(); step++) {
+      var _ = script.router(1).ask(Question.EVERYTHING);
+      world.run(5);
+    }
+
+    assertThat(stuck).isCompleted();
+    assertThat(stuck.join().nodes()).doesNotContain(first);
   }
 
   @Test

@@ -29,6 +29,11 @@ final class Silences {
     usualReplyNanos = usual + (Math.min(nanos, LONGEST.toNanos()) - usual) / REPLIES_REMEMBERED;
   }
 
+  /** Whether a reply that takes seconds would stand out, as it does not under overload. */
+  boolean usuallyQuick() {
+    return usualReplyNanos < LONGEST.toNanos() / 4;
+  }
+
   /** Tells whether a store has been quiet for too long, and if so counts an alarm. */
   boolean begins(long quietSinceNanos, long nowNanos) {
     double recent =

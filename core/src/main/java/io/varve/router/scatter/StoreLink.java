@@ -31,6 +31,9 @@ final class StoreLink {
   /** A store with time to spare says within this that it has no news. */
   private static final Duration PUNCTUAL = StoreApi.STATUS_WAIT.plusMillis(200);
 
+  /** One call seems stuck, as on a slow disk, after this and a third of its time. */
+  private static final Duration STUCK_CALL = Duration.ofSeconds(2);
+
   private static final int MAX_HANDICAP = 3;
   private static final Duration STATUS_TIMEOUT = StoreApi.STATUS_WAIT.multipliedBy(3);
 
@@ -48,12 +51,21 @@ final class StoreLink {
 
   private static final class Call {
     final long sentAtNanos;
+
+    /** From then on it is hedged even if the store answers all else. */
+    final long stuckAtNanos;
+
     final CompletableFuture<?> reply;
     private final Consumer<StoreLink> onSilence;
     private long reportedAtNanos;
 
-    Call(long sentAtNanos, CompletableFuture<?> reply, Consumer<StoreLink> onSilence) {
+    Call(
+        long sentAtNanos,
+        Duration timeout,
+        CompletableFuture<?> reply,
+        Consumer<StoreLink> onSilence) {
       this.sentAtNanos = sentAtNanos;
+      stuckAtNanos = sentAtNanos + Math.max(STUCK_CALL.toNanos(), timeout.toNanos() / 3);
       this.reply = reply;
       this.onSilence = onSilence;
       reportedAtNanos = sentAtNanos;
@@ -195,7 +207,10 @@ final class StoreLink {
     return window.admits(flow, loop.nanos());
   }
 
-  /** {@code onSilence} runs again and again while this call is waiting on a silent store. */
+  /**
+   * {@code onSilence} runs again and again while this call is waiting on a silent store, or seems
+   * stuck.
+   */
   CompletableFuture<ScanReply> scan(
       ScanRequest request, Flow flow, long deadlineNanos, Consumer<StoreLink> onSilence) {
     boolean hasView = request.view() != null;
@@ -207,7 +222,7 @@ final class StoreLink {
     boolean scans = request.want() != ScanRequest.Want.CUT;
     window.enter(flow, sentAt);
     CompletableFuture<ScanReply> reply = rpc.call(address, StoreApi.SCAN, request, timeout);
-    calls.add(new Call(sentAt, reply, onSilence));
+    calls.add(new Call(sentAt, timeout, reply, onSilence));
     return reply.whenComplete((_, failure) -> {
       long now = loop.nanos();
       window.leave(
@@ -245,6 +260,12 @@ final class StoreLink {
         && now - quietSince > Silences.SHORTEST.toNanos()
         && hedgeable.getAsBoolean()) {
       calls.forEach(call -> call.reportSilence(this, now));
+    } else if (now - oldest.sentAtNanos > STUCK_CALL.toNanos()
+        && silences.usuallyQuick()
+        && hedgeable.getAsBoolean()) {
+      calls.stream()
+          .filter(call -> now - call.stuckAtNanos > 0)
+          .forEach(call -> call.reportSilence(this, now));
     }
     return true;
   }
