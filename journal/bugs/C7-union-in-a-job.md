@@ -6,6 +6,6 @@
 
 **Fix.** A part may take only what the earlier parts have left, strings included. The job then fails as too large.
 
-**Test.** `MemorySweepTest.manyBranches`.
+**Test.** `JobsTest.theBranchesOfAUnionShareAJobsMemory`, and `MemorySweepTest.manyBranches`.
 
 **Cost.** A statement whose parts together pass the job's memory fails, where a roomy heap sometimes let it through.

@@ -158,6 +158,7 @@ public final class Store {
 
   private void upkeep() {
     publisher.upkeep();
+    scans.upkeep();
     Runnable again = () -> loop.schedule(UPKEEP_EVERY, this::upkeep);
     Runnable tidy =
         () -> {

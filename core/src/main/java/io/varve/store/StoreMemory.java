@@ -20,6 +20,7 @@ record StoreMemory(long machine, long heap, long direct) {
   /** Older images keep blocks that have left the tail, which matters most in a small heap. */
   private static final long OLD_IMAGES_BYTES = 256 << 20;
 
+  private static final int MAX_SUSPENDED_SCANS = 256;
   private static final long MAX_RESULT_BYTES = 256 << 20;
 
   static StoreMemory ofThisProcess() {
@@ -43,6 +44,11 @@ record StoreMemory(long machine, long heap, long direct) {
   /** An array that doubles takes three times its size for a moment. */
   long oneScan(int lanes) {
     return Math.min(heap / 2 / (lanes + 1), heap / 8);
+  }
+
+  /** Each may hold a MiB of batch arrays that no pool counts. */
+  int suspendedScans() {
+    return Math.clamp(heap / 8 >> 20, 1, MAX_SUSPENDED_SCANS);
   }
 
   long results() {

@@ -30,7 +30,6 @@ public final class StoreNode implements RoleNode {
 
   private static final int MAX_DERIVERS = 6;
 
-  private static final int MAX_SUSPENDED_SCANS = 256;
   private static final Duration LEFTOVER_CHECK = Duration.ofSeconds(30);
 
   /**
@@ -80,7 +79,7 @@ public final class StoreNode implements RoleNode {
             copies,
             loaders,
             sorters,
-            new RunQueue(loop, scanThreads, Math.max(lanes, Pools.CORES), MAX_SUSPENDED_SCANS),
+            new RunQueue(loop, scanThreads, Math.max(lanes, Pools.CORES), memory.suspendedScans()),
             lanes,
             LivePace.of(config),
             new SlotMeter(),

@@ -1,5 +1,8 @@
 package io.varve.query.exec;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.UnpooledHeapByteBuf;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +63,18 @@ public final class QueryMemory implements AutoCloseable {
 
   public Charge charge() {
     return new Charge();
+  }
+
+  /** A buffer that is paid for before it grows, until the query ends. */
+  public ByteBuf buffer(int capacity) {
+    Charge charge = charge();
+    return new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, capacity, Integer.MAX_VALUE) {
+      @Override
+      public ByteBuf capacity(int grown) {
+        charge.growTo(grown);
+        return super.capacity(grown);
+      }
+    };
   }
 
   /** Charges for something that stays until the query ends. */

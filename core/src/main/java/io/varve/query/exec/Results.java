@@ -6,7 +6,9 @@ import io.varve.query.exec.group.GroupParts;
 import io.varve.query.exec.group.Grouper;
 import io.varve.query.exec.kernel.Batch;
 import io.varve.query.exec.kernel.Cells;
+import io.varve.query.exec.kernel.Scratch;
 import io.varve.query.exec.kernel.Workspace;
+import io.varve.query.exec.read.InputReader;
 import io.varve.query.exec.read.Reading;
 import io.varve.query.exec.read.RowSink;
 import io.varve.query.exec.read.Span;
@@ -94,17 +96,24 @@ final class Results implements RowSink {
       drainTo(sink);
     }
     long bytes = bytes();
+    // First, since a scan may be suspended in the check. One that is too large should hear that.
+    if (bytes <= limits.maxBytes()) {
+      charge(bytes);
+    }
     limits.check(bytes, groups == null ? 0 : groups.groups(), sink == null ? rows.resultRows() : 0);
-    charge(bytes);
   }
 
   @Override
   public void expectText(long bytes) {
-    charge(bytes() + workspace.strings().bytes() + COPIES_OF_TEXT * bytes);
+    charge(bytes() + COPIES_OF_TEXT * bytes);
   }
 
   void charge(long bytes) {
-    charge.growTo(limits.memory().lingers() ? bytes + workspace.scratch().bytes() : bytes);
+    Scratch scratch = workspace.scratch();
+    long arrays = limits.memory().lingers() || scratch.isLarge() ? scratch.bytes() : 0;
+    // They lie in an array that doubles. Kernels that make more than that pay for themselves.
+    long passing = 2 * Math.min(workspace.strings().bytes(), InputReader.MAX_PASSING_STRING_BYTES);
+    charge.growTo(bytes + arrays + passing);
   }
 
   long bytes() {

@@ -49,6 +49,7 @@ final class Attempt {
   private final CompletableFuture<Result> result = new CompletableFuture<>();
 
   private long replyBytes;
+  private boolean givenUp;
 
   /** A store may regain a writer between giving its cut and being read at it. */
   private volatile boolean cutFallsShort;
@@ -100,6 +101,7 @@ final class Attempt {
           // A store that has just changed its share may not have reached the cut again.
           if (replies.stream().anyMatch(Scanned::partial)) {
             cuts.forget(plan, legs);
+            discardReplies(false);
             agreeAndGather(cuts, mergers);
           } else {
             finishMerged(replies, mergers);
@@ -143,9 +145,17 @@ final class Attempt {
   }
 
   private void giveUp(Want want, Result reason) {
+    discardReplies(true);
     if (result.complete(reason) && want == Want.PARTIAL) {
       stopScans();
     }
+  }
+
+  /** The query goes on, and should not pay for replies that it will never merge. */
+  private synchronized void discardReplies(boolean laterOnesToo) {
+    givenUp |= laterOnesToo;
+    replyBytes = 0;
+    replyCharge.release();
   }
 
   private void gather(@Nullable LiveCut cut, Executor mergers) {
@@ -188,6 +198,10 @@ final class Attempt {
   }
 
   private synchronized <R> boolean isLast(List<R> replies, R reply) {
+    if (givenUp) {
+      replies.clear();
+      return false;
+    }
     if (reply instanceof Scanned scanned) {
       replyBytes += scanned.result().length;
       replyCharge.growTo(replyBytes);

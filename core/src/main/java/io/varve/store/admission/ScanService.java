@@ -13,6 +13,7 @@ import io.varve.store.cache.SegmentCache;
 import io.varve.store.cache.Turnstile;
 import io.varve.store.env.SlotMeter;
 import io.varve.store.env.Surroundings;
+import io.varve.store.image.ImageLeases;
 import io.varve.store.image.Images;
 import io.varve.store.image.TableImage;
 import io.varve.store.layout.Layouts;
@@ -41,6 +42,9 @@ public final class ScanService {
   /** They come in bursts, as when this store wakes from a pause or a slot loses its copies. */
   private static final int MAX_AD_HOC_WAITING = 256;
 
+  /** Scans may hold what the tails do, and as much again that has left them. */
+  private static final int TAILS_LEASED = 2;
+
   private static final Duration LONG_WAIT = Duration.ofSeconds(2);
 
   /** How long a request may wait for the feed to bring its commit. */
@@ -50,6 +54,7 @@ public final class ScanService {
   private final SegmentCache cache;
   private final Images images;
   private final Scanner scanner;
+  private final ImageLeases leases;
   private final Clock clock;
   private final RunQueue queue;
   private final SlotMeter meter;
@@ -64,6 +69,7 @@ public final class ScanService {
     this.images = images;
     var results = new ResultCache(around.bounds().resultBytes());
     scanner = new Scanner(around, cache, results, layouts);
+    leases = new ImageLeases(TAILS_LEASED * around.bounds().tailBytes());
     clock = around.loop();
     queue = around.scans();
     meter = around.meter();
@@ -82,6 +88,11 @@ public final class ScanService {
   public void export(MeterRegistry metrics) {
     scanner.export(metrics);
     Gauge.builder("varve.store.scans.waiting", queue::waiting).register(metrics);
+  }
+
+  /** For once a second. */
+  public void upkeep() {
+    leases.trim();
   }
 
   public void cancel(long query) {
@@ -155,16 +166,30 @@ public final class ScanService {
                 query.key(),
                 nanos -> meter.addScan(request.slots(), nanos))
             .until(arrivedAt + patience(query).toNanos());
+    return run(request, new ImageLeases.Lease(image), arrivedAt, flow, onIoThread);
+  }
+
+  private CompletableFuture<ScanReply> run(
+      ScanRequest request,
+      ImageLeases.Lease lease,
+      long arrivedAt,
+      RunQueue.Flow flow,
+      boolean onIoThread) {
     Supplier<CompletableFuture<ScanReply>> scan =
         () ->
             flow.overdue()
                 ? CompletableFuture.failedFuture(RunQueue.Flow.refusal())
-                : scanner.scan(request, image, arrivedAt, flow);
-    return (onIoThread ? inline.start(flow, scan) : InlineStart.queued(flow, scan))
-        .exceptionallyCompose(failure ->
-            failure.getCause() instanceof Vocabulary.Full
-                ? start(request, image, arrivedAt, false)
-                : CompletableFuture.failedFuture(failure));
+                : scanner.scan(request, lease, arrivedAt, flow);
+    CompletableFuture<ScanReply> reply =
+        onIoThread ? inline.start(flow, scan) : InlineStart.queued(flow, scan);
+    if (!reply.isDone()) {
+      leases.add(lease);
+      var _ = reply.whenComplete((_, _) -> leases.remove(lease));
+    }
+    return reply.exceptionallyCompose(failure ->
+        failure.getCause() instanceof Vocabulary.Full
+            ? start(request, lease.image(), arrivedAt, false)
+            : CompletableFuture.failedFuture(failure));
   }
 
   /** Begun later, it would probably be stopped half done. A short timeout is left to end in 504. */

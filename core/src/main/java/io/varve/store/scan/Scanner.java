@@ -24,8 +24,10 @@ import io.varve.schema.Column;
 import io.varve.schema.ShardRange;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
+import io.varve.segment.column.RowBatch;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.env.Surroundings;
+import io.varve.store.image.ImageLeases;
 import io.varve.store.image.TableImage;
 import io.varve.store.layout.Layout;
 import io.varve.store.layout.Layouts;
@@ -79,15 +81,20 @@ public final class Scanner {
 
   /** Starts on this thread, and goes on in its flow's turns. */
   public CompletableFuture<ScanReply> scan(
-      ScanRequest request, TableImage image, long askedAt, RunQueue.Flow flow) {
+      ScanRequest request, ImageLeases.Lease lease, long askedAt, RunQueue.Flow flow) {
     QueryMemory memory = around.bounds().allScans().open();
     return CompletableFuture.completedFuture(memory)
-        .thenCompose(_ -> scan(request, image, askedAt, flow, memory))
+        .thenCompose(_ -> scan(request, lease, askedAt, flow, memory))
         .whenComplete((_, _) -> memory.close());
   }
 
   private CompletableFuture<ScanReply> scan(
-      ScanRequest request, TableImage image, long askedAt, RunQueue.Flow flow, QueryMemory memory) {
+      ScanRequest request,
+      ImageLeases.Lease lease,
+      long askedAt,
+      RunQueue.Flow flow,
+      QueryMemory memory) {
+    TableImage image = lease.image();
     LiveCut cut = request.cut();
     boolean partial =
         request.query().live()
@@ -101,7 +108,8 @@ public final class Scanner {
         reuses && select.wordColumn() >= 0
             ? vocabularies.of(request.query().table(), select.wordColumn())
             : null;
-    Supplier<Scan> scans = opener(request, limits(request, askedAt, memory), select, key, words);
+    Supplier<Scan> scans =
+        opener(request, limits(request, lease, askedAt, memory), select, key, words);
     Scan scan = scans.get();
     var caching =
         new ScanWork.Caching(
@@ -120,7 +128,7 @@ public final class Scanner {
     return scanned
         .thenCompose(done -> lanes.mergeParts(flow, done, whole, scans))
         .thenApply(done -> {
-          byte[] result = encode(done, request.want(), groupedByKey);
+          byte[] result = encode(done, request.want(), groupedByKey, memory);
           if (layout != null) {
             layout.observe(done.stats());
           }
@@ -169,7 +177,8 @@ public final class Scanner {
     return request.want() == ScanRequest.Want.PARTIAL ? keyColumn : -1;
   }
 
-  private Limits limits(ScanRequest request, long askedAt, QueryMemory memory) {
+  private Limits limits(
+      ScanRequest request, ImageLeases.Lease lease, long askedAt, QueryMemory memory) {
     ScanRequest.Query query = request.query();
     Limits limits =
         QueryLimits.of(
@@ -179,6 +188,7 @@ public final class Scanner {
             memory,
             () -> {
               Checkpoint.reach();
+              var _ = lease.image(); // It throws if that was taken back.
               return cancelled.asMap().containsKey(query.id());
             },
             query.fastPaths());
@@ -212,10 +222,13 @@ public final class Scanner {
                     Functions.LIBRARY)));
   }
 
-  private static byte[] encode(Scan scan, ScanRequest.Want want, boolean groupedByKey) {
-    ByteBuf out = Unpooled.buffer(1_024);
+  private static byte[] encode(
+      Scan scan, ScanRequest.Want want, boolean groupedByKey, QueryMemory memory) {
+    ByteBuf out = memory.buffer(1_024);
     if (want == ScanRequest.Want.ROWS) {
-      scan.finish().write(out);
+      RowBatch rows = scan.finish();
+      memory.hold(rows.heapBytes()); // It pays for the reply's copy too, once the rows have gone.
+      rows.write(out);
     } else if (groupedByKey) {
       // No other store has rows of these groups, so a top-N need not send them all.
       scan.writeWholeGroups(out);

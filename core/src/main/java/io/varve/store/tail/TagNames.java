@@ -8,6 +8,8 @@ import java.util.List;
  * hundreds of tasks make tens of thousands.
  */
 public record TagNames(long[] tasks, long[] origins, long[] seqs, long[] highs, long[] lows) {
+  static final int BYTES_PER_TAG = 5 * Long.BYTES;
+
   /**
    * Names a set of tags in 128 bits, whichever blocks they lie in and whether or not they are
    * committed.

@@ -65,6 +65,7 @@ public record TailBlock(
   private static TailBlock of(
       RowBatch rows, int[] tagOfRow, List<Tag> tags, long bucket, @Nullable RolledBatch rolled) {
     long bytes = rows.heapBytes() + (rolled == null ? 0 : rolled.rollupBytes());
+    bytes += (long) tagOfRow.length * Integer.BYTES + (long) tags.size() * TagNames.BYTES_PER_TAG;
     return new TailBlock(
         IDS.incrementAndGet(),
         rows.min(TIME),

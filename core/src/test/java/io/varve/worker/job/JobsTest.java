@@ -4,6 +4,7 @@ import static io.varve.segment.SampleRows.HOUR;
 import static io.varve.segment.SampleRows.bag;
 import static io.varve.segment.SampleRows.cells;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Interval;
 import io.varve.query.exec.Limits;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -303,23 +305,7 @@ class JobsTest {
   @Test
   void aGroupingBesideAJoinFallsBackOnLookingUpEachRowWhenItsGroupsAreTooMany() {
     rig.queryBytes = 200_000;
-    WorkerContext slow = rig.startWorker().context;
-    WorkerPool direct = new WorkerPool(Runnable::run, 1);
-    var context =
-        new WorkerContext(
-            slow.loop(),
-            slow.random(),
-            slow.metadata(),
-            slow.session(),
-            slow.objects(),
-            slow.stores(),
-            direct,
-            direct,
-            direct,
-            direct,
-            slow.scratch(),
-            slow.capacity(),
-            slow.metrics());
+    WorkerContext context = directContext();
     String sql =
         """
         REPLACE INTO t OVERWRITE ALL
@@ -334,6 +320,41 @@ class JobsTest {
             new SubqueryRunner(context, rig.timeline(), () -> false));
 
     assertThat(PartitionedQuery.ofGroups(plan.query())).isNotNull();
+  }
+
+  @Test
+  void theBranchesOfAUnionShareAJobsMemory() {
+    rig.queryBytes = 5_000_000;
+    var runner = new SubqueryRunner(directContext(), rig.timeline(), () -> false);
+    String sql =
+        IntStream.range(0, 100)
+            .mapToObj(branch -> select("__time", "amount + " + branch))
+            .collect(Collectors.joining(" UNION ALL ", "REPLACE INTO t OVERWRITE ALL ", ""));
+    var query = new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0);
+
+    assertThatThrownBy(() -> SqlPlanner.planReplace(query, rig.timeline(), runner))
+        .hasMessageContaining("bytes of memory");
+    assertThat(runner.heldBytes().get()).isBetween(1L, rig.queryBytes);
+  }
+
+  /** A worker's, with pools that run their work at once. */
+  private WorkerContext directContext() {
+    WorkerContext slow = rig.startWorker().context;
+    WorkerPool direct = new WorkerPool(Runnable::run, 1);
+    return new WorkerContext(
+        slow.loop(),
+        slow.random(),
+        slow.metadata(),
+        slow.session(),
+        slow.objects(),
+        slow.stores(),
+        direct,
+        direct,
+        direct,
+        direct,
+        slow.scratch(),
+        slow.capacity(),
+        slow.metrics());
   }
 
   private static PlanRunner runnerOver(RowBatch table) {

@@ -46,7 +46,7 @@ public final class Scratch {
 
   /** Ends the borrower's use of every array. If it is never called, the collector takes them. */
   public void release() {
-    if (vectors.taken > MAX_KEPT_VECTORS) {
+    if (isLarge()) {
       return;
     }
     vectors.taken = 0;
@@ -58,6 +58,11 @@ public final class Scratch {
     } else {
       SPARE.offer(this);
     }
+  }
+
+  /** Whether it has more arrays than a thread keeps. */
+  public boolean isLarge() {
+    return vectors.taken > MAX_KEPT_VECTORS;
   }
 
   /** Includes arrays that earlier borrowers left. */

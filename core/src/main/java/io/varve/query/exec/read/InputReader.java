@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads one scan's segments and blocks, each from the source that costs least. */
 public final class InputReader {
   /** Strings that only passed through are forgotten once they take this much. */
-  private static final long MAX_PASSING_STRING_BYTES = 4 << 20;
+  public static final long MAX_PASSING_STRING_BYTES = 4 << 20;
 
   /** An index gives rows a few at a time, which costs about this many times more for each. */
   private static final int INDEXED_SHARE = 8;

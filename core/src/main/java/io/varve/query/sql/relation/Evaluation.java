@@ -73,8 +73,13 @@ public final class Evaluation {
 
   /** Runs queries of the same types side by side, and gives all their rows. */
   public RowBatch union(List<BoundQuery> queries) {
-    List<CompletableFuture<RowBatch>> running =
-        queries.stream().map(query -> start(query, false)).toList();
+    List<CompletableFuture<RowBatch>> running = new ArrayList<>();
+    for (BoundQuery query : queries) {
+      running.add(start(query, false));
+      if (running.getLast().isCompletedExceptionally()) {
+        break; // The others would only put off its error.
+      }
+    }
     List<RowBatch> results = running.stream().map(this::await).toList();
     Batches.checkSize(
         results.stream().mapToLong(RowBatch::rows).sum(), results.getFirst().width(), limits());

@@ -1,0 +1,86 @@
+package io.varve.store.image;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.store.tail.TailBlock;
+import io.varve.store.tail.TailSlice;
+import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the fresh rows that scans keep alive. A scan holds its image for as long as it waits or
+ * runs, while the tail moves on and takes that room again. Safe for many threads.
+ */
+public final class ImageLeases {
+  /** One scan's hold on its image. */
+  public static final class Lease {
+    private volatile @Nullable TableImage image;
+
+    public Lease(TableImage image) {
+      this.image = image;
+    }
+
+    /** Throws {@code OVERLOADED} once it has been taken back. */
+    public TableImage image() {
+      TableImage held = image;
+      if (held == null) {
+        throw new VarveException(
+            ErrorCode.OVERLOADED,
+            "Slow queries hold more fresh rows than a store has room for. Try again shortly.");
+      }
+      return held;
+    }
+  }
+
+  private final long capacityBytes;
+  private final SequencedSet<Lease> counted = new LinkedHashSet<>();
+
+  public ImageLeases(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  /** For a scan that did not end at once. */
+  public synchronized void add(Lease lease) {
+    counted.add(lease);
+  }
+
+  public synchronized void remove(Lease lease) {
+    counted.remove(lease);
+  }
+
+  private synchronized List<Lease> newestFirst() {
+    return List.copyOf(counted.reversed());
+  }
+
+  /** Takes back the oldest leases, until the blocks of the others fit. */
+  public void trim() {
+    Set<TableImage> images = new ReferenceOpenHashSet<>();
+    Set<TableImage> refused = new ReferenceOpenHashSet<>();
+    Set<TailBlock> blocks = new ReferenceOpenHashSet<>();
+    long bytes = 0;
+    for (Lease lease : newestFirst()) {
+      TableImage image = lease.image;
+      if (image != null && images.add(image)) {
+        List<TailBlock> more =
+            image.tail().stream()
+                .map(TailSlice::block)
+                .filter(block -> !blocks.contains(block))
+                .toList();
+        long needed = more.stream().mapToLong(TailBlock::bytes).sum();
+        if (bytes > 0 && needed > 0 && bytes + needed > capacityBytes) {
+          refused.add(image);
+        } else {
+          blocks.addAll(more);
+          bytes += needed;
+        }
+      }
+      if (refused.contains(image)) {
+        lease.image = null;
+      }
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.varve.store.image;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.varve.base.Clock;
+import io.varve.cluster.api.LiveCut;
+import io.varve.schema.Granularity;
+import io.varve.schema.Slots;
+import io.varve.segment.SampleRows;
+import io.varve.store.tail.TailBlock;
+import io.varve.store.tail.TailSlice;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+final class ImageLeasesTest {
+  private final TailBlock shared = block();
+  private final ImageLeases leases = new ImageLeases(shared.bytes() * 7 / 2);
+
+  @Test
+  void theOldestScansGiveWayOnceTheirOwnBlocksAreTooMany() {
+    List<ImageLeases.Lease> oldestFirst =
+        Stream.generate(() -> lease(shared, block())).limit(4).toList();
+    ImageLeases.Lease ended = lease(block(), block());
+    leases.remove(ended);
+
+    leases.trim();
+
+    for (ImageLeases.Lease old : oldestFirst.subList(0, 2)) {
+      assertThatThrownBy(old::image).hasMessageContaining("Try again");
+    }
+    assertThat(oldestFirst.subList(2, 4)).allMatch(lease -> lease.image().tail().size() == 2);
+  }
+
+  @Test
+  void anyNumberOfScansMayHoldTheSameBlocks() {
+    List<ImageLeases.Lease> all = Stream.generate(() -> lease(shared)).limit(100).toList();
+
+    leases.trim();
+
+    assertThat(all).allMatch(lease -> lease.image().tail().size() == 1);
+  }
+
+  private static TailBlock block() {
+    return TailBlock.ofRuns(SampleRows.random(new Random(1), 100, 0), List.of());
+  }
+
+  private ImageLeases.Lease lease(TailBlock... blocks) {
+    var lease =
+        new ImageLeases.Lease(
+            new TableImage(
+                SampleRows.schema(List.of("key")),
+                Slots.ALL,
+                new FileTiers(Clock.SYSTEM, () -> 0).with(new TreeMap<>(), Granularity.HOUR),
+                Stream.of(blocks)
+                    .map(block -> new TailSlice(block, new boolean[0], new boolean[0]))
+                    .toList(),
+                0,
+                LiveCut.NONE,
+                Long.MAX_VALUE));
+    leases.add(lease);
+    return lease;
+  }
+}

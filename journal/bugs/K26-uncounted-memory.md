@@ -1,0 +1,14 @@
+# K26: memory that no budget counted
+
+**Found by** reading, in earlier rounds.
+
+**Causes and fixes.**
+
+- A scan that waits keeps its image, and so tail blocks that have long left the tail. Once a second, a store adds up the distinct blocks of
+  its unfinished scans. Past twice the tails' capacity, the oldest scans lose their images and get 429.
+- A tail block's size includes its tags' names and each row's tag.
+- A router went on charging a query for the replies of an attempt that it had given up. It lets go of them, and of later ones.
+
+**Test.** `ImageLeasesTest` tests the bound by itself. None of the three was shown to kill a node, and the last two have no test of their own.
+
+**Cost.** A scan that does not end at once takes a lock twice. Tails are full a little sooner.
