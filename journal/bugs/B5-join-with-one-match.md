@@ -6,11 +6,12 @@
 
 **Cause.** Only unique keys in `ON` made a lookup. Any other join sent every row to the router.
 
-**Fix.** An equality in `WHERE` is a key too. A join that is too large for the router runs in layers: layer i has each key's i-th row, so it is a
-lookup, and the join is the union of the layers and of the unmatched rows that it keeps. That needs no proof that a row has one match.
+**Fix.** An equality in `WHERE` is a key too. So is the start of a range, if one key's ranges do not overlap: stores find it by binary search.
 
-A key may repeat 48 times, since each layer costs a scan. The manual promised any join with one match a row, so that is not yet wholly met.
+Any other join that is too large for the router runs in layers. Layer i has each key's i-th row, so it is a lookup, and the join is the union of the
+layers and of the unmatched rows that it keeps. That needs no proof that a row has one match, but a key may repeat only 48 times, since each layer
+costs a scan. Layers alone were tried first, and would have refused a rate that changes every week.
 
-**Test.** `RewritesTest.theLargerSideOfAJoinMayHaveAnySize`.
+**Test.** `RewritesTest.theLargerSideOfAJoinMayHaveAnySize` and `eachRowFindsTheRangeThatHoldsItAmongMany`.
 
-**Cost.** Such a join first fails on the router, and then takes a scan for each layer.
+**Cost.** A join in layers first fails on the router, and then takes a scan for each layer.

@@ -28,6 +28,7 @@ public final class Functions {
               NumberFunctions.all(),
               ExactNumbers.all(),
               Lookups.all(),
+              RangeStarts.all(),
               Failures.all())
           .flatMap(List::stream)
           .collect(groupingBy(Overload::name));

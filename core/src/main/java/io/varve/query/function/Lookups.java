@@ -17,7 +17,7 @@ public final class Lookups implements ScalarFunction {
 
   private final Last<LookupTable> table = new Last<>(LookupTable::decode);
 
-  private record Probe(Arguments in) implements KeyIndex.Keys {
+  record Probe(Arguments in) implements KeyIndex.Keys {
     @Override
     public long bits(int key) {
       return in.getLong(1 + key);

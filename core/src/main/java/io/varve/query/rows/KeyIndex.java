@@ -120,7 +120,7 @@ public final class KeyIndex {
   }
 
   /** Looks for the first columns of another batch's row. */
-  int find(RowBatch other, int row) {
+  public int find(RowBatch other, int row) {
     return hasNull(other, row) ? NONE : find(new RowKeys(other, row));
   }
 

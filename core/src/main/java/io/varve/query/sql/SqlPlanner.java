@@ -2,6 +2,7 @@ package io.varve.query.sql;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.varve.query.exec.Limits;
 import io.varve.query.function.Times;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.bind.Binding;
@@ -23,6 +24,7 @@ import io.varve.query.sql.relation.Template;
 import io.varve.query.sql.relation.TimelineTables;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Timeline;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -39,6 +41,9 @@ public final class SqlPlanner {
   private static final int MAX_CACHED_CHARACTERS = 1 << 20;
 
   private static final int ENTRY_OVERHEAD = 64;
+
+  /** A job has no timeout, but its statement is first planned on a router that others need. */
+  private static final Duration CHECKING_TIME = Duration.ofMinutes(1);
 
   private final Cache<Lexed.Shape, Parsed> shapes =
       Caffeine.newBuilder()
@@ -190,7 +195,8 @@ public final class SqlPlanner {
       Function<String, @Nullable TableSchema> tables,
       Schemas schemas,
       @Nullable PlanRunner runner) {
-    Lexed lexed = Lexed.ofJob(query);
+    Limits limits = runner == null ? Limits.within(CHECKING_TIME) : runner.limits();
+    Lexed lexed = Lexed.ofJob(query).checkedBy(limits::checkWanted);
     QueryBinder queries = new QueryBinder(Binding.of(lexed, runner), schemas);
     return switch (Parser.parse(lexed)) {
       case Statement.Replace replace -> new ReplaceBinder(lexed, queries, tables).bind(replace);

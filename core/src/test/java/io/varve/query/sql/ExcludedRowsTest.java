@@ -39,6 +39,8 @@ class ExcludedRowsTest {
           SELECT SUM(CASE WHEN model = 'cpc' THEN spend / clicks END) FROM ev JOIN deals ON adv = id => 10
           SELECT COUNT(*) FROM ev JOIN deals ON adv = id WHERE model = 'cpc' AND spend / clicks > 1 => 2
           SELECT CASE WHEN (SELECT MIN(n) FROM seats) > 0 THEN 9 / (SELECT MIN(n) FROM seats) ELSE spend END FROM ev WHERE adv = 1 => 10
+          SELECT COUNT(*) FROM ev JOIN deals ON adv = id AND kind = model AND spend / clicks > id => 2
+          SELECT COUNT(*) FROM ev JOIN deals ON adv = id AND kind <= model AND spend / clicks > id => 2
           SELECT CASE WHEN 0 > 1 THEN 1000 / 0 ELSE spend END FROM ev WHERE adv = 1 => 10
           SELECT COUNT(*) FROM ev WHERE 0 > 1 AND spend > 1000 / 0 => 0
           SELECT SUM(spend * (100 / n)) FILTER (WHERE adv <> 2) FROM ev JOIN seats ON adv = id => 2200

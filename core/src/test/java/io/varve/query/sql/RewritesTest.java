@@ -118,6 +118,45 @@ class RewritesTest {
     assertThat(tables.select(sql)).isEqualTo(expected);
   }
 
+  /** Two keys have 100 ranges each, with gaps, in no order. One more range has no end. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          JOIN       | n >= since AND n < until
+          JOIN       | n BETWEEN since AND until
+          LEFT JOIN  | since < n AND (until IS NULL OR until >= n)
+          FULL JOIN  | (n >= since OR since IS NULL) AND n < COALESCE(until, 9999)
+          """)
+  void eachRowFindsTheRangeThatHoldsItAmongMany(String join, String within) {
+    tables
+        .with(
+            "big",
+            "adv long, n long",
+            IntStream.range(-20, 1100)
+                .mapToObj(i -> i % 3 + " " + i)
+                .collect(Collectors.joining("; ")))
+        .with(
+            "rates",
+            "id long, rate long, since long, until long",
+            IntStream.range(0, 200)
+                .mapToObj(i ->
+                    "%d %d %d %d"
+                        .formatted(i / 100, i, i * 37 % 100 * 10, i * 37 % 100 * 10 + i % 10))
+                .collect(
+                    Collectors.joining(
+                        "; ", "1 5 1000 null; 0 7 null -5; null 9 0 9; 0 3 8 2; ", "")));
+    String sql =
+        "SELECT COUNT(*), COUNT(n), SUM(n * rate) FROM big " + join + " rates ON adv = id AND ";
+    String pairByPair = tables.select(sql + "(" + within + ") IS TRUE");
+
+    tables.limits =
+        new Limits(Limits.NO_DEADLINE, Long.MAX_VALUE, Integer.MAX_VALUE, 400, () -> false, true);
+
+    assertThat(tables.select(sql + within)).isEqualTo(pairByPair);
+  }
+
   @Test
   void pagesOverAUnionHoldEachRowOnce() {
     tables.with("charges", "id long, customer string", "1 d; 2 c; 3 b; 4 a");
@@ -148,7 +187,9 @@ class RewritesTest {
         "big JOIN rates ON adv = id AND n >= since AND n < until",
         "big LEFT JOIN rates ON adv = id AND n BETWEEN since AND until - 1",
         "rates FULL JOIN big ON adv = id AND n >= since AND n < until",
-        "big JOIN rates ON n >= since AND n < until AND id = 1"
+        "big JOIN rates ON n >= since AND n < until AND id = 1",
+        "big JOIN rates ON adv = id AND n >= since AND n <= until + 0",
+        "rates RIGHT JOIN big ON adv = id AND n > since"
       })
   void theLargerSideOfAJoinMayHaveAnySize(String from) {
     tables

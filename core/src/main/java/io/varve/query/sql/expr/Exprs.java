@@ -47,6 +47,18 @@ public final class Exprs {
     return flat.size() == 1 ? flat.getFirst() : new Expr.And(List.copyOf(flat));
   }
 
+  /**
+   * Whether a row passes a filter. It is never null, and excludes rows from later terms as WHERE
+   * does.
+   */
+  public static Expr passes(Expr filter) {
+    return new Expr.Case(
+        List.of(filter),
+        List.of(new Expr.Literal(Value.ofBoolean(true))),
+        FALSE,
+        ColumnType.BOOLEAN);
+  }
+
   public static @Nullable Expr andIfAny(List<Expr> terms) {
     return terms.isEmpty() ? null : and(terms);
   }

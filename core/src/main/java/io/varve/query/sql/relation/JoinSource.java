@@ -11,6 +11,8 @@ import io.varve.query.sql.relation.BoundQuery.Relation;
 import io.varve.segment.column.RowBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +36,13 @@ public record JoinSource(
 
   @Override
   public Step resolve(Select stage, Evaluation evaluation) {
-    JoinSource join = withKeysOf(stage.filter(), evaluation);
+    // In an inner join, WHERE says what a match must meet as ON does.
+    List<Expr> terms =
+        Stream.of(condition, keepsLarge || keepsSmall ? null : stage.filter())
+            .filter(Objects::nonNull)
+            .flatMap(all -> Exprs.conjuncts(all).stream())
+            .toList();
+    JoinSource join = RangeKey.added(withEqualKeys(terms, evaluation), terms, evaluation);
     LayeredJoin layers = LayeredJoin.of(join, 1);
     return layers != null && !keepsSmall
         ? layers.resolve(stage, evaluation)
@@ -58,46 +66,60 @@ public record JoinSource(
     }
   }
 
-  /** In an inner join, an equality of the two sides in WHERE is a key as one in ON is. */
-  private JoinSource withKeysOf(@Nullable Expr filter, Evaluation evaluation) {
-    if (filter == null || keepsLarge || keepsSmall) {
+  private JoinSource withEqualKeys(List<Expr> terms, Evaluation evaluation) {
+    List<Expr.Compare> equalities =
+        terms.stream()
+            .flatMap(term -> Stream.ofNullable(largeAgainstSmall(term)))
+            .filter(compare -> compare.op() == Expr.Compare.Op.EQ)
+            .toList();
+    if (equalities.isEmpty()) {
       return this;
     }
-    List<Expr> columns = new ArrayList<>();
-    small.types().forEach(type -> columns.add(new Expr.ColumnRef(columns.size(), type)));
     List<Expr> largeKeys = new ArrayList<>(keys);
-    List<Expr> read = new ArrayList<>(columns);
-    for (Expr term : Exprs.conjuncts(filter)) {
-      List<Expr> sides = sidesOf(term);
-      if (!sides.isEmpty()) {
-        read.add(
-            largeKeys.size(),
-            Exprs.substitute(
-                sides.getLast(), column -> columns.get(column - largeColumns() + keys.size())));
-        largeKeys.add(Exprs.substitute(sides.getFirst(), large.scope().reachable()::get));
-      }
-    }
-    if (largeKeys.size() == keys.size()) {
-      return this;
-    }
-    largeKeys.forEach(new ExprSize()::checked);
-    RowBatch rows = evaluation.rows(Step.over(small, Stages.project(null, read)).query());
-    return new JoinSource(large, largeKeys, rows, condition, false, false);
+    equalities.forEach(equal -> largeKeys.add(overLargesInput(equal.left())));
+    return with(
+        largeKeys,
+        smallWithKeys(equalities.stream().map(Expr.Compare::right).toList(), evaluation));
   }
 
-  /** The larger side's and the smaller side's part of an equality that can be a key, or none. */
-  private List<Expr> sidesOf(Expr term) {
-    if (!(term instanceof Expr.Compare equal)
-        || equal.op() != Expr.Compare.Op.EQ
-        || Exprs.mayFail(term)) {
-      return List.of();
+  JoinSource with(List<Expr> otherKeys, RowBatch otherSmall) {
+    return new JoinSource(large, otherKeys, otherSmall, condition, keepsLarge, keepsSmall);
+  }
+
+  /** The smaller side, with expressions over this source's columns after its keys. */
+  RowBatch smallWithKeys(List<Expr> more, Evaluation evaluation) {
+    List<Expr> columns = new ArrayList<>();
+    small.types().forEach(type -> columns.add(new Expr.ColumnRef(columns.size(), type)));
+    List<Expr> read = new ArrayList<>(columns);
+    read.addAll(
+        keys.size(),
+        Exprs.map(
+            more,
+            key ->
+                Exprs.substitute(
+                    key, column -> columns.get(column - largeColumns() + keys.size()))));
+    return evaluation.rows(Step.over(small, Stages.project(null, read)).query());
+  }
+
+  Expr overLargesInput(Expr expr) {
+    return new ExprSize().checked(Exprs.substitute(expr, large.scope().reachable()::get));
+  }
+
+  /** A term as a comparison of the larger side with the smaller, if it is one and cannot fail. */
+  Expr.@Nullable Compare largeAgainstSmall(Expr term) {
+    if (!(term instanceof Expr.Compare given) || Exprs.mayFail(term)) {
+      return null;
     }
-    List<Expr> sides = readsOnlyLarge(equal.left()) ? term.children() : term.children().reversed();
+    Expr.Compare compare =
+        readsOnlyLarge(given.left())
+            ? given
+            : new Expr.Compare(
+                given.op().mirrored(), /* left= */ given.right(), /* right= */ given.left());
     boolean divided =
-        !Exprs.isConstant(sides.getFirst())
-            && readsOnlyLarge(sides.getFirst())
-            && Exprs.columnsOf(sides.getLast()).nextSetBit(0) >= largeColumns();
-    return divided ? sides : List.of();
+        !Exprs.isConstant(compare.left())
+            && readsOnlyLarge(compare.left())
+            && Exprs.columnsOf(compare.right()).nextSetBit(0) >= largeColumns();
+    return divided ? compare : null;
   }
 
   int largeColumns() {

@@ -73,7 +73,7 @@ record LayeredJoin(JoinSource join, RowBatch small, List<Lookup> layers) {
                           .map(more -> Exprs.substitute(more, columns::get)))
                   .toList());
       matched.add(ofLarge(match, columns));
-      misses.add(new Expr.Not(new Expr.Coalesce(List.of(match, Exprs.FALSE), ColumnType.BOOLEAN)));
+      misses.add(new Expr.Not(Exprs.passes(match)));
     }
     List<Relation> branches = new ArrayList<>(matched);
     if (join.keepsLarge()) {

@@ -64,7 +64,9 @@ record RouterJoin(JoinSource join, boolean eager) {
                     : pairs ->
                         evaluation.rows(
                             Step.over(
-                                    pairs, Stages.project(null, List.of(restate.apply(condition))))
+                                    pairs,
+                                    Stages.project(
+                                        null, List.of(Exprs.passes(restate.apply(condition)))))
                                 .query()));
     return groupsFirst && split != null
         ? evaluation.merged(

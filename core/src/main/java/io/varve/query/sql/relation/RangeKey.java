@@ -1,0 +1,142 @@
+package io.varve.query.sql.relation;
+
+import io.varve.query.function.RangeStarts;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.Expr.Compare;
+import io.varve.query.rows.Batches;
+import io.varve.query.rows.KeyIndex;
+import io.varve.query.rows.LookupTable;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Labels;
+import io.varve.schema.ColumnType;
+import io.varve.segment.column.Dictionary;
+import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A join with the row that was valid at the time: {@code x >= since AND x < until}. If one key's
+ * ranges do not overlap, only the last that starts by x can match, so its start is one more key.
+ */
+final class RangeKey {
+  /**
+   * One end of a range.
+   *
+   * @param op how {@code large} compares with {@code small}
+   * @param open whether a null is no end at all
+   */
+  private record End(Expr large, Compare.Op op, Expr small, boolean open) {
+    boolean lower() {
+      return op == Compare.Op.GE || op == Compare.Op.GT;
+    }
+  }
+
+  /** Both ends are inside. {@code group} is the first row with the same keys. */
+  private record Range(int row, int group, long first, long last) {}
+
+  private RangeKey() {}
+
+  /** The join with that key, if some terms that every match must meet give it one. */
+  static JoinSource added(JoinSource join, List<Expr> terms, Evaluation evaluation) {
+    List<End> ends = terms.stream().flatMap(term -> Stream.ofNullable(endOf(term, join))).toList();
+    for (End lower : ends) {
+      for (End upper : ends) {
+        if (lower.lower() && !upper.lower() && lower.large.equals(upper.large)) {
+          return added(join, lower, upper, evaluation);
+        }
+      }
+    }
+    return join;
+  }
+
+  private static @Nullable End endOf(Expr term, JoinSource join) {
+    if (term instanceof Expr.Or(List<Expr> choices) && choices.size() == 2) {
+      for (List<Expr> order : List.of(choices, choices.reversed())) {
+        End end = order.getFirst() instanceof Compare ? endOf(order.getFirst(), join) : null;
+        if (end != null
+            && order.getLast() instanceof Expr.IsNull(Expr tested)
+            && Labels.bare(tested).equals(end.small)) {
+          return new End(end.large, end.op, end.small, true);
+        }
+      }
+    }
+    Compare compare = join.largeAgainstSmall(term);
+    return compare == null
+            || compare.op() == Compare.Op.EQ
+            || compare.op() == Compare.Op.NE
+            || !Exprs.isLongLike(compare.left().type())
+        ? null
+        : new End(compare.left(), compare.op(), compare.right(), false);
+  }
+
+  private static JoinSource added(JoinSource join, End lower, End upper, Evaluation evaluation) {
+    RowBatch small = join.small();
+    int keys = join.keys().size();
+    List<Range> ranges =
+        ranges(
+            join.smallWithKeys(List.of(lower.small, upper.small), evaluation), keys, lower, upper);
+    for (int i = 1; i < ranges.size(); i++) {
+      if (ranges.get(i - 1).group == ranges.get(i).group
+          && ranges.get(i - 1).last >= ranges.get(i).first) {
+        return join;
+      }
+    }
+    long[] starts = new long[small.rows()];
+    boolean[] empty = new boolean[small.rows()];
+    Arrays.fill(empty, true);
+    for (Range range : ranges) {
+      starts[range.row] = range.first;
+      empty[range.row] = false;
+    }
+    List<Vector> columns = new ArrayList<>(Batches.columns(small, 0, small.width()));
+    columns.add(keys, new Vector(ColumnType.LONG, starts, empty, Dictionary.EMPTY));
+    RowBatch keyed = RowBatch.of(small.rows(), columns);
+    String table =
+        LookupTable.encode(keyed.take(ranges.stream().mapToInt(Range::row).toArray()), keys, keys);
+    if (table.length() > LookupTable.MAX_BYTES) {
+      return join;
+    }
+    List<Expr> arguments = new ArrayList<>(List.of(Exprs.of(table)));
+    arguments.addAll(join.keys());
+    arguments.add(join.overLargesInput(lower.large));
+    List<Expr> largeKeys = new ArrayList<>(join.keys());
+    largeKeys.add(new Expr.Call(RangeStarts.NAME, arguments, ColumnType.LONG));
+    return join.with(largeKeys, keyed);
+  }
+
+  /**
+   * Those that hold a value, by key and then by start. Each row has its two ends after its keys.
+   */
+  private static List<Range> ranges(RowBatch rows, int keys, End lower, End upper) {
+    KeyIndex index = new KeyIndex(rows, keys);
+    List<Range> ranges = new ArrayList<>();
+    for (int row = 0; row < rows.rows(); row++) {
+      int group = index.find(rows, row);
+      Long first = inside(lower, rows.column(keys), row);
+      Long last = inside(upper, rows.column(keys + 1), row);
+      if (group != KeyIndex.NONE && first != null && last != null && first <= last) {
+        ranges.add(new Range(row, group, first, last));
+      }
+    }
+    ranges.sort(Comparator.comparingInt(Range::group).thenComparingLong(Range::first));
+    return ranges;
+  }
+
+  /** The outermost value that an end lets in, or null if it lets in none. */
+  private static @Nullable Long inside(End end, Vector values, int row) {
+    if (values.isNull(row)) {
+      return end.open ? Long.valueOf(end.lower() ? Long.MIN_VALUE : Long.MAX_VALUE) : null;
+    }
+    long value = values.values()[row];
+    return switch (end.op) {
+      case GT -> value == Long.MAX_VALUE ? null : Long.valueOf(value + 1);
+      case LT -> value == Long.MIN_VALUE ? null : Long.valueOf(value - 1);
+      default -> Long.valueOf(value);
+    };
+  }
+}
