@@ -98,6 +98,11 @@ class RewritesTest {
           SELECT a, b FROM (SELECT adv AS a, adv AS b FROM ev WHERE adv = 1) GROUP BY ROLLUP(a, b) ORDER BY 1, 2 => null null; 1 null; 1 1
           SELECT LOWER(cc) FROM (SELECT cc, LOWER(cc) AS l FROM ev WHERE adv = 10) GROUP BY ROLLUP(cc, l) ORDER BY 1 => null; fr; fr
           SELECT GROUPING(cur) FROM ev CROSS JOIN fx GROUP BY cur => 0
+          SELECT 'x' AS a, 'x' AS b, 'x' AS c FROM ev GROUP BY ROLLUP(a, b) ORDER BY 1, 2 => null null x; x null x; x x x
+          SELECT 'x', GROUPING('x') FROM ev GROUP BY ROLLUP('x') ORDER BY 2 => x 0; null 1
+          SELECT GROUPING(a, b), COALESCE(a, 1), a = 1 FROM (SELECT NULL AS a, NULL AS b FROM ev) GROUP BY ROLLUP(a, b) ORDER BY 1 => 0 1 null; 1 1 null; 3 1 null
+          SELECT MAX(x) FROM (SELECT NULL AS x FROM ev GROUP BY ROLLUP(cc) UNION ALL SELECT adv FROM ev) => 10
+          SELECT SUM(x) FROM (SELECT 0.00 AS x FROM ev GROUP BY ROLLUP(cc) UNION ALL SELECT spend FROM ev) => 164.85
           SELECT GROUPING(cc) + 1 FROM ev GROUP BY ROLLUP(cc) QUALIFY RANK() OVER (ORDER BY cc) = 1 => 2
           """)
   void aSetThatLacksAKeyMakesItNull(String sql, String expected) {

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  * sets, keys and results are therefore bound over {@link Scope#opaque} columns.
  */
 final class Grouping {
-  /** A constant that is key i stands as a column of this number plus i. */
+  /** Constant i stands as a column of this number plus i. */
   private static final int FIRST_CONSTANT = 1 << 20;
 
   private final Scope rows;
@@ -34,6 +34,7 @@ final class Grouping {
   private final Map<Expr, Integer> keyIndexes = new HashMap<>();
   private final List<Aggregate> aggregates = new ArrayList<>();
 
+  private final List<Expr> constants = new ArrayList<>();
   private boolean asksForSets;
 
   Grouping(Scope rows, boolean hasSets) {
@@ -52,15 +53,24 @@ final class Grouping {
     return rows;
   }
 
-  /** If an expression is a constant and a key, something that stands for the key. Else itself. */
-  Expr asKey(Expr expr) {
-    Integer key = keyIndexes.get(Exprs.withoutRelabelling(Labels.bare(expr)));
-    if (key == null || !Exprs.isConstant(expr)) {
-      return expr;
+  /** With sets, a selected constant stands as a column, since it may be a key. */
+  Expr selected(Expr item) {
+    if (!opaque || !isFixed(item)) {
+      return item;
     }
-    Expr column = new Expr.ColumnRef(FIRST_CONSTANT + key, expr.type());
-    keyIndexes.put(column, key);
-    return Labels.like(expr, column);
+    constants.add(Labels.bare(item));
+    return Labels.standIn(item, FIRST_CONSTANT + constants.size() - 1);
+  }
+
+  /** GROUPING of a constant is none. */
+  private static boolean isFixed(Expr expr) {
+    return Exprs.isConstant(expr) && !Exprs.contains(expr, GroupingSets::isGrouping);
+  }
+
+  /** A constant that is spelled out as a key is that key. */
+  private Expr asKey(Expr constant) {
+    Integer key = keyIndexes.get(Exprs.withoutRelabelling(Labels.bare(constant)));
+    return key == null ? constant : new Expr.ColumnRef(key, constant.type());
   }
 
   Expr add(Aggregate aggregate) {
@@ -114,7 +124,14 @@ final class Grouping {
   /** Over the input's rows. */
   List<Expr> keys() {
     List<Expr> columns = rows.reachable();
-    return Exprs.map(keys, key -> opaque ? Exprs.substitute(key, columns::get) : key);
+    return Exprs.map(
+        keys,
+        key ->
+            opaque
+                ? Exprs.substitute(
+                    key,
+                    i -> i < FIRST_CONSTANT ? columns.get(i) : constants.get(i - FIRST_CONSTANT))
+                : key);
   }
 
   List<Aggregate> aggregates() {
@@ -124,9 +141,10 @@ final class Grouping {
   /** {@code problem} ends the message about a column that is neither a key nor aggregated. */
   Expr regroup(Expr expr, String problem) {
     if (GroupingSets.isGrouping(expr)) {
-      return Exprs.mapChildren(expr, key -> regroup(asKey(key), problem));
+      return Exprs.mapChildren(
+          expr, key -> Exprs.isConstant(key) ? asKey(key) : regroup(key, problem));
     }
-    if (Exprs.isConstant(expr) || Windowing.isWindow(expr)) {
+    if (isFixed(expr) || Windowing.isWindow(expr)) {
       return expr;
     }
     Integer key = keyIndexes.get(expr);
@@ -138,6 +156,9 @@ final class Grouping {
     }
     if (column.index() < 0) {
       return new Expr.ColumnRef(keys.size() - 1 - column.index(), column.type());
+    }
+    if (column.index() >= FIRST_CONSTANT) {
+      return asKey(constants.get(column.index() - FIRST_CONSTANT));
     }
     int named = Exprs.map(input.exprs(), Labels::bare).indexOf(column);
     throw SqlErrors.invalid(

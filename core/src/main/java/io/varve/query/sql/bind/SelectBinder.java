@@ -64,16 +64,11 @@ final class SelectBinder {
   }
 
   BoundQuery bind(SqlSelect select, @Nullable SqlOrderBy ending) {
-    Scope written = items(select.getSelectList());
-    Expr filter = filter(select.getWhere());
+    Scope items = items(select.getSelectList());
+    Select stage = rows(filter(select.getWhere()), items, ending);
     SqlNodeList keys = select.getGroup();
     GroupingSets sets =
-        GroupingSets.of(keys == null ? SqlNodeList.EMPTY : keys, key -> addKey(key, written));
-    Scope items =
-        sets.sets().size() == 1
-            ? written
-            : written.with(Exprs.map(written.exprs(), grouping::asKey));
-    Select stage = rows(filter, items, ending);
+        GroupingSets.of(keys == null ? SqlNodeList.EMPTY : keys, key -> addKey(key, items));
     Expr having = condition("HAVING", select.getHaving(), besideColumns(items, grouping::groupsBy));
     if (having != null && Windowing.isIn(having)) {
       throw SqlErrors.invalid("A window function cannot stand in HAVING: use QUALIFY");
@@ -141,7 +136,7 @@ final class SelectBinder {
     if (names.isEmpty()) {
       throw SqlErrors.invalid("SELECT * needs a FROM clause");
     }
-    return new Scope(List.of(), names, exprs);
+    return new Scope(List.of(), names, Exprs.map(exprs, grouping::selected));
   }
 
   private @Nullable Expr filter(@Nullable SqlNode where) {

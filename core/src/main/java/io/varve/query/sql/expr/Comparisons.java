@@ -96,7 +96,7 @@ public record Comparisons(Coercion coercion) {
 
   /** The less firm side of a comparison takes the other's type. */
   private static int firmness(Expr expr) {
-    if (!Exprs.isConstant(expr)) {
+    if (!Exprs.isConstant(expr) && !Exprs.isNull(expr)) {
       return 4;
     }
     return Exprs.isNull(expr) ? 0 : expr.type() == STRING ? 1 : Decimals.isWritten(expr) ? 2 : 3;

@@ -46,7 +46,10 @@ public final class Labels {
     return expr instanceof Expr.Call call && call.name().equals(DATE);
   }
 
-  /** Whether this is {@link Exprs#NULL}. Any other null has a type, as a value would. */
+  /**
+   * Whether this is {@link Exprs#NULL}, or stands in for it. Any other null has a type, as a value
+   * would.
+   */
   public static boolean isUntyped(Expr expr) {
     return expr instanceof Expr.Call call && call.name().equals(UNTYPED);
   }
@@ -62,10 +65,16 @@ public final class Labels {
   /** Gives a value the label of another, from whose values it is chosen. */
   public static Expr like(Expr model, Expr value) {
     if (isUntyped(model)) {
-      return model;
+      return Exprs.NULL;
     }
     Decimal decimal = decimalOf(model);
     return decimal != null ? decimal(value, decimal) : isDate(model) ? date(value) : value;
+  }
+
+  /** A column in the place of an expression, with its label. Even two NULLs then differ. */
+  public static Expr standIn(Expr expr, int index) {
+    Expr column = new Expr.ColumnRef(index, expr.type());
+    return isUntyped(expr) ? Exprs.call(UNTYPED, expr.type(), column) : like(expr, column);
   }
 
   /** Without a label anywhere, as the engine needs it. */

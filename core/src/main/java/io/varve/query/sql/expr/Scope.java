@@ -69,8 +69,7 @@ public record Scope(
   private Scope opaque(int first) {
     List<Expr> own = new ArrayList<>();
     for (Expr expr : exprs) {
-      Expr column = new Expr.ColumnRef(first + own.size(), expr.type());
-      own.add(Labels.like(expr, column));
+      own.add(Labels.standIn(expr, first + own.size()));
     }
     List<Scope> sides = new ArrayList<>();
     BitSet taken = new BitSet();
