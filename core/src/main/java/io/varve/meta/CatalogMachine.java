@@ -16,7 +16,7 @@ final class CatalogMachine implements LogStateMachine {
   private final Feed feed;
   private final Proposer proposer;
   private final Agreement agreement;
-  private Catalog catalog = new Catalog();
+  private volatile Catalog catalog = new Catalog();
 
   CatalogMachine(Beginnings beginnings, Feed feed, Proposer proposer, Agreement agreement) {
     this.beginnings = beginnings;
@@ -65,6 +65,11 @@ final class CatalogMachine implements LogStateMachine {
           proposer.answer(entry.token(), outcomes);
           agreement.applied(before, image);
         });
+  }
+
+  /** The state after the latest entry, acknowledged or not. */
+  CatalogImage applied() {
+    return catalog.image();
   }
 
   static Command decode(byte[] command) {

@@ -9,10 +9,12 @@ import io.varve.base.Loop;
 import io.varve.base.VarveException;
 import io.varve.cluster.link.ReplicaAddresses;
 import io.varve.cluster.metadata.MetaApi;
+import io.varve.cluster.metadata.StoredImages;
 import io.varve.cluster.node.Identity;
 import io.varve.cluster.node.NodeContext;
 import io.varve.meta.log.ReplicatedLog;
 import io.varve.meta.log.Witness;
+import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStores;
 import io.varve.rpc.Empty;
 import io.varve.timeline.command.Command;
@@ -21,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -42,15 +45,22 @@ final class Founding {
   private final NodeContext node;
   private final ReplicaAddresses replicas;
   private final ReplicatedLog log;
+  private final Ancestry ancestry;
   private final Loop loop;
   private final Path file;
   private volatile @Nullable UUID recorded;
   private volatile @Nullable String problem;
 
-  Founding(NodeContext node, ReplicaAddresses replicas, ReplicatedLog log, Loop loop) {
+  Founding(
+      NodeContext node,
+      ReplicaAddresses replicas,
+      ReplicatedLog log,
+      Ancestry ancestry,
+      Loop loop) {
     this.node = node;
     this.replicas = replicas;
     this.log = log;
+    this.ancestry = ancestry;
     this.loop = loop;
     this.file = node.config().dataDir().resolve(Identity.FILE);
   }
@@ -101,6 +111,10 @@ final class Founding {
       recorded = readFile();
       // Peers come first: by the time that one has an id, the storage has it too.
       UUID expected = recorded == null ? askPeers() : recorded;
+      mendId(expected);
+      if (expected == null && log.existsOnDisk()) {
+        ancestry.doubt();
+      }
       String objection = objection(expected);
       if (objection != null) {
         node.identity().refuse(objection);
@@ -119,6 +133,30 @@ final class Founding {
     }
     joined.run();
     recordOnceInQuorum();
+  }
+
+  /** Repairs the id in storage if it is damaged, from the replicas' or else from a backup's. */
+  private void mendId(@Nullable UUID expected) {
+    ObjectStore objects = node.objects();
+    if (!Identity.isNowhere(objects)) {
+      UUID known = expected == null ? idInABackup() : expected;
+      if (known != null) {
+        Identity.mendIn(objects, known);
+      }
+    }
+  }
+
+  private @Nullable UUID idInABackup() {
+    StoredImages backups = StoredImages.backups(node.objects());
+    List<StoredImages.Stored> stored = backups.list();
+    try {
+      return stored.isEmpty() ? null : backups.read(stored.getLast().number()).cluster();
+    } catch (VarveException e) {
+      if (e.code() != ErrorCode.DAMAGED) {
+        throw e;
+      }
+      return null;
+    }
   }
 
   /** Only the founding of a cluster makes a folder into storage. */

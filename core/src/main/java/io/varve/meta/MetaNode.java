@@ -31,6 +31,7 @@ public final class MetaNode implements RoleNode {
   private final ThreadLoop digesting = new ThreadLoop("meta-digest");
   private final ReplicaAddresses replicas;
   private final ReplicatedLog log;
+  private final Ancestry ancestry;
   private final Founding founding;
 
   private MetaNode(NodeContext node, ReplicaAddresses replicas) {
@@ -43,8 +44,10 @@ public final class MetaNode implements RoleNode {
             config.dataDir(),
             Duration.ofMillis(positive(config, "meta.electionMillis", 250)),
             positive(config, "meta.snapshotBytes", 8 << 20));
-    log = new ReplicatedLog(settings, new Witness(node.objects(), Clock.SYSTEM), replicas::call);
-    founding = new Founding(node, replicas, log, backing);
+    ancestry = new Ancestry(node);
+    Witness witness = new Witness(node.objects(), Clock.SYSTEM, ancestry::isOwn);
+    log = new ReplicatedLog(settings, witness, replicas::call);
+    founding = new Founding(node, replicas, log, ancestry, backing);
   }
 
   public static RoleNode start(NodeContext node) {
@@ -86,6 +89,7 @@ public final class MetaNode implements RoleNode {
     new Vitals(log, feed).export(node.metrics());
     var machine =
         new CatalogMachine(new Beginnings(node.objects()), feed, proposer, agree(node, feed));
+    ancestry.watch(machine::applied);
     founding.start(() -> log.start(machine, node.rpcServer()));
     founding.holdCatalogToId(new Leader(log, feed, proposer));
     new Timekeeper(log, feed, proposer, leases, commands).start();

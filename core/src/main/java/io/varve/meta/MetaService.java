@@ -80,7 +80,13 @@ final class MetaService {
     server.serve(MetaApi.ADMIT, this::admit);
     server.serve(MetaApi.HEARTBEAT, this::heartbeat);
     server.serve(MetaApi.RETENTION_TIME, _ -> CompletableFuture.completedFuture(retentionMillis()));
-    server.serve(MetaApi.POLL, feed::poll);
+    var rollback = new RollbackWatch(new Leader(log, feed, proposer), log::stop);
+    server.serve(
+        MetaApi.POLL,
+        poll -> {
+          rollback.seen(poll.after());
+          return feed.poll(poll);
+        });
     server.serve(MetaApi.SNAPSHOT, outline -> CompletableFuture.completedFuture(snapshot(outline)));
     server.serve(MetaApi.CURRENT, _ -> CompletableFuture.completedFuture(shared(false)));
     server.serve(MetaApi.STATUS, _ -> CompletableFuture.completedFuture(status()));
@@ -149,12 +155,13 @@ final class MetaService {
     if (log.reign() == null) {
       throw Proposer.notLeading();
     }
-    return CompletableFuture.supplyAsync(
-        () -> {
-          Probes.write(node.objects(), probe.toString());
-          return Objects.requireNonNull(node.identity().cluster());
-        },
-        Thread::startVirtualThread);
+    // A barrier takes a mark, which shows that no copy has taken the place of our own storage.
+    return proposer
+        .barrier()
+        .thenRunAsync(
+            () -> Probes.write(node.objects(), probe.toString()), Thread::startVirtualThread)
+        .thenCompose(_ -> proposer.barrier())
+        .thenApply(_ -> Objects.requireNonNull(node.identity().cluster()));
   }
 
   private CompletableFuture<Long> heartbeat(MetaApi.Heartbeat beat) {

@@ -63,7 +63,7 @@ public final class Envelope {
 
   public static <T> T read(InputStream in, int magic, Function<JsonParser, T> body)
       throws IOException {
-    CheckedInputStream checked = new CheckedInputStream(in, new CRC32C());
+    Source checked = new Source(in);
     ByteBuffer header = ByteBuffer.wrap(checked.readNBytes(2 * Integer.BYTES));
     if (header.remaining() < 2 * Integer.BYTES || header.getInt() != magic) {
       throw damaged("it is not the expected kind of file", null);
@@ -84,6 +84,9 @@ public final class Envelope {
     } catch (JacksonIOException failure) {
       throw new IOException(failure);
     } catch (RuntimeException failure) {
+      if (checked.failure != null) {
+        throw checked.failure;
+      }
       // The checksum comes last, so damage first shows as any kind of nonsense.
       throw damaged("it does not parse", failure);
     }
@@ -92,6 +95,25 @@ public final class Envelope {
       throw damaged("its checksum is wrong", null);
     }
     return value;
+  }
+
+  /** Remembers its own failure, which a parser disguises and which says nothing of the bytes. */
+  private static final class Source extends CheckedInputStream {
+    @Nullable RuntimeException failure;
+
+    Source(InputStream in) {
+      super(in, new CRC32C());
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      try {
+        return super.read(into, offset, length);
+      } catch (RuntimeException e) {
+        failure = e;
+        throw e;
+      }
+    }
   }
 
   private static VarveException damaged(String why, @Nullable Throwable cause) {

@@ -2,6 +2,7 @@ package io.varve.bench.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.bench.rig.Processes;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -181,6 +182,20 @@ class LostDiskTest extends OnReplicas {
     awaitAllCaughtUp();
 
     cluster.kill(cluster.othersThan(dead).getFirst());
+    producer.assertNothingLostOrDoubled();
+  }
+
+  @Test
+  void aMoveDoesNotHideAReplicaAtItsConfiguredAddress() throws Exception {
+    start(1, Map.of());
+    String only = cluster.awaitLeader();
+    cluster.kill(only);
+    String abandoned = "127.0.0.1:" + Processes.freePorts(2);
+    assertThat(varve("move-replica", only, abandoned).exit()).isZero();
+    assertWritesRefused(); // The router has looked for moves.
+
+    cluster.start(only);
+
     producer.assertNothingLostOrDoubled();
   }
 

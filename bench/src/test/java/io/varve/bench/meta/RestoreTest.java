@@ -2,14 +2,13 @@ package io.varve.bench.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import io.varve.bench.rig.Processes;
 import io.varve.cluster.metadata.StoredImages;
 import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.Timeline;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -166,7 +165,9 @@ class RestoreTest extends OnReplicas {
     catchThrowable(() -> cluster.start(only)); // It may exit before it has answered.
     Path log = dir.resolve("logs/" + only + ".log");
     Processes.await(
-        "its refusal", MetaCluster.PATIENCE, () -> holds(log, "is a copy or was rolled"));
+        "its refusal",
+        MetaCluster.PATIENCE,
+        () -> contentOf(log.toFile()).contains("is a copy or was rolled"));
     cluster.kill(only);
 
     rollBack("objects", own);
@@ -174,12 +175,69 @@ class RestoreTest extends OnReplicas {
     producer.assertNothingLostOrDoubled();
   }
 
-  private static boolean holds(Path file, String text) {
-    try {
-      return Files.readString(file).contains(text);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  @Test
+  void aDamagedIdInStorageStopsNeitherAReplicaNorARestore() throws Exception {
+    start(1, BACKUPS_ON_REQUEST);
+    pushFiles(2);
+    byte[] sound = cluster.objects().get("meta/cluster-id");
+    byte[] another = sound.clone();
+    another[0] = (byte) (sound[0] == '0' ? '1' : '0');
+    Processes.await(
+        "a backup with the id",
+        MetaCluster.PATIENCE,
+        () -> StoredImages.backups(cluster.objects()).read(backUp()).cluster() != null);
+
+    cluster.kill(cluster.names());
+    cluster.objects().put("meta/cluster-id", another);
+    cluster.start(cluster.names());
+    pushFiles(2);
+
+    cluster.kill(cluster.names());
+    cluster.names().forEach(this::wipe);
+    cluster.objects().put("meta/cluster-id", new byte[3]);
+    assertThat(varve("restore").output()).contains("from seq 4", "Restored");
+    assertThat(cluster.objects().get("meta/cluster-id")).isEqualTo(sound);
+  }
+
+  @Test
+  void aNodeThatOutlivesARollbackOfEverythingElseStopsTheLeader() throws Exception {
+    start(1, BACKUPS_ON_REQUEST);
+    String only = cluster.awaitLeader();
+    cluster.kill(only);
+    Path disk = copyOf(only);
+    Path objects = copyOf("objects");
+    cluster.start(only);
+    producer.push(100);
+    router.awaitCommit(producer.commit());
+
+    cluster.kill(only);
+    rollBack(only, disk);
+    rollBack("objects", objects);
+    cluster.start(only);
+
+    awaitProblem("both were rolled back");
+  }
+
+  @Test
+  void aReplicaKeepsItsLogWhileItsBeginningIsDamagedAndNeedsOnlyOneCopy() throws Exception {
+    start(3, BACKUPS_ON_REQUEST);
+    backUp();
+    assertThat(varve("restore", "--force").output()).contains("Restored");
+    cluster.names().forEach(name -> cluster.awaitCommit(name, 1L << 46));
+    String follower = cluster.othersThan(cluster.awaitLeader()).getFirst();
+    cluster.kill(follower);
+    Path aside = cluster.diskOf(follower).resolve("set-aside");
+    Processes.deleteTree(aside);
+    var copies = cluster.objects().list("meta/incarnations/");
+    byte[] sound = cluster.objects().get(copies.getLast().key());
+    copies.forEach(copy -> cluster.objects().put(copy.key(), new byte[9]));
+
+    cluster.start(follower);
+    awaitProblem("the state that its log starts from");
+    cluster.objects().put(copies.getLast().key(), sound);
+
+    cluster.awaitCommit(follower, cluster.admin().timeline().commit());
+    assertThat(aside).doesNotExist();
   }
 
   /** A restore looks for the files. */

@@ -11,6 +11,10 @@ import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
 import io.varve.bench.rig.VarveClient.Reply;
 import io.varve.cli.Main;
+import io.varve.meta.recovery.History;
+import io.varve.objects.ObjectStores;
+import io.varve.timeline.catalog.CatalogImage;
+import io.varve.timeline.catalog.NeededFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -225,6 +229,24 @@ class WholeClusterTest {
       assertThat(totalIn(copy.client().sql("SELECT SUM(amount) AS total FROM t", Map.of())))
           .isEqualTo(11);
     }
+  }
+
+  @Test
+  void anUndoBringsBackNoFileThatIsGone() throws IOException {
+    push(0, 1);
+    String job = client.replace("UPDATE t SET amount = 5 WHERE amount = 1", "correction");
+    long commit = client.awaitJob(job, MetaCluster.PATIENCE).path("commit").asLong();
+    CatalogImage latest = History.read(ObjectStores.open(cluster.objects().toString())).latest();
+    Files.delete(
+        cluster
+            .objects()
+            .resolve(NeededFile.byUndoIn(latest, "t", commit).getFirst().file().key()));
+
+    Reply undo = client.send("POST", "/v1/tables/t/undo", "{\"commit\": " + commit + "}");
+
+    assertThat(undo.status()).as(undo.body()).isEqualTo(409);
+    assertThat(total()).isEqualTo(5);
+    assertThatThrownBy(() -> cluster.varve("verify")).hasMessageContaining("the undo of commit");
   }
 
   @Test

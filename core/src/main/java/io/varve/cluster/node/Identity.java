@@ -48,12 +48,25 @@ public final class Identity {
     }
   }
 
-  /** As {@link #establishIn}, but a known id also takes the place of a damaged one. */
-  public static void mendIn(ObjectStore objects, @Nullable UUID id) {
-    if (id != null && objects.has(KEY) && readableIn(objects) == null) {
+  /** Whether the storage has the id of some other cluster, and not a damaged copy of this one. */
+  public static boolean isAnothers(ObjectStore objects, UUID id) {
+    UUID stored = readableIn(objects);
+    return stored != null && !resemble(stored, id);
+  }
+
+  /** Puts an id in the place of a damaged one. Blocks. */
+  public static void mendIn(ObjectStore objects, UUID id) {
+    if (objects.has(KEY) && !id.equals(readableIn(objects)) && !isAnothers(objects, id)) {
+      objects.adopt(KEY);
       objects.put(KEY, (id + "\n").getBytes(UTF_8));
     }
-    establishIn(objects, id);
+  }
+
+  /** Two ids that were drawn differ in about 61 bits, and never in as few as a byte has. */
+  private static boolean resemble(UUID one, UUID other) {
+    return Long.bitCount(one.getMostSignificantBits() ^ other.getMostSignificantBits())
+            + Long.bitCount(one.getLeastSignificantBits() ^ other.getLeastSignificantBits())
+        <= Byte.SIZE;
   }
 
   /**

@@ -1,5 +1,8 @@
 package io.varve.meta.log;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.objects.NumberedKey;
@@ -8,8 +11,10 @@ import io.varve.objects.ObjectStore.ObjectInfo;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Witness}'s marks as numbered objects. All methods block. */
@@ -17,6 +22,9 @@ record Chain(ObjectStore objects) {
   static final String PREFIX = "meta/witness/";
 
   private static final int PARALLEL_READS = 16;
+
+  /** How many marks are deleted at once, so that deleting keeps up with writing. */
+  private static final int WINDOW = 16;
 
   /**
    * The chain's end.
@@ -67,19 +75,47 @@ record Chain(ObjectStore objects) {
     return objects.has(key(number));
   }
 
-  void delete(long number) {
+  /**
+   * Deletes marks, given in order: those of a window at once, and a window after the one before.
+   */
+  void delete(List<Long> numbers) {
+    numbers.stream()
+        .collect(groupingBy(number -> number / WINDOW, TreeMap::new, toList()))
+        .values()
+        .forEach(window ->
+            window.stream().gather(Gatherers.mapConcurrent(WINDOW, this::delete)).forEach(_ -> {}));
+  }
+
+  private long delete(long number) {
     objects.delete(key(number));
+    return number;
+  }
+
+  /**
+   * Whether a mark that was put just after a progress mark is the last, however long ago that was
+   * read. Had it filled a deleted one's place, a mark would follow within a window, or else the
+   * window before would be gone.
+   */
+  boolean endsAt(long number) {
+    return LongStream.rangeClosed(number + 1, number + WINDOW)
+            .boxed()
+            .gather(Gatherers.mapConcurrent(WINDOW, this::has))
+            .noneMatch(has -> has)
+        && has(number - 1);
   }
 
   /** Reads marks, or objects of the {@link Archive}, and leaves out the damaged and the deleted. */
   List<Witnessed> readAll(List<ObjectInfo> stored) {
+    return readEach(stored).stream().flatMap(Optional::stream).toList();
+  }
+
+  List<Optional<Witnessed>> readEach(List<ObjectInfo> stored) {
     return stored.stream()
         .gather(Gatherers.mapConcurrent(PARALLEL_READS, this::readIfWhole))
-        .flatMap(Optional::stream)
         .toList();
   }
 
-  Optional<Witnessed> readIfWhole(ObjectInfo object) {
+  private Optional<Witnessed> readIfWhole(ObjectInfo object) {
     try {
       return Optional.of(
           Witnessed.decode(

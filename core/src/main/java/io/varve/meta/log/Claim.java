@@ -9,9 +9,12 @@ import io.varve.objects.ObjectStore.ObjectInfo;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Gatherers;
 
 /**
  * The right to extend the {@link Witness}'s chain. One thread may advance it while another sweeps.
@@ -19,6 +22,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  */
 final class Claim {
   private static final Duration KEEP_CLAIMS = Duration.ofDays(30);
+
+  /** A sweep that fails goes on after its last whole step. */
+  private static final int MARKS_A_STEP = 1024;
 
   private record Link(long number, Witnessed stored) {
     Mark mark() {
@@ -116,38 +122,53 @@ final class Claim {
 
   /** Deletes the marks that no reader needs any more. */
   void sweep() {
-    for (Superseded old; (old = superseded.peek()) != null && isOld(old.atNanos()); ) {
-      if (old.link().number() > archivedThrough) {
-        List<Link> due = superseded.stream().map(Superseded::link).toList();
-        archive.add(due.stream().map(Link::stored).toList());
-        archivedThrough = due.getLast().number();
-      }
-      chain.delete(old.link().number());
-      superseded.remove();
-    }
     if (!sweptPredecessors && isOld(claimedAt)) {
       sweepPredecessors();
       sweptPredecessors = true;
+    }
+    List<Long> old =
+        superseded.stream()
+            .takeWhile(each -> isOld(each.atNanos()))
+            .map(each -> each.link().number())
+            .toList();
+    if (!old.isEmpty() && old.getLast() > archivedThrough) {
+      List<Link> due =
+          superseded.stream()
+              .map(Superseded::link)
+              .filter(link -> link.number() > archivedThrough)
+              .toList();
+      archive.add(due.stream().map(Link::stored).toList());
+      archivedThrough = due.getLast().number();
+    }
+    for (List<Long> some : old.stream().gather(Gatherers.windowFixed(MARKS_A_STEP)).toList()) {
+      chain.delete(some);
+      some.forEach(_ -> superseded.remove());
     }
   }
 
   private void sweepPredecessors() {
     long horizon = clock.wallMillis() - KEEP_CLAIMS.toMillis();
+    chain.list().stream()
+        .filter(info -> Chain.numberOf(info) < claim.number())
+        .gather(Gatherers.windowFixed(MARKS_A_STEP))
+        .forEach(some -> sweepPredecessors(some, horizon));
+  }
+
+  private void sweepPredecessors(List<ObjectInfo> marks, long horizon) {
     List<Witnessed> progress = new ArrayList<>();
-    List<String> needless = new ArrayList<>();
-    for (ObjectInfo info : chain.list()) {
-      if (Chain.numberOf(info) < claim.number()) {
-        var stored = chain.readIfWhole(info).filter(each -> each.mark().kind() == Kind.PROGRESS);
-        stored
-            .filter(each -> each.mark().incarnation() == claim.mark().incarnation())
-            .ifPresent(progress::add);
-        if (stored.isPresent() || info.modified().toEpochMilli() < horizon) {
-          needless.add(info.key());
-        }
+    List<Long> needless = new ArrayList<>();
+    Iterator<Optional<Witnessed>> read = chain.readEach(marks).iterator();
+    for (ObjectInfo info : marks) {
+      var stored = read.next().filter(each -> each.mark().kind() == Kind.PROGRESS);
+      stored
+          .filter(each -> each.mark().incarnation() == claim.mark().incarnation())
+          .ifPresent(progress::add);
+      if (stored.isPresent() || info.modified().toEpochMilli() < horizon) {
+        needless.add(Chain.numberOf(info));
       }
     }
     archive.add(progress);
-    needless.forEach(objects::delete);
+    chain.delete(needless);
   }
 
   private boolean isOld(long nanos) {

@@ -3,6 +3,7 @@ package io.varve.meta.log;
 import io.varve.base.ThreadLoop;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.Dependency;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +38,7 @@ final class Leadership implements AutoCloseable {
   private final long incarnation;
   private final WitnessGate gate;
   private final HeardOf heardOf;
+  private final FolderSync names;
   private final Path scratch;
   private final Dependency storage;
   private final Runnable onDeposed;
@@ -53,6 +55,7 @@ final class Leadership implements AutoCloseable {
   private volatile @Nullable String found;
   private volatile boolean comparing;
   private boolean retrying;
+  private boolean sweepFails;
 
   /**
    * @param onDeposed hears that a term of ours is over
@@ -61,6 +64,7 @@ final class Leadership implements AutoCloseable {
       Witness witness,
       long incarnation,
       Path folder,
+      FolderSync names,
       WitnessGate gate,
       Dependency storage,
       Runnable onDeposed) {
@@ -69,9 +73,11 @@ final class Leadership implements AutoCloseable {
     this.gate = gate;
     this.heardOf = new HeardOf(folder);
     this.scratch = folder.resolve("state.draft");
+    this.names = names;
     this.storage = storage;
     this.onDeposed = onDeposed;
     sweeper.schedule(SWEEP_EVERY, this::sweep);
+    watcher.schedule(SWEEP_EVERY, this::noteWitnessed);
     watcher.schedule(SWEEP_EVERY, this::giveWayIfAsked);
     watcher.schedule(INSPECT_EVERY, this::inspect);
   }
@@ -190,6 +196,7 @@ final class Leadership implements AutoCloseable {
       waiting = new Wait(held, recorder.nanos());
     }
     try {
+      names.syncIfChanged();
       List<Witnessed.Entry> entries = unwitnessed.between(gate.witnessed(), position);
       boolean recorded =
           held.advance(
@@ -206,6 +213,8 @@ final class Leadership implements AutoCloseable {
       if (holds(held.term())) {
         retryLater(e);
       }
+    } catch (IOException e) {
+      giveUp(held, "its log's folder cannot be synced: " + e);
     }
   }
 
@@ -234,18 +243,26 @@ final class Leadership implements AutoCloseable {
 
   private void sweep() {
     Claim held = claim.get();
-    heardOf.raiseTo(gate.witnessed());
     try {
       if (held != null) {
         held.sweep();
       }
+      sweepFails = false;
     } catch (VarveException e) {
-      LOG.debug("Could not delete old witness marks; will try again", e);
+      if (!sweepFails && !Thread.currentThread().isInterrupted()) {
+        LOG.warn("Old marks pile up, which slows elections down: {}", e.getMessage());
+      }
+      sweepFails = true;
     }
     sweeper.schedule(SWEEP_EVERY, this::sweep);
   }
 
-  /** Apart from sweeping, which never catches up with a leader that is busy enough. */
+  private void noteWitnessed() {
+    heardOf.raiseTo(gate.witnessed());
+    watcher.schedule(SWEEP_EVERY, this::noteWitnessed);
+  }
+
+  /** Apart from sweeping, which may take minutes. */
   private void giveWayIfAsked() {
     Claim held = claim.get();
     try {

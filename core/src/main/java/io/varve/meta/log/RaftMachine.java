@@ -1,5 +1,6 @@
 package io.varve.meta.log;
 
+import io.varve.base.VarveException;
 import io.varve.meta.log.LogStateMachine.Change;
 import java.io.IOException;
 import java.io.InputStream;
@@ -58,6 +59,7 @@ final class RaftMachine extends BaseStateMachine {
 
   private volatile Position applied = Position.NONE;
   private volatile LifeCycle.State state = LifeCycle.State.RUNNING;
+  private volatile @Nullable VarveException lacksBeginning;
   private volatile boolean snapshotting;
   private volatile long snapshotBytes;
   private long bytesSinceSnapshot;
@@ -114,7 +116,7 @@ final class RaftMachine extends BaseStateMachine {
 
   private void load(@Nullable SingleFileSnapshotInfo snapshot) throws IOException {
     if (snapshot == null) {
-      events.applied(Position.NONE, machine.begin(incarnation), new byte[0], machine.image());
+      events.applied(Position.NONE, begin(), new byte[0], machine.image());
       return;
     }
     try (InputStream in = SnapshotFiles.open(snapshot)) {
@@ -125,6 +127,20 @@ final class RaftMachine extends BaseStateMachine {
       applied = Position.of(snapshot.getTermIndex());
       events.applied(applied, change, new byte[0], machine.image());
     }
+  }
+
+  private Change begin() throws IOException {
+    try {
+      return machine.begin(incarnation);
+    } catch (VarveException e) {
+      lacksBeginning = e;
+      throw e;
+    }
+  }
+
+  /** Why object storage did not give the state before the first entry, if it did not. */
+  @Nullable VarveException lacksBeginning() {
+    return lacksBeginning;
   }
 
   @Override

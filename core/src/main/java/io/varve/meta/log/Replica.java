@@ -52,6 +52,7 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
   private final ThreadLoop snapshots = new ThreadLoop("meta-snapshot");
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
+  private final FolderSync names;
   private final Leadership leadership;
   private final RaftTransport transport;
   private final RaftMachine machine;
@@ -82,11 +83,16 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
     this.settings = settings;
     this.incarnation = incarnation;
     this.onChange = onChange;
+    RaftGroupId group = RaftGroupId.valueOf(new UUID(GROUP_TAG, incarnation));
+    names =
+        new FolderSync(
+            settings.folder(), folder.resolve(group.getUuid().toString()).resolve("current"));
     leadership =
         new Leadership(
             witness,
             incarnation,
             folder,
+            names,
             gate,
             new WitnessStorage(witness, settings, peers),
             onChange);
@@ -94,7 +100,6 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
         new RaftTransport(
             peers, leadership, new Candidacy(witness, leadership, settings), gate, disk);
     machine = new RaftMachine(settings, incarnation, folder, state, this, snapshots);
-    RaftGroupId group = RaftGroupId.valueOf(new UUID(GROUP_TAG, incarnation));
     List<RaftPeer> members =
         settings.replicas().stream().map(id -> RaftPeer.newBuilder().setId(id).build()).toList();
     server =
@@ -115,6 +120,11 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
     if (firstIndex > machine.snapshotPosition().index() + 1) {
       throw new IOException("The log starts at index " + firstIndex + ", after a gap");
     }
+  }
+
+  /** See {@link RaftMachine#lacksBeginning}. */
+  @Nullable VarveException lacksBeginning() {
+    return machine.lacksBeginning();
   }
 
   long incarnation() {
@@ -239,7 +249,11 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
       heardLeader = true;
       gate.raiseTo(append.witnessed());
     }
-    return server.appendEntries(request);
+    AppendEntriesReplyProto reply = server.appendEntries(request);
+    if (request.getEntriesCount() > 0) {
+      names.syncIfChanged();
+    }
+    return reply;
   }
 
   /**

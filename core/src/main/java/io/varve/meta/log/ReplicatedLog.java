@@ -223,6 +223,10 @@ public final class ReplicatedLog implements Log, AutoCloseable {
       opened.start();
     } catch (IOException | RuntimeException e) {
       opened.close();
+      VarveException storage = opened.lacksBeginning();
+      if (storage != null) {
+        return withoutBeginning(storage);
+      }
       unusable = stoppedFor == null;
       return stoppedFor != null
           ? stoppedFor
@@ -242,6 +246,16 @@ public final class ReplicatedLog implements Log, AutoCloseable {
       onACopy.complete(true);
     }
     return null;
+  }
+
+  /** The folder is not at fault, and an empty one would need the same object. */
+  private String withoutBeginning(VarveException cause) {
+    if (cause.code() != ErrorCode.DAMAGED) {
+      throw cause;
+    }
+    unusable = true;
+    return "It needs the state that its log starts from, but %s. Put a good copy back, or start every replica again and run `bin/varve restore`."
+        .formatted(cause.getMessage());
   }
 
   /** Starts over on an empty folder, but only while a peer has all that was acknowledged. */

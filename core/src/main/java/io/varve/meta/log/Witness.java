@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +45,17 @@ public final class Witness {
   private final Chain chain;
   private final Archive archive;
   private final Clock clock;
+  private final Predicate<Mark> isOwn;
 
   public Witness(ObjectStore objects, Clock clock) {
+    this(objects, clock, _ -> true);
+  }
+
+  /**
+   * @param isOwn says before each claim whether a last mark is of the replica's cluster
+   */
+  public Witness(ObjectStore objects, Clock clock, Predicate<Mark> isOwn) {
+    this.isOwn = isOwn;
     this.objects = objects;
     this.chain = new Chain(objects);
     this.archive = new Archive(objects);
@@ -55,9 +65,10 @@ public final class Witness {
   /** The last mark. */
   public Mark read() {
     Visit visit = new Visit();
-    Mark mark = chain.end().mark();
-    visit.end();
-    return mark;
+    Chain.End end = chain.end();
+    // Marks go oldest first, so a progress mark that can still be read hides no deleted successors.
+    visit.end(() -> end.mark().kind() == Kind.PROGRESS || chain.end().equals(end));
+    return end.mark();
   }
 
   /**
@@ -113,15 +124,19 @@ public final class Witness {
             trusted.test(last)
                     && last.isHeldBy(incarnation, logEnd)
                     && (sole || term > last.leaderTerm())
+                    && isOwn.test(last)
                 ? last.claimed(term, writer)
                 : null;
     Chain.End end = chain.end();
     for (Mark next; (next = successor.apply(end.mark())) != null; ) {
+      boolean afterProgress = end.mark().kind() == Kind.PROGRESS;
       end = extend(end, next);
-      visit.end();
+      long number = end.number();
       if (end.mark().equals(next)) {
+        visit.end(() -> afterProgress ? chain.endsAt(number) : chain.end().number() == number);
         return new Claim(objects, clock, end);
       }
+      visit.end(() -> false);
     }
     return null;
   }
@@ -186,9 +201,12 @@ public final class Witness {
     private final long nanos = clock.nanos();
     private final long wallMillis = clock.wallMillis();
 
-    void end() {
-      if (clock.nanos() - nanos > MAX_VISIT.toNanos()
-          || clock.wallMillis() - wallMillis > MAX_VISIT.toMillis()) {
+    /** Fails if it was slow, unless what it found proves right all the same. */
+    void end(BooleanSupplier confirmed) {
+      boolean slow =
+          clock.nanos() - nanos > MAX_VISIT.toNanos()
+              || clock.wallMillis() - wallMillis > MAX_VISIT.toMillis();
+      if (slow && !confirmed.getAsBoolean()) {
         throw new VarveException(
             ErrorCode.UNAVAILABLE,
             "Reading " + Chain.PREFIX + " took longer than " + MAX_VISIT.toSeconds() + " s");

@@ -103,12 +103,11 @@ public record History(
 
   private static CatalogImage requireOwn(ObjectStore objects, CatalogImage image) {
     UUID own = image.cluster();
-    UUID stored = Identity.readableIn(objects);
-    if (own != null && stored != null && !own.equals(stored)) {
+    if (own != null && Identity.isAnothers(objects, own)) {
       throw new VarveException(
           ErrorCode.DAMAGED,
           "The state of commit %d is of cluster %s, and this storage belongs to cluster %s"
-              .formatted(image.timeline().commit(), own, stored));
+              .formatted(image.timeline().commit(), own, Identity.readableIn(objects)));
     }
     return image;
   }

@@ -4,6 +4,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.StoredImages;
 import io.varve.cluster.metadata.StoredImages.Stored;
+import io.varve.cluster.node.Identity;
 import io.varve.meta.Beginnings;
 import io.varve.meta.log.Mark;
 import io.varve.objects.ObjectStore;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 
 /**
  * Everything that a query, an undo, a snapshot, a replay or a restore may read.
@@ -38,6 +40,10 @@ public record Inspection(
           files.addAll(NeededFile.in(history.latest()));
           files.addAll(NeededFile.byLocksIn(history.latest()));
           backups.addAll(history.backups());
+          UUID cluster = history.latest().cluster();
+          if (cluster != null && !cluster.equals(Identity.readableIn(objects))) {
+            problems.add("meta/cluster-id should hold " + cluster);
+          }
           new Beginnings(objects).check(history.last());
         });
     for (Stored backup : backups) {

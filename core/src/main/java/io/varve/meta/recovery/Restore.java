@@ -10,6 +10,7 @@ import io.varve.meta.log.Mark;
 import io.varve.meta.log.Witness;
 import io.varve.objects.ObjectStore;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +73,11 @@ public record Restore(
                   && (still == null || last.equals(still))
                   && (pinned ? backups.has(plan.commit()) : last.equals(planned));
       List<Long> kept = plan.history().backups().stream().map(Stored::number).toList();
-      Identity.mendIn(objects, plan.state().cluster());
+      UUID cluster = plan.state().cluster();
+      if (cluster != null) {
+        Identity.mendIn(objects, cluster);
+      }
+      Identity.establishIn(objects, cluster);
       Mark ended = new Opening(objects, planned, plan.state(), kept).make(planned, allowed);
       if (ended == null) {
         throw overtaken(planned);

@@ -14,11 +14,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import jdk.jfr.consumer.RecordingStream;
 import org.apache.ratis.server.raftlog.segmented.LogDisks;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,13 +74,33 @@ class StuckDiskTest {
     commitUntil(() -> stuck.revealed.get() >= goal && stuck.log.problem() == null);
   }
 
+  @Test
+  void everyReplicaSyncsTheNameOfANewLogFile() throws InterruptedException {
+    commitUntil(() -> members.values().stream().allMatch(member -> member.revealed.get() > 3));
+    Set<String> synced = ConcurrentHashMap.newKeySet();
+    try (RecordingStream events = new RecordingStream()) {
+      events.enable("jdk.FileForce").withoutThreshold().with("throttle", "off");
+      events.onEvent(event -> synced.add(String.valueOf(event.getString("path"))));
+      events.startAsync();
+
+      // A log file ends at 1 MiB.
+      commitUntil(
+          () -> synced.stream().filter(path -> path.endsWith("/current")).count() == NAMES.size(),
+          new byte[16 << 10]);
+    }
+  }
+
   private long revealed() {
     return members.values().stream().mapToLong(member -> member.revealed.get()).max().orElseThrow();
   }
 
   private void commitUntil(BooleanSupplier done) throws InterruptedException {
+    commitUntil(done, new byte[1]);
+  }
+
+  private void commitUntil(BooleanSupplier done, byte[] entry) throws InterruptedException {
     while (!done.getAsBoolean()) {
-      members.values().stream().filter(Member::leads).forEach(each -> each.log.append(new byte[1]));
+      members.values().stream().filter(Member::leads).forEach(each -> each.log.append(entry));
       Thread.sleep(20);
     }
   }

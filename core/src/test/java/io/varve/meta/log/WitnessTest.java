@@ -25,8 +25,24 @@ class WitnessTest {
   private final VirtualLoop clock = new VirtualLoop();
   private Runnable beforeNextPut = () -> {};
   private boolean loseNextReply;
+  private long listMillis;
+  private String undeletable = "";
   private final MemoryObjectStore objects =
       new MemoryObjectStore(clock) {
+        @Override
+        public List<ObjectInfo> list(String prefix) {
+          clock.run(listMillis);
+          return super.list(prefix);
+        }
+
+        @Override
+        public void delete(String key) {
+          if (key.equals(undeletable)) {
+            throw new VarveException(ErrorCode.UNAVAILABLE, "denied");
+          }
+          super.delete(key);
+        }
+
         @Override
         public boolean putIfAbsent(String key, byte[] contents) {
           Runnable interruption = beforeNextPut;
@@ -113,6 +129,39 @@ class WitnessTest {
     assertThatThrownBy(() -> witness.claim(0, 2, new Position(1, 3), false))
         .hasMessageContaining("took longer");
     assertThat(witness.read().position()).isEqualTo(new Position(1, 9));
+  }
+
+  @Test
+  void aPausedCandidateDoesNotLeadFromBehindAMarkThatCouldNotBeDeleted() {
+    Claim leader = lead(1, Position.NONE);
+    advance(leader, 1, 3);
+    undeletable = lastKey();
+    beforeNextPut =
+        () -> {
+          advance(leader, 4, 90);
+          clock.run(PAST_KEEP);
+          assertThatThrownBy(leader::sweep).hasMessage("denied");
+          objects.delete("meta/witness/0000000000000000005"); // Its window's other deletes.
+        };
+
+    assertThatThrownBy(() -> witness.claim(0, 2, new Position(1, 3), false))
+        .hasMessageContaining("took longer");
+  }
+
+  @Test
+  void aChainThatIsSlowToListStillGetsALeader() {
+    advance(lead(1, Position.NONE), 1, 40);
+    listMillis = 60_000;
+
+    assertThat(witness.read().commit()).isEqualTo(40);
+    lead(2, new Position(1, 40));
+    assertThat(witness.read().leaderTerm()).isEqualTo(2);
+    Claim leader = lead(3, new Position(1, 40));
+
+    clock.run(PAST_KEEP);
+    leader.sweep();
+    assertThat(objects.list("meta/witness/")).hasSize(3);
+    assertThat(witness.entriesAfter(0, 0)).hasSize(40);
   }
 
   @Test

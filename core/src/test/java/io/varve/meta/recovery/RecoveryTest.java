@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Clock;
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import io.varve.cluster.metadata.StoredImages;
 import io.varve.cluster.node.Identity;
 import io.varve.meta.Beginnings;
@@ -25,6 +27,11 @@ import io.varve.timeline.catalog.Catalog;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.catalog.NeededFile;
 import io.varve.timeline.command.Command;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -130,6 +137,30 @@ class RecoveryTest {
     assertThat(String.join("\n", report.lines()))
         .contains("Skipped a newer backup", "Table t: 100 rows", "p must send again from seq 1");
     assertThat(witness.read().incarnation()).isEqualTo(1);
+  }
+
+  @Test
+  void anOutageInTheMiddleOfABackupIsNoDamage() throws IOException {
+    push();
+    var bytes = new ByteArrayOutputStream();
+    catalog.image().writeTo(bytes);
+    var outage = new VarveException(ErrorCode.UNAVAILABLE, "SlowDown");
+    InputStream rest =
+        new InputStream() {
+          @Override
+          public int read() {
+            throw outage;
+          }
+
+          @Override
+          public int read(byte[] into, int offset, int length) {
+            throw outage;
+          }
+        };
+    InputStream half = new ByteArrayInputStream(bytes.toByteArray(), 0, bytes.size() / 2);
+
+    assertThatThrownBy(() -> CatalogImage.readFrom(new SequenceInputStream(half, rest)))
+        .isSameAs(outage);
   }
 
   @Test

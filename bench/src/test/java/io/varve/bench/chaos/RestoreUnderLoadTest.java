@@ -1,0 +1,90 @@
+package io.varve.bench.chaos;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.bench.rig.LocalCluster;
+import io.varve.bench.rig.Processes;
+import io.varve.bench.rig.Rig;
+import io.varve.bench.rig.StorageLatency;
+import io.varve.bench.rig.VarveClient;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each form of restore while clients push, on an S3 server with Amazon's latency. */
+class RestoreUnderLoadTest {
+  private static final int CLIENTS = 8;
+
+  private final AtomicLong nextId = new AtomicLong();
+  private final Set<Long> acknowledged = ConcurrentHashMap.newKeySet();
+  private volatile boolean pushing = true;
+
+  @Test
+  void noneLosesWhatWasNotGivenUp(@TempDir Path dir) throws IOException {
+    try (Rig rig = new Rig(dir, true, null, new PrintWriter(Writer.nullWriter()))) {
+      rig.startS3(StorageLatency.AMAZON);
+      LocalCluster cluster = rig.startCluster(new LocalCluster.Shape(3, 2, 1, 1, 1));
+      Table table = new Table(cluster.client(), "t");
+      List<CompletableFuture<Void>> clients =
+          Stream.generate(
+                  () -> CompletableFuture.runAsync(() -> push(table), Thread::startVirtualThread))
+              .limit(CLIENTS)
+              .toList();
+      try {
+        awaitMore();
+        Set<Long> backedUp = Set.copyOf(acknowledged);
+        cluster.varve("backup");
+        cluster.varve("restore", "--to=" + dir.resolve("drill"));
+        cluster.varve("restore", "--force");
+        long firstAfter = nextId.get();
+
+        awaitMore();
+        cluster.nodes("meta").forEach(replica -> cluster.kill(replica.name()));
+        cluster.nodes("meta").forEach(replica -> Processes.deleteTree(replica.dataDir()));
+        cluster.varve("restore");
+        cluster.resumeAll();
+        awaitMore();
+        pushing = false;
+        clients.forEach(CompletableFuture::join);
+
+        assertThat(table.ids())
+            .doesNotHaveDuplicates()
+            .containsAll(backedUp)
+            .containsAll(acknowledged.stream().filter(id -> id >= firstAfter).toList());
+        cluster.varve("verify");
+      } finally {
+        pushing = false;
+      }
+    }
+  }
+
+  private void push(Table table) {
+    while (pushing) {
+      long id = nextId.getAndIncrement();
+      if (table
+          .varve()
+          .send("POST", "/v1/tables/t/append", VarveClient.NDJSON, Table.rows(id, id + 1, _ -> 0))
+          .ok()) {
+        acknowledged.add(id);
+      }
+    }
+  }
+
+  /** Waits for batches that were sent from now on. */
+  private void awaitMore() {
+    long first = nextId.get();
+    Processes.await(
+        "more batches",
+        Table.PATIENCE,
+        () -> acknowledged.stream().filter(id -> id >= first).count() >= 5 * CLIENTS);
+  }
+}

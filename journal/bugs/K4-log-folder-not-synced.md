@@ -1,0 +1,16 @@
+# K4: the log's folder is never synced
+
+**Found by** the developers, who read Ratis's source, and listed as a known issue.
+
+**How it would show.** After a power cut, a file system may drop the name of a new log file whose contents were synced. If a majority lost one, it took a restore.
+
+**Cause.** Ratis makes and renames its log files without syncing their folder, and does not say when.
+
+**Fix.** A follower before it answers, and a leader before it adds a mark, compare the names in the folder with those last synced, and sync it if they differ.
+
+**Test.** `StuckDiskTest.everyReplicaSyncsTheNameOfANewLogFile` watches the JVM's own record of syncs. No file system was made to lose a name.
+
+**No fix is possible** for the other half, that the marks of 0.1.0 have no checksum: a changed digit in bytes that are already written looks like any other.
+It matters for one mark, at the first start after an upgrade. One that does not parse is handled as in [C12](C12-damaged-last-mark.md).
+
+**Cost.** One listing of a small local folder for each append on each replica, and a sync for each new file.
