@@ -50,7 +50,7 @@ final class Results implements RowSink {
     this.limits = limits;
     this.charge = charge;
     this.sink = sink;
-    rows = new RowCollector(stage.select(), workspace, limits.fastPaths(), limits::checkWanted);
+    rows = new RowCollector(stage.select(), workspace, limits::checkWanted);
   }
 
   private Grouper groups() {

@@ -51,6 +51,8 @@ class ExcludedRowsTest {
           SELECT AVG(n) FROM huge GROUP BY ROLLUP(g) ORDER BY 1 => -5.0E18; 0.0; 5.0E18
           SELECT SUM(n) FROM (SELECT n FROM huge WHERE g = 1 UNION ALL SELECT n FROM huge WHERE g = 3) => 0
           SELECT AVG(n) FROM huge JOIN deals ON g = id => 5.0E18
+          SELECT DISTINCT AVG(n) OVER () FROM huge WHERE g = 1 => 5.0E18
+          SELECT spend / clicks FROM ev ORDER BY spend DESC LIMIT 1 => 10
           SELECT SUM(huge.n * SIGN(seats.n)) FROM huge JOIN seats ON g = id => 0
           """)
   void excludedRowsRaiseNoErrors(String sql, String expected) {

@@ -46,7 +46,7 @@ public final class RowCollector {
   private int lastWinner = -1;
 
   /** A long sort runs {@code checkpoint} now and then, which may stop it by throwing. */
-  public RowCollector(Select select, Workspace workspace, boolean cutEarly, Runnable checkpoint) {
+  public RowCollector(Select select, Workspace workspace, Runnable checkpoint) {
     this.checkpoint = checkpoint;
     this.select = select;
     this.workspace = workspace;
@@ -62,7 +62,7 @@ public final class RowCollector {
     toSkip = select.offset();
     wanted = select.limit() == 0 ? 0 : toSkip + Math.min(select.limit(), Long.MAX_VALUE - toSkip);
     cutoff =
-        cutEarly && ordered() && wanted > 0 && wanted < Integer.MAX_VALUE
+        ordered() && wanted > 0 && wanted < Integer.MAX_VALUE
             ? new Cutoff(
                 select.order().getFirst(),
                 wanted,

@@ -130,10 +130,15 @@ final class WindowBinder {
         kind == Aggregate.Kind.COUNT && operand instanceof SqlIdentifier star && star.isStar()
             ? Exprs.of(1)
             : exprs.bind(operand);
-    Expr value =
+    Expr number =
         kind == Aggregate.Kind.SUM || kind == Aggregate.Kind.AVG
             ? exprs.coercion().number(given, name)
             : given;
+    // An average of longs may not fail because their sum overflows.
+    Expr value =
+        kind == Aggregate.Kind.AVG && !Labels.isDecimal(number)
+            ? exprs.coercion().cast(number, DOUBLE)
+            : number;
     Expr absent = exprs.coercion().cast(Exprs.NULL, value.type());
     Expr taken =
         filter == null
