@@ -50,6 +50,8 @@ public record Restore(
   }
 
   /**
+   * Restores in place.
+   *
    * @param still the last mark, if the restore is to happen only as long as no other follows it
    */
   public RestoreReport run(@Nullable Mark still) throws WouldLose {
