@@ -9,9 +9,9 @@ all succeeded with the first member's rows alone. Varve's own `.gz` exports have
 which `gzip` forgives, since a crash leaves those in place of a lost tail. A check that the JDK's reader had used up its input would not do: it
 uses up a header that is cut short.
 
-**Other decoders.** NDJSON, CSV and Parquet strings already refused bytes that are not UTF-8. Column batches replaced them with U+FFFD, and now
-refuse them. A Parquet export had no checksum, so a flipped bit read back as another value. Its pages now carry a CRC, which `load` checks.
+**Other decoders.** NDJSON, CSV and Parquet strings already refused bytes that are not UTF-8. Column batches and URLs replaced them with U+FFFD, and
+now refuse them. A Parquet export had no checksum, so a flipped bit read back as another value. Its pages now carry a CRC, which `load` checks.
 
-**Tests.** `DamagedInputTest`, and `ParquetExportTest.aFlippedBitInAnExportsValuesIsNoticed`.
+**Tests.** `DamagedInputTest`, `HttpServerTest.routesAndDecodesOnOneConnection` and `ParquetExportTest.aFlippedBitInAnExportsValuesIsNoticed`.
 
 **Cost.** One more library, and one more pass over the dictionaries of a column batch.

@@ -12,6 +12,6 @@ earlier throws a `NullPointerException` in the driver, so the catalog's listings
 **Not fixed** at Druid's path. The router cannot tell whether a driver will reconnect, so asking there would break every client that does not.
 Nor can it tell which of a reopening's settings came from the URL. The manual says to use properties there.
 
-**Test.** `JdbcTest.settingsInTheUrlHoldBeforeAndAfterARestart`.
+**Tests.** `JdbcTest.settingsInTheUrlHoldBeforeAndAfterARestart`. `settingsInTheUrlHoldAtDruidsPath` is expected to fail.
 
 **Cost.** Two or three more requests for each connection.

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
  * @param finished whether nothing but comments follows the last semicolon
  */
 record Statements(List<String> all, boolean finished) {
-  private static final String COMMENT = "--[^\\n]*+|/\\*.*?\\*/";
+  private static final String COMMENT = "--[^\\n\\r]*+|/\\*.*?\\*/";
   private static final Pattern TOKEN =
       Pattern.compile(
           "(\\s++|" + COMMENT + ")|'[^']*+'?|\"[^\"]*+\"?|/\\*.*+|\\w++|.", Pattern.DOTALL);

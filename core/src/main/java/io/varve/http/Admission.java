@@ -1,10 +1,13 @@
 package io.varve.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.varve.base.ErrorCode;
+import io.varve.base.Texts;
 import io.varve.base.VarveException;
 import java.util.HashMap;
 import java.util.List;
@@ -45,6 +48,7 @@ record Admission(HttpRoutes routes, Tokens tokens, Semaphore bodyBudget) {
         tokens.authorize(head.headers().get(HttpHeaderNames.AUTHORIZATION), route.access());
     HttpRequest request;
     try {
+      requireUtf8(head.uri());
       request =
           new HttpRequest(
               route.parameters(path),
@@ -63,6 +67,14 @@ record Admission(HttpRoutes routes, Tokens tokens, Semaphore bodyBudget) {
     } catch (RuntimeException e) {
       body.release();
       throw VarveException.of(e);
+    }
+  }
+
+  /** The decoder would mend wrong bytes, and so give two producers one name. */
+  private static void requireUtf8(String uri) {
+    if (uri.contains("%")) {
+      byte[] bytes = QueryStringDecoder.decodeComponent(uri, ISO_8859_1).getBytes(ISO_8859_1);
+      var _ = Texts.ofUtf8(bytes, "The URL");
     }
   }
 

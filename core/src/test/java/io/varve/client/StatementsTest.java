@@ -24,6 +24,12 @@ class StatementsTest {
   }
 
   @Test
+  void aCommentEndsAtACarriageReturnAsItDoesOnTheRouter() {
+    assertThat(Statements.split("-- one\rSELECT 1; -- two\rSELECT 2").all()).hasSize(2);
+    assertThat(Statements.isWrite("-- fix\rDELETE FROM t WHERE a = 1")).isTrue();
+  }
+
+  @Test
   void aReplaceIsKnownByItsFirstWord() {
     assertThat(Statements.isWrite("-- fix\n replace INTO t")).isTrue();
     assertThat(Statements.isWrite("DELETE FROM t WHERE a = 1")).isTrue();

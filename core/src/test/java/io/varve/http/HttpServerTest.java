@@ -74,6 +74,8 @@ final class HttpServerTest {
             "{\"error\":\"NOT_FOUND\",\"errorMessage\":\"This node has no endpoint /nothing\"}");
     assertThat(client.ask("PUT /hash", "ignored").status()).isEqualTo(405);
     assertThat(client.ask("GET /things/%zz", "").status()).isEqualTo(400);
+    assertThat(client.ask("GET /things/caf%E9", "").body()).contains("not UTF-8");
+    assertThat(client.ask("GET /things/x?q=caf%E9", "").body()).contains("not UTF-8");
     assertThat(client.ask("GET /things/x?q=1&q=2", "").status()).isEqualTo(400);
     assertThat(client.ask("GET /open", "", "Connection: close").body()).isEqualTo("hello");
     assertThat(client.closedByServer()).isTrue();

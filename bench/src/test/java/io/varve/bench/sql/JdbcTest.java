@@ -213,6 +213,16 @@ class JdbcTest extends OnEventsCluster {
     }
   }
 
+  @Test
+  @KnownBug(id = "W15", failsWith = "but was: 86400000L")
+  void settingsInTheUrlHoldAtDruidsPath() throws SQLException {
+    String url = "jdbc:avatica:remote:url=" + client.base() + PATH + ";sqlTimeZone=Asia/Tokyo";
+    try (Connection connection = DriverManager.getConnection(url)) {
+      assertThat(cell(connection, "SELECT TIMESTAMP_TO_MILLIS(TIMESTAMP '1970-01-02 00:00:00')"))
+          .isEqualTo(Duration.ofHours(15).toMillis());
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"100.00", "100", "1E+2"})
   void aWholeDecimalDividesAsADecimal(String digits) throws SQLException {

@@ -57,11 +57,6 @@ public record QueryOptions(
         minCommit, live, replace, other, fastPaths, cancellation, memory, snapshot, tenant);
   }
 
-  public QueryOptions withoutLiveRows() {
-    return new QueryOptions(
-        minCommit, false, replace, timeout, fastPaths, cancellation, memory, snapshot, tenant);
-  }
-
   public QueryOptions withSnapshot(@Nullable String name) {
     return new QueryOptions(
         minCommit, live, replace, timeout, fastPaths, cancellation, memory, name, tenant);

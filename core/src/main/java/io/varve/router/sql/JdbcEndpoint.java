@@ -103,12 +103,15 @@ final class JdbcEndpoint {
   /** Reports a failure by its message, where Avatica would send stack traces. */
   private static ErrorResponse error(RuntimeException failure) {
     boolean unknown = failure instanceof NoSuchConnectionException;
-    return new ErrorResponse(
-        List.of(),
+    String message =
         unknown
             ? "This router does not know the connection: it is new or was idle too long, or the router"
                 + " restarted. With transparent_reconnection=true in the URL the driver reopens it"
-            : VarveException.of(failure).code() + ": " + VarveException.of(failure).getMessage(),
+            : VarveException.of(failure).code() + ": " + VarveException.of(failure).getMessage();
+    // Of a failure to prepare, the driver prints only the list.
+    return new ErrorResponse(
+        List.of(message),
+        message,
         unknown ? ErrorResponse.MISSING_CONNECTION_ERROR_CODE : ErrorResponse.UNKNOWN_ERROR_CODE,
         ErrorResponse.UNKNOWN_SQL_STATE,
         AvaticaSeverity.ERROR,
