@@ -1,7 +1,7 @@
 package io.varve.store;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
+import io.varve.base.DirectMemory;
 import java.lang.management.ManagementFactory;
 
 /**
@@ -24,16 +24,10 @@ record StoreMemory(long machine, long heap, long direct) {
   private static final long MAX_RESULT_BYTES = 256 << 20;
 
   static StoreMemory ofThisProcess() {
-    long heap = Runtime.getRuntime().maxMemory();
-    long direct =
-        Long.parseLong(
-            ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                .getVMOption("MaxDirectMemorySize")
-                .getValue());
     return new StoreMemory(
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
-        heap,
-        direct == 0 ? heap : direct);
+        Runtime.getRuntime().maxMemory(),
+        DirectMemory.limit());
   }
 
   /** Fresh rows. */

@@ -2,6 +2,7 @@ package io.varve.store;
 
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import io.varve.base.DirectMemory;
 import io.varve.base.Pools;
 import io.varve.base.ThreadLoop;
 import io.varve.cluster.api.LivePace;
@@ -115,7 +116,7 @@ public final class StoreNode implements RoleNode {
 
   @Override
   public boolean ready() {
-    return store.ready();
+    return store.ready() && !DirectMemory.exhausted();
   }
 
   @Override

@@ -2,11 +2,14 @@ package io.varve.bench.tools;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.known.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -147,6 +150,29 @@ final class FormatsTest extends OnToolsCluster {
     assertThat(varve("load", "doubt", "list.parquet").failed()).contains("'id'", "a list");
     assertThat(varve("load", "doubt", "cut.parquet").failed()).contains("cut.parquet", "cut short");
     assertThat(row("SELECT COUNT(*) FROM doubt")).isEqualTo("0");
+  }
+
+  @Test
+  @KnownBug(id = "K27", failsWith = "rows read for each exported")
+  void aCrowdedMillisecondIsNotReadAgainForEachPage() throws Exception {
+    int rows = 30_000;
+    // So wide that a page has 2,000 rows.
+    String columns =
+        IntStream.range(0, 500)
+            .mapToObj(i -> "{\"name\": \"c" + i + "\", \"type\": \"long\"}")
+            .collect(Collectors.joining(","));
+    client.putTable(
+        "crowded",
+        "{\"time\": {\"field\": \"ts\", \"format\": \"millis\"}, \"columns\": [" + columns + "]}");
+    duck(
+        "COPY (SELECT %d AS ts, i * 7919 %% %d AS c0 FROM range(%2$d) r(i)) TO '@crowded.csv'"
+            .formatted(HOUR, rows));
+    varve("load", "crowded", "crowded.csv").succeeded();
+
+    varve("export", "crowded", "crowded.parquet").succeeded();
+
+    String read = row("SELECT SUM(rows_read) FROM sys.queries WHERE query LIKE '%crowded%'");
+    assertThat(Long.parseLong(read) / rows).as("rows read for each exported").isLessThan(20);
   }
 
   @Test
