@@ -201,12 +201,15 @@ final class ScatterTest {
     script.hold(SCAN, message -> !message.reply() && sent.getAndIncrement() == 0);
 
     CompletableFuture<Answer> stuck = script.router(1).ask(ONE_KEY);
-    for (int step = 0; step < 1_200 && !stuck.isDone(); step++) {
-      var _ = script.router(1).ask(Question.EVERYTHING);
-      world.run(5);
+    long asked = world.now();
+    while (millisSince(asked) < 6_000 && !stuck.isDone()) {
+      // Enough at once that the store gets some, and is never silent.
+      IntStream.range(0, 8).forEach(_ -> script.router(1).ask(ONE_KEY));
+      world.run(4);
     }
 
     assertThat(stuck).isCompleted();
+    assertThat(millisSince(asked)).isGreaterThan(2_000);
     assertThat(stuck.join().nodes()).doesNotContain(first);
   }
 

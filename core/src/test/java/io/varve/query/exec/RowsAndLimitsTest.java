@@ -83,13 +83,14 @@ class RowsAndLimitsTest {
 
   @Test
   void longStringsAreReadAndDroppedAFewAtATime() {
-    String padding = "x".repeat(100_000);
-    RowBatch texts = rowsOf(TEXT, IntStream.range(0, 500).mapToObj(i -> padding + i).toArray());
-    Select top = page(rows(null, TEXT), List.of(SortKey.of(TEXT, true)), 0, 1);
+    String padding = "x".repeat(50_000);
+    RowBatch texts = rowsOf(TEXT, IntStream.range(0, 1_000).mapToObj(i -> padding + i).toArray());
+    Expr filter = Plans.compare(Plans.upper(TEXT), Expr.Compare.Op.NE, "X");
+    Select top = page(rows(filter, TEXT), List.of(SortKey.of(TEXT, true)), 0, 1);
 
-    RowBatch result = compile(top).run(Params.NONE, limits(8 << 20, 0, 2), texts);
+    RowBatch result = compile(top).run(Params.NONE, limits(12 << 20, 0, 2), texts);
 
-    assertThat(result.value(0, 0)).isEqualTo(padding + 99);
+    assertThat(result.value(0, 0)).isEqualTo(padding + 999);
   }
 
   @Test
