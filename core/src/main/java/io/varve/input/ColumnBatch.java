@@ -148,7 +148,7 @@ public final class ColumnBatch {
       TableSchema schema, int column, Vector vector, TimeWindow window) {
     EventTimes times =
         column == 0
-            ? new EventTimes(TimeSpec.Format.MILLIS, window)
+            ? new EventTimes(TimeSpec.Format.MILLIS, window.trustingUnit())
             : EventTimes.ofAnyYear(TimeSpec.Format.MILLIS);
     Decimal decimal = schema.columns().get(column).decimal();
     long tooLarge = decimal == null ? 0 : Math.powExact(10L, decimal.precision());

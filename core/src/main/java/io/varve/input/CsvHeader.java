@@ -45,7 +45,15 @@ record CsvHeader(char separator, boolean padded, long line, int[] columns) {
     if (start.indexOf(0) >= 0 && start.charAt(0) == '\uFFFD') {
       throw BatchReader.badLine(1, "the text is not UTF-8: save it as UTF-8");
     }
-    return bytes.length < SEARCH_BYTES && start.isBlank() ? null : find(start, fieldNames);
+    if (bytes.length < SEARCH_BYTES) {
+      return start.isBlank() ? null : find(start, fieldNames);
+    }
+    // The last line may be cut inside a name.
+    int end = Math.max(start.lastIndexOf('\n'), start.lastIndexOf('\r'));
+    if (end < 0) {
+      throw BatchReader.badLine(1, "a header must end within " + (SEARCH_BYTES >> 10) + " KiB");
+    }
+    return find(start.substring(0, end), fieldNames);
   }
 
   private static CsvHeader find(String start, List<String> fieldNames) {

@@ -82,7 +82,7 @@ final class EventTimes {
       if (RECENT_SECONDS.contains(seconds)) {
         throw BadValue.about(
             Long.toString(number),
-            "looks like %s in %s, but the table's time format is %s, which puts it in January 1970"
+            "looks like %s in %s, but the table's time format is %s, which puts it in January 1970. If it is from then, write it in ISO 8601"
                 .formatted(
                     Instant.ofEpochSecond(seconds),
                     unit.name().toLowerCase(Locale.ROOT),
@@ -94,6 +94,10 @@ final class EventTimes {
 
   long fromText(String text) {
     if (format == TimeSpec.Format.ISO) {
+      return checked(dates.toMillis(text), text);
+    }
+    // The numbers of some of that month's times are refused.
+    if (text.startsWith("1970-01-")) {
       return checked(dates.toMillis(text), text);
     }
     if (!Numbers.isDecimal(text)) {

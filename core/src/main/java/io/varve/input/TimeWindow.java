@@ -12,22 +12,27 @@ import java.time.Instant;
  * @param checksUnit whether to refuse a number that looks like a recent time in a coarser unit
  */
 public record TimeWindow(Interval interval, String complaint, boolean checksUnit) {
-  public static final TimeWindow ANY = new TimeWindow(Interval.ALL, "is out of range");
+  public static final TimeWindow ANY = new TimeWindow(Interval.ALL, "is out of range", false);
 
   private TimeWindow(Interval interval, String complaint) {
-    this(interval, complaint, false);
+    this(interval, complaint, true);
   }
 
-  /** For a file that a person is loading, and can fix. A stream would lose a refused row. */
+  /** For times that people or their programs spell. */
   public TimeWindow checkingUnit() {
     return new TimeWindow(interval, complaint, true);
+  }
+
+  /** For times that are known to be milliseconds. */
+  TimeWindow trustingUnit() {
+    return new TimeWindow(interval, complaint, false);
   }
 
   /** For appends: anything that is not behind the table's retention horizon. */
   public static TimeWindow retained(TableSchema schema, long nowMillis) {
     Duration retention = schema.retention();
     if (retention == null) {
-      return ANY;
+      return ANY.checkingUnit();
     }
     long horizon = nowMillis - retention.toMillis();
     return new TimeWindow(

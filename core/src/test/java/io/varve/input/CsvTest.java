@@ -44,6 +44,13 @@ class CsvTest {
   }
 
   @Test
+  void aHeaderThatIsTooLongToSeeWholeIsRefused() {
+    String header = "ts," + "x".repeat((64 << 10) - 7) + ",price";
+
+    assertThatThrownBy(() -> csv(header + "\n1,,0.5\n")).hasMessageContaining("64 KiB");
+  }
+
+  @Test
   void quotesKeepEmptyStringsSeparatorsAndLineBreaks() {
     assertThat(csv("name,other,ts\n\"\",x,1\n\"a,\"\"b\"\"\nc\",,2\n,,3"))
         .extracting(row -> row.get(3))

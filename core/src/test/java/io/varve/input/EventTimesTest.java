@@ -85,11 +85,9 @@ class EventTimesTest {
   }
 
   @Test
-  void secondsInATableOfMillisAreRefusedInAFileAndTakenAsDeclaredElsewhere() {
-    assertThat(new EventTimes(Format.MILLIS, TimeWindow.ANY).fromNumber(1_799_144_430))
-        .isEqualTo(1_799_144_430);
+  void secondsInATableOfMillisAreRefusedInAppends() {
     byte[] file = "\n{\"ts\": 1799144430}".getBytes(StandardCharsets.UTF_8);
-    TimeWindow window = TimeWindow.ANY.checkingUnit();
+    TimeWindow window = TimeWindow.retained(Inputs.SCHEMA, 0);
     assertThatThrownBy(
             () -> BatchReader.read(file, InputFormat.NDJSON, Inputs.SCHEMA, window, _ -> {}))
         .hasMessageContainingAll("line 2", "in seconds", "January 1970");

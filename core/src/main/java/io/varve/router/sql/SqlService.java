@@ -165,15 +165,30 @@ final class SqlService {
     if (plan.source() instanceof Source.Compound) {
       return runCompound(execution.afterWaiting());
     }
+    Timeline serving = runner.serving();
+    if (serving != null && serving.commit() < timeline.commit()) {
+      // A later answer would name a lower commit.
+      return runner
+          .pin(execution.afterWaiting().options)
+          .thenApplyAsync(
+              served -> {
+                served.close();
+                return runLocally(execution, plan, served.timeline());
+              },
+              cores.poolOf(execution.query.tenant()));
+    }
+    return CompletableFuture.completedFuture(runLocally(execution, plan, timeline));
+  }
+
+  private SqlResult runLocally(Execution execution, PlannedQuery plan, Timeline timeline) {
     RowBatch rows =
         LocalStages.run(
             plan, 0, systemRows(plan.source(), timeline, execution), execution.limits());
     SqlResult result =
         new SqlResult(plan.columns(), rows, timeline.commit(), runner.stale(), false, 0);
-    return CompletableFuture.completedFuture(
-        plan.explain()
-            ? Explanation.of(plan, result, List.of(), execution.query, execution.startNanos)
-            : result);
+    return plan.explain()
+        ? Explanation.of(plan, result, List.of(), execution.query, execution.startNanos)
+        : result;
   }
 
   private CompletableFuture<SqlResult> runCompound(Execution execution) {

@@ -92,6 +92,10 @@ final class LockRules {
     Refusal.limit(state.locks.size() + 1, MAX_LOCKS, "running replaces");
     if (exportedAt != null) {
       requireCleanCut(table, interval, exportedAt);
+      if (state.rules.since(Rules.V3)) {
+        state.backdatedLocks =
+            state.backdatedLocks.with(state.commit, table.id(), new Outcome.Done(exportedAt));
+      }
     }
     long id = state.commit;
     state.locks =
@@ -134,6 +138,12 @@ final class LockRules {
   private void requireCleanCut(TableView table, Interval interval, long cut) {
     if (cut < 0 || cut >= state.commit) {
       throw Refusal.invalid("exportedAt is " + cut + ", but there has been no such commit");
+    }
+    Memory.Memo backdated = state.backdatedLocks.find(cut);
+    if (backdated != null && backdated.seq() == table.id()) {
+      throw Refusal.conflict(
+          "A query of replace %d names that commit, but has only the rows through commit %d: take the lock first, then export again"
+              .formatted(cut, backdated.outcome().expect(Outcome.Done.class).commit()));
     }
     String advice = " since commit " + cut + ": take the lock first, then export again";
     if (cut < table.id() || cut < state.restoredAt) {

@@ -84,6 +84,10 @@ final class State {
   Memory endedTasks = Memory.of(REMEMBERED_ENDINGS);
   Memory endedLocks = Memory.of(REMEMBERED_ENDINGS);
   Memory failedFlushes = Memory.of(REMEMBERED_ENDINGS);
+
+  /** For each lock that was taken with {@code exportedAt}, its table's id and that commit. */
+  Memory backdatedLocks = Memory.of(REMEMBERED_ENDINGS);
+
   Memory requestIds = Memory.of(RequestIdRules.REMEMBERED_MEMOS);
 
   final FileBook files = new FileBook();
@@ -124,6 +128,7 @@ final class State {
     endedTasks = other.endedTasks;
     endedLocks = other.endedLocks;
     failedFlushes = other.failedFlushes;
+    backdatedLocks = other.backdatedLocks;
     requestIds = other.requestIds;
     files.become(other.files);
   }

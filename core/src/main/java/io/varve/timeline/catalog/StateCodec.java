@@ -111,6 +111,7 @@ final class StateCodec {
     // Format version 2 ends here.
     state.jumpsForgottenAt = channel.number(state.jumpsForgottenAt);
     state.failedFlushes = channel.value(state.failedFlushes, Memory.class);
+    state.backdatedLocks = channel.value(state.backdatedLocks, Memory.class);
     state.requestIds = channel.value(state.requestIds, Memory.class);
     return state;
   }

@@ -49,6 +49,21 @@ final class StrictWritesTest extends ApiSetting {
   }
 
   @Test
+  void secondsInATableOfMillisecondsAreRefusedAndTrueTimesOf1970AreNot() throws IOException {
+    String millis = table + "2";
+    ok("PUT " + millis, "{" + TIME.replace("seconds", "millis") + "," + COLUMNS + "}");
+    String append = "POST " + millis + "/append";
+
+    assertRefused(400, "in seconds", append, "ts\n1799144430\n", CSV);
+    ok(append, "ts\n5\n1970-01-21T19:45:44.430Z\n", CSV);
+    assertRefused(400, "not a number", append, "ts\n2027-01-05T10:20:30Z\n", CSV);
+
+    String latest = "SELECT TIMESTAMP_TO_MILLIS(MAX(__time)) AS t FROM " + name + "2";
+    assertThat(ok("POST /v1/sql", "{'query': '" + latest + "'}").at("/0/t").asLong())
+        .isEqualTo(1_799_144_430);
+  }
+
+  @Test
   void twoRequestIdsAreRefused() throws IOException {
     String both = "'requestId': 'a', 'context': {'requestId': 'b'}";
     assertRefused(

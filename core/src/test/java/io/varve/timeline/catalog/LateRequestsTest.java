@@ -50,8 +50,8 @@ final class LateRequestsTest {
 
     assertThat(world.refuses(world.lockOf(THE_HOUR, exportedAt), Reason.CONFLICT))
         .contains("Retention");
-    world.done(world.lockOf(World.hours(1, 2), exportedAt));
     world.done(world.lockOf(THE_HOUR, world.follower.commit()));
+    world.done(world.lockOf(World.hours(1, 2), exportedAt));
   }
 
   @Test
@@ -76,6 +76,18 @@ final class LateRequestsTest {
     assertThat(world.follower.locks()).hasSize(1);
     world.pass(World.LEASE.plusSeconds(4));
     assertThat(world.follower.locks()).isEmpty();
+  }
+
+  @Test
+  void aBackdatedLocksCommitIsNoPlaceToCutItsTable() {
+    long exportedAt = world.push(H, World.ids(0, 10));
+    world.push(H, World.ids(10, 20));
+    long lock = world.done(world.lockOf(THE_HOUR, exportedAt));
+    world.done(new Command.AbortReplace(lock, "given up", false));
+    world.restart();
+
+    assertThat(world.refuses(world.lockOf(THE_HOUR, lock), Reason.CONFLICT))
+        .contains("through commit " + exportedAt);
   }
 
   private Command submit(String requestId) {

@@ -1,0 +1,17 @@
+# K10: seconds sent as milliseconds land in 1970
+
+**Found by** the developers, who made only `load` refuse them.
+
+**How it showed.** A push or a stream of epoch seconds into a table of milliseconds was stored in January 1970, and vanished from every dashboard.
+
+**Cause.** Such a number is also a valid time, and there was no other way to write that time.
+
+**Fix.** Pushes, parts and streams use `load`'s check, so a push gets 400 and a record is rejected and kept. A table with a numeric format takes ISO 8601 for
+January 1970, so it can still hold every true time. Judging by the batch's other rows or by the table's buckets was rejected: the same row would pass or fail
+by its company.
+
+**Test.** `StrictWritesTest.secondsInATableOfMillisecondsAreRefusedAndTrueTimesOf1970AreNot`.
+
+**What it broke.** Five writer tests counted hours from the epoch in milliseconds. Their table now takes the same instants in seconds.
+
+**Cost.** Numbers for January 11 to 30, 1970 are refused in a table of milliseconds.
