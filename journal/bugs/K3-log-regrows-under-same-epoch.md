@@ -11,7 +11,10 @@ below it were skipped.
 cannot lose records and keep a connection, so the first fetch on each connection begins one offset early and compares. The batch's own
 checksum would not do, as compaction rewrites it.
 
-**Test.** `KafkaConnectionTest`, `FetchedLogTest`.
+**Tried first.** Comparing on every new connection, whatever the leader had said. With `client.rack` and an expired last record, the task
+went back and forth between leader and follower.
+
+**Test.** `KafkaConnectionTest`, `KafkaFailoverTest`, `FetchedLogTest`.
 
 **Cost.** One batch is fetched again for each partition on a new connection. The error cannot say where the logs part. Nothing is left to
 compare if that offset has expired or been compacted away, or if nothing was read since a reset.

@@ -32,14 +32,6 @@ class KafkaConnectionTest extends OnStreams {
   private static final int BYTES_A_TURN = 2_000;
   private static final Duration TURN = Duration.ofMillis(50);
 
-  /** Those who come in by the third port are told to go on by the fourth, which is a proxy's. */
-  private static final String LISTENERS =
-      """
-      listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d,SLOW://127.0.0.1:%3$d
-      advertised.listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d,SLOW://127.0.0.1:%4$d
-      listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SLOW:PLAINTEXT
-      """;
-
   @TempDir private static Path dir;
   private static int port;
   private static KafkaBroker kafka;
@@ -47,7 +39,15 @@ class KafkaConnectionTest extends OnStreams {
   @BeforeAll
   static void startKafka() {
     port = Processes.freePorts(4);
-    kafka = KafkaBroker.start(dir, port, LISTENERS.formatted(port, port + 1, port + 2, port + 3));
+    // Those who come in by the third port are told to go on by the fourth, which is a proxy's.
+    String listeners =
+        """
+        listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d,SLOW://127.0.0.1:%3$d
+        advertised.listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d,SLOW://127.0.0.1:%4$d
+        listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SLOW:PLAINTEXT
+        """
+            .formatted(port, port + 1, port + 2, port + 3);
+    kafka = KafkaBroker.start(dir, port, listeners);
   }
 
   @AfterAll

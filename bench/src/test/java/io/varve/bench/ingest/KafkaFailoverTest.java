@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.KafkaFuture;
@@ -169,6 +170,19 @@ class KafkaFailoverTest extends OnStreams {
       signal(2, "CONT");
       signal(3, "CONT");
     }
+  }
+
+  @Test
+  void aFollowerIsReadOnFromAPositionWhoseLastRecordHasExpired() {
+    Map<String, String> nearby = Map.of("bootstrap.servers", brokers(), "client.rack", "rack-3");
+    startStream(nearby);
+    produce(0, 100);
+    awaitExactRows();
+    varve.send("DELETE", stream(), "").orThrow();
+    ask(admin -> admin.deleteRecords(Map.of(moving, RecordsToDelete.beforeOffset(100))).all());
+    produce(0, 10);
+    startStream(nearby);
+    awaitExactRows();
   }
 
   /** Freezes the leader, and only then lets the other broker go on. */

@@ -54,6 +54,10 @@ final class PartitionCursor implements AutoCloseable {
   private boolean checked;
   private long connection = UNKNOWN;
   private boolean doubted;
+
+  /** An offset before which the leader holds nothing, so that no follower is asked for it. */
+  private long nothingBefore = UNKNOWN;
+
   private int replica = NO_REPLICA;
   private long replicaSinceNanos;
   private long retryAtNanos = System.nanoTime();
@@ -144,7 +148,7 @@ final class PartitionCursor implements AutoCloseable {
     if (connection != number) {
       connection = number;
       checked &= replica != NO_REPLICA;
-      doubted = position.print() != Trace.NO_PRINT;
+      doubted = position.print() != Trace.NO_PRINT && position.offset() != nothingBefore;
     }
   }
 
@@ -186,6 +190,7 @@ final class PartitionCursor implements AutoCloseable {
     if (error == Errors.OFFSET_OUT_OF_RANGE && doubted && replica == NO_REPLICA) {
       // The last record may have expired. The next fetch tells whether more is gone.
       doubted = false;
+      nothingBefore = position.offset();
     } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
       // Only the leader's word counts.
       loss = replica == NO_REPLICA ? new Gone() : null;

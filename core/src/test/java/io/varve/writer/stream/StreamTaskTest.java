@@ -137,11 +137,11 @@ class StreamTaskTest {
   @Test
   void theWidestRowsInManyHoursFitTheirCommits() {
     rig.putWideTable();
-    for (int hour = 0; hour < 1_500; hour++) {
+    for (int hour = 0; hour < 1_990; hour++) {
       rig.topic.add(0, WriterRig.wideRow(hour));
     }
     rig.loop.run(10_000);
-    assertThat(rig.progress().committed()).containsEntry(0, 1_500L);
+    assertThat(rig.progress().committed()).containsEntry(0, 1_990L);
   }
 
   @Test
