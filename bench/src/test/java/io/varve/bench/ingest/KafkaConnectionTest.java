@@ -120,7 +120,8 @@ class KafkaConnectionTest extends OnStreams {
         cluster.nodes("writer").forEach(node -> cluster.pause(node.name()));
         var resumed =
             CompletableFuture.runAsync(
-                cluster::resumeAll, CompletableFuture.delayedExecutor(700, TimeUnit.MILLISECONDS));
+                () -> cluster.nodes("writer").forEach(node -> cluster.resume(node.name())),
+                CompletableFuture.delayedExecutor(700, TimeUnit.MILLISECONDS));
         varve.putTable(
             name,
             """
