@@ -88,6 +88,22 @@ class ParquetExportTest {
   }
 
   @Test
+  void aFileWithNoRowsHasNoSlices() throws SQLException {
+    TableSchema table = table("$.ts", "$.a", "$.b");
+    Path exported = dir.resolve("empty.parquet");
+    try (ExportFile file = new ExportFile(exported, table)) {
+      file.publish();
+    }
+    List<Double> shares = new ArrayList<>();
+
+    for (Path file : List.of(exported, write("SELECT 1 AS ts, 2 AS a WHERE FALSE"))) {
+      RowFile.slice(file, table, TimeWindow.ANY, (_, share) -> shares.add(share));
+    }
+
+    assertThat(shares).isEmpty();
+  }
+
+  @Test
   void aSourcesFileIsReadByPath() throws SQLException {
     assertThat(
             firstRow(
