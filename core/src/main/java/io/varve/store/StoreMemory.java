@@ -42,7 +42,7 @@ record StoreMemory(long machine, long heap, long direct) {
 
   /** Each may hold a MiB of batch arrays that no pool counts. */
   int suspendedScans() {
-    return Math.clamp(heap / 8 >> 20, 1, MAX_SUSPENDED_SCANS);
+    return Math.clamp((heap / 8) >> 20, 1, MAX_SUSPENDED_SCANS);
   }
 
   long results() {
