@@ -26,7 +26,7 @@ class ForeignStorageTest {
   void itClaimsNothingThereThoughTheMarksFitItsLog(@TempDir Path dir) throws IOException {
     Path frozen = Path.of("src/test/frozen/0.1.0");
     try (LocalCluster cluster = FrozenFolder.thaw(frozen, dir.toRealPath().resolve("cluster"))) {
-      ObjectStore objects = ObjectStores.open(cluster.objects().toString());
+      ObjectStore objects = ObjectStores.open(cluster.dir().resolve("objects").toString());
       replaceBackupsWithATwins(StoredImages.backups(objects), dir.resolve("scratch"));
       var marks = objects.list("meta/witness/");
 
