@@ -317,11 +317,10 @@ class JdbcTest extends OnEventsCluster {
             .path("statementId")
             .asString();
     String execute =
-        "{\"request\": \"prepareAndExecute\", \"connectionId\": \"wide\", \"maxRowsTotal\": -1, \"statementId\": %s, \"sql\": \"%s\"}";
+        "{\"request\": \"prepareAndExecute\", \"connectionId\": \"wide\", \"maxRowsTotal\": -1, \"statementId\": %s, \"sql\": \"%s\"}"
+            .formatted(statement, wide);
 
-    assertThat(
-            client.send("POST", PATH, execute.formatted(statement, wide)).orThrow().body().length())
-        .isLessThan(2 << 20);
+    assertThat(client.send("POST", PATH, execute).orThrow().body().length()).isLessThan(2 << 20);
     try (Connection connection = connect();
         Statement plain = connection.createStatement()) {
       assertThat(
