@@ -13,6 +13,10 @@ and of eight queries at once over strings of 3 MB. The sweep then killed one wit
 **Fix.** Rows with long strings are read in pieces of a MiB, each charged first. The other loops stop at a MiB too. A top-N trims when it holds
 that much. A scan pays before its check, for all three of those things, and a store suspends one scan for each 8 MiB of its heap.
 
+That was not enough with 16 cores on 512 MiB: 32 queries at once still killed both stores, on a wide table and on distinct strings. So wide rows are
+read in pieces too, merging two scans is charged first, and a store runs one scan thread for each 64 MiB of its heap. That case was rerun
+by hand, and the sweep in CI has four cores.
+
 **Test.** `RowsAndLimitsTest.longStringsAreReadAndDroppedAFewAtATime`, and `MemorySweepTest`.
 
 **Cost.** The first scan of a dictionary reads its offsets, to learn its longest string. A result counts twice while a store encodes it, so on

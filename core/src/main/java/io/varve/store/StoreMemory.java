@@ -20,6 +20,7 @@ record StoreMemory(long machine, long heap, long direct) {
   /** Older images keep blocks that have left the tail, which matters most in a small heap. */
   private static final long OLD_IMAGES_BYTES = 256 << 20;
 
+  private static final long HEAP_PER_SCAN_THREAD = 64 << 20;
   private static final int MAX_SUSPENDED_SCANS = 256;
   private static final long MAX_RESULT_BYTES = 256 << 20;
 
@@ -43,6 +44,11 @@ record StoreMemory(long machine, long heap, long direct) {
   /** Each may hold a MiB of batch arrays that no pool counts. */
   int suspendedScans() {
     return Math.clamp((heap / 8) >> 20, 1, MAX_SUSPENDED_SCANS);
+  }
+
+  /** A running scan takes its next step before it pays for it, so each needs heap to spare. */
+  int scanThreads(int cores) {
+    return Math.clamp(heap / HEAP_PER_SCAN_THREAD, 1, cores);
   }
 
   long results() {

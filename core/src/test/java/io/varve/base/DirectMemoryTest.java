@@ -33,8 +33,11 @@ final class DirectMemoryTest {
     public static void main(String[] args) {
       boolean before = DirectMemory.exhausted();
       MemorySegment taken = Arena.ofAuto().allocate(30 << 20);
-      System.out.println(before + " " + DirectMemory.exhausted());
-      Reference.reachabilityFence(taken);
+      try {
+        System.out.println(before + " " + DirectMemory.exhausted());
+      } finally {
+        Reference.reachabilityFence(taken);
+      }
     }
   }
 }

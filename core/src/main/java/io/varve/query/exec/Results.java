@@ -104,7 +104,7 @@ final class Results implements RowSink {
   }
 
   @Override
-  public void expectText(long bytes) {
+  public void expect(long bytes) {
     charge(bytes() + COPIES_OF_TEXT * bytes);
   }
 

@@ -223,13 +223,18 @@ public final class Scan {
   public void merge(Scan other) {
     other.retireReader();
     results.takeAsideFrom(other.results);
+    long bytes = other.mergedBytes();
+    QueryMemory.Charge copies = limits.memory().charge();
+    copies.growTo(bytes);
     // Past 4 MiB a buffer grows in steps of that size, and each step copies all of it.
-    ByteBuf partial = Unpooled.buffer((int) Math.min(other.mergedBytes() / 2, 1 << 30));
+    ByteBuf partial = Unpooled.buffer((int) Math.min(bytes / 2, 1 << 30));
     try {
       other.writeForPeers(partial);
+      copies.growTo(2 * bytes); // The other has given its share back, and this one grows by it.
       mergePartial(partial);
     } finally {
       partial.release();
+      copies.release();
     }
   }
 

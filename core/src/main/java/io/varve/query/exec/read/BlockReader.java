@@ -25,7 +25,7 @@ final class BlockReader {
   private final Runnable checkpoint;
   private final BooleanSupplier checkpointDue;
   private int unchecked;
-  private long uncheckedText;
+  private long uncheckedBytes;
 
   /**
    * A few rows from each of many zones wait here to be tested further and read together, so that
@@ -185,26 +185,29 @@ final class BlockReader {
 
   /** Adds the rows that follow {@code from}, or those listed if that is -1. */
   private void add(Block block, int from, int count, Gatherer out) {
-    long mostText = count == 0 ? 0 : count * out.mostTextOfARow(block);
-    if (mostText > Dictionary.BYTES_AT_ONCE) {
+    long most = count == 0 ? 0 : count * (out.bytesPerRow() + out.mostTextOfARow(block));
+    if (most > Dictionary.BYTES_AT_ONCE) {
       addInPieces(block, from, count, out);
     } else if (count > 0) {
       out.add(block, from, from < 0 ? rows : null, count);
-      uncheckedText += mostText;
+      uncheckedBytes += most;
     }
   }
 
-  /** For rows whose strings may be long. Each piece is paid for first, and then let go. */
+  /**
+   * For rows that are wide, or whose strings may be long. Each piece is paid for first, and then
+   * let go.
+   */
   private void addInPieces(Block block, int from, int count, Gatherer out) {
     for (int first = 0, end = 0; first < count && !sink.full(); first = end) {
-      long text = 0;
-      for (; end < count && text < Dictionary.BYTES_AT_ONCE; end++) {
-        text += out.textOf(block, from < 0 ? rows[end] : from + end);
+      long bytes = 0;
+      for (; end < count && bytes < Dictionary.BYTES_AT_ONCE; end++) {
+        bytes += out.bytesPerRow() + out.textOf(block, from < 0 ? rows[end] : from + end);
       }
-      sink.expectText(text);
+      sink.expect(bytes);
       int[] listed = from < 0 ? Arrays.copyOfRange(rows, first, end) : null;
       out.add(block, from < 0 ? from : from + first, listed, end - first);
-      uncheckedText += text;
+      uncheckedBytes += bytes;
       worked(0);
     }
   }
@@ -212,10 +215,10 @@ final class BlockReader {
   private void worked(int rows) {
     unchecked += rows;
     if (unchecked >= ROWS_BETWEEN_CHECKS
-        || uncheckedText >= Dictionary.BYTES_AT_ONCE
+        || uncheckedBytes >= Dictionary.BYTES_AT_ONCE
         || checkpointDue.getAsBoolean()) {
       unchecked = 0;
-      uncheckedText = 0;
+      uncheckedBytes = 0;
       checkpoint.run();
     }
   }

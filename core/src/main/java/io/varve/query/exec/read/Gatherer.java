@@ -70,6 +70,11 @@ final class Gatherer {
     return bytes;
   }
 
+  /** What one row takes apart from its strings. */
+  long bytesPerRow() {
+    return (long) inputs.length * Long.BYTES;
+  }
+
   /** What the strings of one row take. */
   long textOf(Block block, int row) {
     long bytes = 0;

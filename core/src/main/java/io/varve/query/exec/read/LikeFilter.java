@@ -17,6 +17,9 @@ final class LikeFilter extends ColumnFilter {
   /** Strings are read faster in order, so with a row tested for this many codes, it tests all. */
   private static final int SWEPT_PER_ROW = 4;
 
+  /** A scan may be suspended when it checks in, and no pool counts what it has fetched. */
+  private static final int MAX_KEPT_BYTES = 256 << 10;
+
   private static final byte UNKNOWN = 0;
   private static final byte PASSES = 1;
   private static final byte FAILS = 2;
@@ -24,7 +27,7 @@ final class LikeFilter extends ColumnFilter {
   private final @Nullable LikePattern pattern;
   private final boolean wanted;
   private final Runnable checkIn;
-  private final Utf8List fetched = new Utf8List();
+  private Utf8List fetched = new Utf8List();
   private final int[] fetchedFor = new int[AT_ONCE];
   private final int[] fetchedCodes = new int[AT_ONCE];
   private final byte[] fetchedOutcomes = new byte[AT_ONCE];
@@ -126,6 +129,9 @@ final class LikeFilter extends ColumnFilter {
   private void testFetched(byte[] out, int at) {
     for (int i = 0; i < fetched.size(); i++) {
       out[at + i] = pattern != null && pattern.matches(fetched, i) == wanted ? PASSES : FAILS;
+    }
+    if (fetched.heapBytes() > MAX_KEPT_BYTES) {
+      fetched = new Utf8List();
     }
     checkIn.run();
   }

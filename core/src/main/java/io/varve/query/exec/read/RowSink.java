@@ -28,8 +28,11 @@ public interface RowSink {
   /** No rows may be waiting in a batch. */
   void setGroupsAside();
 
-  /** Called before long strings of so many bytes are read. It throws if there is no room. */
-  void expectText(long bytes);
+  /**
+   * Called before wide rows or long strings of so many bytes are read. It throws if there is no
+   * room.
+   */
+  void expect(long bytes);
 
   /** Called after every few thousand rows of work, so that a limit can end it by throwing. */
   void checkLimits();
