@@ -79,6 +79,11 @@ public final class Tokens {
     return builder.build();
   }
 
+  /** Refuses every token from the next request on. */
+  public void revokeAll() {
+    grants = Map.of();
+  }
+
   /** Takes effect with the next request, on open connections too. */
   public void replaceWith(Tokens others) {
     grants = others.grants;
@@ -86,8 +91,7 @@ public final class Tokens {
 
   /** What the caller is granted, or a 401 or 403 if it falls short of {@code needed}. */
   Grant authorize(@Nullable String header, Access needed) {
-    Map<String, Grant> known = grants;
-    Grant grant = known.isEmpty() ? ANYBODY : known.getOrDefault(digest(presented(header)), NOBODY);
+    Grant grant = this == NONE ? ANYBODY : grants.getOrDefault(digest(presented(header)), NOBODY);
     if (grant.access().includes(needed)) {
       return grant;
     }

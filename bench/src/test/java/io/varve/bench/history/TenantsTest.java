@@ -387,12 +387,15 @@ class TenantsTest {
     await(() -> as("clock").sql(sql, Map.of()).status() == 401);
     assertThat(column(as("renamed"), sql)).isEqualTo("1");
 
-    Files.writeString(tokens, "{\"named\": [");
+    Files.writeString(tokens, Files.readString(tokens).replace('"' + tokenOf("bolt") + '"', ","));
+    await(() -> as("bolt").sql(sql, Map.of()).status() == 401);
+    await(() -> admin.get("/v1/status").toString().contains("router-1: tokens.json is broken"));
     Path log = cluster.dir().resolve("logs/router-1.log");
     await(() -> Files.readString(log).contains("Malformed JSON"));
     assertThat(column(as("renamed"), sql)).isEqualTo("1");
 
     writeTokens(Map.of("renamed", "advertiser = 6"));
     await(() -> column(as("renamed"), sql).equals("6"));
+    await(() -> !admin.get("/v1/status").toString().contains("tokens.json"));
   }
 }

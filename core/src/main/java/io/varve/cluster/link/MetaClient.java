@@ -60,6 +60,7 @@ public final class MetaClient implements Metadata, AutoCloseable {
         new LastKnownTimeline(replicas, node.rpc(), StoredImages.backups(node.objects()));
     follower = new FeedFollower(outline, link, others, feedLoop, BLOCKING);
     session = new LeasedSession(node.config(), this::submit, link, timers);
+    session.report(node.problem());
     watch = new CutOffWatch(session, timers);
   }
 
@@ -112,7 +113,7 @@ public final class MetaClient implements Metadata, AutoCloseable {
    * block.
    */
   public void report(Supplier<String> problem) {
-    session.report(problem);
+    session.report(() -> (node.problem().get() + " " + problem.get()).strip());
   }
 
   private final class Storage implements Dependency {

@@ -1,11 +1,16 @@
 package io.varve.cluster.node;
 
+import java.util.function.Supplier;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.http.HttpRoutes;
 import io.varve.rpc.Rpc;
 import io.varve.rpc.RpcServer;
 
-/** What a process gives to its role. The process owns and closes all of it. */
+/**
+ * What a process gives to its role. The process owns and closes all of it.
+ *
+ * @param problem what an operator must know of the process itself, or the empty string
+ */
 public record NodeContext(
     NodeConfig config,
     Identity identity,
@@ -14,4 +19,5 @@ public record NodeContext(
     Rpc rpc,
     RpcServer rpcServer,
     HttpRoutes routes,
-    MeterRegistry metrics) {}
+    MeterRegistry metrics,
+    Supplier<String> problem) {}

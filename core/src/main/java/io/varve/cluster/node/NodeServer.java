@@ -1,5 +1,6 @@
 package io.varve.cluster.node;
 
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -130,9 +131,10 @@ public final class NodeServer implements AutoCloseable {
             secrets.https(),
             HttpServer.Options.defaultBodyBudget());
     var http = own(new HttpServer(transport, routes, options, metrics));
-    if (secrets.folder() != null) {
-      own(new TokenReloader(secrets.folder(), secrets.tokens()));
-    }
+    Supplier<String> problem =
+        secrets.folder() == null
+            ? () -> ""
+            : own(new TokenReloader(secrets.folder(), secrets.tokens()))::problem;
     createDataDir();
     new JvmMemoryMetrics().bindTo(metrics);
     new ProcessorMetrics().bindTo(metrics);
@@ -151,7 +153,8 @@ public final class NodeServer implements AutoCloseable {
                     rpc,
                     rpcServer,
                     routes,
-                    metrics)));
+                    metrics,
+                    problem)));
     routes.markComplete();
     // The last requests need the role to answer them, so HTTP closes first.
     resources.remove(http);

@@ -1,0 +1,10 @@
+# K29: a revoked token stayed valid if the edit broke `tokens.json`
+
+- **Found by** the developers, who had listed it as a caveat.
+- **Showed as** a removed token that went on working, with only a line in the node's log to say so.
+- **Cause:** `TokenReloader` took all of a file or none of it.
+- **Fix:** a broken file grants nothing, but takes away whatever its text does not spell out any more (`BrokenTokenFile`): a token that is
+  gone, commented out or in another list, a changed level, a changed filter. Heartbeats bring the problem to `/v1/status`, without the
+  parser's message, which may quote a token. An empty set of tokens meant "everyone is an admin", and only `Tokens.NONE` means that.
+- **Tests:** `TenantsTest`, whose last case had required the old behaviour, and `BrokenTokenFileTest`.
+- **Cost:** a file that is emptied or cut short refuses the tokens that it lacks, until it is mended.
