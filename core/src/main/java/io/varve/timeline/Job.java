@@ -39,6 +39,8 @@ public record Job(
     @Nullable Erasure erasure) {
   public static final Order<Long, Job> ORDER = Order.byLong(Job::id);
 
+  public static final String ERASED_ERROR = "its error was erased";
+
   /** Where a job is in its life. */
   public enum State {
     QUEUED,
@@ -124,6 +126,21 @@ public record Job(
     copy.spec = spec.withoutRequest(statement);
     copy.error = why;
     copy.finishedMillis = millis;
+    return copy.toJob();
+  }
+
+  /** Without what may give a row's values away. The difference of two sums may be an id. */
+  public Job redacted() {
+    Copy copy = new Copy(this);
+    copy.spec = spec.mayQuoteValues() ? spec.withoutStatement() : spec;
+    copy.error = error == null ? null : ERASED_ERROR;
+    if (figures != null) {
+      copy.figures =
+          new Figures(
+              List.of(),
+              new Tally(figures.before().rows(), List.of()),
+              new Tally(figures.after().rows(), List.of()));
+    }
     return copy.toJob();
   }
 

@@ -72,6 +72,15 @@ public record JobSpec(
     return kind == Kind.COMPACT;
   }
 
+  /** The statements of erasures and undos quote none. */
+  public boolean mayQuoteValues() {
+    return mode != Mode.FINAL && kind != Kind.UNDO;
+  }
+
+  JobSpec withoutStatement() {
+    return new JobSpec(table, interval, sql, requestId, kind, mode, request, null, askedBy);
+  }
+
   JobSpec withoutRequest(@Nullable String record) {
     return new JobSpec(table, interval, null, requestId, kind, mode, null, record, askedBy);
   }

@@ -40,6 +40,11 @@ public record Timeline(
     return new Timeline(commit, nextOrigin, tables, List.of(), List.of(), List.of(), List.of());
   }
 
+  /** Its tables alone, but for one. */
+  public Timeline without(String table) {
+    return ofTables(commit, nextOrigin, Index.of(TableView.ORDER, tables).without(table));
+  }
+
   public @Nullable TableView table(String name) {
     return tableIndex().find(name);
   }

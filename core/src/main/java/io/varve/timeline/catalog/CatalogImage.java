@@ -207,8 +207,15 @@ public final class CatalogImage {
   public List<Job> erasuresDue() {
     FileRules files = new FileRules(state);
     return state.jobs.stream()
-        .filter(job -> job.purging() && files.hasLetGoThrough(job.commit()))
+        .filter(job -> job.purging() && files.hasLetGoThrough(job.spec().table(), job.commit()))
         .toList();
+  }
+
+  /** The same state without the statements, errors and sums that an erasure of a table blanks. */
+  public CatalogImage redacted(String table) {
+    State copy = thaw();
+    Redaction.apply(copy, table);
+    return new CatalogImage(copy);
   }
 
   /** The oldest condemned objects whose deletion has not been confirmed. */

@@ -1,5 +1,7 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.Timeline;
+import java.util.Objects;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.RejectFile;
@@ -14,11 +16,13 @@ final class ErasureRules {
   private final State state;
   private final HistoryRules history;
   private final RejectRules rejects;
+  private final FileRules files;
 
-  ErasureRules(State state, HistoryRules history, RejectRules rejects) {
+  ErasureRules(State state, HistoryRules history, RejectRules rejects, FileRules files) {
     this.state = state;
     this.history = history;
     this.rejects = rejects;
+    this.files = files;
   }
 
   void begin(Job job) {
@@ -38,19 +42,29 @@ final class ErasureRules {
                 earlier.id() == job.id() ? purging(earlier, discarded) : redacted(earlier));
       }
     }
+    if (state.rules.since(Rules.V3)) {
+      Redaction.apply(state, table);
+      state.locks.stream().filter(lock -> lock.job() == 0).forEach(lock -> unpin(table, lock.id()));
+    }
+  }
+
+  /** A lock from outside may last for days, so it loses the table. A job's is waited for. */
+  private void unpin(String table, long lock) {
+    Timeline pinned = Objects.requireNonNull(state.pinned.find(lock));
+    state.pinned = state.pinned.with(pinned.without(table));
+    files.review(lock);
   }
 
   private Job purging(Job job, long discarded) {
     return job.with(new Job.Erasure(false, snapshots(job), discarded));
   }
 
-  /** A statement or an error may quote the values. Those of erasures and undos quote none. */
+  /** A statement or an error may quote the values. */
   private static Job redacted(Job job) {
     JobSpec spec = job.spec();
-    boolean quotes = spec.mode() != JobSpec.Mode.FINAL && spec.kind() != JobSpec.Kind.UNDO;
     return job.recorded(
-        quotes ? null : spec.statement(),
-        job.error() == null ? null : "its error was erased",
+        spec.mayQuoteValues() ? null : spec.statement(),
+        job.error() == null ? null : Job.ERASED_ERROR,
         job.finishedMillis());
   }
 

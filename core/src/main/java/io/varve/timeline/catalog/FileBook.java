@@ -18,6 +18,9 @@ final class FileBook {
   /** The holder of segments that only wait for their grace to pass. */
   static final long NO_HOLDER = -1;
 
+  /** The holder of segments whose holders are to be found anew. No lock has this commit. */
+  static final long IN_REVIEW = 0;
+
   /** The {@link Hidden#leftAt} of files that were never in the timeline. */
   static final long NEVER_VISIBLE = 1;
 

@@ -1,5 +1,13 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.Bucket;
+import io.varve.timeline.Job;
+import io.varve.timeline.Timeline;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Cache;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.ObjectKeys;
@@ -41,6 +49,9 @@ final class FileRules {
 
   private final State state;
   private final FileBook book;
+
+  /** Of locks' inputs, worked out only during an erasure. */
+  private final Cache<Timeline, LongSet> origins = Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
   FileRules(State state) {
     this.state = state;
@@ -167,9 +178,10 @@ final class FileRules {
   private void letGo(Hidden hidden, List<Use> uses) {
     List<Hold> holds = new ArrayList<>(book.backups);
     state.pinned.forEach(timeline -> holds.add(new Hold(timeline.commit(), timeline.nextOrigin())));
+    boolean exact = state.rules.since(Rules.V3) && !state.pinned.isEmpty() && isErasing();
     Map<Long, List<Use>> held = new TreeMap<>();
     for (Use use : uses) {
-      Long holder = firstThatNeeds(holds, hidden, use);
+      Long holder = firstThatNeeds(holds, hidden, use, exact);
       if (holder == null) {
         release(new Upload(use.session(), use.number()));
       } else {
@@ -179,9 +191,9 @@ final class FileRules {
     held.forEach((holder, kept) -> queue(holder, hidden.commit(), kept, hidden.leftAt()));
   }
 
-  private @Nullable Long firstThatNeeds(List<Hold> holds, Hidden hidden, Use use) {
+  private @Nullable Long firstThatNeeds(List<Hold> holds, Hidden hidden, Use use, boolean exact) {
     for (Hold hold : holds) {
-      if (hold.needs(hidden, use)) {
+      if (hold.needs(hidden, use) && (!exact || reads(hold, use))) {
         return hold.commit();
       }
     }
@@ -191,6 +203,32 @@ final class FileRules {
       }
     }
     return null;
+  }
+
+  private boolean isErasing() {
+    return state.jobs.stream().anyMatch(Job::purging);
+  }
+
+  /** Whether a backup or a lock can come to read a segment, of which an origin is only a hint. */
+  private boolean reads(Hold hold, Use use) {
+    Timeline input = state.pinned.find(hold.commit());
+    return input == null
+        || book.backups.has(hold.commit())
+        || origins.get(input, FileRules::originsIn).contains(use.origin());
+  }
+
+  private static LongSet originsIn(Timeline timeline) {
+    LongSet all = new LongOpenHashSet();
+    timeline.tables().forEach(table -> Bucket.committedOf(table.buckets()).forEach(entry -> all.add(entry.origin())));
+    return all;
+  }
+
+  /** Has the sweep decide anew who needs each segment that a lock holds. */
+  void review(long lock) {
+    for (Hidden held : book.hidden.between(new Place(lock, 0), new Place(lock + 1, 0))) {
+      book.hidden = book.hidden.without(held.place());
+      queue(FileBook.IN_REVIEW, held.commit(), held.uses(), held.leftAt());
+    }
   }
 
   void pin() {
@@ -214,8 +252,8 @@ final class FileRules {
     }
   }
 
-  /** Whether only named snapshots still hold what was hidden through a commit, or back it up. */
-  boolean hasLetGoThrough(long commit) {
+  /** Whether only named snapshots still hold, or back up, what a table hid through a commit. */
+  boolean hasLetGoThrough(String table, long commit) {
     int rank = 0;
     while (rank < book.hidden.size()) {
       Hidden head = book.hidden.get(rank);
@@ -225,12 +263,19 @@ final class FileRules {
           holder == FileBook.NO_HOLDER
               ? head.commit() <= commit
               : Math.max(holder, Pin.flip(holder)) < commit && (pin == null || pin.endedIn() != 0);
-      if (holds) {
+      if (holds && !isLockWithout(table, holder)) {
         return false;
       }
       rank = book.hidden.rank(new Place(holder + 1, 0));
     }
     return book.backups.between(0L, commit).isEmpty();
+  }
+
+  private boolean isLockWithout(String table, long holder) {
+    ReplaceLock lock = state.locks.find(holder);
+    return lock != null
+        && lock.job() == 0
+        && Objects.requireNonNull(state.pinned.find(holder)).table(table) == null;
   }
 
   private void release(Upload upload) {
@@ -305,6 +350,10 @@ final class FileRules {
 
   Outcome dropBackup(long commit) {
     book.backups = book.backups.without(commit);
+    if (state.rules.since(Rules.V3) && state.pinned.has(commit)) {
+      // It shared its queue with a lock.
+      review(commit);
+    }
     return state.done();
   }
 

@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import java.util.function.UnaryOperator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.index.Index;
@@ -35,6 +36,11 @@ record Memory(int capacity, List<Memo> newer, List<Memo> older, long newerBytes)
   @Nullable Memo find(long key) {
     Memo memo = Index.of(ORDER, newer).find(key);
     return memo != null ? memo : Index.of(ORDER, older).find(key);
+  }
+
+  Memory map(UnaryOperator<Outcome> change) {
+    UnaryOperator<Memo> each = memo -> new Memo(memo.key(), memo.seq(), change.apply(memo.outcome()));
+    return new Memory(capacity, newer.stream().map(each).toList(), older.stream().map(each).toList(), newerBytes);
   }
 
   Memory with(long key, long seq, Outcome outcome) {

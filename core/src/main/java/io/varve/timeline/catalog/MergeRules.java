@@ -1,5 +1,12 @@
 package io.varve.timeline.catalog;
 
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.HashMap;
+import java.util.Map;
 import io.varve.base.Interval;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
@@ -21,11 +28,47 @@ final class MergeRules {
   }
 
   Outcome merge(Command.Merge command) {
-    List<Outcome> outcomes = new ArrayList<>();
-    for (Command.Swap swap : command.swaps()) {
-      outcomes.add(state.attempt(() -> swap(command.table(), swap)));
+    List<Command.Swap> swaps = command.swaps();
+    Map<Integer, Outcome> outcomes = new TreeMap<>();
+    for (List<Integer> group : groups(swaps)) {
+      Map<Integer, Outcome> refused = new HashMap<>();
+      Outcome together =
+          state.attempt(() -> {
+            for (int i : group) {
+              Outcome outcome = state.attempt(() -> swap(command.table(), swaps.get(i)));
+              if (outcome instanceof Outcome.Refused) {
+                refused.put(i, outcome);
+              }
+            }
+            if (!refused.isEmpty()) {
+              throw Refusal.conflict("It shares an object with a swap that was refused");
+            }
+            return state.done();
+          });
+      group.forEach(i -> outcomes.put(i, refused.getOrDefault(i, together)));
     }
-    return new Outcome.Each(outcomes);
+    return new Outcome.Each(List.copyOf(outcomes.values()));
+  }
+
+  /**
+   * Swaps that share an object stand or fall together. Otherwise one would keep alive the other's
+   * copy of rows that an erasure has hidden since.
+   */
+  private List<List<Integer>> groups(List<Command.Swap> swaps) {
+    Map<String, Integer> firstUsers = new HashMap<>();
+    NavigableSet<Integer> starts = new TreeSet<>();
+    for (int i = 0; i < swaps.size(); i++) {
+      starts.add(i);
+      for (StoredSegment output : swaps.get(i).outputs()) {
+        Integer first = firstUsers.putIfAbsent(output.file().key(), i);
+        if (first != null && state.rules.since(Rules.V3)) {
+          starts.tailSet(first, false).clear();
+        }
+      }
+    }
+    return starts.stream()
+        .map(start -> IntStream.range(start, Objects.requireNonNullElse(starts.higher(start), swaps.size())).boxed().toList())
+        .toList();
   }
 
   private Outcome swap(String table, Command.Swap swap) {

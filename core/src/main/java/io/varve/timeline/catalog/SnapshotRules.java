@@ -43,13 +43,18 @@ final class SnapshotRules {
     return state.done();
   }
 
-  /** The names of those from before a commit that have rows of a table. */
+  /**
+   * The names of those from before a commit that may keep rows of a table. Even one that shows none
+   * keeps what a replace had staged by then.
+   */
   static List<String> holding(State state, String table, long before) {
     return state.snapshots.stream()
         .filter(snapshot -> {
           Timeline timeline = state.named.find(snapshot.commit());
           TableView then = timeline == null ? null : timeline.table(table);
-          return snapshot.commit() < before && then != null && !then.buckets().isEmpty();
+          return snapshot.commit() < before
+              && then != null
+              && (state.rules.since(Rules.V3) || !then.buckets().isEmpty());
         })
         .map(NamedSnapshot::name)
         .toList();

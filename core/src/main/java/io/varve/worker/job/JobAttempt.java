@@ -128,10 +128,17 @@ final class JobAttempt {
     boolean bug = failure.code() == ErrorCode.INTERNAL;
     LOG.atWarn()
         .setCause(bug ? failure : null)
-        .log("An attempt at job {} failed: {}", job.id(), failure.getMessage());
+        .log("An attempt at job {} failed: {}", job.id(), loggable(failure));
     return context.settle(
         new Command.AbortReplace(
             lock, failure.getMessage(), WorkerContext.isPassing(failure.code())));
+  }
+
+  /** A log outlives an erasure, and a fault of the job's own may quote its rows. */
+  private static String loggable(VarveException failure) {
+    return WorkerContext.isPassing(failure.code()) || failure.code() == ErrorCode.DAMAGED
+        ? failure.getMessage()
+        : failure.code() + ", which the job's error explains";
   }
 
   private CompletableFuture<Void> edit() {
@@ -229,7 +236,7 @@ final class JobAttempt {
         .handleAsync(
             (_, failure) -> {
               if (failure != null) {
-                String why = VarveException.of(failure).getMessage();
+                String why = loggable(VarveException.of(failure));
                 LOG.warn("Job {} takes a piece back from {}: {}", job.id(), helper.name(), why);
                 waiting.add(piece);
               }

@@ -183,6 +183,11 @@ final class MergeTask {
   }
 
   private Result resultOf(List<Outcome> outcomes) {
+    if (!outcomes.stream().allMatch(Outcome.Done.class::isInstance)) {
+      // They may hold erased rows. The catalog keeps those that a swap has taken.
+      List<String> keys = outputs.stream().map(each -> each.file().key()).distinct().toList();
+      var _ = context.metadata().submit(new Command.CondemnOrphans(keys));
+    }
     long commit = 0;
     List<List<Entry>> swapped = List.copyOf(inputs.values());
     for (int i = 0; i < outcomes.size(); i++) {

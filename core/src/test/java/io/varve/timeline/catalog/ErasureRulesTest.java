@@ -1,0 +1,121 @@
+package io.varve.timeline.catalog;
+
+import static io.varve.timeline.catalog.World.H;
+import static io.varve.timeline.catalog.World.HOUR;
+import static io.varve.timeline.catalog.World.TABLE;
+import static io.varve.timeline.catalog.World.THE_HOUR;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.base.Interval;
+import io.varve.timeline.Entry;
+import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import io.varve.timeline.command.Outcome.Reason;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What races, locks, snapshots and records could keep of a row that a final job has erased. */
+final class ErasureRulesTest {
+  private static final long ID = 771_234_567_891L;
+  private static final String OTHER = "other";
+
+  private final World world = new World();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLateMergeCannotKeepTheRowBesideAnotherHour(boolean erasedHourFirst) {
+    world.push(H, List.of(ID, 1L));
+    world.push(H + HOUR, List.of(2L));
+    String pack = world.newObject(world.worker);
+    List<Command.Swap> swaps = Stream.of(H, H + HOUR).map(hour -> swap(hour, pack)).toList();
+    erase();
+    world.submit(
+        new Command.Merge(world.request(), TABLE, erasedHourFirst ? swaps : swaps.reversed()));
+    world.done(new Command.CondemnOrphans(List.of(pack)));
+    world.collectAfterGrace();
+    assertThat(world.objects).doesNotContain(pack);
+    assertThat(world.rows()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aSnapshotOfStagedRowsIsNamed() {
+    long lock = world.lock(THE_HOUR);
+    world.stage(lock, 0, H, List.of(ID, 1L));
+    world.done(new Command.PutSnapshot(world.request(), "nightly"));
+    world.commit(lock);
+    assertThat(erase().erasure().snapshots()).containsExactly("nightly");
+  }
+
+  @Test
+  void noRecordKeepsAStatementAnErrorOrASum() {
+    world.push(H, List.of(ID, 1L));
+    world.done(new Command.PutTable(world.request(), OTHER, World.SCHEMA));
+    long failed = claim(TABLE, JobSpec.Mode.COMMIT, "DELETE FROM clicks WHERE id = " + ID);
+    world.done(new Command.AbortReplace(failed, ID + " does not fit", false));
+    world.refuses(new Command.BeginPart(world.request(), failed, 0, world.worker), Reason.FENCED);
+    world.commit(claim(OTHER, JobSpec.Mode.DRY_RUN, "SELECT * FROM Clicks WHERE id = " + ID));
+    world.commit(claim(OTHER, JobSpec.Mode.DRY_RUN, "DELETE FROM other"));
+    Job erasure = erase();
+
+    assertThat(new String(World.bytes(world.catalog.image()), ISO_8859_1)).doesNotContain("" + ID);
+    assertThat(erasure.figures().before()).isEqualTo(new Job.Tally(2, List.of()));
+    assertThat(world.follower.jobs().get(2).spec().statement()).isEqualTo("DELETE FROM other");
+  }
+
+  @Test
+  void aLockOnAnotherTableKeepsItsOwnInputAndNotTheRow() {
+    world.push(H, List.of(ID, 1L));
+    long other = world.done(new Command.PutTable(world.request(), OTHER, World.SCHEMA));
+    var own = world.upload(H, List.of(5L));
+    var batch = new Command.Batch(null, 0, 0, List.of(own));
+    world.single(new Command.Push(world.request(), OTHER, other, List.of(batch)));
+    long lock =
+        world.done(
+            new Command.LockReplace(
+                world.request(), OTHER, World.hours(5, 6), null, Duration.ofDays(1)));
+    long emptying =
+        world.done(new Command.LockReplace(world.request(), OTHER, THE_HOUR, null, World.LEASE));
+    world.commit(emptying);
+    world.single(world.mergeOf(H, world.bucket(H).committed())).expect(Outcome.Done.class);
+    world.collectAfterGrace();
+
+    erase();
+    assertThat(world.catalog.image().input(lock).table(TABLE)).isNull();
+    world.restart();
+    world.collectAfterGrace();
+    assertThat(world.catalog.image().erasuresDue()).hasSize(1);
+    assertThat(world.objects).as("the lock's, and the output").hasSize(2).contains(own.file().key());
+  }
+
+  private Command.Swap swap(long hour, String pack) {
+    List<Entry> inputs = world.bucket(hour).committed();
+    return new Command.Swap(
+        hour,
+        inputs.stream().map(Entry::key).toList(),
+        List.of(world.segment(pack, hour, world.rowsOf(inputs))));
+  }
+
+  private Job erase() {
+    long lock = claim(TABLE, JobSpec.Mode.FINAL, "DELETE FROM clicks WHERE id = ?");
+    Entry.Key input = world.bucket(H).committed().getFirst().key();
+    var edit = new Command.Edit(H, input, List.of(world.upload(H, List.of(1L))));
+    world.submit(new Command.StageEdits(lock, 0, List.of(edit))).expect(Outcome.Staged.class);
+    world.commit(lock);
+    return world.follower.jobs().getLast();
+  }
+
+  private long claim(String table, JobSpec.Mode mode, String statement) {
+    var spec =
+        new JobSpec(
+            table, Interval.ALL, "sql", null, JobSpec.Kind.DELETE, mode, null, statement, null);
+    long job = world.done(new Command.SubmitJob(world.request(), spec));
+    return world.done(new Command.ClaimJob(world.request(), job, world.worker));
+  }
+}
