@@ -8,6 +8,7 @@ import io.varve.meta.log.Mark;
 import io.varve.meta.log.Witness;
 import io.varve.objects.NumberedKey;
 import io.varve.objects.ObjectStore;
+import io.varve.timeline.Job;
 import io.varve.timeline.catalog.Catalog;
 import io.varve.timeline.catalog.CatalogImage;
 import java.nio.file.Path;
@@ -56,6 +57,20 @@ public record Beginnings(ObjectStore objects) {
   /** Stores the state that a mark is to name. */
   public void write(Mark open, CatalogImage image, Path scratch) {
     keysOf(open).forEach(key -> ImageObjects.write(objects, key, image::writeTo, scratch));
+  }
+
+  /**
+   * Blanks in the current beginning what an erasure has blanked since. A replica that replays its
+   * log from there has the same state as the others once it reaches the erasure.
+   */
+  void redact(Job erasure, Path scratch) {
+    Mark last = new Witness(objects, Clock.SYSTEM).read();
+    if (last.incarnation() > 0) {
+      CatalogImage beginning = read(last);
+      if (beginning.timeline().commit() < erasure.commit()) {
+        write(last, beginning.redacted(erasure.spec().table()), scratch);
+      }
+    }
   }
 
   public void delete(Mark open) {

@@ -2,6 +2,7 @@ package io.varve.meta;
 
 import io.varve.base.Mappers;
 import io.varve.meta.log.LogStateMachine;
+import io.varve.timeline.Job;
 import io.varve.timeline.catalog.Catalog;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
@@ -17,6 +18,8 @@ final class CatalogMachine implements LogStateMachine {
   private final Proposer proposer;
   private final Agreement agreement;
   private volatile Catalog catalog = new Catalog();
+  private List<Job> searched = List.of();
+  private long erasure;
 
   CatalogMachine(Beginnings beginnings, Feed feed, Proposer proposer, Agreement agreement) {
     this.beginnings = beginnings;
@@ -74,6 +77,17 @@ final class CatalogMachine implements LogStateMachine {
 
   static Command decode(byte[] command) {
     return Mappers.BINARY.readValue(command, Command.class);
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // Few entries change a job.
+  public long erasure() {
+    List<Job> jobs = catalog.timeline().jobs();
+    if (jobs != searched) {
+      searched = jobs;
+      erasure = jobs.stream().filter(Job::purging).mapToLong(Job::commit).max().orElse(0);
+    }
+    return erasure;
   }
 
   @Override

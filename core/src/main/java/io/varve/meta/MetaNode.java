@@ -82,7 +82,12 @@ public final class MetaNode implements RoleNode {
             Duration.ofSeconds(positive(config, "meta.backupSeconds", 60)),
             positive(config, "meta.backupsKept", 2),
             backing);
-    Reaper reaper = new Reaper(new Leader(log, feed, proposer), node.objects(), reaping);
+    Reaper reaper =
+        new Reaper(
+            new Leader(log, feed, proposer),
+            node.objects(),
+            config.dataDir().resolve("beginning.draft"),
+            reaping);
     new MetaService(node, founding, log, feed, proposer, leases).serve();
     node.rpcServer().serve(MetaApi.BACKUP, _ -> backups.takeNow());
     measure(node.metrics(), feed, backups, reaper);

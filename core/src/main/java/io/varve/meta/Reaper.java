@@ -10,6 +10,7 @@ import io.varve.timeline.Job;
 import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -43,14 +44,16 @@ final class Reaper {
 
   private final Leader leader;
   private final ObjectStore objects;
+  private final Path scratch;
   private final Loop loop;
   private final AtomicLong deleted = new AtomicLong();
   private long listAfterNanos;
   private boolean warnedOfUploads;
 
-  Reaper(Leader leader, ObjectStore objects, Loop loop) {
+  Reaper(Leader leader, ObjectStore objects, Path scratch, Loop loop) {
     this.leader = leader;
     this.objects = objects;
+    this.scratch = scratch;
     this.loop = loop;
     this.listAfterNanos = loop.nanos();
   }
@@ -74,7 +77,10 @@ final class Reaper {
       condemnOrphans(ORPHAN_AGE_AFTER_ERASURE);
     }
     deleteCondemned();
-    erasures.forEach(job -> leader.submit(new Command.ConfirmErased(job.id())));
+    for (Job erasure : erasures) {
+      new Beginnings(objects).redact(erasure, scratch);
+      leader.submit(new Command.ConfirmErased(erasure.id()));
+    }
   }
 
   private void deleteCondemned() {

@@ -72,7 +72,7 @@ final class StoredLeader implements Log {
             2,
             chores);
     backups.start();
-    new Reaper(leader, objects, chores).start();
+    new Reaper(leader, objects, dir.resolve("beginning"), chores).start();
     chores.execute(() ->
         leader.repeat(
             chores,

@@ -1,10 +1,10 @@
 package io.varve.cluster.node;
 
-import java.util.function.Supplier;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.http.HttpRoutes;
 import io.varve.rpc.Rpc;
 import io.varve.rpc.RpcServer;
+import java.util.function.Supplier;
 
 /**
  * What a process gives to its role. The process owns and closes all of it.

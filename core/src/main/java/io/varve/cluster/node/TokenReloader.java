@@ -1,14 +1,15 @@
 package io.varve.cluster.node;
 
-import io.varve.http.JsonBody;
-import java.util.Arrays;
-import java.nio.file.Files;
-import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.varve.base.Pools;
 import io.varve.base.VarveException;
+import io.varve.http.JsonBody;
 import io.varve.http.Tokens;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -17,8 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a node's tokens those of {@link Secrets#TOKENS}. It reads the file twice a second, as change
- * events miss swapped links and network disks.
+ * Keeps a node's tokens those of {@link Secrets#TOKENS}. It reads the file twice a second, as
+ * change events miss swapped links and network disks.
  */
 final class TokenReloader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TokenReloader.class);

@@ -10,6 +10,7 @@ import org.apache.ratis.util.FileUtils;
 /** A replica's folder: one log for the current incarnation, and the last one that was given up. */
 record LogFolders(Path root) {
   private static final String PREFIX = "log-";
+  private static final String SET_ASIDE = "set-aside";
 
   Path of(long incarnation) {
     return root.resolve(PREFIX + incarnation);
@@ -45,8 +46,11 @@ record LogFolders(Path root) {
 
   /** Moves a log out of the way, in place of the one that was moved there before. */
   Path setAside(long incarnation) throws IOException {
-    Path aside = root.resolve("set-aside");
-    FileUtils.deleteFully(aside);
-    return Files.move(of(incarnation), aside);
+    deleteSetAside();
+    return Files.move(of(incarnation), root.resolve(SET_ASIDE));
+  }
+
+  void deleteSetAside() throws IOException {
+    FileUtils.deleteFully(root.resolve(SET_ASIDE));
   }
 }

@@ -28,6 +28,11 @@ public interface LogStateMachine {
   /** Applies a committed entry. An empty one changes nothing. */
   Change apply(byte[] entry);
 
+  /** The commit of the latest erasure that is under way, or 0. No disk may keep what led to it. */
+  default long erasure() {
+    return 0;
+  }
+
   /** Must be quick, because commits wait. */
   Image image();
 }

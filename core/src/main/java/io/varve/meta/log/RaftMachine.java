@@ -4,6 +4,7 @@ import io.varve.base.VarveException;
 import io.varve.meta.log.LogStateMachine.Change;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
@@ -62,6 +64,8 @@ final class RaftMachine extends BaseStateMachine {
   private volatile @Nullable VarveException lacksBeginning;
   private volatile boolean snapshotting;
   private volatile long snapshotBytes;
+  private volatile long scrubbedFor;
+  private @Nullable Scrub scrub;
   private long bytesSinceSnapshot;
   private double dueShare = drawShare();
 
@@ -155,25 +159,51 @@ final class RaftMachine extends BaseStateMachine {
     events.applied(applied, change, bytes, image);
     bytesSinceSnapshot += bytes.length + ENTRY_OVERHEAD_BYTES;
     long due = Math.max(settings.snapshotEveryBytes(), snapshotBytes / SNAPSHOT_TO_LOG_RATIO);
-    if (bytesSinceSnapshot >= due * dueShare && !snapshotting) {
+    boolean scrubs = isScrubDue();
+    if ((scrubs || bytesSinceSnapshot >= due * dueShare) && !snapshotting) {
+      if (scrubs) {
+        scrub = null;
+      }
       dueShare = drawShare();
       bytesSinceSnapshot = 0;
       snapshotting = true;
       Position position = applied;
-      background.execute(() -> snapshot(position, image));
+      background.execute(() -> snapshot(position, image, scrubs));
     }
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
+  private boolean isScrubDue() {
+    if (scrub == null && machine.erasure() > scrubbedFor) {
+      scrubbedFor = machine.erasure();
+      scrub = new Scrub(raftLog());
+    }
+    return scrub != null && scrub.isReadyAt(applied.index());
+  }
+
+  private RaftLog raftLog() {
+    try {
+      return getServer().join().getDivision(getGroupId()).getRaftLog();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // Ratis logs a failed purge; the next one retries.
-  private void snapshot(Position position, LogStateMachine.Image image) {
+  private void snapshot(Position position, LogStateMachine.Image image, boolean scrubs) {
     try {
       Position previous = snapshotPosition();
-      if (publish(position, files.draft(image))) {
+      if (publish(position, files.draft(image), scrubs)) {
         // The log since the previous snapshot stays, so that a lagging peer needs no snapshot.
-        getServer().join().getDivision(getGroupId()).getRaftLog().purge(previous.index());
+        raftLog().purge((scrubs ? position : previous).index());
+      }
+      if (scrubs) {
+        new LogFolders(settings.folder()).deleteSetAside();
       }
     } catch (IOException | RuntimeException e) {
+      if (scrubs) {
+        scrubbedFor = 0;
+      }
       if (state != LifeCycle.State.CLOSED) {
         LOGGER.warn("Could not write a metadata snapshot, so the log keeps growing", e);
       }
@@ -183,11 +213,12 @@ final class RaftMachine extends BaseStateMachine {
   }
 
   /** Gives way to a snapshot from the leader, for which Ratis swaps the whole folder. */
-  private synchronized boolean publish(Position position, MD5Hash checksum) throws IOException {
+  private synchronized boolean publish(Position position, MD5Hash checksum, boolean alone)
+      throws IOException {
     if (state != LifeCycle.State.RUNNING || !snapshotPosition().isBehind(position)) {
       return false;
     }
-    snapshotBytes = files.publish(position, checksum);
+    snapshotBytes = files.publish(position, checksum, alone);
     LOGGER.info("Wrote a metadata snapshot of {} bytes at {}", snapshotBytes, position);
     return true;
   }

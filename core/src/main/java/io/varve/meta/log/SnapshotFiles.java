@@ -30,14 +30,6 @@ final class SnapshotFiles extends SimpleStateMachineStorage {
   /** A large unsynced file makes the log's own syncs wait for it. */
   private static final int SYNC_EVERY_BYTES = 2 << 20;
 
-  private static final SnapshotRetentionPolicy KEEP_TWO =
-      new SnapshotRetentionPolicy() {
-        @Override
-        public int getNumSnapshotsRetained() {
-          return 2; // The older one may still be on its way to a peer.
-        }
-      };
-
   private final Path draft;
 
   SnapshotFiles(Path draft) {
@@ -75,8 +67,8 @@ final class SnapshotFiles extends SimpleStateMachineStorage {
     return MD5Hash.newInstance(digest.digest());
   }
 
-  /** Makes the draft the latest snapshot, and returns its size. */
-  long publish(Position position, MD5Hash checksum) throws IOException {
+  /** Makes the draft the latest snapshot, or the only one, and returns its size. */
+  long publish(Position position, MD5Hash checksum, boolean alone) throws IOException {
     File file = getSnapshotFile(position.term(), position.index());
     Path path = file.toPath();
     MD5FileUtil.saveMD5File(file, checksum);
@@ -85,7 +77,13 @@ final class SnapshotFiles extends SimpleStateMachineStorage {
     updateLatestSnapshot(
         new SingleFileSnapshotInfo(
             new FileInfo(path, checksum), position.term(), position.index()));
-    cleanupOldSnapshots(KEEP_TWO);
+    cleanupOldSnapshots(
+        new SnapshotRetentionPolicy() {
+          @Override
+          public int getNumSnapshotsRetained() {
+            return alone ? 1 : 2; // The older one may still be on its way to a peer.
+          }
+        });
     return Files.size(path);
   }
 

@@ -87,7 +87,8 @@ record JobView(
     if (job.purging()) {
       return timeline.locks().stream()
           .filter(lock -> lock.job() != 0 && lock.id() < job.commit())
-          .map(lock -> "Job " + lock.job() + " began earlier and may read the rows, so it must end.")
+          .map(
+              lock -> "Job " + lock.job() + " began earlier and may read the rows, so it must end.")
           .findFirst()
           .orElse("The files and metadata backups that hold the rows are yet to be deleted.");
     }

@@ -41,7 +41,9 @@ final class QueriesTable {
           .number("is_stale", row -> row.answer(Outcome::stale))
           .number("is_partial", row -> row.answer(Outcome::partial))
           .text("error", row -> row.outcome == null ? null : row.outcome.failure())
-          .text("error_msg", row -> row.outcome == null ? null : row.outcome.message());
+          .text(
+              "error_msg",
+              row -> row.outcome == null || row.query.sql == null ? null : row.outcome.message());
 
   private QueriesTable() {}
 

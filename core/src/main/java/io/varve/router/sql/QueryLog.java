@@ -6,10 +6,16 @@ import io.varve.base.Texts;
 import io.varve.base.VarveException;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlQuery;
+import io.varve.timeline.Job;
+import io.varve.timeline.Timeline;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,10 +57,12 @@ final class QueryLog {
   static final class Entry {
     final Caller caller;
     final String tenant;
-    final String sql;
     final long startMillis;
     final long startNanos;
     volatile @Nullable Outcome outcome;
+
+    /** Null after an erasure, and then its error is not shown either. */
+    volatile @Nullable String sql;
 
     private Entry(Caller caller, String tenant, String sql, Clock clock) {
       this.caller = caller;
@@ -88,6 +96,7 @@ final class QueryLog {
   private final Ring recent = new Ring(RECENT);
   private final Ring notable = new Ring(NOTABLE);
   private final AtomicLong lastLineNanos;
+  private List<Job> jobs = List.of();
 
   QueryLog(Clock clock, Duration slow) {
     this.clock = clock;
@@ -129,6 +138,27 @@ final class QueryLog {
   void failed(Entry entry, SqlQuery query, VarveException failure) {
     String message = Texts.abbreviate(failure.getMessage(), MAX_SQL_CHARS);
     end(entry, query, new Outcome(nanosOf(entry), failure.code(), message, 0, 0, 0, false, false));
+  }
+
+  /**
+   * Forgets all queries' texts when an erasure commits, and again when it ends, since people check
+   * it by asking for the value. One thread calls it.
+   */
+  @SuppressWarnings("ReferenceEquality") // Most timelines share their jobs with the last.
+  void onTimeline(Timeline timeline) {
+    if (timeline.jobs() != jobs) {
+      if (!erasuresIn(jobs).containsAll(erasuresIn(timeline.jobs()))) {
+        visibleTo("").forEach(entry -> entry.sql = null);
+      }
+      jobs = timeline.jobs();
+    }
+  }
+
+  private static Set<Map.Entry<Long, Boolean>> erasuresIn(List<Job> jobs) {
+    return jobs.stream()
+        .filter(job -> job.erasure() != null)
+        .map(job -> Map.entry(job.id(), job.purging()))
+        .collect(Collectors.toSet());
   }
 
   /** How long a query ran, or has run so far. */

@@ -38,15 +38,12 @@ public final class SqlRoutes {
     Executor pool = pool();
     TenantCores cores = new TenantCores(pool);
     MemoryPool memory = QueryLimits.pool(node, QUERIES_HEAP_PERCENT);
-    SqlService service =
-        new SqlService(
-            runner,
-            feed,
-            cores,
-            memory,
-            new QueryLog(
-                Clock.SYSTEM,
-                Duration.ofMillis(node.config().setting("query.slowMillis", SLOW_MILLIS))));
+    QueryLog log =
+        new QueryLog(
+            Clock.SYSTEM,
+            Duration.ofMillis(node.config().setting("query.slowMillis", SLOW_MILLIS)));
+    feed.subscribe(log::onTimeline);
+    SqlService service = new SqlService(runner, feed, cores, memory, log);
     service.warmUp();
     QueryMetrics metrics = new QueryMetrics(node.metrics(), service);
     QueryEndpoint queries = new QueryEndpoint(service, metrics, cores);

@@ -1,12 +1,12 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.Timeline;
-import java.util.Objects;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.RejectFile;
+import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Outcome;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Makes a job's change final. Its commit ends whatever else would keep the rows that it hid, and

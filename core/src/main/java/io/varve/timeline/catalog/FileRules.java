@@ -1,18 +1,16 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.ReplaceLock;
-import io.varve.timeline.Bucket;
-import io.varve.timeline.Job;
-import io.varve.timeline.Timeline;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.Job;
 import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.ObjectKeys.Upload;
 import io.varve.timeline.RejectFile;
+import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.FileBook.Doomed;
 import io.varve.timeline.catalog.FileBook.Floor;
 import io.varve.timeline.catalog.FileBook.Hidden;
@@ -22,6 +20,8 @@ import io.varve.timeline.catalog.FileBook.Place;
 import io.varve.timeline.catalog.FileBook.References;
 import io.varve.timeline.catalog.FileBook.Use;
 import io.varve.timeline.command.Outcome;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +51,8 @@ final class FileRules {
   private final FileBook book;
 
   /** Of locks' inputs, worked out only during an erasure. */
-  private final Cache<Timeline, LongSet> origins = Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+  private final Cache<Timeline, LongSet> origins =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
   FileRules(State state) {
     this.state = state;
@@ -219,7 +220,10 @@ final class FileRules {
 
   private static LongSet originsIn(Timeline timeline) {
     LongSet all = new LongOpenHashSet();
-    timeline.tables().forEach(table -> Bucket.committedOf(table.buckets()).forEach(entry -> all.add(entry.origin())));
+    timeline
+        .tables()
+        .forEach(
+            table -> Bucket.committedOf(table.buckets()).forEach(entry -> all.add(entry.origin())));
     return all;
   }
 

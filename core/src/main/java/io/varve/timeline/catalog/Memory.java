@@ -1,11 +1,11 @@
 package io.varve.timeline.catalog;
 
-import java.util.function.UnaryOperator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.index.Index;
 import io.varve.timeline.index.Order;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +39,10 @@ record Memory(int capacity, List<Memo> newer, List<Memo> older, long newerBytes)
   }
 
   Memory map(UnaryOperator<Outcome> change) {
-    UnaryOperator<Memo> each = memo -> new Memo(memo.key(), memo.seq(), change.apply(memo.outcome()));
-    return new Memory(capacity, newer.stream().map(each).toList(), older.stream().map(each).toList(), newerBytes);
+    UnaryOperator<Memo> each =
+        memo -> new Memo(memo.key(), memo.seq(), change.apply(memo.outcome()));
+    return new Memory(
+        capacity, newer.stream().map(each).toList(), older.stream().map(each).toList(), newerBytes);
   }
 
   Memory with(long key, long seq, Outcome outcome) {

@@ -1,12 +1,5 @@
 package io.varve.timeline.catalog;
 
-import java.util.Objects;
-import java.util.stream.IntStream;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.Map;
 import io.varve.base.Interval;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
@@ -15,7 +8,14 @@ import io.varve.timeline.StoredSegment;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** Merges. They take no lock, and lose to a replace that has frozen one of their inputs. */
 final class MergeRules {
@@ -67,7 +67,10 @@ final class MergeRules {
       }
     }
     return starts.stream()
-        .map(start -> IntStream.range(start, Objects.requireNonNullElse(starts.higher(start), swaps.size())).boxed().toList())
+        .map(start ->
+            IntStream.range(start, Objects.requireNonNullElse(starts.higher(start), swaps.size()))
+                .boxed()
+                .toList())
         .toList();
   }
 

@@ -36,7 +36,9 @@ final class Redaction {
   }
 
   private static boolean names(String statement, String table) {
-    return Pattern.compile("(?i)(?<!\\w)" + Pattern.quote(table) + "(?!\\w)").matcher(statement).find();
+    return Pattern.compile("(?i)(?<!\\w)" + Pattern.quote(table) + "(?!\\w)")
+        .matcher(statement)
+        .find();
   }
 
   private static Outcome withoutReason(Outcome outcome) {

@@ -91,7 +91,10 @@ final class ErasureRulesTest {
     world.restart();
     world.collectAfterGrace();
     assertThat(world.catalog.image().erasuresDue()).hasSize(1);
-    assertThat(world.objects).as("the lock's, and the output").hasSize(2).contains(own.file().key());
+    assertThat(world.objects)
+        .as("the lock's, and the output")
+        .hasSize(2)
+        .contains(own.file().key());
   }
 
   private Command.Swap swap(long hour, String pack) {
