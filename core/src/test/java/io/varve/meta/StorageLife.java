@@ -183,7 +183,7 @@ final class StorageLife {
   /** Rewrites the latest push, whose file then dies unless something keeps it. */
   private void merge() {
     push();
-    pass(random.nextInt(3) * 20_000);
+    pass(random.nextInt(3) * 20_000L);
     var entry =
         leader.image().timeline().requireTable("t").buckets().getFirst().committed().getLast();
     StoredSegment output = upload();

@@ -30,7 +30,7 @@ class ForeignStorageTest {
       replaceBackupsWithATwins(StoredImages.backups(objects), dir.resolve("scratch"));
       var marks = objects.list("meta/witness/");
 
-      catchThrowable(() -> cluster.start("meta-1")); // It may exit before it has answered.
+      var _ = catchThrowable(() -> cluster.start("meta-1")); // It may exit before it has answered.
       File log = cluster.dir().resolve("logs/meta-1.log").toFile();
       Processes.await(
           "its refusal or a claim",

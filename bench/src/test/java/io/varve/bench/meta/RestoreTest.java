@@ -162,7 +162,7 @@ class RestoreTest extends OnReplicas {
     Path own = copyOf("objects");
 
     rollBack("objects", copy);
-    catchThrowable(() -> cluster.start(only)); // It may exit before it has answered.
+    var _ = catchThrowable(() -> cluster.start(only)); // It may exit before it has answered.
     Path log = dir.resolve("logs/" + only + ".log");
     Processes.await(
         "its refusal",

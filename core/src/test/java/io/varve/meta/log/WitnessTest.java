@@ -288,7 +288,7 @@ class WitnessTest {
             _ -> {
               clock.run(100);
               leader.giveWayIfAsked();
-              catchThrowable(() -> advance(leader, index.incrementAndGet(), index.get()));
+              var _ = catchThrowable(() -> advance(leader, index.incrementAndGet(), index.get()));
               return true;
             });
 
