@@ -80,7 +80,11 @@ public final class StoreNode implements RoleNode {
             copies,
             loaders,
             sorters,
-            new RunQueue(loop, scanThreads, Math.max(lanes, Pools.CORES), memory.suspendedScans()),
+            new RunQueue(
+                loop,
+                scanThreads,
+                Math.max(lanes, memory.scanThreads(Pools.CORES)),
+                memory.suspendedScans()),
             lanes,
             LivePace.of(config),
             new SlotMeter(),
