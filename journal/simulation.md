@@ -202,11 +202,11 @@ At d80c22a5, 1,009,800 fresh seeds ran: half ordinary, a quarter remote and a qu
 | Seed | What broke | Now |
 | --- | --- | --- |
 | 1099566436435 | An unmarked answer lacked the live rows of a dead writer. | Fixed in fb2c3e80. |
-| 40205754 | A query that waited a second for a starting cluster was marked partial, while there was no quorum. | Open, and the cause is not known. |
+| 40205754 | A query that waited a second for a starting cluster was marked partial, while there was no quorum. | [Fixed](bugs/K15-partial-after-a-late-placement.md). |
 | -44099075, -58087320 | Queued jobs had not ended a minute after the last fault. In the first, which we traced, they were still being claimed. | Open |
 
 The first is worth the million. A store dropped mirrors only if it had more of them than there were tasks. With split slots it follows only some tasks, so a retired task's mirror stayed when its
 successor was in another stripe. The old and the new image then had the same cut, so the new one, which was whole, vouched for the old one, whose writer had died.
 
 Another 318,000 ran at 1453f5d8, with that fix. One found [a cut that was shared across commits](shared-cuts.md#only-within-one-commit), which is fixed. Three remote seeds are open:
--64093651 and -63292472 have jobs that outlast the minute, and in -68094454 a query timed out under a single fault.
+-64093651 and -63292472 have jobs that outlast the minute, and in -68094454 a query timed out under a single fault. They were [traced later](bugs/K22-failing-seeds.md).

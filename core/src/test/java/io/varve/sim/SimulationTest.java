@@ -3,7 +3,10 @@ package io.varve.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.varve.known.KnownBug;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SimulationTest {
   private static final long USUAL_SEEDS = 2_000;
@@ -61,6 +64,23 @@ final class SimulationTest {
 
     assertThat(report.violations().values()).map(Violation::getMessage).isEmpty();
     assertThat(report.tally()).containsKey("whole answers while slots are split");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {40205754, -68094454, -44099075, 1099521631732L})
+  void everyPromiseHoldsUnderSeedsThatOnceFailed(long seed) {
+    new Simulation(new World(seed)).run();
+  }
+
+  /**
+   * Jobs on the same hours run in turn, and each waits for hundreds of requests to remote storage.
+   * Any change to the cluster's messages changes what a seed does.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {-58087320, -63292472, -64093651})
+  @KnownBug(id = "K22", failsWith = "some replaces have not ended", needs = KnownBug.Needs.LUCK)
+  void aQueueOfJobsEndsWithinAMinuteOfTheLastFault(long seed) {
+    new Simulation(new World(seed)).run();
   }
 
   @Test

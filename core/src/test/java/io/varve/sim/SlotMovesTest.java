@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.cluster.api.LiveApi;
 import io.varve.router.scatter.Answer;
 import io.varve.schema.Shards;
+import io.varve.store.Store;
 import io.varve.timeline.command.Command;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -125,6 +126,27 @@ final class SlotMovesTest {
       world.run(200);
 
       assertThat(meta.timeline().placement()).as("seed %d", seed).hasSize(3);
+    }
+  }
+
+  @Test
+  void aStoreThatIsPlacedJustBeforeQuorumIsLostServesLiveRowsBeforeRoutersGiveUp() {
+    for (long seed = 0; seed < 10; seed++) {
+      World world = new World(seed);
+      Cluster cluster = new Cluster(world, Shape.withStores(0));
+      cluster.network.hold(
+          message -> message.method().equals(Command.CommitAppend.class.getSimpleName()));
+      cluster.broker.produce(0, Script.HOUR, 10);
+      world.run(500);
+      Store store = ((StoreMember) cluster.start("store-1")).store;
+      assertThat(world.runUntil(() -> !cluster.meta.timeline().placement().isEmpty(), 5_000))
+          .isTrue();
+      cluster.meta.loseQuorum();
+
+      world.run(500);
+
+      var holding = store.status().holding();
+      assertThat(holding.current().isEmpty()).as("seed %d holds nothing", seed).isFalse();
     }
   }
 

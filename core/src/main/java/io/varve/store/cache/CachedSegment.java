@@ -18,6 +18,9 @@ public final class CachedSegment {
   long releasedAtNanos;
   @Nullable CompletableFuture<Segment> loading;
 
+  /** Its place in the line of what queries lack, which all that want it share. */
+  @Nullable CompletableFuture<Segment> turn;
+
   /** Set once it is loaded and verified. Scans read it without the lock. */
   public volatile @Nullable Segment segment;
 

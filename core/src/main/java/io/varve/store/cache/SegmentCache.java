@@ -100,9 +100,15 @@ public final class SegmentCache {
 
   /** Loads a segment that a query lacks, in its turn unless it is on its way already. */
   public synchronized CompletableFuture<Segment> loadForQuery(CachedSegment entry) {
-    return entry.loading != null && !entry.loading.isCompletedExceptionally()
-        ? load(entry)
-        : queryLoads.pass(() -> load(entry));
+    if (entry.loading != null && !entry.loading.isCompletedExceptionally()) {
+      return load(entry);
+    }
+    CompletableFuture<Segment> turn = entry.turn;
+    if (turn == null || turn.isDone()) {
+      turn = queryLoads.pass(() -> load(entry));
+      entry.turn = turn;
+    }
+    return turn;
   }
 
   /** Loads held segments now, the small ones with one request for each object. */
@@ -239,6 +245,7 @@ public final class SegmentCache {
       loadedBytes -= entry.file.length();
       entry.segment = null;
       entry.loading = null;
+      entry.turn = null;
       copies.remove(entry.file);
     }
   }

@@ -50,6 +50,9 @@ public final class Publisher {
   /** Gathers the chunks that writers send at about the same time. */
   private static final Duration NEWS_DELAY = Duration.ofMillis(5);
 
+  /** How often new shards that no epoch moves on are looked at, as happens without quorum. */
+  private static final Duration STANDBY_CHECK = Duration.ofMillis(100);
+
   private record Prepared(
       Timeline timeline,
       ShardRanges shards,
@@ -76,6 +79,7 @@ public final class Publisher {
   private ShardRanges shards = ShardRanges.NONE;
   private StoreApi.Holding holding = StoreApi.Holding.of(ShardRanges.NONE);
   private boolean newsDue;
+  private boolean standbyCheckDue;
   private long publishedAtNanos;
   private Consumer<Duration> handoffs = _ -> {};
 
@@ -142,14 +146,35 @@ public final class Publisher {
 
   /** For once a second. */
   public void upkeep() {
-    if (latest != null && !late() && onlyGrows(claim.rangesAt(latest))) {
-      prepare(latest);
-    }
+    growWithoutAnEpoch();
     if (current != null) {
       long commit = current.timeline.commit();
       current.replicas.values().forEach(replica -> replica.upkeep(commit));
     }
     republishSoon();
+  }
+
+  private void growWithoutAnEpoch() {
+    if (latest != null && !late() && onlyGrows(claim.rangesAt(latest))) {
+      prepare(latest);
+    }
+  }
+
+  /** Routers wait only a second for shards that no store has, and then do without live rows. */
+  private void checkStandbySoon(Timeline epoch) {
+    if (!standbyCheckDue) {
+      standbyCheckDue = true;
+      loop.schedule(
+          STANDBY_CHECK,
+          () -> {
+            standbyCheckDue = false;
+            if (latest == epoch) {
+              growWithoutAnEpoch();
+            } else if (latest != null && onlyGrows(claim.rangesAt(latest))) {
+              checkStandbySoon(latest);
+            }
+          });
+    }
   }
 
   /**
@@ -197,6 +222,8 @@ public final class Publisher {
     }
     if (wanted.equals(shards)) {
       standby.close();
+    } else if (onlyGrows(wanted)) {
+      checkStandbySoon(timeline);
     }
     staged.follow(timeline, ranges);
     replicas = next;

@@ -1,0 +1,16 @@
+# K22: seeds in which a query times out, or jobs outlast the minute
+
+**Found by** the simulation, on storage with Amazon's latency.
+
+**Seed -68094454, fixed.** The only store restarted under a backlog of queries, which all lacked the same files. Each query took its own place in
+the line for each file, so the line grew with queries times files. The simulation charges every turn as a request, and the line took over 7 s to
+clear. On a real store such a turn is cheap, but the line had no bound. Queries share a file's place in `SegmentCache.loadForQuery`.
+`QueryLoadsTest` shows it. To confirm the cause, we applied the change only from the store's last restart, so that the run was the same until
+then. The query that had timed out was answered 0.6 s later. It costs one field for each cached segment.
+
+**Seeds -58087320, -63292472 and -64093651, open.** Users submit 16 to 29 jobs, most on the same hours, so they run in turn. Each takes from 1 to
+12 s and stages up to 217 tiny parts. In all three traces a job is claimed within about 50 ms of the last one's commit, so nothing is stuck: the queue
+is longer than the minute. We did not try to make jobs faster, and did not lengthen the minute. `SimulationTest` marks the three. They need luck,
+since other changes move them: -64093651 had stopped failing before we began.
+
+**Seed 1099521631732** and -44099075 no longer fail, and were not traced. They are in `SimulationTest`.
