@@ -2,7 +2,9 @@ package io.varve.router;
 
 import io.varve.base.Pools;
 import io.varve.base.ThreadLoop;
+import io.varve.cluster.api.LivePace;
 import io.varve.cluster.link.MetaClient;
+import io.varve.cluster.link.StoredLog;
 import io.varve.cluster.node.NodeContext;
 import io.varve.cluster.node.RoleNode;
 import io.varve.router.api.ApiRoutes;
@@ -21,14 +23,15 @@ public final class RouterNode implements RoleNode {
   private final MetaClient meta;
   private final Scatter queries;
 
-  private RouterNode(NodeContext node) {
-    meta = MetaClient.connect(node);
+  private RouterNode(NodeContext node, StoredLog log) {
+    meta = MetaClient.connect(node, log);
     queries =
         new Scatter(
             loop,
             node.rpc(),
             meta.feed(),
             meta.metadata(),
+            LivePace.of(node.config()),
             mergers,
             RandomGenerator.getDefault(),
             node.metrics());
@@ -38,8 +41,8 @@ public final class RouterNode implements RoleNode {
     SqlRoutes.install(node, queries, meta.feed(), meta.metadata(), meta.session());
   }
 
-  public static RoleNode start(NodeContext node) {
-    return new RouterNode(node);
+  public static RoleNode start(NodeContext node, StoredLog log) {
+    return new RouterNode(node, log);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.varve.base.ThreadLoop;
 import io.varve.cluster.api.LivePace;
 import io.varve.cluster.api.QueryLimits;
 import io.varve.cluster.link.MetaClient;
+import io.varve.cluster.link.StoredLog;
 import io.varve.cluster.node.NodeConfig;
 import io.varve.cluster.node.NodeContext;
 import io.varve.cluster.node.RoleNode;
@@ -53,7 +54,7 @@ public final class StoreNode implements RoleNode {
   private final MetaClient meta;
   private final Runnable stopGuest;
 
-  private StoreNode(NodeContext node, Function<MetaClient, Runnable> guest) {
+  private StoreNode(NodeContext node, StoredLog log, Function<MetaClient, Runnable> guest) {
     NodeConfig config = node.config();
     int lanes = (int) config.setting("store.lanes", Math.max(1, Pools.CORES / 4));
     StoreMemory memory = StoreMemory.ofThisProcess();
@@ -91,7 +92,7 @@ public final class StoreNode implements RoleNode {
             bounds);
     store = new Store(config.name(), around, layouts(config, memory), node.rpcServer());
     store.export(node.metrics());
-    meta = MetaClient.connect(node);
+    meta = MetaClient.connect(node, log);
     meta.report(copies::problem);
     meta.feed().subscribe(store::accept);
     stopGuest = guest.apply(meta);
@@ -114,8 +115,9 @@ public final class StoreNode implements RoleNode {
   }
 
   /** {@code guest} starts other work under the store's session, and gives what stops it. */
-  public static RoleNode start(NodeContext node, Function<MetaClient, Runnable> guest) {
-    return new StoreNode(node, guest);
+  public static RoleNode start(
+      NodeContext node, StoredLog log, Function<MetaClient, Runnable> guest) {
+    return new StoreNode(node, log, guest);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.varve.sim;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.cluster.api.LivePace;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.router.scatter.Scatter;
@@ -29,7 +30,15 @@ final class RouterMember extends Member {
     this.cluster = cluster;
     world = cluster.world;
     scatter =
-        new Scatter(host, host, feed, metadata, host.quickPool(), world.random.split(), metrics);
+        new Scatter(
+            host,
+            host,
+            feed,
+            metadata,
+            LivePace.USUAL,
+            host.quickPool(),
+            world.random.split(),
+            metrics);
   }
 
   static QueryOptions options(Question question, long minCommit, @Nullable Long replace) {

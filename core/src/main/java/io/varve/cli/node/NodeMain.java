@@ -3,12 +3,14 @@ package io.varve.cli.node;
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
+import io.varve.cluster.link.StoredLog;
 import io.varve.cluster.node.NodeConfig;
 import io.varve.cluster.node.NodeContext;
 import io.varve.cluster.node.NodeServer;
 import io.varve.cluster.node.RoleNode;
 import io.varve.cluster.node.Secrets;
 import io.varve.meta.MetaNode;
+import io.varve.meta.recovery.WitnessedLog;
 import io.varve.router.RouterNode;
 import io.varve.store.StoreNode;
 import io.varve.worker.WorkerNode;
@@ -58,11 +60,12 @@ public final class NodeMain {
 
   /** Starts the role that the context's configuration names. */
   public static RoleNode startRole(NodeContext context) {
+    StoredLog log = new WitnessedLog(context.objects(), context.identity());
     return switch (context.config().role()) {
       case META -> MetaNode.start(context);
       case WRITER -> WriterNode.start(context);
-      case STORE -> StoreNode.start(context, meta -> WorkerNode.standIn(context, meta));
-      case ROUTER -> RouterNode.start(context);
+      case STORE -> StoreNode.start(context, log, meta -> WorkerNode.standIn(context, meta));
+      case ROUTER -> RouterNode.start(context, log);
       case WORKER -> WorkerNode.start(context);
     };
   }

@@ -31,6 +31,7 @@ final class FeedFollower {
   private final FeedState state;
   private final FeedRelay relay;
   private final Outage outage;
+  private final LastCommitSearch lastCommit;
   private boolean lookingAround;
 
   /**
@@ -45,6 +46,7 @@ final class FeedFollower {
     this.blocking = blocking;
     this.outage = new Outage(loop);
     this.state = new FeedState(loop, _ -> hurry());
+    this.lastCommit = new LastCommitSearch(others, state, loop, blocking);
     this.relay =
         new FeedRelay(loop, others.rpc(), state, peer -> inBackground(() -> others.fetch(peer)));
   }
@@ -59,10 +61,23 @@ final class FeedFollower {
 
   void poll() {
     long asked = loop.nanos();
+    CompletableFuture<LeaderLink.From<Changes>> reply = ask(PollMode.HELD);
+    // Before the poll fails, since a store soon marks answers while it lacks a writer's allocation.
+    loop.schedule(
+        MetaApi.POLL_HOLD,
+        () -> {
+          if (!reply.isDone()
+              && !link.knowsLeader()
+              && !state.leaderless()
+              && state.current() != null) {
+            lookElsewhere();
+          }
+        });
     loop.await(
-        ask(PollMode.HELD),
+        reply,
         answer -> {
           state.setLeaderless(false);
+          lastCommit.leaderHeard();
           if (answer.reply().gap()) {
             String leader = others.replicas().addressOf(answer.replica());
             loop.await(
@@ -104,15 +119,27 @@ final class FeedFollower {
             "Could not follow the metadata leader for {} s, and will keep trying. Check that most replicas run, and that this node can reach them. {}",
             seconds,
             failure.getMessage()));
-    if (failure.code() == ErrorCode.NO_QUORUM && !outline && !lookingAround) {
-      lookingAround = true;
-      Timeline known = state.current();
-      loop.await(inBackground(() -> lookAround(known)), this::finishLooking, this::failLooking);
+    if (failure.code() == ErrorCode.NO_QUORUM) {
+      lookElsewhere();
     }
     if (!outline) {
       relay.follow();
     }
     loop.schedule(RETRY, this::poll);
+  }
+
+  private void lookElsewhere() {
+    if (outline) {
+      return;
+    }
+    Timeline known = state.current();
+    if (known != null) {
+      lastCommit.look();
+    }
+    if (!lookingAround) {
+      lookingAround = true;
+      loop.await(inBackground(() -> lookAround(known)), this::finishLooking, this::failLooking);
+    }
   }
 
   /** Returns what to do, on the loop, with whatever newer it found. */

@@ -1,5 +1,6 @@
 package io.varve.cluster.link;
 
+import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.MetaApi;
 import io.varve.cluster.metadata.MetaApi.Holding;
@@ -12,15 +13,18 @@ import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the newest timeline while there is no leader: on the replicas that answer, in the latest
- * backup, and on the routers and stores that either of those names. All methods block.
+ * backup, on the routers and stores that either of those names, and failing those in the stored
+ * log. All methods block.
  */
-record LastKnownTimeline(ReplicaAddresses replicas, Rpc rpc, StoredImages backups) {
+record LastKnownTimeline(ReplicaAddresses replicas, Rpc rpc, StoredImages backups, StoredLog log) {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Holding NOTHING = new Holding(-1, Holding.State.UNKNOWN);
 
@@ -49,27 +53,40 @@ record LastKnownTimeline(ReplicaAddresses replicas, Rpc rpc, StoredImages backup
     if (replica.holding().state() == Holding.State.COMPLETE) {
       return found;
     }
-    found = orNewerBackup(found);
-    return found == null ? null : orNewerPeer(found);
+    found = orStored(found, this::newerBackup);
+    if (found != null) {
+      Holder peer = bestPeer(found);
+      if (peer.commit() > found.commit()) {
+        return fetch(peer.address());
+      }
+    }
+    return orStored(found, this::newerLog);
   }
 
-  private @Nullable Timeline orNewerBackup(@Nullable Timeline found) {
+  /** What object storage has after the commit that was found, if it can be read. */
+  private static @Nullable Timeline orStored(
+      @Nullable Timeline found, LongFunction<Optional<Timeline>> after) {
     try {
-      List<StoredImages.Stored> stored = backups.list();
-      return stored.isEmpty() || (found != null && found.commit() >= stored.getLast().number())
-          ? found
-          : backups.read(stored.getLast().number()).timeline();
+      return after.apply(found == null ? -1 : found.commit()).orElse(found);
     } catch (VarveException e) {
-      if (found == null) {
+      if (found == null && e.code() != ErrorCode.DAMAGED) {
         throw e;
       }
       return found;
     }
   }
 
-  private Timeline orNewerPeer(Timeline found) {
-    Holder peer = bestPeer(found);
-    return peer.commit() > found.commit() ? fetch(peer.address()) : found;
+  private Optional<Timeline> newerBackup(long known) {
+    List<StoredImages.Stored> stored = backups.list();
+    return stored.isEmpty() || known >= stored.getLast().number()
+        ? Optional.empty()
+        : Optional.of(backups.read(stored.getLast().number()).timeline());
+  }
+
+  private Optional<Timeline> newerLog(long known) {
+    return log.lastCommit() > Math.max(0, known)
+        ? Optional.of(log.replay()).filter(replayed -> replayed.commit() > known)
+        : Optional.empty();
   }
 
   /** The one that holds the most among the routers, stores and workers that a timeline names. */

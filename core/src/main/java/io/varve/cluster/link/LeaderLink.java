@@ -68,6 +68,11 @@ final class LeaderLink {
     return call.result;
   }
 
+  /** False from when a call to the leader has failed until a replica says that it leads. */
+  synchronized boolean knowsLeader() {
+    return leader != null;
+  }
+
   /** Asks every replica how it is. Never fails. */
   CompletableFuture<MetaStatus> status() {
     List<CompletableFuture<MetaStatus.Replica>> answers =

@@ -28,7 +28,8 @@ public final class MetaAdmin implements AutoCloseable {
     ReplicaAddresses addresses = new ReplicaAddresses(replicas, objects, rpc);
     addresses.lookForMoves();
     link = new LeaderLink(addresses, timers);
-    sources = new LastKnownTimeline(addresses, rpc, StoredImages.backups(objects));
+    sources =
+        new LastKnownTimeline(addresses, rpc, StoredImages.backups(objects), StoredLog.UNREAD);
   }
 
   public MetaStatus status() {
@@ -44,7 +45,7 @@ public final class MetaAdmin implements AutoCloseable {
     Timeline found = sources.find();
     if (found == null) {
       throw new VarveException(
-          ErrorCode.UNAVAILABLE, "No metadata replica is ready, and there is no backup");
+          ErrorCode.UNAVAILABLE, "No metadata replica is ready, and there is no readable backup");
     }
     return found;
   }

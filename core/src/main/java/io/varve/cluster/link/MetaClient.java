@@ -52,25 +52,30 @@ public final class MetaClient implements Metadata, AutoCloseable {
   private final LeasedSession session;
   private final CutOffWatch watch;
 
-  private MetaClient(NodeContext node, boolean outline) {
+  private MetaClient(NodeContext node, boolean outline, StoredLog log) {
     this.node = node;
     replicas = new ReplicaAddresses(node.config().metaRpcAddresses(), node.objects(), node.rpc());
     link = new LeaderLink(replicas, timers);
     LastKnownTimeline others =
-        new LastKnownTimeline(replicas, node.rpc(), StoredImages.backups(node.objects()));
+        new LastKnownTimeline(replicas, node.rpc(), StoredImages.backups(node.objects()), log);
     follower = new FeedFollower(outline, link, others, feedLoop, BLOCKING);
     session = new LeasedSession(node.config(), this::submit, link, timers);
     session.report(node.problem());
     watch = new CutOffWatch(session, timers);
   }
 
+  /** Connects a node that answers no queries. */
+  public static MetaClient connect(NodeContext node) {
+    return connect(node, StoredLog.UNREAD);
+  }
+
   /**
    * Starts registering and following, and returns at once. A writer's feed carries only {@link
    * Timeline#outline}. Other nodes may call this one as soon as it is registered.
    */
-  public static MetaClient connect(NodeContext node) {
+  public static MetaClient connect(NodeContext node, StoredLog log) {
     boolean outline = node.config().role() == Role.WRITER;
-    MetaClient client = new MetaClient(node, outline);
+    MetaClient client = new MetaClient(node, outline, log);
     if (!outline) {
       client.shareTimeline(node.rpcServer());
     }

@@ -88,7 +88,7 @@ final class Attempt {
 
   /** Stores follow writers at their own pace, and only a cut common to all is a prefix. */
   private void gatherAtOneCut(SharedCuts cuts, Executor mergers) {
-    LiveCut shared = adHoc.isEmpty() ? cuts.find(plan, legs) : null;
+    LiveCut shared = adHoc.isEmpty() ? cuts.find(cutKey()) : null;
     if (shared == null) {
       agreeAndGather(cuts, mergers);
       return;
@@ -100,7 +100,7 @@ final class Attempt {
         replies -> {
           // A store that has just changed its share may not have reached the cut again.
           if (replies.stream().anyMatch(Scanned::partial)) {
-            cuts.forget(plan, legs);
+            cuts.forget(cutKey());
             discardReplies(false);
             agreeAndGather(cuts, mergers);
           } else {
@@ -122,10 +122,14 @@ final class Attempt {
               replies.stream().mapToLong(ScanReply.Cut::wholeForNanos).min().orElseThrow();
           cutFallsShort = wholeFor < 0;
           if (adHoc.isEmpty()) {
-            cuts.offer(plan, legs, cut, beganAt + wholeFor);
+            cuts.offer(cutKey(), cut, beganAt + wholeFor);
           }
           gather(cut, mergers);
         });
+  }
+
+  private SharedCuts.Key cutKey() {
+    return new SharedCuts.Key(plan.table().id(), plan.snapshot().commit(), legs);
   }
 
   /** The legs of one key have different stripes, and so the live rows of different tasks. */

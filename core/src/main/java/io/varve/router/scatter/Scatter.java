@@ -8,6 +8,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
+import io.varve.cluster.api.LivePace;
 import io.varve.cluster.api.QueryLimits;
 import io.varve.cluster.api.ScanRequest;
 import io.varve.cluster.metadata.Metadata;
@@ -60,6 +61,7 @@ public final class Scatter implements QueryRunner {
       Rpc rpc,
       TimelineFeed feed,
       Metadata metadata,
+      LivePace pace,
       Executor mergers,
       RandomGenerator random,
       MeterRegistry metrics) {
@@ -73,7 +75,7 @@ public final class Scatter implements QueryRunner {
         new RunningQuery.Means(
             loop,
             snapshots.stores(),
-            new SharedCuts(loop),
+            new SharedCuts(loop, pace),
             mergers,
             new RetryBudget(),
             hedges::increment);

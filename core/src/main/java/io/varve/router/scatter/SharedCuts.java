@@ -17,19 +17,28 @@ import org.jspecify.annotations.Nullable;
 final class SharedCuts {
   private static final int MAX_CUTS = 256;
 
-  private record Key(long table, List<Leg> legs) {}
-
   /**
    * A cut suits only its own commit: a task that was idle then may have old rows at a later one.
    */
-  private record Agreed(LiveCut cut, long commit, long untilNanos) {}
+  record Key(long table, long commit, List<Leg> legs) {}
+
+  private record Agreed(LiveCut cut, long untilNanos) {}
 
   private final Clock clock;
-  private final Cache<Key, Agreed> cuts =
-      Caffeine.newBuilder().maximumSize(MAX_CUTS).executor(Runnable::run).build();
+  private final LivePace pace;
+  private final Cache<Key, Agreed> cuts;
 
-  SharedCuts(Clock clock) {
+  SharedCuts(Clock clock, LivePace pace) {
     this.clock = clock;
+    this.pace = pace;
+    // Without expiry, the much used cuts of past commits would keep a new one out.
+    cuts =
+        Caffeine.newBuilder()
+            .maximumSize(MAX_CUTS)
+            .ticker(clock::nanos)
+            .expireAfterWrite(pace.chunkPeriod())
+            .executor(Runnable::run)
+            .build();
   }
 
   long nanos() {
@@ -37,25 +46,20 @@ final class SharedCuts {
   }
 
   /** A cut that these stores have reached, and that needs no mark on the answer. */
-  @Nullable LiveCut find(Plan plan, List<Leg> legs) {
-    Agreed agreed = cuts.getIfPresent(new Key(plan.table().id(), legs));
-    return agreed != null
-            && clock.nanos() - agreed.untilNanos < 0
-            && agreed.commit == plan.snapshot().commit()
-        ? agreed.cut
-        : null;
+  @Nullable LiveCut find(Key key) {
+    Agreed agreed = cuts.getIfPresent(key);
+    return agreed != null && clock.nanos() - agreed.untilNanos < 0 ? agreed.cut : null;
   }
 
-  void forget(Plan plan, List<Leg> legs) {
-    cuts.invalidate(new Key(plan.table().id(), legs));
+  void forget(Key key) {
+    cuts.invalidate(key);
   }
 
   /** Offers a cut, unless another is in use. */
-  void offer(Plan plan, List<Leg> legs, LiveCut cut, long wholeUntilNanos) {
-    if (find(plan, legs) == null) {
-      long until =
-          Math.min(wholeUntilNanos, clock.nanos() + LivePace.USUAL.chunkPeriod().toNanos());
-      cuts.put(new Key(plan.table().id(), legs), new Agreed(cut, plan.snapshot().commit(), until));
+  void offer(Key key, LiveCut cut, long wholeUntilNanos) {
+    if (find(key) == null) {
+      long until = Math.min(wholeUntilNanos, clock.nanos() + pace.chunkPeriod().toNanos());
+      cuts.put(key, new Agreed(cut, until));
     }
   }
 }

@@ -22,7 +22,8 @@ public record VirtualClient(Session session, TimelineFeed feed) {
     ObjectStore objects = new MemoryObjectStore();
     ReplicaAddresses replicas = new ReplicaAddresses(node.metaRpcAddresses(), objects, rpc);
     LeaderLink link = new LeaderLink(replicas, loop);
-    LastKnownTimeline others = new LastKnownTimeline(replicas, rpc, StoredImages.backups(objects));
+    LastKnownTimeline others =
+        new LastKnownTimeline(replicas, rpc, StoredImages.backups(objects), StoredLog.UNREAD);
     FeedFollower follower = new FeedFollower(node.role() == Role.WRITER, link, others, loop, loop);
     LeasedSession session = new LeasedSession(node, submit, link, loop);
     follower.state().offer(Timeline.EMPTY);
