@@ -12,3 +12,8 @@
 **Test.** `ImageLeasesTest` tests the bound by itself. None of the three was shown to kill a node, and the last two have no test of their own.
 
 **Cost.** A scan that does not end at once takes a lock twice. Tails are full a little sooner.
+
+**A run of 30 minutes** on the least heaps had 11,749 appends, 331 replaces and 28,027 queries, none of which failed. The live heaps of the
+router, stores, worker and writer stayed level, between 17 and 43 MiB. Two things did not level off. The replica's live heap rose by 1 MiB a
+minute, to 49 MiB, and each store's resident size by 15 MiB a minute, to 1.2 GiB. The table grew throughout, so undo history, pages and small
+segments may explain both, but that was not shown.
