@@ -85,12 +85,7 @@ record JobView(
 
   private static @Nullable String waitingFor(Job job, Timeline timeline) {
     if (job.purging()) {
-      return timeline.locks().stream()
-          .filter(lock -> lock.job() != 0 && lock.id() < job.commit())
-          .map(
-              lock -> "Job " + lock.job() + " began earlier and may read the rows, so it must end.")
-          .findFirst()
-          .orElse("The files and metadata backups that hold the rows are yet to be deleted.");
+      return "The files and metadata backups that hold the rows are yet to be deleted.";
     }
     if (job.state() != Job.State.QUEUED) {
       return null;

@@ -73,7 +73,7 @@ public final class Catalog {
     locks = new LockRules(state, files, records);
     replaces = new ReplaceRules(state, locks, files);
     history = new HistoryRules(state, files);
-    erasures = new ErasureRules(state, history, rejects, files);
+    erasures = new ErasureRules(state, history, rejects, files, locks);
     switches = new SwitchRules(state, locks, replaces, files, records, history, erasures);
     snapshots = new SnapshotRules(state, files);
     repeats = new RequestIdRules(state);

@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.RejectFile;
@@ -17,12 +18,14 @@ final class ErasureRules {
   private final HistoryRules history;
   private final RejectRules rejects;
   private final FileRules files;
+  private final LockRules locks;
 
-  ErasureRules(State state, HistoryRules history, RejectRules rejects, FileRules files) {
+  ErasureRules(State state, HistoryRules history, RejectRules rejects, FileRules files, LockRules locks) {
     this.state = state;
     this.history = history;
     this.rejects = rejects;
     this.files = files;
+    this.locks = locks;
   }
 
   void begin(Job job) {
@@ -43,12 +46,20 @@ final class ErasureRules {
       }
     }
     if (state.rules.since(Rules.V3)) {
+      List<ReplaceLock> readers = state.locks.stream().filter(other -> isOfReader(other, table)).toList();
       Redaction.apply(state, table);
-      state.locks.stream().filter(lock -> lock.job() == 0).forEach(lock -> unpin(table, lock.id()));
+      // Such a job could copy the rows, or quote them in its error.
+      readers.forEach(lock -> locks.abort(lock.id(), "rows of " + table + " were erased", true));
+      state.locks.forEach(lock -> unpin(table, lock.id()));
     }
   }
 
-  /** A lock from outside may last for days, so it loses the table. A job's is waited for. */
+  private boolean isOfReader(ReplaceLock lock, String table) {
+    Job job = state.jobs.find(lock.job());
+    return job != null && !job.finished() && Redaction.mayRead(job.spec(), table);
+  }
+
+  /** A lock may last for days, so it loses the table. */
   private void unpin(String table, long lock) {
     Timeline pinned = Objects.requireNonNull(state.pinned.find(lock));
     state.pinned = state.pinned.with(pinned.without(table));

@@ -9,7 +9,6 @@ import io.varve.timeline.Job;
 import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.ObjectKeys.Upload;
 import io.varve.timeline.RejectFile;
-import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.FileBook.Doomed;
 import io.varve.timeline.catalog.FileBook.Floor;
@@ -276,10 +275,8 @@ final class FileRules {
   }
 
   private boolean isLockWithout(String table, long holder) {
-    ReplaceLock lock = state.locks.find(holder);
-    return lock != null
-        && lock.job() == 0
-        && Objects.requireNonNull(state.pinned.find(holder)).table(table) == null;
+    Timeline input = state.pinned.find(holder);
+    return input != null && input.table(table) == null;
   }
 
   private void release(Upload upload) {

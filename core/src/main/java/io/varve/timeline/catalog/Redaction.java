@@ -14,7 +14,7 @@ final class Redaction {
 
   static void apply(State state, String table) {
     for (Job job : state.jobs) {
-      if (mayHaveRead(job.spec(), table)) {
+      if (mayRead(job.spec(), table)) {
         state.jobs = state.jobs.with(job.redacted());
       }
     }
@@ -23,7 +23,7 @@ final class Redaction {
     state.requests = state.requests.map(Redaction::withoutReason);
   }
 
-  private static boolean mayHaveRead(JobSpec spec, String table) {
+  static boolean mayRead(JobSpec spec, String table) {
     if (spec.table().equals(table)) {
       return true;
     }

@@ -97,6 +97,20 @@ final class ErasureRulesTest {
         .contains(own.file().key());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aJobOnAnotherTableStartsAgainOnlyIfItReadsThisOne(boolean reads) {
+    world.push(H, List.of(ID, 1L));
+    world.done(new Command.PutTable(world.request(), OTHER, World.SCHEMA));
+    claim(OTHER, JobSpec.Mode.COMMIT, "SELECT * FROM " + (reads ? TABLE : OTHER));
+    erase();
+    assertThat(world.follower.jobs().getFirst().state())
+        .isEqualTo(reads ? Job.State.QUEUED : Job.State.RUNNING);
+    world.collectAfterGrace();
+    assertThat(world.catalog.image().erasuresDue()).hasSize(1);
+    assertThat(world.objects).hasSize(1);
+  }
+
   private Command.Swap swap(long hour, String pack) {
     List<Entry> inputs = world.bucket(hour).committed();
     return new Command.Swap(
