@@ -1,9 +1,9 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.RejectFile;
+import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Outcome;
 import java.util.List;
@@ -20,7 +20,8 @@ final class ErasureRules {
   private final FileRules files;
   private final LockRules locks;
 
-  ErasureRules(State state, HistoryRules history, RejectRules rejects, FileRules files, LockRules locks) {
+  ErasureRules(
+      State state, HistoryRules history, RejectRules rejects, FileRules files, LockRules locks) {
     this.state = state;
     this.history = history;
     this.rejects = rejects;
@@ -46,7 +47,8 @@ final class ErasureRules {
       }
     }
     if (state.rules.since(Rules.V3)) {
-      List<ReplaceLock> readers = state.locks.stream().filter(other -> isOfReader(other, table)).toList();
+      List<ReplaceLock> readers =
+          state.locks.stream().filter(other -> isOfReader(other, table)).toList();
       Redaction.apply(state, table);
       // Such a job could copy the rows, or quote them in its error.
       readers.forEach(lock -> locks.abort(lock.id(), "rows of " + table + " were erased", true));

@@ -8,6 +8,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
+import io.varve.known.KnownBug;
+import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
@@ -16,6 +18,7 @@ import io.varve.timeline.command.Outcome;
 import io.varve.timeline.command.Outcome.Reason;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +112,17 @@ final class ErasureRulesTest {
     world.collectAfterGrace();
     assertThat(world.catalog.image().erasuresDue()).hasSize(1);
     assertThat(world.objects).hasSize(1);
+  }
+
+  @Test
+  @KnownBug(id = "E5", failsWith = "sums that a restore stored")
+  void theStateThatARestoreStoredKeepsNoSumOfOneRow() {
+    world.push(H, List.of(ID));
+    CatalogImage beginning = world.catalog.image().restored(0, List.of()).redacted(TABLE);
+    assertThat(Bucket.committedOf(beginning.timeline().requireTable(TABLE).buckets()))
+        .as("the sums that a restore stored")
+        .noneMatch(
+            entry -> LongStream.of(entry.stored().summary().totals()).anyMatch(sum -> sum == ID));
   }
 
   private Command.Swap swap(long hour, String pack) {
