@@ -70,6 +70,10 @@ public final class ProtobufSchema extends WriterSchema {
   /** The header goes on with a list of indexes into the file. An empty one means the first. */
   private Descriptor messageType(CodedInputStream in) throws IOException {
     int steps = in.readSInt32();
+    if (steps < 0) {
+      throw new BadValue(
+          "its count of Protobuf message indexes is negative: the producer must write them with zigzag encoding");
+    }
     Descriptor type = file.getMessageTypes().get(steps == 0 ? 0 : in.readSInt32());
     for (int step = 1; step < steps; step++) {
       type = type.getNestedTypes().get(in.readSInt32());

@@ -4,6 +4,7 @@ import static java.util.Arrays.asList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
@@ -70,6 +71,10 @@ class ProtobufRecordTest {
 
   /** The cells at some paths, or why the record is rejected. */
   private Object read(ByteString message, String... paths) {
+    return read(schema, message, paths);
+  }
+
+  private static Object read(WriterSchema schema, ByteString message, String... paths) {
     List<Column> columns = new ArrayList<>(List.of(Column.TIME));
     for (String path : paths) {
       columns.add(
@@ -85,6 +90,30 @@ class ProtobufRecordTest {
     return problem != null
         ? problem
         : Inputs.cells(reader.finish()).getFirst().subList(1, columns.size());
+  }
+
+  @Test
+  void messageIndexesWithoutZigzagAreRejected() {
+    TimeSpec time = new TimeSpec("ts", TimeSpec.Format.MILLIS);
+    var table =
+        new TableSchema(time, List.of(Column.TIME), Granularity.HOUR, List.of(), List.of(), null);
+    byte[] record = {0, 0, 0, 0, 1, 1, 0};
+    assertThat(new RecordReader(table).add(record, schema)).contains("zigzag");
+  }
+
+  @Test
+  void anEnumOfGooglesNeedsNoReference() throws Exception {
+    var withDay = proto.toBuilder().addDependency("google/type/dayofweek.proto");
+    withDay
+        .getMessageTypeBuilder(0)
+        .addFieldBuilder()
+        .setName("day")
+        .setNumber(13)
+        .setType(FieldDescriptorProto.Type.TYPE_ENUM)
+        .setTypeName(".google.type.DayOfWeek");
+    var writer = new ProtobufSchema(withDay.build().toByteArray(), new LinkedHashMap<>());
+    assertThat(read(writer, ByteString.copyFrom(new byte[] {13 << 3, 2}), "$.day"))
+        .isEqualTo(List.of("TUESDAY"));
   }
 
   @Test
