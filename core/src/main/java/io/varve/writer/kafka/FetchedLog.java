@@ -49,6 +49,7 @@ final class FetchedLog implements AutoCloseable {
 
   private @Nullable RecordBatch batch;
   private Iterator<Record> oldRecords = Collections.emptyIterator();
+  private long openedUntil;
   private int recordsLeft;
   private long baseOffset;
   private long baseTimestamp;
@@ -160,15 +161,35 @@ final class FetchedLog implements AutoCloseable {
 
   private void open(RecordBatch opened, Harvest harvest) throws IOException {
     opened.ensureValid();
-    batch = opened;
-    batchEpoch = Math.max(LogPosition.NO_EPOCH, opened.partitionLeaderEpoch());
     ByteBuffer own = bytes.slice(bytes.position(), opened.sizeInBytes());
     bytes.position(bytes.position() + opened.sizeInBytes());
+    requireOrder(opened);
+    batch = opened;
+    batchEpoch = Math.max(LogPosition.NO_EPOCH, opened.partitionLeaderEpoch());
     batchEpochStart = batchEpoch == epoch && epochStart != NOTHING ? epochStart : next;
     skipping = !isCommittedData(opened);
     if (!skipping && opened.lastOffset() >= next) {
       openRecords(opened, own, harvest);
     }
+  }
+
+  /**
+   * No checksum covers a batch's first offset, so only its neighbours can show it damaged. A gap
+   * alone does not, since compaction leaves those.
+   */
+  private void requireOrder(RecordBatch opened) throws IOException {
+    RecordBatch follower =
+        startOf(opened) > next ? MemoryRecords.readableRecords(bytes.slice()).firstBatch() : null;
+    if (startOf(opened) < openedUntil
+        || (follower != null && startOf(follower) < opened.nextOffset())) {
+      throw new IOException("the offsets of two batches overlap, so the broker's log is damaged");
+    }
+    openedUntil = opened.nextOffset();
+  }
+
+  /** An old batch tells only its last offset without being inflated. */
+  private static long startOf(RecordBatch batch) {
+    return batch instanceof DefaultRecordBatch ? batch.baseOffset() : batch.lastOffset();
   }
 
   private void openRecords(RecordBatch opened, ByteBuffer own, Harvest harvest) throws IOException {

@@ -60,6 +60,7 @@ final class Fetcher implements AutoCloseable {
   private final Uuid topicId;
   private final BufferSupplier buffers = BufferSupplier.create();
   private final Map<Integer, Request> open = new HashMap<>();
+  private final Withheld withheld = new Withheld();
 
   /** In the order of their turns, since a full reply or chunk leaves the last ones out. */
   private final List<PartitionCursor> cursors = new ArrayList<>();
@@ -73,6 +74,10 @@ final class Fetcher implements AutoCloseable {
 
   List<PartitionCursor> cursors() {
     return cursors;
+  }
+
+  @Nullable String whyWithheld() {
+    return withheld.why();
   }
 
   boolean standsAt(Map<Integer, LogPosition> from) {
@@ -220,13 +225,17 @@ final class Fetcher implements AutoCloseable {
     };
   }
 
-  private static void receive(Request request, @Nullable AbstractResponse answer) {
+  private void receive(Request request, @Nullable AbstractResponse answer) {
     Map<Integer, PartitionCursor> asked = request.cursors();
     switch (answer) {
       case FetchResponse fetch when fetch.error() != Errors.NONE ->
           asked.values().forEach(cursor -> cursor.onError(fetch.error()));
       case FetchResponse fetch -> {
         for (var topic : fetch.data().responses()) {
+          withheld.hear(
+              topic.partitions(),
+              partition -> laneOf(asked, partition).fetchOffset(),
+              System.nanoTime());
           for (var each : topic.partitions()) {
             laneOf(asked, each.partitionIndex()).onFetched(each, request.sentAtNanos());
           }

@@ -242,7 +242,8 @@ public final class KafkaSource implements RecordSource {
             .filter(PartitionCursor::isUnserved)
             .mapToInt(PartitionCursor::partition)
             .min();
-    return first.isEmpty() ? null : complaint(brokers.whyUnserved(first.getAsInt()));
+    String why = first.isEmpty() ? open.whyWithheld() : brokers.whyUnserved(first.getAsInt());
+    return why == null ? null : complaint(why);
   }
 
   private String complaint(String why) {

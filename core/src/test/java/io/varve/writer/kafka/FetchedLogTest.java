@@ -194,6 +194,16 @@ class FetchedLogTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "3", "17"})
+  void aBatchWithADamagedFirstOffsetIsNeverPassed(long damaged) {
+    MemoryRecords log = join(inTransaction(0, 1), inTransaction(damaged, 1), inTransaction(2, 1));
+    try (FetchedLog fetched = open(log, 0, List.of())) {
+      assertThatThrownBy(() -> readAll(fetched)).hasMessageContaining("overlap");
+      assertThat(fetched.position().offset()).isEqualTo(1);
+    }
+  }
+
   private static SimpleRecord[] randomRecords(Random random, byte magic, int count) {
     Header[] headers =
         magic == CURRENT ? new Header[] {new RecordHeader("h", new byte[9])} : new Header[0];
