@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Cuts files into the batches that are sent, the same way every time. */
@@ -76,6 +77,10 @@ final class FileBatches {
     return files.stream().mapToLong(file -> Disk.at(file, () -> Files.size(file))).sum();
   }
 
+  int width() {
+    return schema.columns().size();
+  }
+
   byte[] emptyBody() {
     return ColumnBatch.write(schema, RowBatch.empty(schema.types()));
   }
@@ -88,12 +93,26 @@ final class FileBatches {
     return Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_A_READER, 1, Pools.CORES);
   }
 
+  /** The bytes are an upper bound, which is far too high for a file of small pages. */
+  private static int readersBeside(long heldBytes) {
+    long room = Runtime.getRuntime().maxMemory() - 2 * heldBytes;
+    return Math.clamp(room / HEAP_A_READER, readers() / 4, readers());
+  }
+
   /**
    * Hands over the file's batches in order, and none after a bad row.
    *
    * @param files how many are being read at a time, and share the cores
    */
   void read(Path file, int files, Consumer<Batch> batches) {
+    read(file, files, width(), batches);
+  }
+
+  /**
+   * Gives the batches that the table's first {@code width} columns gave before it had others, but
+   * for those with values for the others.
+   */
+  void read(Path file, int files, int width, Consumer<Batch> batches) {
     long size = size(List.of(file));
     double[] lastShare = {0};
     Set<Integer> named = ConcurrentHashMap.newKeySet();
@@ -104,13 +123,15 @@ final class FileBatches {
           file,
           schema,
           window,
+          width,
+          held -> reading.narrow(readersBeside(held * files) / files),
           (slice, share) -> {
             double fileBytes = (share - lastShare[0]) * size;
             lastShare[0] = share;
             reading.start(() -> {
               RowFile.Rows rows = slice.get();
               named.addAll(rows.named());
-              return batchesOf(file, rows.batch(), fileBytes);
+              return batchesOf(file, withoutEmptyColumns(rows.batch(), width), fileBytes);
             });
           });
       reading.finish();
@@ -120,6 +141,20 @@ final class FileBatches {
         unnamedColumns.putIfAbsent(column, file);
       }
     }
+  }
+
+  private static RowBatch withoutEmptyColumns(RowBatch rows, int leastWidth) {
+    int width = rows.width();
+    while (width > leastWidth && !isFilled(rows, width - 1)) {
+      width--;
+    }
+    return width == rows.width()
+        ? rows
+        : RowBatch.of(rows.rows(), IntStream.range(0, width).mapToObj(rows::column).toList());
+  }
+
+  private static boolean isFilled(RowBatch rows, int column) {
+    return rows.min(column) <= rows.max(column);
   }
 
   private List<Batch> batchesOf(Path file, RowBatch rows, double fileBytes) {
@@ -184,7 +219,7 @@ final class FileBatches {
 
   private void noteFilledColumns(RowBatch piece) {
     for (int column = 0; column < piece.width(); column++) {
-      if (piece.min(column) <= piece.max(column)) {
+      if (isFilled(piece, column)) {
         filledColumns.add(column);
       }
     }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Matcher;
@@ -56,6 +57,7 @@ final class FileLoad {
   private final Job job;
   private final SentLog log;
   private final String producer;
+  private final int width;
   private final String ofTheseBytes;
   private final InFlight<Boolean> sending;
   private final long[] nextSeqs = new long[LANES];
@@ -72,6 +74,7 @@ final class FileLoad {
     this.job = job;
     this.log = attempt.log();
     this.producer = attempt.producer();
+    this.width = Objects.requireNonNullElse(attempt.width(), job.batches().width());
     this.ofTheseBytes = ofTheseBytes;
     this.sending = sending;
   }
@@ -83,7 +86,7 @@ final class FileLoad {
       Attempt attempt = records.latest(name -> nextSeq(job, lane(name, 0)) > 0);
       // Where these very bytes have lanes, going on with other lanes would add their rows again.
       if (attempt == null || (!attempt.producer().equals(own) && nextSeq(job, lane(own, 0)) > 0)) {
-        attempt = records.begin(own);
+        attempt = records.begin(own, job.batches().width());
       }
       return new FileLoad(job, attempt, own, sending).load(file);
     }
@@ -97,7 +100,7 @@ final class FileLoad {
       job.batches().read(file, job.files(), batch -> count(measure(batch), true));
       return loaded(file);
     }
-    job.batches().read(file, job.files(), this::offer);
+    job.batches().read(file, job.files(), width, this::offer);
     if (count < log.batches()) {
       throw changed();
     }
@@ -223,7 +226,7 @@ final class FileLoad {
         ErrorCode.CONFLICT,
         "rows that an earlier run loaded into "
             + job.table()
-            + " have changed in the file, or the table's columns have. Nothing more was loaded."
+            + " have changed in the file, or the table reads them in another way, as into a new column. Nothing more was loaded."
             + " Use backfill to replace those rows, or --as with a new name to add the whole file beside them");
   }
 }

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 final class InFlight<T> implements AutoCloseable {
   private static final Executor THREADS = Pools.growing("request");
 
-  private final int width;
+  private int width;
   private final Consumer<T> inOrder;
   private final Deque<CompletableFuture<T>> running = new ArrayDeque<>();
 
@@ -27,6 +27,10 @@ final class InFlight<T> implements AutoCloseable {
   void start(Supplier<T> task) {
     makeRoom();
     running.add(CompletableFuture.supplyAsync(task, THREADS));
+  }
+
+  void narrow(int most) {
+    width = Math.clamp(most, 1, width);
   }
 
   void makeRoom() {

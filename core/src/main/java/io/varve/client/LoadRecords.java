@@ -21,15 +21,23 @@ final class LoadRecords implements AutoCloseable {
   /** A day less than the cluster remembers a producer. */
   private static final Duration REMEMBERED = Duration.ofDays(6);
 
-  /** Its log's title is the producer's name and the time. */
-  record Attempt(String producer, Instant began, SentLog log) {
+  /**
+   * Its log's title is the producer's name, the time and the width.
+   *
+   * @param width how many columns the table had, which releases up to 0.2.0 did not note
+   */
+  record Attempt(String producer, Instant began, @Nullable Integer width, SentLog log) {
     private static @Nullable Attempt in(SentLog log) {
       String title = log.title();
       if (title == null || log.batches() == 0) {
         return null;
       }
-      String[] words = title.split(" ", 2);
-      return new Attempt(words[0], Instant.parse(words[1]), log);
+      String[] words = title.split(" ", 3);
+      return new Attempt(
+          words[0],
+          Instant.parse(words[1]),
+          words.length > 2 ? Integer.valueOf(words[2]) : null,
+          log);
     }
 
     private boolean expired() {
@@ -80,15 +88,15 @@ final class LoadRecords implements AutoCloseable {
     return found;
   }
 
-  Attempt begin(String producer) {
+  Attempt begin(String producer, int width) {
     SentLog log = logs.stream().filter(each -> isFree(each, producer)).findFirst().orElse(null);
     if (log == null) {
       log = SentLog.open(nextPath());
       logs.add(log);
     }
     Instant now = Instant.now();
-    log.restart(producer + " " + now);
-    return new Attempt(producer, now, log);
+    log.restart(producer + " " + now + " " + width);
+    return new Attempt(producer, now, width, log);
   }
 
   private static boolean isFree(SentLog log, String producer) {

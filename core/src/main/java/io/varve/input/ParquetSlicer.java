@@ -2,6 +2,7 @@ package io.varve.input;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ColumnReaders;
@@ -11,13 +12,17 @@ import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.SchemaNode;
 import io.varve.base.VarveException;
 import io.varve.schema.TableSchema;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Collectors;
@@ -36,6 +41,7 @@ final class ParquetSlicer {
 
   static {
     LIBRARY_LOG.setLevel(Level.WARNING);
+    ParquetMemory.limitReadAhead();
   }
 
   private record Source(int column, ColumnReader reader) {}
@@ -55,22 +61,48 @@ final class ParquetSlicer {
         (column, leaf) -> sources.add(new Source(column, requireNonNull(byLeaf.get(leaf)))));
   }
 
-  static void slice(Path file, TableSchema schema, int sliceRows, RowFile.Decoders slices)
+  static void slice(
+      Path file, TableSchema schema, int sliceRows, RowFile.Decoders slices, LongConsumer onHold)
       throws IOException {
-    try (ParquetFileReader parquet = ParquetFileReader.open(InputFile.of(file))) {
+    Deque<Closeable> open = new ArrayDeque<>();
+    try {
+      ParquetMemory memory = memoryFor(file, schema);
+      open.push(memory.reserve());
+      onHold.accept(memory.bytes());
+      HardwoodContext threads = HardwoodContext.create(memory.threads());
+      open.push(threads::close);
+      ParquetFileReader parquet = ParquetFileReader.open(InputFile.of(file), threads);
+      open.push(parquet::close);
       Map<Integer, ColumnSchema> leaves = leavesOf(parquet, schema);
-      try (ColumnReaders readers =
+      ColumnReaders readers =
           parquet
               .buildColumnReaders(projection(leaves.values()))
               .batchSize(Math.min(BATCH_ROWS, sliceRows))
-              .build()) {
-        new ParquetSlicer(readers, leaves)
-            .slice(parquet.getFileMetaData().numRows(), sliceRows, slices);
+              .build();
+      open.push(readers::close);
+      new ParquetSlicer(readers, leaves)
+          .slice(parquet.getFileMetaData().numRows(), sliceRows, slices);
+    } catch (RuntimeException | LinkageError | OutOfMemoryError e) {
+      if (ParquetMemory.ranOut(e)) {
+        // Closing the library would wait for threads that the shortage may have killed.
+        while (open.size() > 1) {
+          open.pop();
+        }
+        throw ParquetMemory.refusal();
+      } else if (e instanceof VarveException known) {
+        throw known;
       }
-    } catch (VarveException known) {
-      throw known;
-    } catch (RuntimeException | LinkageError e) {
       throw new IOException("reading Parquet failed: " + e, e);
+    } finally {
+      for (Closeable each : open) {
+        each.close();
+      }
+    }
+  }
+
+  private static ParquetMemory memoryFor(Path file, TableSchema schema) throws IOException {
+    try (ParquetFileReader parquet = ParquetFileReader.open(InputFile.of(file))) {
+      return ParquetMemory.of(parquet.getFileMetaData(), leavesOf(parquet, schema).values());
     }
   }
 

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -65,21 +66,44 @@ public final class RowFile {
   private final Path file;
   private final TableSchema schema;
   private final TimeWindow window;
+  private final LongConsumer onHold;
   private final Slices slices;
   private final int sliceRows;
 
-  private RowFile(Path file, TableSchema schema, TimeWindow window, Slices slices) {
+  private RowFile(
+      Path file,
+      TableSchema schema,
+      TimeWindow window,
+      int width,
+      LongConsumer onHold,
+      Slices slices) {
+    this.onHold = onHold;
     this.file = file;
     this.schema = schema;
     this.window = window;
     this.slices = slices;
-    sliceRows = SLICE_CELLS / schema.columns().size();
+    sliceRows = SLICE_CELLS / width;
   }
 
   /** Goes through the whole file. Its errors, and those of its slices, start with its name. */
   public static void slice(Path file, TableSchema schema, TimeWindow window, Slices slices) {
+    slice(file, schema, window, schema.columns().size(), _ -> {}, slices);
+  }
+
+  /**
+   * Cuts the file where it would be cut for a table of {@code width} columns.
+   *
+   * @param onHold hears before the first slice if the cutting itself may take many bytes of heap
+   */
+  public static void slice(
+      Path file,
+      TableSchema schema,
+      TimeWindow window,
+      int width,
+      LongConsumer onHold,
+      Slices slices) {
     try (FileChannel channel = FileChannel.open(file)) {
-      new RowFile(file, schema, window, slices).read(channel);
+      new RowFile(file, schema, window, width, onHold, slices).read(channel);
     } catch (IOException | VarveException e) {
       throw named(file, e);
     }
@@ -161,7 +185,7 @@ public final class RowFile {
   }
 
   private void readParquet(Path plain) throws IOException {
-    ParquetSlicer.slice(plain, schema, sliceRows, this::offer);
+    ParquetSlicer.slice(plain, schema, sliceRows, this::offer, onHold);
   }
 
   private static String peek(InputStream bytes) throws IOException {

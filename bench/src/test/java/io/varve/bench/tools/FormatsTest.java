@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -173,6 +174,19 @@ final class FormatsTest extends OnToolsCluster {
 
     String read = row("SELECT SUM(rows_read) FROM sys.queries WHERE query LIKE '%crowded%'");
     assertThat(Long.parseLong(read) / rows).as("rows read for each exported").isLessThan(20);
+  }
+
+  @Test
+  void rowGroupsOfLongStringsAreReadWithinTheHeapOrTheHeapIsBlamed() throws Exception {
+    createTable("urls", "millis");
+    duck(
+        "COPY (SELECT %d + i AS ts, repeat(md5(i::VARCHAR), 10) AS name FROM range(1500000) r(i)) TO '@urls.parquet'"
+            .formatted(HOUR));
+
+    assertThat(varve("load", "--check", "urls", "urls.parquet").succeeded()).contains("1,500,000");
+    Map<String, String> tiny = Map.of("VARVE_JAVA_OPTS_CLIENT", "-Xmx64m");
+    assertThat(varve(tiny, "load", "--check", "urls", "urls.parquet").failed())
+        .contains("row groups are too large");
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** Loads and backfills that are interrupted, repeated or raced lose no row and double none. */
 final class RerunsTest extends OnToolsCluster {
@@ -76,6 +77,38 @@ final class RerunsTest extends OnToolsCluster {
     varve("load", table, table + ".csv").failed();
     assertThat(row("SELECT COUNT(*) FROM " + table)).isNotEqualTo("0");
     return file;
+  }
+
+  private static void addColumn(String table, String name) {
+    JsonNode definition = client.get("/v1/tables/" + table);
+    definition.withArray("/columns").addObject().put("name", name).put("type", "string");
+    client.putTable(table, definition.toString());
+  }
+
+  @Test
+  void aLoadIsFinishedAfterTheTableHasGainedAColumn() throws Exception {
+    Path file = loadUpToABadRow("wider");
+    addColumn("wider", "country");
+    edit(file, ",one\n", ",1\n");
+    assertThat(varve("load", "wider", "wider.csv").failed()).contains("uno");
+    addColumn("wider", "city");
+    edit(file, ",uno\n", ",1\n");
+    varve("load", "wider", "wider.csv").succeeded();
+
+    assertThat(row(TOTALS + "wider")).isEqualTo(totalsOf(THREE_BATCHES));
+  }
+
+  @Test
+  void aLoadIsNotFinishedIfItsLoadedRowsLackTheirValuesOfANewColumn() throws Exception {
+    createTable("lacking", "millis");
+    Path file = ids("lacking.csv", 200_000);
+    edit(file, "ts,id,price", "ts,id,country");
+    edit(file, ",190000,1\n", ",many,1\n");
+    varve("load", "lacking", "lacking.csv").failed();
+    addColumn("lacking", "country");
+    edit(file, ",many,", ",190000,");
+
+    assertThat(varve("load", "lacking", "lacking.csv").failed()).contains("new column");
   }
 
   @Test
