@@ -156,6 +156,11 @@ public final class Store {
     return table == null ? loaded : loaded.thenCompose(_ -> layouts.prepare(table.id(), file));
   }
 
+  /** What an operator must know, or nothing. */
+  String problem() {
+    return cache.problem();
+  }
+
   private void upkeep() {
     publisher.upkeep();
     scans.upkeep();
@@ -164,6 +169,7 @@ public final class Store {
         () -> {
           cache.evictReleased(images.oldestPublishedAtNanos());
           cache.scrub(SCRUBBED_BYTES_EACH_UPKEEP);
+          cache.retryUnreadable();
         };
     loop.await(
         CompletableFuture.runAsync(tidy, around.loaders()), _ -> again.run(), _ -> again.run());

@@ -93,7 +93,7 @@ public final class StoreNode implements RoleNode {
     store = new Store(config.name(), around, layouts(config, memory), node.rpcServer());
     store.export(node.metrics());
     meta = MetaClient.connect(node, log);
-    meta.report(copies::problem);
+    meta.report(() -> (copies.problem() + " " + store.problem()).strip());
     meta.feed().subscribe(store::accept);
     stopGuest = guest.apply(meta);
     loop.schedule(LEFTOVER_CHECK, this::removeLeftoversOnceWarm);

@@ -2,6 +2,7 @@ package io.varve.timeline;
 
 import io.varve.base.Interval;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A commit that hid rows of a table, and can be undone.
@@ -18,6 +19,10 @@ public record Change(long commit, Kind kind, long job, Interval interval, long m
     DROP
   }
 
-  /** Those of every table that has had one name, newest first. */
-  public record History(List<Change> changes) {}
+  /**
+   * Those of every table that has had one name, newest first.
+   *
+   * @param blockers by commit, a later one that must be undone first
+   */
+  public record History(List<Change> changes, Map<Long, Long> blockers) {}
 }

@@ -10,6 +10,8 @@ import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -192,7 +195,7 @@ class ConsoleTest {
 
     String job = admin.compact("month", new Interval(START, START + HOUR));
     show("jobs/month");
-    browser.await("tr", job + "compactmonthOct 4 00:00 – 01:00succeeded 100%");
+    browser.await("tr", job + "compactmonth2024-10-04 00:00 – 01:00succeeded 100%");
   }
 
   @Test
@@ -298,6 +301,166 @@ class ConsoleTest {
         .orThrow();
     browser.await("#history tr", "undo, job");
     assertThat(browser.texts("#history .warn")).isEmpty();
+  }
+
+  @Test
+  void decimalsKeepEveryDigitInResultsAndInSums() {
+    run("SELECT CAST(9007199254740993 AS DECIMAL(18,2)), CAST(10.5 AS DECIMAL(4,2))");
+    browser.await("#result td", "10.5");
+    assertThat(browser.texts("#result td")).containsExactly("9007199254740993.00", "10.50");
+
+    admin.putTable("cents", TABLE.replace("long", "decimal(18,4)"));
+    admin.append(
+        "cents",
+        """
+        {"ts": %1$d, "name": "a", "n": 12345678901234.6234}
+        {"ts": %1$d, "name": "b", "n": 0.0004}
+        """
+            .formatted(START));
+    task("DELETE FROM cents WHERE name = 'b'", false);
+    show("timeline/cents");
+    browser.await("#history", "n: 12,345,678,901,234.6238 → 12,345,678,901,234.6234");
+  }
+
+  @Test
+  void aChartLeavesGapsForNullsAndTellsThemFromText() {
+    admin.putTable("gaps", TABLE);
+    admin.append(
+        "gaps",
+        LongStream.range(0, 6)
+            .mapToObj(n -> row(START + n * HOUR, "null", n))
+            .collect(joining("\n")));
+    String value = "CASE WHEN n NOT IN (2, 3) THEN n END AS v FROM gaps";
+    run("SELECT __time, " + value);
+    browser.await("#chart circle", "v: 5");
+    assertThat(browser.texts("#chart polyline")).hasSize(2);
+
+    run("SELECT name, " + value);
+    browser.await("#chart .bar", "v: null");
+    assertThat(browser.texts("#chart .bar")).hasSize(6);
+
+    run("SELECT __time, CASE WHEN n < 3 THEN name END AS who, n FROM gaps");
+    browser.await("#chart .legend", "null");
+    assertThat(browser.texts("#chart .legend span")).containsExactly("null", "\"null\"");
+  }
+
+  @Test
+  void theChoiceOfLiveRowsOutlastsAReload() {
+    show("sql");
+    browser.click("label:has([type=checkbox])");
+    browser.reload();
+    browser.awaitTrue("document.querySelector('[type=checkbox]')?.checked === false");
+    browser.click("label:has([type=checkbox])");
+  }
+
+  private static String commitOf(String job) {
+    return admin.get("/v1/jobs/" + job).path("commit").asString();
+  }
+
+  @Test
+  void historyAndLineageTellWhatChangedWhatWasUndoneAndWhatCanBe() {
+    admin.putTable("day", TABLE);
+    admin.append(
+        "day",
+        LongStream.range(0, 24)
+            .mapToObj(n -> row(START + n * HOUR, "a", n))
+            .collect(joining("\n")));
+    String deletion = task("DELETE FROM \"day\" WHERE n = 12", false);
+    show("timeline/day");
+    browser.await("#lineage .flow.rewrite", "1 row0 segments · 0 rows");
+    assertThat(browser.texts(".card:has(#lineage) .controls button"))
+        .containsExactly("2024-10-04 12:00");
+
+    String undo = "{\"commit\": " + commitOf(deletion) + "}";
+    admin.send("POST", "/v1/tables/day/undo", undo).orThrow();
+    browser.await("#lineage", "· undone");
+    browser.await("#history tr", "undonedelete, job " + deletion);
+    browser.await("#history tr", "of commit " + commitOf(deletion));
+
+    String other = task("UPDATE \"day\" SET name = 'other' WHERE n = 1", false);
+    List<String> jobs =
+        LongStream.range(0, 12)
+            .mapToObj(n -> task("UPDATE \"day\" SET name = '" + n + "' WHERE n = 0", false))
+            .toList();
+    browser.await("#history tr", "can be undoneupdate, job " + jobs.getLast());
+    browser.await("#history tr", "can be undoneupdate, job " + other);
+    browser.await(
+        "#history tr", jobs.getFirst() + ": undo commit " + commitOf(jobs.getLast()) + " first");
+    assertThat(browser.texts("#history .warn")).hasSize(2);
+
+    String failing = "UPDATE \"day\" SET n = 1 / (n - 5)";
+    task(failing, true);
+    browser.await("#history .bad", "dry run, failed");
+  }
+
+  @Test
+  void aStoppedNodeKeepsItsTileAndItsRoleIsMissed() {
+    show("nodes");
+    cluster.stop("worker-1");
+    try {
+      browser.await(".node", "worker-1stopped");
+      browser.await(".head", "Workers0 of 1 upnone is running");
+      browser.await("#health .warn", "1 stopped");
+    } finally {
+      cluster.start("worker-1");
+    }
+    browser.await(".node", "worker-1up");
+    assertThat(admin.status().path("stopped")).isEmpty();
+  }
+
+  @Test
+  void nothingIsShownAsUpWhileTheRouterDoesNotAnswer() {
+    startStream("silent");
+    show("streams/silent");
+    browser.await("#all-streams tr", "silenteventssilentrunning");
+    cluster.kill("router-1");
+    try {
+      browser.await("#all-streams tr", "silenteventssilentwas running");
+      browser.evaluate("location.hash = 'nodes'");
+      browser.await(".node", "meta-1last seen up");
+      assertThat(browser.texts(".good")).isEmpty();
+    } finally {
+      cluster.start("router-1");
+    }
+    browser.await(".node", "router-1up");
+  }
+
+  @Test
+  void aStreamIsNotShownAsRunningWhileObjectStorageIsGone() throws IOException {
+    startStream("stuck");
+    show("streams/stuck");
+    browser.await("#all-streams tr", "stuckeventsstuckrunning");
+    Path away = Files.move(cluster.objects(), dir.resolve("away"));
+    try (ExecutorService _ = pump("stuck")) {
+      browser.awaitTrue("document.querySelector('#all-streams .good') === null");
+    } finally {
+      Files.move(away, cluster.objects());
+    }
+    browser.await("#all-streams tr", "stuckeventsstuckrunning");
+  }
+
+  @Test
+  void aLostFileIsAProblemUntilItIsBack() throws IOException {
+    Path data = cluster.objects().resolve("data");
+    admin.putTable("lost", TABLE);
+    admin.append("lost", row(START, "a", 1));
+    task("UPDATE lost SET n = 2", false);
+    show("nodes");
+    cluster.kill("store-1");
+    Path away = Files.move(data, dir.resolve("data-away"));
+    Files.createDirectory(data);
+    try {
+      cluster.start("store-1");
+      browser.await("#alerts", "missing or damaged in object storage");
+      browser.await(".node", "store-1troubled");
+    } finally {
+      try (Stream<Path> files = Files.list(away)) {
+        for (Path file : files.toList()) {
+          Files.move(file, data.resolve(file.getFileName()));
+        }
+      }
+    }
+    browser.await(".node", "store-1up");
   }
 
   @Test
@@ -411,6 +574,8 @@ class ConsoleTest {
       browser.evaluate("new Promise(done => { location.hash = 'nodes'; setTimeout(done, 1000); })");
       assertThat(browser.texts(".node")).isNotEmpty();
       browser.await("#health", "no quorum");
+      browser.evaluate("location.hash = 'streams/marks'");
+      browser.await("#all-streams tr", "markseventsmarkswas running");
       Processes.await(
           "both marks",
           PATIENCE,

@@ -16,7 +16,7 @@ public record MetaStatus(List<Replica> replicas) {
    * @param term the term in which it leads, or 0
    * @param commit the latest commit that it knows to be acknowledged, or -1
    * @param problem what keeps it from its job, and what to do
-   * @param lost the nodes that it knows to be dead
+   * @param lost the nodes that it knows to be dead, or stopped if they were draining
    * @param reports on the leader, the problems that other nodes have, by session
    */
   public record Replica(
@@ -48,8 +48,17 @@ public record MetaStatus(List<Replica> replicas) {
         .orElse(null);
   }
 
-  /** The dead nodes, by the account of the replica that knows most. */
   public List<Node> lost() {
+    return gone().stream().filter(node -> !node.draining()).toList();
+  }
+
+  /** The nodes that left in good order. */
+  public List<Node> stopped() {
+    return gone().stream().filter(Node::draining).toList();
+  }
+
+  /** By the account of the replica that knows most. */
+  private List<Node> gone() {
     return replicas.stream()
         .max(Comparator.comparingLong(Replica::commit))
         .map(Replica::lost)

@@ -1,5 +1,6 @@
 package io.varve.router.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.VarveException;
 import io.varve.cluster.link.MetaClient;
 import io.varve.http.Access;
@@ -18,14 +19,20 @@ record HistoryRoutes(CatalogLink catalog, MetaClient meta) {
   private record UndoRequest(@Nullable Long commit) {}
 
   private record ChangeView(
-      long commit, String type, @Nullable Long job, String interval, @Nullable String at) {
-    static ChangeView of(Change change) {
+      long commit,
+      String type,
+      @Nullable Long job,
+      String interval,
+      @Nullable String at,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long blockedBy) {
+    static ChangeView of(Change change, Change.History history) {
       return new ChangeView(
           change.commit(),
           TableDefinition.label(change.kind()),
           change.job() == 0 ? null : change.job(),
           change.interval().toString(),
-          JobView.time(change.millis()));
+          JobView.time(change.millis()),
+          history.blockers().get(change.commit()));
     }
   }
 
@@ -53,7 +60,8 @@ record HistoryRoutes(CatalogLink catalog, MetaClient meta) {
 
   private CompletableFuture<HttpResponse> history(HttpRequest request) {
     return meta.history(request.path("table"))
-        .thenApply(history -> history.changes().stream().map(ChangeView::of).toList())
+        .thenApply(history ->
+            history.changes().stream().map(change -> ChangeView.of(change, history)).toList())
         .thenApply(changes -> HttpResponse.json(Map.of("changes", changes)));
   }
 

@@ -31,6 +31,7 @@ record StatusRoutes(Supplier<CompletableFuture<MetaStatus>> replicas, TimelineFe
       long commit,
       long pendingSegments,
       List<NodeView> nodes,
+      List<NodeView> stopped,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String problem) {}
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -84,6 +85,10 @@ record StatusRoutes(Supplier<CompletableFuture<MetaStatus>> replicas, TimelineFe
             timeline.commit(),
             timeline.pendingSegments(),
             List.copyOf(nodes.values()),
+            meta.stopped().stream()
+                .filter(node -> !nodes.containsKey(node.name()))
+                .map(node -> new NodeView(node.name(), node.role(), false, node.http(), null, null))
+                .toList(),
             Problems.of(meta, timeline)));
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * What one replace does to its busiest buckets: so far if it is running, or else at its commit.
@@ -17,6 +18,7 @@ import java.util.function.ToLongFunction;
  * @param id the lock, which is also the version that it makes
  * @param job 0 for a replace from outside
  * @param upgraded the pending segments of all its buckets, as a job counts them
+ * @param buckets how many it holds while it runs, and afterwards how many it changed
  * @param carried their segments that were committed meanwhile
  */
 record Lineage(
@@ -26,8 +28,10 @@ record Lineage(
     long end,
     long cut,
     boolean running,
+    boolean undone,
     long upgraded,
     long carried,
+    int buckets,
     List<Step> steps) {
   private static final int MAX_STEPS = 6;
   private static final int MAX_LAYERS = 8;
@@ -47,33 +51,69 @@ record Lineage(
       List<Layer> pending) {}
 
   static Lineage running(ReplaceLock lock, TableView table) {
-    return of(lock, true, table, bucket -> step(lock, bucket, bucket, lock.output(bucket.start())));
+    return of(
+        lock,
+        true,
+        table.buckets(lock.interval()),
+        bucket -> step(lock, bucket, bucket, lock.output(bucket.start())));
   }
 
   /** Takes the table just before and just after the commit. */
   static Lineage committed(ReplaceLock lock, TableView before, TableView after) {
+    Function<Bucket, Bucket> successor =
+        old ->
+            Objects.requireNonNullElse(
+                after.bucket(old.start()), Bucket.empty(old.start(), lock.id()));
+    Stream<Bucket> begun =
+        after.buckets(lock.interval()).stream()
+            .filter(next -> before.bucket(next.start()) == null && next.version() == lock.id())
+            .map(next -> Bucket.empty(next.start(), next.parentVersion()));
     return of(
         lock,
         false,
-        before,
+        Stream.concat(before.buckets(lock.interval()).stream(), begun)
+            .filter(old -> changed(lock, old, successor.apply(old)))
+            .toList(),
         old -> {
-          Bucket emptied = new Bucket(old.start(), lock.id(), old.version(), List.of(), List.of());
-          Bucket next = Objects.requireNonNullElse(after.bucket(old.start()), emptied);
+          Bucket next = successor.apply(old);
           return step(lock, old, next, next.committedThrough(lock.cut()));
         });
+  }
+
+  /** A statement leaves the buckets alone in which it matches nothing. */
+  private static boolean changed(ReplaceLock lock, Bucket old, Bucket next) {
+    return next.version() != old.version()
+        && (upgrades(lock, old) > 0
+            || !next.committedThrough(lock.cut()).equals(old.committedThrough(lock.cut())));
+  }
+
+  private static long upgrades(ReplaceLock lock, Bucket bucket) {
+    return (long) bucket.committedAfter(lock.cut()).size() + bucket.pending().size();
   }
 
   /** A job counted at its very commit, and the snapshot before it may be a moment older. */
   Lineage countedAs(Job finished) {
     return new Lineage(
-        id, job, start, end, cut, running, finished.upgraded(), finished.carried(), steps);
+        id,
+        job,
+        start,
+        end,
+        cut,
+        running,
+        undone,
+        finished.upgraded(),
+        finished.carried(),
+        buckets,
+        steps);
+  }
+
+  Lineage asUndone() {
+    return new Lineage(id, job, start, end, cut, running, true, upgraded, carried, buckets, steps);
   }
 
   private static Lineage of(
-      ReplaceLock lock, boolean running, TableView table, Function<Bucket, Step> stepOf) {
-    List<Bucket> buckets = table.buckets(lock.interval());
-    ToLongFunction<Bucket> upgrades =
-        bucket -> (long) bucket.committedAfter(lock.cut()).size() + bucket.pending().size();
+      ReplaceLock lock, boolean running, List<Bucket> buckets, Function<Bucket, Step> stepOf) {
+    ToLongFunction<Bucket> upgrades = bucket -> upgrades(lock, bucket);
     List<Step> steps =
         buckets.stream()
             .sorted(Comparator.comparingLong(upgrades).thenComparingLong(Bucket::start).reversed())
@@ -87,8 +127,10 @@ record Lineage(
         lock.interval().end(),
         lock.cut(),
         running,
+        false,
         buckets.stream().mapToLong(bucket -> bucket.pending().size()).sum(),
         buckets.stream().mapToLong(bucket -> bucket.committedAfter(lock.cut()).size()).sum(),
+        buckets.size(),
         steps);
   }
 

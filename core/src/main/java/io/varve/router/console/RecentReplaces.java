@@ -1,11 +1,12 @@
 package io.varve.router.console;
 
+import io.varve.base.Interval;
 import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -15,12 +16,26 @@ import java.util.List;
 final class RecentReplaces {
   private static final int MAX_KEPT = 64;
 
-  private record Kept(long table, Lineage lineage) {}
+  /** Its commit is among those from {@code first} to {@code last}, since the feed may skip some. */
+  private record Kept(long table, long first, long last, Lineage lineage) {
+    Kept after(long ofTable, JobSpec undo) {
+      // An undo's statement is "UNDO" and the commit.
+      long commit = Long.parseLong(String.valueOf(undo.statement()).substring("UNDO ".length()));
+      boolean own =
+          table == ofTable
+              && first <= commit
+              && commit <= last
+              && undo.interval().overlaps(new Interval(lineage.start(), lineage.end()));
+      return own ? new Kept(table, first, last, lineage.asUndone()) : this;
+    }
+  }
 
-  private final Deque<Kept> newestFirst = new ArrayDeque<>();
+  private final List<Kept> newestFirst = new ArrayList<>();
   private Timeline last = Timeline.EMPTY;
 
-  /** Takes each snapshot of the feed. It does real work only when a lock has ended. */
+  /**
+   * Takes each snapshot of the feed. It does real work only when a lock has ended, or at an undo.
+   */
   void follow(Timeline next) {
     for (ReplaceLock lock : last.locks()) {
       TableView before = last.table(lock.table());
@@ -31,7 +46,19 @@ final class RecentReplaces {
           && committed(lock, next, after)) {
         Lineage lineage = Lineage.committed(lock, before, after);
         Job job = next.job(lock.job());
-        keep(new Kept(after.id(), job == null ? lineage : lineage.countedAs(job)));
+        keep(
+            job == null
+                ? new Kept(after.id(), last.commit() + 1, next.commit(), lineage)
+                : new Kept(after.id(), job.commit(), job.commit(), lineage.countedAs(job)));
+      }
+    }
+    for (Job job : next.jobs().reversed()) {
+      if (job.id() <= last.commit()) {
+        break;
+      }
+      TableView table = next.table(job.spec().table());
+      if (job.spec().kind() == JobSpec.Kind.UNDO && table != null) {
+        markUndone(table, job.spec());
       }
     }
     last = next;
@@ -50,6 +77,10 @@ final class RecentReplaces {
     return job != null
         ? job.commit() != 0 && job.lock() == lock.id()
         : table.buckets(lock.interval()).stream().anyMatch(bucket -> bucket.version() == lock.id());
+  }
+
+  private synchronized void markUndone(TableView table, JobSpec undo) {
+    newestFirst.replaceAll(kept -> kept.after(table.id(), undo));
   }
 
   private synchronized void keep(Kept kept) {

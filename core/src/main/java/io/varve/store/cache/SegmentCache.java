@@ -1,6 +1,7 @@
 package io.varve.store.cache;
 
 import io.varve.base.Clock;
+import io.varve.base.ErrorCode;
 import io.varve.base.Futures;
 import io.varve.base.VarveException;
 import io.varve.segment.Segment;
@@ -9,12 +10,14 @@ import io.varve.timeline.StoredSegment;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -50,6 +53,10 @@ public final class SegmentCache {
   private final SequencedSet<CachedSegment> released = new LinkedHashSet<>();
   private final Deque<CachedSegment> toPreload = new ArrayDeque<>();
   private final Deque<CachedSegment> toScrub = new ArrayDeque<>();
+
+  /** Why each could not be loaded, if object storage lacks it or has it damaged. */
+  private final SequencedMap<CachedSegment, String> unreadable = new LinkedHashMap<>();
+
   private int preloads;
   private long loadedBytes;
   private long lastId;
@@ -79,6 +86,7 @@ public final class SegmentCache {
     if (--entry.holders == 0) {
       entry.releasedAtNanos = clock.nanos();
       released.add(entry);
+      unreadable.remove(entry);
     }
   }
 
@@ -91,11 +99,41 @@ public final class SegmentCache {
     }
     CompletableFuture<Segment> loading = entry.loading;
     if (loading == null || loading.isCompletedExceptionally()) {
-      loading =
-          CompletableFuture.supplyAsync(() -> admit(entry, copies.open(entry.stored)), loaders);
+      loading = CompletableFuture.supplyAsync(() -> admit(entry, open(entry)), loaders);
       entry.loading = loading;
     }
     return loading;
+  }
+
+  private Segment open(CachedSegment entry) {
+    try {
+      return copies.open(entry.stored);
+    } catch (VarveException failure) {
+      noteFailure(entry, failure);
+      throw failure;
+    }
+  }
+
+  private synchronized void noteFailure(CachedSegment entry, VarveException failure) {
+    if (entry.holders > 0
+        && (failure.code() == ErrorCode.NOT_FOUND || failure.code() == ErrorCode.DAMAGED)) {
+      unreadable.putLast(entry, failure.getMessage());
+    }
+  }
+
+  /** What an operator must know of the files that are held, or nothing. */
+  public synchronized String problem() {
+    return unreadable.isEmpty()
+        ? ""
+        : "Queries fail on segments that are missing or damaged in object storage (%d here): %s. Run `varve verify`."
+            .formatted(unreadable.size(), Collections.min(unreadable.values()));
+  }
+
+  /** Tries a few unreadable segments again, since their files may have been put back. */
+  public synchronized void retryUnreadable() {
+    for (CachedSegment entry : unreadable.keySet().stream().limit(MAX_PRELOADS).toList()) {
+      var _ = load(entry);
+    }
   }
 
   /** Loads a segment that a query lacks, in its turn unless it is on its way already. */
@@ -181,6 +219,7 @@ public final class SegmentCache {
   }
 
   private synchronized Segment admit(CachedSegment entry, Segment segment) {
+    unreadable.remove(entry);
     entry.segment = segment;
     loaded.add(entry);
     loadedBytes += entry.file.length();

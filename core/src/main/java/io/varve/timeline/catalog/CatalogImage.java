@@ -23,6 +23,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -195,12 +196,16 @@ public final class CatalogImage {
   }
 
   public Change.History history(String table) {
+    List<TableHistory> named =
+        state.histories.stream().filter(history -> history.name().equals(table)).toList();
+    Map<Long, Long> blockers = new HashMap<>();
+    named.forEach(history -> blockers.putAll(history.blockers()));
     return new Change.History(
-        state.histories.stream()
-            .filter(history -> history.name().equals(table))
+        named.stream()
             .flatMap(history -> history.revisions().stream().map(TableHistory.Revision::change))
             .sorted(Comparator.comparingLong(Change::commit).reversed())
-            .toList());
+            .toList(),
+        blockers);
   }
 
   /** The final jobs whose hidden files have all been condemned, but for named snapshots'. */

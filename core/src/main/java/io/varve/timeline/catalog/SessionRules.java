@@ -56,7 +56,7 @@ final class SessionRules {
     Node node = state.nodes.find(session);
     if (node != null) {
       remove(node);
-      if (!node.draining()) {
+      if (!node.draining() || state.rules.since(Rules.V3)) {
         miss(node);
       }
       tasks.balance();
@@ -64,6 +64,7 @@ final class SessionRules {
     return state.done();
   }
 
+  /** One that was draining was stopped, and any other has died. */
   private void miss(Node node) {
     if (state.lost.size() == MAX_LOST) {
       state.lost =

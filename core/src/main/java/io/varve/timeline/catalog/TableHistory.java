@@ -5,7 +5,9 @@ import io.varve.timeline.Change;
 import io.varve.timeline.TableView;
 import io.varve.timeline.index.Index;
 import io.varve.timeline.index.Order;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +66,27 @@ record TableHistory(
 
   Index<Long, Revision> revisionIndex() {
     return Index.of(REVISIONS, revisions);
+  }
+
+  /** For each revision that later ones stand in the way of, the latest of those. */
+  Map<Long, Long> blockers() {
+    Map<Long, Long> blockers = new HashMap<>();
+    Map<Long, Long> latestByBucket = new HashMap<>();
+    long drop = 0;
+    for (Revision revision : revisions.reversed()) {
+      long blocker = drop;
+      for (Bucket bucket : revision.before()) {
+        Long later = latestByBucket.putIfAbsent(bucket.start(), revision.commit());
+        blocker = later == null ? blocker : Math.max(blocker, later);
+      }
+      if (blocker != 0) {
+        blockers.put(revision.commit(), blocker);
+      }
+      if (revision.change().kind() == Change.Kind.DROP) {
+        drop = revision.commit();
+      }
+    }
+    return blockers;
   }
 
   TableHistory with(Revision latest) {

@@ -27,10 +27,9 @@ export function leaveView() {
   view = new AbortController();
 }
 
-/** Keeps a long's digits, which a JavaScript number would round. */
-function exactLongs(_key, value, context) {
-  const rounded = typeof value === "number" && !Number.isSafeInteger(value) && /^-?\d+$/.test(context?.source);
-  return rounded ? BigInt(context.source) : value;
+/** A number stays text if JavaScript would change its digits, as it may with a long or a decimal. */
+function exactDigits(_key, value, context) {
+  return typeof value === "number" && String(value) !== context.source ? context.source : value;
 }
 
 async function send(path, options) {
@@ -51,14 +50,14 @@ export const getForFrame = async (path) => (await poll(path)).json();
 
 export const get = async (path) => (await poll(path, view.signal)).json();
 
-/** For sums, which may need a BigInt. */
-export const getExact = async (path) => JSON.parse(await (await poll(path, view.signal)).text(), exactLongs);
+/** For sums, whose every digit counts. */
+export const getExact = async (path) => JSON.parse(await (await poll(path, view.signal)).text(), exactDigits);
 
 /** Aborting the signal closes the connection, which cancels the query. */
 export async function query(text, context, signal) {
   const request = { query: text, context, resultFormat: "array", header: true, sqlTypesHeader: true };
   const response = await send("/v1/sql", { method: "POST", body: JSON.stringify(request), signal });
-  const [names, types, ...rows] = JSON.parse(await response.text(), exactLongs);
+  const [names, types, ...rows] = JSON.parse(await response.text(), exactDigits);
   return {
     columns: names.map((name, index) => ({ name, index, type: types[index] })),
     rows,

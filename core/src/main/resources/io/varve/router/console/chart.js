@@ -14,7 +14,22 @@ export const isNumeric = (column) => NUMERIC.includes(column.type);
 
 const isPlottable = (value) => value !== null && Number.isFinite(Number(value));
 
-function valueAxis(values, width) {
+/** Quotes tell the text "null" from no value, and a comma in a value from one between values. */
+const spell = (value) =>
+  typeof value === "string" && /^(null|)$|^"|, /.test(value) ? JSON.stringify(value) : String(value);
+
+/** The stretches of a series that lie between its gaps. */
+function stretches(points) {
+  const all = [[]];
+  for (const point of points) {
+    if (isPlottable(point.value)) all.at(-1).push(point);
+    else all.push([]);
+  }
+  return all.filter((stretch) => stretch.length > 0);
+}
+
+function valueAxis(all, width) {
+  const values = all.filter(isPlottable).map(Number);
   const low = values.reduce((a, b) => Math.min(a, b), 0);
   const high = values.reduce((a, b) => Math.max(a, b), 0);
   const range = high - low || 1;
@@ -38,40 +53,49 @@ function lines(rows, time, names, measure, width) {
   const [start, end] = [points[0].at, points.at(-1).at];
   const x = (at) => LEFT + 6 + ((at - start) / (end - start || 1)) * (width - LEFT - 14);
   const { y, marks } = valueAxis(
-    points.map(({ value }) => Number(value)),
+    points.map(({ value }) => value),
     width,
   );
   const series = [...Map.groupBy(points, ({ name }) => name)]
-    .map(([name, own]) => [name, own, sum(own, ({ value }) => Math.abs(Number(value)))])
+    .map(([name, own]) => [name, own, sum(stretches(own).flat(), ({ value }) => Math.abs(Number(value)))])
     .sort((a, b) => b[2] - a[2]);
   const shown = series.slice(0, PALETTE.length);
   const drawn = shown.map(([name, own], index) => {
-    const path = own.map(({ at, value }) => `${x(at)},${y(Number(value))}`).join(" ");
+    const path = (stretch) => stretch.map(({ at, value }) => `${x(at)},${y(Number(value))}`).join(" ");
     const dot = ({ at, value }) =>
       svg("circle", { cx: x(at), cy: y(Number(value)), r: 3, "data-tip": `${iso(at)}\n${name}: ${value}` });
     return svg(
       "g",
       { fill: PALETTE[index] },
-      svg("polyline", { points: path, stroke: PALETTE[index], class: "line" }),
-      points.length <= MAX_DOTS && own.map(dot),
+      stretches(own).map((stretch) => [
+        svg("polyline", { points: path(stretch), stroke: PALETTE[index], class: "line" }),
+        (points.length <= MAX_DOTS || stretch.length === 1) && stretch.map(dot),
+      ]),
     );
   });
   return {
     shapes: [marks, end > start && timeAxis(start, end, x, BASE + 2), drawn],
     keys: shown.map(([name]) => name),
-    omitted: series.length > shown.length && `the largest ${shown.length} of ${series.length} series`,
+    omitted: [
+      series.length > shown.length && `the largest ${shown.length} of ${series.length} series`,
+      points.length < rows.length && "the rows that have a time",
+    ]
+      .filter(Boolean)
+      .join(" and "),
   };
 }
 
 function bars(rows, names, measure, width) {
   const shown = rows.slice(0, MAX_BARS);
   const { y, marks } = valueAxis(
-    shown.map((row) => Number(row[measure.index])),
+    shown.map((row) => row[measure.index]),
     width,
   );
   const slot = Math.min(120, (width - LEFT) / shown.length);
   const drawn = shown.map((row, index) => {
-    const top = y(Number(row[measure.index]));
+    const value = row[measure.index];
+    const middle = LEFT + (index + 0.5) * slot;
+    const top = y(Number(value));
     const box = {
       x: LEFT + (index + 0.12) * slot,
       y: Math.min(top, y(0)),
@@ -80,9 +104,11 @@ function bars(rows, names, measure, width) {
     };
     return svg(
       "g",
-      { class: "bar", "data-tip": `${names(row)}\n${measure.name}: ${row[measure.index]}` },
-      svg("rect", { ...box, rx: 2, fill: PALETTE[0] }),
-      label(LEFT + (index + 0.5) * slot, BASE + 16, names(row).slice(0, Math.floor(slot / 7.5)), "middle"),
+      { class: "bar", "data-tip": `${names(row)}\n${measure.name}: ${value}` },
+      isPlottable(value)
+        ? svg("rect", { ...box, rx: 2, fill: PALETTE[0] })
+        : label(middle, y(0) - 4, String(value), "middle"),
+      label(middle, BASE + 16, names(row).slice(0, Math.floor(slot / 7.5)), "middle"),
     );
   });
   return { shapes: [marks, drawn], omitted: rows.length > shown.length && `the first ${MAX_BARS} rows` };
@@ -97,7 +123,7 @@ function key(name, index) {
 /** The text columns, and as many of the numeric ones as it takes to give a series one point at a time. */
 function seriesColumns(rows, time, texts, numbers) {
   const naming = [...texts];
-  const points = () => new Set(rows.map((row) => [time, ...naming].map(({ index }) => row[index]).join("\0")));
+  const points = () => new Set(rows.map((row) => JSON.stringify([time, ...naming].map(({ index }) => row[index]))));
   for (const number of numbers) {
     if (points().size < rows.length) naming.push(number);
   }
@@ -105,15 +131,17 @@ function seriesColumns(rows, time, texts, numbers) {
 }
 
 /** Null if the result has nothing to plot. */
-export function drawChart({ columns, rows: all }, measure, width) {
-  const rows = measure ? all.filter((row) => isPlottable(row[measure.index])) : [];
+export function drawChart({ columns, rows }, measure, width) {
+  if (!measure || !rows.some((row) => isPlottable(row[measure.index]))) return null;
   if (width === 0 || rows.length < 2 || rows.length > MAX_POINTS) return null;
   const time = columns.find((column) => column.type === "TIMESTAMP");
   const others = columns.filter((column) => column !== time && column !== measure);
   const texts = others.filter((column) => !isNumeric(column));
   const barColumns = texts.length > 0 ? texts : others.slice(0, 1);
   const naming = time ? seriesColumns(rows, time, texts, others.filter(isNumeric)) : barColumns;
-  const names = (row) => naming.map((column) => String(row[column.index])).join(", ") || (time ? measure.name : "");
+  const names = (row) =>
+    naming.map((column) => (isNumeric(column) ? String(row[column.index]) : spell(row[column.index]))).join(", ") ||
+    (time ? measure.name : "");
   const {
     shapes,
     keys = [],

@@ -28,7 +28,7 @@ const drawnFrom = new WeakMap();
 
 /** Redraws only if the data has changed, so that a poll disturbs no selection, click or scroll. */
 export function refill(element, data, draw) {
-  const key = JSON.stringify(data, (_, value) => (typeof value === "bigint" ? String(value) : value));
+  const key = JSON.stringify(data);
   if (drawnFrom.get(element) !== key) {
     drawnFrom.set(element, key);
     const tables = () => [...element.querySelectorAll(".scroll")];

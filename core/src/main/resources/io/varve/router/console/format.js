@@ -8,7 +8,8 @@ const ORIGINAL = "#587394";
 export const PALETTE = ["#4fb3a9", "#e0916b", "#9d8cdb", "#8fbb6b", "#d77fa1", "#5fa8e0", "#c2b078"];
 export const DAY_MILLIS = 86_400_000;
 
-export const exact = (number) => number.toLocaleString("en");
+/** Takes a number or its digits, and drops none. */
+export const exact = (number) => String(number).replace(/\d+/, (whole) => BigInt(whole).toLocaleString("en"));
 export const short = (number) => COMPACT.format(number);
 export const count = (number, noun) => `${exact(number)} ${noun}${number === 1 ? "" : "s"}`;
 export const sum = (items, value) => items.reduce((total, item) => total + value(item), 0);
@@ -20,8 +21,9 @@ export function bytes(number) {
 
 export const iso = (millis) => new Date(millis).toISOString().replace(".000Z", "Z");
 export const day = (millis) => DAY.format(millis);
+export const date = (millis) => iso(millis).split("T")[0];
 export const clock = (millis) => iso(millis).slice(11, millis % 60_000 === 0 ? 16 : 19);
-export const moment = (millis) => `${day(millis)} ${clock(millis)}`;
+export const moment = (millis) => `${date(millis)} ${clock(millis)}`;
 
 export function span(start, end) {
   if (Number.isNaN(new Date(start) - new Date(end))) return "an unbounded interval";
@@ -35,7 +37,7 @@ export const address = (page, table) => (table ? `#${page}/${encodeURIComponent(
 
 /** An interval or a time as the API spells it. */
 export const interval = (text) => span(...text.split("/").map(Date.parse));
-export const when = (text) => (text ? `${day(Date.parse(text))} ${text.slice(11, 19)}` : "");
+export const when = (text) => (text ? `${date(Date.parse(text))} ${text.slice(11, 19)}` : "");
 
 export const segmentId = (table, start, ofVersion, partition) => `${table}_${iso(start)}_v${ofVersion}_${partition}`;
 

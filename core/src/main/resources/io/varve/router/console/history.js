@@ -2,23 +2,30 @@
 
 import { get, getExact } from "./api.js";
 import { card, grid, html, note, pill, refill } from "./dom.js";
-import { exact, interval, when } from "./format.js";
+import { count, exact, interval, when } from "./format.js";
 import { rowsChange } from "./jobs.js";
 
 const EVERY_MILLIS = 5000;
-const SHOWN_OF_A_KIND = 10;
-const JOBS_SEARCHED = 100;
+const MAX_SHOWN = 200;
+const JOBS_SEARCHED = 200;
 const KINDS = {
   undoable: ["can be undone", "warn"],
+  blocked: ["later change in the way", "plain"],
+  expired: ["undo needs a longer retention", "plain"],
+  undone: ["undone", "plain"],
   undo: ["undo", "good"],
   dry: ["dry run", "plain"],
+  unfinished: ["dry run, not finished", "warn"],
+  failed: ["dry run, failed", "bad"],
   snapshot: ["snapshot", "good"],
 };
+
+const MARKED = ["undoable", "undo", "dry"];
 
 const COLUMNS = [
   ["When (UTC)", ({ at }) => when(at)],
   ["", ({ kind }) => pill(...KINDS[kind])],
-  ["What", ({ what }) => what],
+  ["What", ({ what }) => what, "prose"],
   ["Interval", (event) => (event.interval ? interval(event.interval) : "all tables")],
   ["Commit", ({ commit }) => (commit ? String(commit) : ""), "number"],
   ["Rows", ({ job }) => job && rowsChange(job), "number"],
@@ -30,27 +37,52 @@ function sumsChange({ before, after }) {
   return changed.map(([name, was]) => `${name}: ${exact(was)} → ${exact(after.sums[name])}`).join("\n");
 }
 
-async function eventsOf(table) {
+const named = (job) => `${job.type}, job ${job.id}`;
+
+const ofJob = (job, kind, what) => ({ ...job, kind, job, at: job.submittedAt, what });
+
+function ofChange(change, jobs) {
+  const job = jobs.find(({ id }) => id === change.job);
+  const what = `${(job ?? change).type}${change.job ? `, job ${change.job}` : ""}`;
+  if (change.blockedBy)
+    return { ...change, kind: "blocked", job, what: `${what}: undo commit ${change.blockedBy} first` };
+  return { ...change, kind: change.type === "retention" ? "expired" : "undoable", job, what };
+}
+
+/** An undo, and the job that it took back if that is still known. */
+function ofUndo(undo, jobs) {
+  const commit = Number(undo.statement.split(" ")[1]);
+  const undone = jobs.filter((job) => job.commit === commit && !job.dryRun);
+  return [
+    ofJob(undo, "undo", `${named(undo)}, of commit ${commit}`),
+    ...undone.map((job) => ofJob(job, "undone", `${named(job)}: undone by job ${undo.id}`)),
+  ];
+}
+
+function ofDryRun(job) {
+  if (job.state === "failed") return ofJob(job, "failed", `${named(job)}: ${job.error}`);
+  return ofJob(job, job.state === "succeeded" ? "dry" : "unfinished", named(job));
+}
+
+/** The latest events, and sentences on what they leave out. */
+async function historyOf(table) {
   const [{ changes }, { snapshots }, { jobs }] = await Promise.all([
     get(`/v1/tables/${table}/history`),
     get("/v1/snapshots"),
     getExact(`/v1/jobs?${new URLSearchParams({ table, limit: JOBS_SEARCHED })}`),
   ]);
-  const ofJob = (kind) => (job) => ({ ...job, kind, job, at: job.submittedAt, what: `${job.type}, job ${job.id}` });
-  function ofChange(change) {
-    const job = jobs.find(({ id }) => id === change.job);
-    const what = `${(job ?? change).type}${change.job ? `, job ${change.job}` : ""}`;
-    return { ...change, kind: "undoable", job, what };
-  }
-  const latestFirst = (a, b) => Date.parse(b.at) - Date.parse(a.at);
-  return [
-    changes.map(ofChange),
-    jobs.filter((job) => job.type === "undo").map(ofJob("undo")),
-    jobs.filter((job) => job.dryRun).map(ofJob("dry")),
-    snapshots.map((snapshot) => ({ ...snapshot, kind: "snapshot", what: snapshot.name })),
-  ]
-    .flatMap((events) => events.sort(latestFirst).slice(0, SHOWN_OF_A_KIND))
-    .sort(latestFirst);
+  const all = [
+    ...changes.map((change) => ofChange(change, jobs)),
+    ...jobs.filter((job) => job.type === "undo").flatMap((undo) => ofUndo(undo, jobs)),
+    ...jobs.filter((job) => job.dryRun).map(ofDryRun),
+    ...snapshots.map((snapshot) => ({ ...snapshot, kind: "snapshot", what: snapshot.name })),
+  ].sort((a, b) => Date.parse(b.at) - Date.parse(a.at));
+  const notes = [
+    all.length === 0 && "Nothing can be undone, and there is no dry run or snapshot.",
+    all.length > MAX_SHOWN && `The latest ${MAX_SHOWN} of ${count(all.length, "event")}.`,
+    jobs.length === JOBS_SEARCHED && `Undos and dry runs are from the latest ${JOBS_SEARCHED} jobs.`,
+  ];
+  return { events: all.slice(0, MAX_SHOWN), notes: notes.filter(Boolean) };
 }
 
 /** It asks the metadata leader, so it does that seldom, and the picture never waits for it. */
@@ -59,21 +91,21 @@ export function historyPanel() {
   let asked = {};
   let events = [];
 
-  function show(latest, instead) {
+  function show(latest, notes) {
     events = latest;
-    refill(body, [events, instead], () => (events.length > 0 ? grid(COLUMNS, events) : note(instead)));
+    refill(body, [events, notes], () => [events.length > 0 && grid(COLUMNS, events), notes.map(note)]);
   }
 
   async function follow(table) {
     if (asked.table === table && performance.now() < asked.nextAt) return;
-    if (asked.table !== table) show([], "");
+    if (asked.table !== table) show([], []);
     const own = { table, nextAt: Number.POSITIVE_INFINITY };
     asked = own;
     try {
-      const latest = await eventsOf(table);
-      if (asked === own) show(latest, "Nothing can be undone, and there is no dry run or snapshot.");
+      const latest = await historyOf(table);
+      if (asked === own) show(latest.events, latest.notes);
     } catch (error) {
-      if (asked === own && error.name !== "AbortError") show([], `The history is unknown: ${error.message}`);
+      if (asked === own && error.name !== "AbortError") show([], [`The history is unknown: ${error.message}`]);
     }
     own.nextAt = performance.now() + EVERY_MILLIS;
   }
@@ -81,7 +113,7 @@ export function historyPanel() {
   /** The events that concern an interval, for the overview. */
   const marks = () =>
     events
-      .filter((event) => event.interval)
+      .filter((event) => event.interval && MARKED.includes(event.kind))
       .map(({ kind, what, interval: spelled }) => {
         const [start, end] = spelled.split("/").map(Date.parse);
         return { kind, start, end, tip: `${KINDS[kind][0]}: ${what}` };

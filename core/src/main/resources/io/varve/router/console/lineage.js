@@ -34,13 +34,19 @@ function rowsOf(table, replace, step) {
     height: INPUT_HEIGHT,
     left: sized(step.input),
     right: `${sized(step.output)}${replace.running ? " staged" : ""}`,
-    verb: `${replace.running ? "being rewritten" : "rewritten"}, through commit ${replace.cut}`,
+    verb: `${replace.running ? "locked" : "rewritten"}, through commit ${replace.cut}`,
   };
   return [
     ...upgradeRows(table, replace, step, step.pending, step.pendingCount, "pending"),
     ...upgradeRows(table, replace, step, step.carried, step.carriedCount, "carried"),
     rewrite,
   ];
+}
+
+/** What became of the old version, and of the new. */
+function fates({ running, undone }) {
+  if (running) return ["visible", "not visible yet"];
+  return undone ? ["its rows are back", "undone"] : ["hidden", "committed"];
 }
 
 function drawStep(table, replace, step, width) {
@@ -69,13 +75,14 @@ function drawStep(table, replace, step, width) {
   }
 
   const flows = rowsOf(table, replace, step).map(draw);
+  const [oldFate, newFate] = fates(replace);
   const stops = [from, to].map((tint, offset) => svg("stop", { offset, "stop-color": tint }));
   return svg(
     "svg",
     { width, height: bottom, role: "img", "aria-label": "Segments before and after the replace" },
     svg("linearGradient", { id: "passage" }, stops),
-    label(1, 14, `${version(step.from)} · ${replace.running ? "visible" : "hidden"}`),
-    label(width - side, 14, `${version(replace.id)} · ${replace.running ? "not visible yet" : "committed"}`),
+    label(1, 14, `${version(step.from)} · ${oldFate}`),
+    label(width - side, 14, `${version(replace.id)} · ${newFate}`),
     flows,
   );
 }
@@ -91,7 +98,11 @@ function entry(replace, chosen, click) {
     html("span", { class: "dim" }, span(replace.start, replace.end)),
     replace.running
       ? pill("running", "warn")
-      : html("span", { class: "dim" }, `${replace.upgraded} upgraded · ${replace.carried} carried`),
+      : html(
+          "span",
+          { class: "dim" },
+          replace.undone ? "undone" : `${replace.upgraded} upgraded · ${replace.carried} carried`,
+        ),
   );
 }
 
@@ -133,9 +144,10 @@ export function lineagePanel() {
       title,
       "Lineage",
       replace && html("small", {}, `${version(replace.id)}, made by ${maker}`),
+      replace?.buckets > steps.length && html("small", {}, `${steps.length} of its ${replace.buckets} buckets`),
       held && pill("held", "plain"),
     );
-    const listed = replaces.map((each) => [each.id, each.running, !each.running && upgrades(each)]);
+    const listed = replaces.map((each) => [each.id, each.running, each.undone, !each.running && upgrades(each)]);
     refill(list, [listed, replace?.id], () =>
       replaces.map((each) =>
         entry(each, each === replace, () => hold(each.id === held?.replace.id ? null : each, each.steps[0])),
@@ -152,7 +164,7 @@ export function lineagePanel() {
         return html("button", { type: "button", "aria-pressed": String(start === step.start), click }, moment(start));
       }),
     );
-    const nothing = replace ? "Its interval held no segments." : "This router has seen no replace of this table yet.";
+    const nothing = replace ? "It has changed no segments." : "This router has seen no replace of this table yet.";
     fill(drawing, step ? drawStep(table, replace, step, Math.max(MIN_WIDTH, drawing.clientWidth)) : note(nothing));
   }
 

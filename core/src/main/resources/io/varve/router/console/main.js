@@ -1,5 +1,6 @@
 // The frame around the pages: which one shows, polling, the cluster's health and signing in.
 // A page is {element, refresh(cluster)}, and is refreshed while it shows.
+// If it has doubt(unsure), it also hears whether commits are known to go through.
 
 import { ApiError, getForFrame, hasToken, leaveView, setToken } from "./api.js";
 import { fill, html, note, pill, refill, watchTips } from "./dom.js";
@@ -71,13 +72,18 @@ function health(status) {
   return [
     html("span", { class: "dim" }, `commit ${exact(status.commit)}`),
     dead > 0 && pill(`${dead} down`, "warn"),
+    status.stopped.length > 0 && pill(`${status.stopped.length} stopped`, "warn"),
     status.quorum && status.problem && pill("needs attention", "bad"),
     status.quorum ? pill("quorum", status.problem ? "plain" : "good") : pill("no quorum", "bad"),
   ];
 }
 
+/** A leader that can't reach its disk or object storage keeps its title for a while. */
+const commits = (status) => status?.quorum && !status.nodes.some((node) => node.name === status.leader && node.problem);
+
 function showHealth() {
   const { status } = cluster;
+  for (const page of pages.values()) page.doubt?.(Boolean(failures.status) || !commits(status));
   fill(document.querySelector("#health"), health(status));
   const stale = status?.quorum === false && "Writes are refused, and this is the last known timeline.";
   const alerts = [...new Set([failures.status, failures.page, status?.problem, stale])].filter(Boolean);
@@ -130,7 +136,7 @@ const refreshPage = poll("page", PAGE_EVERY_MILLIS, async () => {
   const page = asked.needsTable && cluster.table === null ? lacking : asked;
   if (page === lacking && cluster.tables === null) return;
   if (main.firstChild !== page.element) fill(main, page.element);
-  await page.refresh({ ...cluster });
+  await page.refresh({ ...cluster, silent: Boolean(failures.status) });
 });
 
 function lookAgain() {

@@ -1,7 +1,7 @@
 // A bar for each bucket: its height is its rows, and its colour its version.
 
 import { label, svg } from "./dom.js";
-import { bytes, clock, colour, count, DAY_MILLIS, day, moment, stature, version } from "./format.js";
+import { bytes, clock, colour, count, DAY_MILLIS, date, moment, stature, version } from "./format.js";
 
 const TOP = 14;
 const BASE = 84;
@@ -20,9 +20,9 @@ ${count(bucket.segments, "segment")} · ${bucket.pending} pending`;
 export function timeAxis(start, end, x, y) {
   const gap = TICKS.find((each) => x(start + each) - x(start) >= MIN_TICK_GAP) ?? (end - start) / 4;
   const labels = [];
-  for (let time = Math.ceil(start / gap) * gap; x(time) < x(end) - 40; time += gap) {
+  for (let time = Math.ceil(start / gap) * gap; x(time) < x(end) - 75; time += gap) {
     labels.push(svg("line", { x1: x(time), x2: x(time), y1: y, y2: y + 14, class: "rule" }));
-    labels.push(label(x(time) + 4, y + 14, time % DAY_MILLIS === 0 ? day(time) : clock(time)));
+    labels.push(label(x(time) + 4, y + 14, time % DAY_MILLIS === 0 ? date(time) : clock(time)));
   }
   return labels;
 }

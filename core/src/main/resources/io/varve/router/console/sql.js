@@ -7,6 +7,7 @@ import { count, exact } from "./format.js";
 
 const MAX_SHOWN_ROWS = 1000;
 const DRAFT = "varve-sql";
+const LIVE = "varve-live";
 
 const example = (table) => `SELECT TIME_FLOOR(__time, 'PT1H') AS "hour", COUNT(*) AS "rows"
 FROM "${table}"
@@ -59,7 +60,12 @@ function showResult(output, result, millis) {
 
 export function sqlPage() {
   const editor = html("textarea", { rows: 7, spellcheck: "false", "aria-label": "SQL", keydown, input: keepDraft });
-  const live = html("input", { type: "checkbox", checked: true });
+  const live = html("input", {
+    type: "checkbox",
+    id: "live",
+    checked: sessionStorage.getItem(LIVE) !== "false",
+    change: () => sessionStorage.setItem(LIVE, live.checked),
+  });
   const button = html("button", { type: "button", id: "run", class: "primary", click: runOrCancel }, "Run");
   const output = html("div", { id: "result" });
   const hint = html("span", { class: "dim" }, "Ctrl+Enter");

@@ -12,6 +12,8 @@ const VALUE_CHARS_SHOWN = 300;
 const lagOf = ({ end, read }) => (end === null ? null : end - read);
 const known = (number) => (number === null ? "unknown" : exact(number));
 
+const statePill = (state, old) => (old ? pill(`was ${state}`, "plain") : pill(state, TONES[state]));
+
 function partitionGrid(partitions) {
   const max = Math.max(1000, ...partitions.map(lagOf));
   return grid(
@@ -39,7 +41,7 @@ function rejectGrid(records) {
   return [html("h3", {}, "Latest rejected records"), grid(columns, records)];
 }
 
-function streamCard(path, name) {
+function streamCard(path, name, isUnsure) {
   const [title, totals, progress] = [html("span"), html("div", { class: "figures" }), html("div")];
   const rejects = html("div", { class: "rejects" });
   let listedAt = "0 0";
@@ -49,12 +51,7 @@ function streamCard(path, name) {
   function draw({ state, topic, partitions: heard, rejected, error, warning }, old) {
     const partitions = heard.map((each) => (old || (error && each.end === each.read) ? { ...each, end: null } : each));
     const lags = partitions.map(lagOf);
-    fill(
-      title,
-      name,
-      html("small", {}, `topic ${topic}`),
-      old ? pill(`was ${state}`, "plain") : pill(state, TONES[state]),
-    );
+    fill(title, name, html("small", {}, `topic ${topic}`), statePill(state, old || isUnsure()));
     fill(
       totals,
       figure(lags.length === 0 || lags.includes(null) ? "unknown" : short(sum(lags, Number)), "lag"),
@@ -89,7 +86,7 @@ const SUMMARY = [
   ["Table", ({ table }) => html("a", { href: address("streams", table) }, table)],
   ["Stream", ({ name }) => name],
   ["Topic", ({ topic }) => topic],
-  ["State", ({ state }) => pill(state, TONES[state])],
+  ["State", ({ state, unsure }) => statePill(state, unsure)],
   ["Problem", ({ error, warning }) => error ?? warning, "error prose"],
 ];
 
@@ -97,21 +94,34 @@ export function streamsPage() {
   const [all, own] = [html("div", { id: "all-streams" }), html("div")];
   const troubled = ({ error, warning }) => Number(Boolean(error ?? warning));
   let cards = [];
+  let streams = null;
+  let unsure = false;
+
+  function summarize() {
+    const rows = streams.map((each) => ({ ...each, unsure }));
+    refill(all, rows, () => (rows.length > 0 ? grid(SUMMARY, rows) : note("No table has a stream.")));
+  }
+
+  /** The list is from the router's timeline, which only a commit can change. */
+  function doubt(next) {
+    unsure = next;
+    if (streams) summarize();
+  }
 
   async function refresh({ table }) {
-    const { streams } = await get("/v1/streams");
+    ({ streams } = await get("/v1/streams"));
     streams.sort((a, b) => troubled(b) - troubled(a));
-    refill(all, streams, () => (streams.length > 0 ? grid(SUMMARY, streams) : note("No table has a stream.")));
+    summarize();
     const names = streams
       .filter((each) => each.table === table)
       .map(({ name }) => name)
       .sort();
     refill(own, [table, names], () => {
-      cards = names.map((name) => streamCard(`/v1/tables/${table}/streams/${name}`, name));
+      cards = names.map((name) => streamCard(`/v1/tables/${table}/streams/${name}`, name, () => unsure));
       return cards.length > 0 ? cards.map((each) => each.element) : note(`The table ${table} has no streams.`);
     });
     await Promise.all(cards.map((each) => each.refresh()));
   }
 
-  return { element: html("div", {}, card("All streams", null, all), own), refresh, needsTable: true };
+  return { element: html("div", {}, card("All streams", null, all), own), refresh, doubt, needsTable: true };
 }

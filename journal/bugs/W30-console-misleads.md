@@ -1,0 +1,15 @@
+# W30: the console misleads in charts, Lineage, History and dates
+
+**Found by** an independent tester, which was a model.
+
+**How it showed.** Lines ran through nulls. Lineage drew untouched hours as rewritten, and an undone version as committed. History hid an undone job, offered
+an undo that would get 409, and stopped at ten without a word. A failed dry run looked good. No date had a year, and a reload reset the SQL page's checkbox.
+
+**Cause.** Each view left out a fact: charts filtered nulls first, Lineage took every bucket of the lock, and the history API did not tell what blocks an undo.
+
+**Fix.** Charts keep nulls as gaps, and quote a text that looks like one. Lineage keeps the buckets that changed, and follows undos. The history gives
+`blockedBy`, since intervals alone cannot tell: only the buckets that a change switched count. History says when it is cut.
+
+**Left.** History does not foresee the other refusals of an undo: a lock that is held, a lost file, or a correction whose hours have fallen behind the retention.
+
+**Tests.** In `ConsoleTest`: the chart's gaps, History and Lineage, and the reload.
