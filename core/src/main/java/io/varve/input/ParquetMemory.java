@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  */
 record ParquetMemory(int threads, long bytes) {
   private static final long HEAP = Runtime.getRuntime().maxMemory();
-  private static final int SHARED_MEBIBYTES = Math.toIntExact(HEAP / 3 >> 20);
+  private static final int SHARED_MEBIBYTES = Math.toIntExact((HEAP / 3) >> 20);
 
   /** Files with large pages take turns. */
   private static final Semaphore SHARED = new Semaphore(SHARED_MEBIBYTES, true);
