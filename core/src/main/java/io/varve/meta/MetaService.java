@@ -224,7 +224,7 @@ final class MetaService {
         reign == null ? 0 : reign.term(),
         feed.commit(),
         problem(reign != null),
-        feed.commit() < 0 ? List.of() : feed.image().lost(),
+        feed.commit() < 0 ? List.of() : feed.image().gone(),
         reign == null ? Map.of() : leases.problems());
   }
 

@@ -14,9 +14,7 @@ import java.util.function.ToDoubleFunction;
 /** Gauges of the whole cluster. Replicas that don't lead report 0, so that a sum is right. */
 record Vitals(Log log, Feed feed) {
   void export(MeterRegistry metrics) {
-    gauge(
-            "varve.nodes.lost",
-            image -> (double) image.lost().stream().filter(node -> !node.draining()).count())
+    gauge("varve.nodes.lost", image -> image.lost().size())
         .description("Nodes that went without draining, and are not back")
         .register(metrics);
     gauge("varve.streams.stuck", image -> stuckStreams(image.timeline()))

@@ -105,6 +105,11 @@ public final class CatalogImage {
 
   /** The nodes that went without draining and are not back, sorted by name. */
   public List<Node> lost() {
+    return state.lost.stream().filter(node -> !node.draining()).toList();
+  }
+
+  /** Those, and the nodes that drained and are not back. */
+  public List<Node> gone() {
     return state.lost;
   }
 

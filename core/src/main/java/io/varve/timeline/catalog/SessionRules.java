@@ -14,6 +14,8 @@ import java.util.stream.Collectors;
 /** Sessions. The metadata leader watches heartbeats outside the log, and logs only the endings. */
 final class SessionRules {
   private static final int MAX_LOST = 1_000;
+  private static final Comparator<Node> FIRST_FORGOTTEN =
+      Comparator.comparing(Node::draining).reversed().thenComparingLong(Node::session);
 
   private final State state;
   private final TaskRules tasks;
@@ -67,9 +69,7 @@ final class SessionRules {
   /** One that was draining was stopped, and any other has died. */
   private void miss(Node node) {
     if (state.lost.size() == MAX_LOST) {
-      state.lost =
-          state.lost.without(
-              Collections.min(state.lost, Comparator.comparingLong(Node::session)).name());
+      state.lost = state.lost.without(Collections.min(state.lost, FIRST_FORGOTTEN).name());
     }
     state.lost = state.lost.with(node);
   }

@@ -32,6 +32,20 @@ class LostNodesTest {
   }
 
   @Test
+  void stoppedNodesAreKeptUntilForgottenButPushOutNoDeadOne() {
+    world.done(new Command.CloseSession(world.join("dead", Node.STORE)));
+    for (int i = 0; i <= 1000; i++) {
+      long session = world.join("pod-" + i, Node.ROUTER);
+      world.done(new Command.DrainSession(session));
+      world.done(new Command.CloseSession(session));
+    }
+    world.done(new Command.ForgetNode(world.request(), "pod-1000"));
+    world.restart();
+    assertThat(lost()).containsExactly("dead");
+    assertThat(world.catalog.image().gone()).hasSize(999);
+  }
+
+  @Test
   void theOldestAreForgottenPastTheBound() {
     for (int i = 0; i <= 1000; i++) {
       world.done(new Command.CloseSession(world.join("pod-" + i, Node.ROUTER)));
