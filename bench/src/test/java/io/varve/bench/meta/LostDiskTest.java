@@ -120,6 +120,24 @@ class LostDiskTest extends OnReplicas {
   }
 
   @Test
+  void aLeaderReplacesASnapshotThatHasRottedBeforeANewReplicaNeedsIt() throws Exception {
+    start(3, FREQUENT_SNAPSHOTS);
+    producer.push(100);
+    String leader = cluster.awaitLeader();
+    List<String> others = cluster.othersThan(leader);
+    awaitAllCaughtUp();
+    // Nothing commits from here on, so no later snapshot takes the damaged one's place.
+    cluster.kill(others);
+    wipe(others.getFirst());
+
+    damage(leader, "snapshot\\.[0-9_]+");
+    cluster.start(List.of(others.getFirst()));
+
+    cluster.awaitCommit(others.getFirst(), producer.commit());
+    producer.assertNothingLostOrDoubled();
+  }
+
+  @Test
   void aLeaderThatAppliedWhatWasNeverAcknowledgedStartsOver() throws Exception {
     start(3, Map.of());
     producer.push(10);

@@ -52,6 +52,8 @@ final class RaftMachine extends BaseStateMachine {
     void failed(Throwable cause);
   }
 
+  private record Latest(Position position, LogStateMachine.Image image) {}
+
   private final LogSettings settings;
   private final long incarnation;
   private final LogStateMachine machine;
@@ -63,6 +65,10 @@ final class RaftMachine extends BaseStateMachine {
   private volatile LifeCycle.State state = LifeCycle.State.RUNNING;
   private volatile @Nullable VarveException lacksBeginning;
   private volatile boolean snapshotting;
+
+  /** Set after any snapshot of that entry has been asked for. */
+  private volatile @Nullable Latest latest;
+
   private volatile long snapshotBytes;
   private volatile long scrubbedFor;
   private @Nullable Scrub scrub;
@@ -170,6 +176,7 @@ final class RaftMachine extends BaseStateMachine {
       Position position = applied;
       background.execute(() -> snapshot(position, image, scrubs));
     }
+    latest = new Latest(applied, image);
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
@@ -212,10 +219,27 @@ final class RaftMachine extends BaseStateMachine {
     }
   }
 
+  /**
+   * Writes a new snapshot if the disk has damaged the latest. It waits for no entry, since there
+   * may be no quorum until a peer has the snapshot. Call it on the background's thread.
+   */
+  void mendSnapshot() {
+    Latest whole = latest;
+    if (whole == null || snapshotting || files.latestIsWhole()) {
+      return;
+    }
+    LOGGER.warn("The metadata snapshot is damaged, and will be written again. Check the disk.");
+    try {
+      var _ = publish(whole.position(), files.draft(whole.image()), false);
+    } catch (IOException | RuntimeException e) {
+      LOGGER.warn("Could not write a metadata snapshot, so a new replica cannot catch up", e);
+    }
+  }
+
   /** Gives way to a snapshot from the leader, for which Ratis swaps the whole folder. */
   private synchronized boolean publish(Position position, MD5Hash checksum, boolean alone)
       throws IOException {
-    if (state != LifeCycle.State.RUNNING || !snapshotPosition().isBehind(position)) {
+    if (state != LifeCycle.State.RUNNING || position.isBehind(snapshotPosition())) {
       return false;
     }
     snapshotBytes = files.publish(position, checksum, alone);

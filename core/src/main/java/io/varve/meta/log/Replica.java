@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -43,6 +44,8 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
 
   /** Longer than a request for a vote may take. */
   private static final Duration LONGEST_VOTE = Duration.ofSeconds(4);
+
+  private static final Duration SNAPSHOT_CHECK_EVERY = Duration.ofSeconds(5);
 
   private final LogSettings settings;
   private final long incarnation;
@@ -120,6 +123,17 @@ final class Replica implements RaftMachine.Events, AutoCloseable {
     if (firstIndex > machine.snapshotPosition().index() + 1) {
       throw new IOException("The log starts at index " + firstIndex + ", after a gap");
     }
+    snapshots.schedule(SNAPSHOT_CHECK_EVERY, this::checkSnapshot);
+  }
+
+  /** Ratis would send a damaged snapshot for ever, to a peer that refuses it each time. */
+  private void checkSnapshot() {
+    long[] wanted = division.getInfo().getFollowerNextIndices();
+    long covered = machine.snapshotPosition().index();
+    if (wanted != null && LongStream.of(wanted).anyMatch(next -> next <= covered)) {
+      machine.mendSnapshot();
+    }
+    snapshots.schedule(SNAPSHOT_CHECK_EVERY, this::checkSnapshot);
   }
 
   /** See {@link RaftMachine#lacksBeginning}. */

@@ -50,6 +50,18 @@ final class SnapshotFiles extends SimpleStateMachineStorage {
     return new BufferedInputStream(Files.newInputStream(path), BUFFER_BYTES);
   }
 
+  /** Whether the latest snapshot, if there is one, still reads as it was written. */
+  boolean latestIsWhole() {
+    SingleFileSnapshotInfo latest = getLatestSnapshot();
+    try {
+      return latest == null
+          || MD5FileUtil.computeMd5ForFile(latest.getFile().getPath().toFile())
+              .equals(latest.getFile().getFileDigest());
+    } catch (IOException unreadable) {
+      return false;
+    }
+  }
+
   /** Writes an image to the draft file, and returns its checksum. */
   MD5Hash draft(LogStateMachine.Image image) throws IOException {
     MessageDigest digest = MD5FileUtil.newMD5();
