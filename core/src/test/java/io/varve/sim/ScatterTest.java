@@ -204,7 +204,9 @@ final class ScatterTest {
     long asked = world.now();
     while (millisSince(asked) < 6_000 && !stuck.isDone()) {
       // Enough at once that the store gets some, and is never silent.
-      IntStream.range(0, 8).forEach(_ -> script.router(1).ask(ONE_KEY));
+      for (int other = 0; other < 8; other++) {
+        var _ = script.router(1).ask(ONE_KEY);
+      }
       world.run(4);
     }
 
