@@ -131,7 +131,7 @@ class FullLoadTest {
     assertThat(report.timed().late()).as("answers without rows that took over 5 s").isZero();
     assertThat(report.timed().visibleMax())
         .as("rows that took over 5 s")
-        .isLessThanOrEqualTo(Ledger.VISIBLE_WITHIN.toMillis());
+        .isLessThanOrEqualTo((double) Ledger.VISIBLE_WITHIN.toMillis());
   }
 
   private static void assertHeld(Ran audit, String... checks) {
