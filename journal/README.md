@@ -14,6 +14,13 @@ day, and stay when a design is replaced. The [manual](../README.md#manual) descr
 - [Admission by pace and slack](pace-and-slack.md)
 - [Layouts that a store chooses](chosen-layouts.md)
 
+## Bugs
+
+[bugs/](bugs) has one entry for each bug that was worked on after 0.2.0. An id's letter gives its kind: L lost data, W a wrong answer, E erasure or access, C a crash or hang,
+and B another broken promise. K was known at the release, and N was found while the others were fixed.
+
+- [What the fixes cost](cost-of-fixes.md)
+
 ## Metadata
 
 - [Deciding that a file is dead](file-references.md)

@@ -1,0 +1,21 @@
+# What the fixes cost
+
+Release 0.2.0 (83a51ce) and the fixed code were run in turn, three times each, on an otherwise idle machine with 32 AMD EPYC cores:
+
+```bash
+bin/varve bench --history-rows 20000 --warmup 35 --duration 40
+```
+
+That is the standard load of 300,000 events and 1,500 queries a second, on thinner history and for less time. Every run counted, and no answer was wrong, refused or marked.
+
+| | 0.2.0 | 6142016d |
+| --- | --- | --- |
+| p99, ms | 5.18, 5.39, 5.28 | 5.56, 5.49, 5.20 |
+| p50, ms | 0.95, 1.03, 1.03 | 1.14, 1.06, 1.02 |
+| CPU a query, ms | 1.50, 1.58, 1.57 | 1.66, 1.68, 1.58 |
+| Cores in all | 4.6, 4.9, 4.8 | 5.1, 5.1, 4.8 |
+
+The medians are 4% worse for the p99 and 6% for CPU, and the ranges overlap or touch. 6142016d has the fixes to SQL, streams, pushes, restores and most of those
+to memory. They were timed together, so no figure belongs to one fix.
+
+This load has no gzip, Parquet, Protobuf, JDBC, joins or string functions, so the fixes to those are not timed. Each entry in [bugs/](bugs) says what work it adds.
