@@ -12,6 +12,9 @@ by its company.
 
 **Test.** `StrictWritesTest.secondsInATableOfMillisecondsAreRefusedAndTrueTimesOf1970AreNot`.
 
-**What it broke.** Five writer tests counted hours from the epoch in milliseconds. Their table now takes the same instants in seconds.
+**What it broke.** Seven tests count hours from the epoch, as any hourly series that passes through 1970 does. Five were first moved to seconds, which hid
+that. A whole hour is now taken as written, and the tests are as they were.
 
-**Cost.** Numbers for January 11 to 30, 1970 are refused in a table of milliseconds.
+**Left.** One second in 41 days is such a whole hour, and is stored in 1970 while its neighbours are refused.
+
+**Cost.** Other numbers for January 11 to 30, 1970 are refused in a table of milliseconds.

@@ -1,6 +1,7 @@
 package io.varve.input;
 
 import io.varve.base.Interval;
+import io.varve.schema.Granularity;
 import io.varve.schema.TimeRange;
 import io.varve.schema.TimeSpec;
 import java.math.BigDecimal;
@@ -53,7 +54,7 @@ final class EventTimes {
     if (!plausible.contains(millis)) {
       throw implausible(Long.toString(number));
     }
-    if (millis < RECENT_SECONDS.end()) {
+    if (isSuspect(millis)) {
       requireDeclaredUnit(number);
     }
     return inWindow(millis);
@@ -67,6 +68,14 @@ final class EventTimes {
       throw BadValue.about(time.toString(), "is not in " + years());
     }
     return inWindow(millis);
+  }
+
+  /**
+   * Hourly and daily series do pass through January 1970, and a time in the wrong unit is a whole
+   * hour there only once in 41 days.
+   */
+  private static boolean isSuspect(long millis) {
+    return millis > 0 && millis < RECENT_SECONDS.end() && millis % Granularity.HOUR.millis() != 0;
   }
 
   /** Refuses a number that is a recent time in a coarser unit than the table's. */
@@ -124,7 +133,7 @@ final class EventTimes {
             case NANOS -> floor(number, -6);
             case ISO -> dates.toMillis(text);
           };
-      if (millis >= 0 && millis < RECENT_SECONDS.end()) {
+      if (isSuspect(millis)) {
         requireDeclaredUnit(number.longValue());
       }
       return checked(millis, text);

@@ -55,7 +55,7 @@ final class StrictWritesTest extends ApiSetting {
     String append = "POST " + millis + "/append";
 
     assertRefused(400, "in seconds", append, "ts\n1799144430\n", CSV);
-    ok(append, "ts\n5\n1970-01-21T19:45:44.430Z\n", CSV);
+    ok(append, "ts\n5\n1080000000\n1970-01-21T19:45:44.430Z\n", CSV);
     assertRefused(400, "not a number", append, "ts\n2027-01-05T10:20:30Z\n", CSV);
 
     String latest = "SELECT TIMESTAMP_TO_MILLIS(MAX(__time)) AS t FROM " + name + "2";

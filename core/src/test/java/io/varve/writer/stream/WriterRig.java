@@ -87,7 +87,7 @@ public final class WriterRig {
         Stream.concat(
                 Stream.of(Column.TIME, new Column("id", ColumnType.LONG)), Arrays.stream(more))
             .toList();
-    TimeSpec time = new TimeSpec("ts", TimeSpec.Format.SECONDS);
+    TimeSpec time = new TimeSpec("ts", TimeSpec.Format.MILLIS);
     meta.done(
         new Command.PutTable(
             request(),
@@ -104,7 +104,7 @@ public final class WriterRig {
   static String wideRow(long hour) {
     return wideNames()
         .map(name -> "\"" + name + "\":" + Long.MAX_VALUE)
-        .collect(Collectors.joining(",", "{\"ts\":" + hour * HOUR / 1_000 + ",", "}"));
+        .collect(Collectors.joining(",", "{\"ts\":" + hour * HOUR + ",", "}"));
   }
 
   private static Stream<String> wideNames() {
@@ -164,7 +164,7 @@ public final class WriterRig {
   }
 
   public static String row(long hour, long id) {
-    return "{\"ts\":%d,\"id\":%d}".formatted(hour * HOUR / 1_000, id);
+    return "{\"ts\":%d,\"id\":%d}".formatted(hour * HOUR, id);
   }
 
   /** Adds rows to the topic, with the next ids. */
