@@ -15,3 +15,7 @@ costs a scan. Layers alone were tried first, and would have refused a rate that 
 **Test.** `RewritesTest.theLargerSideOfAJoinMayHaveAnySize` and `eachRowFindsTheRangeThatHoldsItAmongMany`.
 
 **Cost.** A join in layers first fails on the router, and then takes a scan for each layer.
+
+**What the fix broke.** A later tester found two regressions. A range with no end at all matches a null, which had no start to look up, so the row was dropped.
+A null now looks up the least value, and the join's condition decides. And a `RIGHT JOIN` encoded every column of its smaller side for nothing: see
+[N31](N31-wide-join-kills-the-router.md). `ShortcutsTest` has both, and marks the limit on layers as open.

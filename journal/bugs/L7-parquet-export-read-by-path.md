@@ -9,10 +9,8 @@ backfill, both held the cost.
 read by name, and one that has both paths by path. One that has both or neither is refused, unless Varve wrote it. A mark in the export alone
 would not do, as a corrected copy loses it.
 
-**A second bug** showed in the test of a source's file. Hardwood 1.0.1 looks a column up by its bare name even when it is given an index, and
-takes the first leaf of that name at any depth. So a top-level `id` was read from `referrer.id` if that came first, in any table, with or without
-paths. A name with a dot could not be read at all. `ParquetSlicer.projection` now spells each path so that it is resolved from the root.
+Its test of a source's file also showed [N5](N5-nested-field-shadows-a-parquet-column.md).
 
-**Tests.** `ParquetExportTest`, `ParquetTest.aColumnIsNotTakenForAStructsFieldOfItsName` and `aNameMayHoldADot`.
+**Test.** `ParquetExportTest`.
 
-**Cost.** Where a wanted name holds a dot, all the file's columns are decoded.
+**Cost.** An ambiguous file is refused.

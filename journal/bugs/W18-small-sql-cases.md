@@ -17,3 +17,7 @@
 **Test.** `EdgesTest`, `RewritesTest` and `ExcludedRowsTest` have a case for each.
 
 **Cost.** A quotient of decimals is a function call. A lookup table takes two more aggregates to read.
+
+**What the fix broke.** To keep a window's `AVG` of longs from overflowing, it added doubles, and a later tester got 0 for the average of 2^60, 3 and -2^60. Undoing
+that brought the overflow back, so the two halves of the bits are now added apart. `ShortcutsTest` has the case. The same tester found that
+`TIME_FLOOR(__time, 'P1D') AS __time ... HAVING __time > ...` gets 400. That stays, since the manual promises it for a name with two meanings.

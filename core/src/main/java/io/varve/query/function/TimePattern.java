@@ -26,6 +26,9 @@ final class TimePattern {
   /** ISO 8601 lets a year have more digits, which would make 20270105 a year. */
   private static final long LAST_ISO_TIME = Instant.parse("+10000-01-02T00:00:00Z").toEpochMilli();
 
+  /** Joda-Time keeps the first 500 patterns for good, at many bytes a character. */
+  private static final int MAX_CHARS = 1_000;
+
   private final DateTimeFormatter formatter;
 
   private TimePattern(DateTimeFormatter formatter) {
@@ -33,6 +36,9 @@ final class TimePattern {
   }
 
   static TimePattern of(String pattern) {
+    if (pattern.length() > MAX_CHARS) {
+      throw Functions.invalid("A time pattern has at most " + MAX_CHARS + " characters");
+    }
     try {
       return new TimePattern(DateTimeFormat.forPattern(pattern));
     } catch (IllegalArgumentException e) {

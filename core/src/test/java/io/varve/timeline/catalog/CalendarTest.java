@@ -4,6 +4,7 @@ import static io.varve.timeline.catalog.World.H;
 import static io.varve.timeline.catalog.World.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.known.KnownBug;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.timeline.command.Command;
@@ -72,6 +73,16 @@ class CalendarTest {
     }
     assertThat(world.catalog.image().calendarProblem()).contains("ahead of");
     assertDroppedAfterMinutes(107);
+  }
+
+  @Test
+  @KnownBug(id = "K2", failsWith = "Expected size: 10 but was: 0")
+  void aClockThatRunsFastDropsNoRowEarly() {
+    // An hour and a half, with a tick each second.
+    for (int second = 0; second < 5_400; second++) {
+      world.pass(Duration.ofMillis(1_500));
+    }
+    assertThat(world.rows()).hasSize(10);
   }
 
   @Test

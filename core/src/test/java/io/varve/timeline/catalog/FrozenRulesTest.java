@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 final class FrozenRulesTest {
   @ParameterizedTest
-  @EnumSource(names = {"V1", "V2"})
+  @EnumSource
   void everyOutcomeStateAndConstantIsAsReleased(Rules rules) throws IOException {
     FrozenRules frozen =
         FrozenRules.read(Path.of("src/test/frozen", "rules-" + rules.number() + ".gz"));

@@ -129,8 +129,9 @@ public final class EditBinder {
     List<Expr> outputs = new ArrayList<>(scope.exprs());
     Set<String> seen = new HashSet<>();
     for (int i = 0; i < update.getTargetColumnList().size(); i++) {
-      String name = ((SqlIdentifier) update.getTargetColumnList().get(i)).names.getLast();
-      Expr old = scope.require(name);
+      List<String> parts = ((SqlIdentifier) update.getTargetColumnList().get(i)).names;
+      String name = parts.getLast();
+      Expr old = scope.qualified(parts.subList(0, parts.size() - 1)).require(name);
       if (name.equals(Column.TIME.name())) {
         throw SqlErrors.invalid("An UPDATE cannot set __time: move rows with a REPLACE");
       }

@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys and aggregates of one SELECT.
@@ -37,10 +39,11 @@ final class Grouping {
   private final List<Expr> constants = new ArrayList<>();
   private boolean asksForSets;
 
-  Grouping(Scope rows, boolean hasSets) {
+  /** {@code constantKeys} are as {@link ConstantKeys} finds them. */
+  Grouping(Scope rows, @Nullable Set<String> constantKeys) {
     this.rows = rows;
-    this.opaque = hasSets;
-    this.input = hasSets ? rows.opaque() : rows;
+    this.opaque = constantKeys != null;
+    this.input = constantKeys == null ? rows : rows.opaque(constantKeys);
   }
 
   /** The columns as keys and results see them. */
@@ -60,6 +63,18 @@ final class Grouping {
     }
     constants.add(Labels.bare(item));
     return Labels.standIn(item, FIRST_CONSTANT + constants.size() - 1);
+  }
+
+  /** Once the keys are known, a {@link #selected} constant that is no key is a constant again. */
+  Expr settled(Expr item) {
+    if (Labels.bare(item) instanceof Expr.ColumnRef column
+        && column.index() >= FIRST_CONSTANT
+        && !Windowing.isWindow(column)
+        && !groupsBy(column)) {
+      Expr constant = constants.get(column.index() - FIRST_CONSTANT);
+      return asKey(constant).equals(constant) ? Labels.like(item, constant) : item;
+    }
+    return item;
   }
 
   /** GROUPING of a constant is none. */

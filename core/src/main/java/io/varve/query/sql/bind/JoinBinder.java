@@ -107,7 +107,7 @@ final class JoinBinder {
     List<Expr> keys =
         Exprs.map(largeKeys, key -> checked(Exprs.substitute(key, large.scope().reachable()::get)));
     Lookup lookup = new Lookup(rows, keys);
-    return !keepsSmall && lookup.unique() && lookup.portable()
+    return !keepsSmall && lookup.unique() && lookup.portable(Lookup.MAX_BYTES_A_JOIN)
         ? lookingUp(lookup)
         : joining(keys, rows);
   }

@@ -56,13 +56,12 @@ public record QueryBinder(
     binding.size().enter();
     BoundQuery bound =
         switch (query) {
-          case SqlSelect select ->
-              new SelectBinder(
-                      this,
-                      from(select.getFrom()),
-                      select.getWindowList(),
-                      GroupingSets.areIn(select.getGroup()))
-                  .bind(select, ending);
+          case SqlSelect select -> {
+            Relation from = from(select.getFrom());
+            yield new SelectBinder(
+                    this, from, select.getWindowList(), ConstantKeys.of(select, from.scope()))
+                .bind(select, ending);
+          }
           case SqlWith with -> with(with).bind(with.body, ending);
           case SqlOrderBy ordered when ending == null -> bind(ordered.query, ordered);
           case SqlOrderBy ordered ->

@@ -16,6 +16,7 @@ import io.varve.query.sql.relation.Step;
 import io.varve.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -42,15 +43,19 @@ final class SelectBinder {
 
   /** For {@link #bindAll}. */
   SelectBinder(QueryBinder queries, Relation from) {
-    this(queries, from, List.of(), false);
+    this(queries, from, List.of(), null);
   }
 
-  SelectBinder(QueryBinder queries, Relation from, List<SqlNode> windows, boolean hasSets) {
+  SelectBinder(
+      QueryBinder queries,
+      Relation from,
+      List<SqlNode> windows,
+      @Nullable Set<String> constantKeys) {
     this.queries = queries;
     this.windowing = new Windowing(windows);
     this.binding = queries.binding();
     this.from = from;
-    this.grouping = new Grouping(from.scope(), hasSets);
+    this.grouping = new Grouping(from.scope(), constantKeys);
     this.input = grouping.input();
   }
 
@@ -69,7 +74,10 @@ final class SelectBinder {
     SqlNodeList keys = select.getGroup();
     GroupingSets sets =
         GroupingSets.of(keys == null ? SqlNodeList.EMPTY : keys, key -> addKey(key, items));
-    Expr having = condition("HAVING", select.getHaving(), besideColumns(items, grouping::groupsBy));
+    Scope aliases =
+        new Scope(List.of(), items.names(), Exprs.map(items.exprs(), grouping::settled));
+    Expr having =
+        condition("HAVING", select.getHaving(), besideColumns(aliases, grouping::groupsBy));
     if (having != null && Windowing.isIn(having)) {
       throw SqlErrors.invalid("A window function cannot stand in HAVING: use QUALIFY");
     }
@@ -77,7 +85,7 @@ final class SelectBinder {
         condition(
             "QUALIFY",
             select.getQualify(),
-            besideColumns(items, column -> grouping.isEmpty() || grouping.groupsBy(column)));
+            besideColumns(aliases, column -> grouping.isEmpty() || grouping.groupsBy(column)));
     if (keys != null || having != null || !grouping.isEmpty()) {
       UnaryOperator<Expr> regroup =
           expr -> grouping.regroup(expr, " must be in GROUP BY or inside an aggregate");
@@ -260,7 +268,7 @@ final class SelectBinder {
 
   /** DISTINCT groups by every output: in the same stage, unless that one groups already. */
   private List<Select> distinct(Select stage) {
-    Grouping outputs = new Grouping(stage.grouped() ? Scope.EMPTY : input, false);
+    Grouping outputs = new Grouping(stage.grouped() ? Scope.EMPTY : input, null);
     stage.outputs().forEach(outputs::addKey);
     UnaryOperator<Expr> regroup =
         expr -> outputs.regroup(expr, " in ORDER BY must be in the SELECT DISTINCT list");

@@ -5,10 +5,12 @@ import static io.varve.schema.ColumnType.LONG;
 
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
+import io.varve.query.plan.Expr.Arithmetic.Op;
 import io.varve.query.plan.SortKey;
 import io.varve.query.plan.Value;
 import io.varve.query.rows.Window;
 import io.varve.query.rows.Window.Function;
+import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Comparisons;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Labels;
@@ -130,23 +132,35 @@ final class WindowBinder {
         kind == Aggregate.Kind.COUNT && operand instanceof SqlIdentifier star && star.isStar()
             ? Exprs.of(1)
             : exprs.bind(operand);
-    Expr number =
+    Expr value =
         kind == Aggregate.Kind.SUM || kind == Aggregate.Kind.AVG
             ? exprs.coercion().number(given, name)
             : given;
-    // An average of longs may not fail because their sum overflows.
-    Expr value =
-        kind == Aggregate.Kind.AVG && !Labels.isDecimal(number)
-            ? exprs.coercion().cast(number, DOUBLE)
-            : number;
     Expr absent = exprs.coercion().cast(Exprs.NULL, value.type());
     Expr taken =
         filter == null
             ? value
             : Labels.like(
                 value, new Expr.Case(List.of(filter), List.of(value), absent, value.type()));
+    if (kind == Aggregate.Kind.AVG && taken.type() == LONG && !Labels.isDecimal(taken)) {
+      return averageOfLongs(taken);
+    }
     return AggregateBinder.typed(
         Aggregate.of(kind, taken), aggregate -> place(aggregate, windowing.input(taken)));
+  }
+
+  /** Each half of the bits is added up by itself, so the sum is exact and cannot overflow. */
+  private Expr averageOfLongs(Expr value) {
+    Coercion math = exprs.coercion();
+    Expr unit = Exprs.of(1L << Integer.SIZE);
+    Expr high = math.arithmetic(Op.DIVIDE, value, unit);
+    Expr low = math.arithmetic(Op.SUBTRACT, value, math.arithmetic(Op.MULTIPLY, high, unit));
+    Expr sum = math.arithmetic(Op.ADD, math.arithmetic(Op.MULTIPLY, sumOf(high), unit), sumOf(low));
+    return math.arithmetic(Op.DIVIDE, sum, add(Function.COUNT, windowing.input(low), 0, LONG));
+  }
+
+  private Expr sumOf(Expr value) {
+    return exprs.coercion().cast(add(Function.SUM, windowing.input(value), 0, LONG), DOUBLE);
   }
 
   private Expr place(Aggregate aggregate, int argument) {
@@ -156,8 +170,7 @@ final class WindowBinder {
     Expr sum = exprs.coercion().cast(place(aggregate.as(Aggregate.Kind.SUM), argument), DOUBLE);
     return exprs
         .coercion()
-        .arithmetic(
-            Expr.Arithmetic.Op.DIVIDE, sum, place(aggregate.as(Aggregate.Kind.COUNT), argument));
+        .arithmetic(Op.DIVIDE, sum, place(aggregate.as(Aggregate.Kind.COUNT), argument));
   }
 
   private Expr pick(Function function, Expr value, long count) {

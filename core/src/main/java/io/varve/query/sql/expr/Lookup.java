@@ -19,6 +19,9 @@ import java.util.stream.Stream;
 
 /** The rows of a small query, as constants that another query's expressions can match with. */
 public final class Lookup {
+  /** For all the columns of one join's lookups. */
+  public static final long MAX_BYTES_A_JOIN = Runtime.getRuntime().maxMemory() / 16;
+
   /** Up to so many keys become an IN list, by which stores can skip slots and rows. */
   private static final int MAX_LISTED = 1000;
 
@@ -54,11 +57,20 @@ public final class Lookup {
     return digest.unique();
   }
 
-  /** Whether each column is small enough to be sent to stores. */
-  public boolean portable() {
-    return IntStream.range(keys.size() - 1, rows.width())
-        .allMatch(column ->
-            encoded(column < keys.size() ? -1 : column).length() <= LookupTable.MAX_BYTES);
+  /**
+   * Whether each column is small enough to be sent to stores, and all fit in so many bytes. Each
+   * has its own copy of the keys.
+   */
+  public boolean portable(long maxBytes) {
+    long bytes = 0;
+    for (int column = keys.size() - 1; column < rows.width(); column++) {
+      int length = encoded(column < keys.size() ? -1 : column).length();
+      bytes += length;
+      if (length > LookupTable.MAX_BYTES || bytes > maxBytes) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** True if the keys find a row, and otherwise false or null. */

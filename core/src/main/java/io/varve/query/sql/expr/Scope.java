@@ -6,6 +6,7 @@ import io.varve.schema.Column;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,22 +61,24 @@ public record Scope(
 
   /**
    * The same names, each as a reference to its place among the {@link #reachable} expressions. So
-   * two columns differ even if their expressions are equal, and none is a constant.
+   * two columns differ even if their expressions are equal, and only the constants that are not
+   * named stay constants.
    */
-  public Scope opaque() {
-    return opaque(0);
+  public Scope opaque(Set<String> constants) {
+    return opaque(0, constants);
   }
 
-  private Scope opaque(int first) {
+  private Scope opaque(int first, Set<String> constants) {
     List<Expr> own = new ArrayList<>();
     for (Expr expr : exprs) {
-      own.add(Labels.standIn(expr, first + own.size()));
+      boolean stays = Exprs.isConstant(expr) && !constants.contains(names.get(own.size()));
+      own.add(stays ? expr : Labels.standIn(expr, first + own.size()));
     }
     List<Scope> sides = new ArrayList<>();
     BitSet taken = new BitSet();
     int next = first + exprs.size();
     for (Scope table : tables) {
-      Scope side = table.opaque(next);
+      Scope side = table.opaque(next, constants);
       sides.add(side);
       next += table.reachable().size();
       // A side's column is the same one with its qualifier and without.

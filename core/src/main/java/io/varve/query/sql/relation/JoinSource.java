@@ -43,8 +43,8 @@ public record JoinSource(
             .flatMap(all -> Exprs.conjuncts(all).stream())
             .toList();
     JoinSource join = RangeKey.added(withEqualKeys(terms, evaluation), terms, evaluation);
-    LayeredJoin layers = LayeredJoin.of(join, 1);
-    return layers != null && !keepsSmall
+    LayeredJoin layers = keepsSmall ? null : LayeredJoin.of(join, 1);
+    return layers != null
         ? layers.resolve(stage, evaluation)
         : Shortcut.orElse(
             () -> join.run(stage, true, evaluation), () -> join.run(stage, false, evaluation));

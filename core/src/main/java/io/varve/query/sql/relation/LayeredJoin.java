@@ -50,7 +50,9 @@ record LayeredJoin(JoinSource join, RowBatch small, List<Lookup> layers) {
         IntStream.range(0, count)
             .mapToObj(layer -> new Lookup(rowsOf(small, row -> repeats[row] == layer), join.keys()))
             .toList();
-    return layers.stream().allMatch(Lookup::portable) ? new LayeredJoin(join, small, layers) : null;
+    return layers.stream().allMatch(layer -> layer.portable(Lookup.MAX_BYTES_A_JOIN / count))
+        ? new LayeredJoin(join, small, layers)
+        : null;
   }
 
   private static RowBatch rowsOf(RowBatch rows, IntPredicate wanted) {

@@ -3,6 +3,7 @@ package io.varve.query.sql.relation;
 import io.varve.query.function.RangeStarts;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Expr.Compare;
+import io.varve.query.plan.Value;
 import io.varve.query.rows.Batches;
 import io.varve.query.rows.KeyIndex;
 import io.varve.query.rows.LookupTable;
@@ -103,10 +104,16 @@ final class RangeKey {
     }
     List<Expr> arguments = new ArrayList<>(List.of(Exprs.of(table)));
     arguments.addAll(join.keys());
-    arguments.add(join.overLargesInput(lower.large));
+    arguments.add(leastIfNull(join.overLargesInput(lower.large)));
     List<Expr> largeKeys = new ArrayList<>(join.keys());
     largeKeys.add(new Expr.Call(RangeStarts.NAME, arguments, ColumnType.LONG));
     return join.with(largeKeys, keyed);
+  }
+
+  /** A range with no end at all matches a null too. The join's condition decides. */
+  private static Expr leastIfNull(Expr x) {
+    Expr least = new Expr.Literal(new Value(x.type(), false, Long.MIN_VALUE, null));
+    return new Expr.Case(List.of(new Expr.IsNull(x)), List.of(least), x, x.type());
   }
 
   /**
