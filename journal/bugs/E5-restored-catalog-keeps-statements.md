@@ -8,3 +8,5 @@
   row's numbers.
 - **Tests:** `ErasureTest`, which also has an emptied replica join afterwards.
 - **Cost:** one more read and two writes of a catalog for each erasure. If both copies are damaged, the erasure waits for the next restore.
+
+**A flaky test.** `ErasureTest` forced a restore without taking a backup first, so on a quick machine it went back to before its table.

@@ -12,3 +12,6 @@ Druid count UTF-16 units. `TRIM` compared units too, so trimming one emoji took 
 **Test.** `AwkwardTextTest.aStringThatIsCutInsideAnEmojiIsTheSameEverywhere` and `trimmingOneEmojiLeavesAnotherWhole`.
 
 **Cost.** One pass over each string that a function builds.
+
+**What the fix broke.** A later tester's `UPDATE ... SET title = UPPER(LEFT(title, 1)) || SUBSTRING(title, 2)` stored `??` for an emoji, whose halves used to join again.
+`LEFT`, `RIGHT` and `SUBSTRING` now leave an emoji with its first unit, so they make no halves.

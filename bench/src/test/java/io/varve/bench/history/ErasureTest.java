@@ -51,6 +51,7 @@ class ErasureTest {
       varve.putTable("other", TABLE);
       varve.append("people", row("stays", 7) + row(TEXT, NUMBER));
       spread();
+      cluster.varve("backup"); // A forced restore goes back to the latest.
       cluster.varve("restore", "--force");
       Processes.await("the restored cluster", Duration.ofMinutes(1), this::commits);
       long failed = spread();

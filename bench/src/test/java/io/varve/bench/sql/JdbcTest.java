@@ -242,6 +242,8 @@ class JdbcTest extends OnEventsCluster {
         "SELECT COUNT(*) FROM (SELECT id + 9007199254740992 AS big FROM events) WHERE big = ?";
     try (Connection connection = connect()) {
       assertThat(cell(connection, sql, new BigDecimal("9007199254740997"))).isEqualTo(1L);
+      assertThat(cell(connection, "SELECT CAST(? AS VARCHAR)", new BigDecimal("9007199254740993")))
+          .isEqualTo("9007199254740993");
       assertThat(
               cell(
                   connection,

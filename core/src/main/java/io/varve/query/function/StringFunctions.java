@@ -37,7 +37,7 @@ final class StringFunctions {
         text("UPPER", in -> in.getString(0).toUpperCase(Locale.ROOT), STRING),
         text("REVERSE", in -> new StringBuilder(in.getString(0)).reverse().toString(), STRING),
         text("SUBSTRING", StringFunctions::substring, STRING, LONG, LONG).requiring(2),
-        text("LEFT", in -> in.getString(0).substring(0, count(in, "LEFT")), STRING, LONG),
+        text("LEFT", in -> part(in.getString(0), 0, count(in, "LEFT")), STRING, LONG),
         text("RIGHT", StringFunctions::right, STRING, LONG),
         text("LPAD", in -> pad(in, true), STRING, LONG, STRING).requiring(2),
         text("RPAD", in -> pad(in, false), STRING, LONG, STRING).requiring(2),
@@ -110,12 +110,21 @@ final class StringFunctions {
     }
     double end = in.count() > 2 && in.getLong(2) >= 0 ? start + in.getLong(2) : text.length();
     int from = (int) Math.clamp(start, 0, text.length());
-    return text.substring(from, (int) Math.clamp(end, from, text.length()));
+    return part(text, from, (int) Math.clamp(end, from, text.length()));
   }
 
   private static String right(Arguments in) {
     String text = in.getString(0);
-    return text.substring(text.length() - count(in, "RIGHT"));
+    return part(text, text.length() - count(in, "RIGHT"), text.length());
+  }
+
+  /** An emoji goes with its first unit, so the parts of a text can be joined again. */
+  private static String part(String text, int from, int to) {
+    return text.substring(afterCharacter(text, from), afterCharacter(text, to));
+  }
+
+  private static int afterCharacter(String text, int at) {
+    return at > 0 && at < text.length() && Character.isLowSurrogate(text.charAt(at)) ? at + 1 : at;
   }
 
   private static int count(Arguments in, String function) {

@@ -23,12 +23,15 @@ import org.apache.calcite.avatica.ColumnMetaData.Rep;
 import org.apache.calcite.avatica.Meta;
 import org.apache.calcite.avatica.MetaImpl;
 import org.apache.calcite.avatica.remote.TypedValue;
+import org.apache.commons.lang3.math.NumberUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Converts to and from Avatica's types. It sends a time as a wall-clock reading in milliseconds.
  */
 final class JdbcTypes {
+  private static final long MAX_EXACT_DOUBLE = 1L << 53;
+
   private JdbcTypes() {}
 
   static Meta.Signature signature(String sql, List<Column> columns, int parameters) {
@@ -113,9 +116,17 @@ final class JdbcTypes {
       case FLOAT, DOUBLE, PRIMITIVE_FLOAT, PRIMITIVE_DOUBLE -> Value.ofDouble(number.doubleValue());
       default ->
           type == Rep.NUMBER || number instanceof BigDecimal || number instanceof BigInteger
-              ? Value.ofDigits(number.toString())
+              ? decimal(number.toString())
               : Value.ofLong(number.longValue());
     };
+  }
+
+  /** A decimal becomes a double in some places, where a large id would turn into its neighbour. */
+  private static Value decimal(String digits) {
+    long whole = NumberUtils.toLong(digits);
+    return whole > MAX_EXACT_DOUBLE || whole < -MAX_EXACT_DOUBLE
+        ? Value.ofLong(whole)
+        : Value.ofDigits(digits);
   }
 
   static long toWallClock(long millis, ZoneId zone) {

@@ -137,7 +137,9 @@ final class AwkwardTextTest extends ApiSetting {
 
     assertThat(row("COUNT(*) FROM # WHERE LEFT(s, 1) IN (SELECT LEFT(s, 1) FROM #)"))
         .isEqualTo("[2]");
-    assertThat(row("MIN(LEFT(s, 1)), MAX(LEFT(s, 1)) FROM #")).isEqualTo("[\"?\",\"a\"]");
+    assertThat(row("MIN(LEFT(s, 1)), MAX(LEFT(s, 1)) FROM #"))
+        .isEqualTo("[\"a\",\"" + EMOJI + "\"]");
+    assertThat(row("COUNT(*) FROM # WHERE LEFT(s, 1) || SUBSTRING(s, 2) = s")).isEqualTo("[2]");
     assertThat(row("COUNT(*) FROM # WHERE LEFT(s, 1) = LEFT('" + EMOJI + "', 1)")).isEqualTo("[1]");
   }
 
