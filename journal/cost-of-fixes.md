@@ -8,14 +8,14 @@ bin/varve bench --history-rows 20000 --warmup 35 --duration 40
 
 That is the standard load of 300,000 events and 1,500 queries a second, on thinner history and for less time. Every run counted, and no answer was wrong, refused or marked.
 
-| | 0.2.0 | 6142016d |
-| --- | --- | --- |
-| p99, ms | 5.18, 5.39, 5.28 | 5.56, 5.49, 5.20 |
-| p50, ms | 0.95, 1.03, 1.03 | 1.14, 1.06, 1.02 |
-| CPU a query, ms | 1.50, 1.58, 1.57 | 1.66, 1.68, 1.58 |
-| Cores in all | 4.6, 4.9, 4.8 | 5.1, 5.1, 4.8 |
+| | 0.2.0 | 6142016d | 0.2.0 again | f38d5104 |
+| --- | --- | --- | --- | --- |
+| p99, ms | 5.18, 5.39, 5.28 | 5.56, 5.49, 5.20 | 5.73, 5.52, 5.08 | 5.74, 5.32, 5.58 |
+| p50, ms | 0.95, 1.03, 1.03 | 1.14, 1.06, 1.02 | 1.10, 1.14, 0.98 | 1.17, 1.04, 1.14 |
+| CPU a query, ms | 1.50, 1.58, 1.57 | 1.66, 1.68, 1.58 | 1.71, 1.76, 1.48 | 1.76, 1.55, 1.68 |
+| Cores in all | 4.6, 4.9, 4.8 | 5.1, 5.1, 4.8 | 5.1, 5.3, 4.6 | 5.3, 4.9, 5.1 |
 
-The medians are 4% worse for the p99 and 6% for CPU, and the ranges overlap or touch. 6142016d has the fixes to SQL, streams, pushes, restores and most of those
-to memory. They were timed together, so no figure belongs to one fix.
+6142016d has the fixes to SQL, streams, pushes, restores and most of those to memory. Its medians were 4% worse for the p99 and 6% for CPU. f38d5104 adds those to erasure,
+the console and reading without replicas. Its p99 was 1% worse, inside the release's own range. The fixes were timed together, so no figure belongs to one.
 
 This load has no gzip, Parquet, Protobuf, JDBC, joins or string functions, so the fixes to those are not timed. Each entry in [bugs/](bugs) says what work it adds.

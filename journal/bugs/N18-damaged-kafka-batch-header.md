@@ -14,3 +14,6 @@ are damage, and a batch after a gap is compared with the next one before it is r
 **Tests.** `WithheldTest`, and `FetchedLogTest.aBatchWithADamagedFirstOffsetIsNeverPassed`.
 
 **Cost.** One more header is parsed for each partition of a reply, and for each gap.
+
+A later tester showed that an overlap inside one reply is not held either. With a first offset lowered from 20 to 4, the stream stalls for a moment, and then
+skips the batch as a gap. `KafkaSource.disconnect` forgets the damage, where the partition should stay stopped. That is open.
