@@ -11,3 +11,5 @@
 **Test.** `CommitOrderTest`.
 
 **Cost.** Such a query can time out.
+
+A later tester showed that it still happens on a router that restarts while storage is away: the guard is skipped until it serves a snapshot. That is open.

@@ -7,3 +7,5 @@
 **Cause.** The router replays the drill's log, and polls with its commit before it is admitted. `RollbackWatch`, of K6's fix, believes any poll.
 
 No fix has been tried, and there is no test yet.
+
+Another cluster's backup in `meta/backups/` does the same: a router that starts without replicas adopts its commit, and stops each leader in turn.

@@ -13,3 +13,5 @@ an undo that would get 409, and stopped at ten without a word. A failed dry run 
 **Left.** History does not foresee the other refusals of an undo: a lock that is held, a lost file, or a correction whose hours have fallen behind the retention.
 
 **Tests.** In `ConsoleTest`: the chart's gaps, History and Lineage, and the reload.
+
+A later tester showed that History still misjudges two undos: of a drop whose name was reused, and of a retention step after the retention was lengthened. That is open.
