@@ -1,8 +1,10 @@
 package io.varve.schema;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * column for the table's whole life, and rows with fewer columns hold null in the rest.
  *
  * @param undoFor how long a replace, a retention step or a drop can be undone
+ * @param unique the columns that, with the time and the key, tell one event from another, or none
  */
 public record TableSchema(
     TimeSpec time,
@@ -21,12 +24,25 @@ public record TableSchema(
     List<String> clusterBy,
     List<Projection> projections,
     @Nullable Duration retention,
-    Duration undoFor) {
+    Duration undoFor,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unique) {
   public static final Duration DEFAULT_UNDO_FOR = Duration.ofDays(1);
 
   /** Release 0.1.0 stored no {@code undoFor}. */
   public TableSchema {
     undoFor = Objects.requireNonNullElse(undoFor, DEFAULT_UNDO_FOR);
+    unique = Objects.requireNonNullElse(unique, List.of());
+  }
+
+  public TableSchema(
+      TimeSpec time,
+      List<Column> columns,
+      Granularity segmentGranularity,
+      List<String> clusterBy,
+      List<Projection> projections,
+      @Nullable Duration retention,
+      Duration undoFor) {
+    this(time, columns, segmentGranularity, clusterBy, projections, retention, undoFor, List.of());
   }
 
   public TableSchema(
@@ -41,7 +57,31 @@ public record TableSchema(
 
   public TableSchema undoableFor(Duration other) {
     return new TableSchema(
-        time, columns, segmentGranularity, clusterBy, projections, retention, other);
+        time, columns, segmentGranularity, clusterBy, projections, retention, other, unique);
+  }
+
+  public TableSchema uniqueBy(List<String> names) {
+    return new TableSchema(
+        time, columns, segmentGranularity, clusterBy, projections, retention, undoFor, names);
+  }
+
+  /** Whether it holds each identity once. */
+  public boolean hasIdentity() {
+    return !unique.isEmpty();
+  }
+
+  /** The indexes of the key, the time and the {@code unique} columns, in that order, or none. */
+  public int[] identityColumns() {
+    return Stream.of(clusterBy, List.of(Column.TIME.name()), unique)
+        .filter(_ -> hasIdentity())
+        .flatMap(List::stream)
+        .mapToInt(this::indexOf)
+        .distinct()
+        .toArray();
+  }
+
+  public boolean isInIdentity(int column) {
+    return IntStream.of(identityColumns()).anyMatch(each -> each == column);
   }
 
   /** The column's index, or -1. */

@@ -112,6 +112,7 @@ final class Definitions {
         wanted.clusterBy(),
         wanted.projections(),
         wanted.retention(),
-        wanted.undoFor());
+        wanted.undoFor(),
+        old.unique());
   }
 }
