@@ -141,7 +141,8 @@ final class TimeFunctions {
 
   private static void fromCalendar(
       ScalarFunction.Arguments in, ZoneId zone, ScalarFunction.Result out) {
-    out.setLong(millisOf(Times.in(in.getLong(0), ZoneOffset.UTC).toLocalDateTime().atZone(zone)));
+    out.setLong(
+        millisOf(Times.at(Times.in(in.getLong(0), ZoneOffset.UTC).toLocalDateTime(), zone)));
   }
 
   private static long millisOf(ZonedDateTime time) {
@@ -277,7 +278,7 @@ final class TimeFunctions {
       }
       long time = in.getLong(0);
       try {
-        out.setLong(buckets.next(inclusive ? Math.decrementExact(time) : time));
+        out.setLong(inclusive ? buckets.ceil(time) : buckets.next(time));
       } catch (ArithmeticException e) {
         if (!saturates) {
           throw Functions.overflow("TIME_CEIL");

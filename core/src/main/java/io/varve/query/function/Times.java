@@ -3,6 +3,7 @@ package io.varve.query.function;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
@@ -75,6 +76,13 @@ public final class Times {
     return Instant.ofEpochMilli(millis).atZone(zone);
   }
 
+  /** A midnight that the clock skips stands for its day's first instant. */
+  static ZonedDateTime at(LocalDateTime shown, ZoneId zone) {
+    return shown.toLocalTime().equals(LocalTime.MIDNIGHT)
+        ? shown.toLocalDate().atStartOfDay(zone)
+        : shown.atZone(zone);
+  }
+
   private long read(ZoneId zone) {
     int year = digits(4, 4);
     int month = skip('-') ? digits(1, 2) : 1;
@@ -90,7 +98,7 @@ public final class Times {
       throw new DateTimeException(text);
     }
     ZoneId stated = at < text.length() ? ZoneId.of(text.substring(at).strip()) : zone;
-    return local.atZone(stated).toEpochSecond() * 1000 + millis;
+    return at(local, stated).toEpochSecond() * 1000 + millis;
   }
 
   private int millis() {

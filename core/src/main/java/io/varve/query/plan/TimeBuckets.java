@@ -3,7 +3,6 @@ package io.varve.query.plan;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.base.ErrorCode;
-import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -13,8 +12,10 @@ import java.time.Period;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * period that divides an hour follows the zone's clock face. Any other is a fixed length of elapsed
  * time. Without an origin, periods count from the zone's midnight of 1970-01-01, and weeks from the
  * Monday before.
+ *
+ * <p>Where clocks go back across the start of a calendar period, the one before it resumes for a
+ * while. Each of the two is then several {@link Run runs}.
  */
 public abstract sealed class TimeBuckets {
   private static final long HOUR = 3_600_000;
@@ -34,22 +38,40 @@ public abstract sealed class TimeBuckets {
   private static final Cache<Key, TimeBuckets> SHARED =
       Caffeine.newBuilder().maximumSize(MAX_SHARED).executor(Runnable::run).build();
 
-  /** The start of the period that holds a time. */
-  public abstract long floor(long time);
+  /** A longest unbroken span of time in one period, and that period's first instant. */
+  public record Run(long start, long end, long floor) {}
 
-  /** The start of the period after the one that holds a time. */
-  public abstract long next(long time);
+  /** The run that holds a time. */
+  public abstract Run runOf(long time);
 
-  /** The period that holds a time. */
-  public Interval bucketOf(long time) {
-    return new Interval(floor(time), next(time));
+  /** The first instant of the period that holds a time. */
+  public long floor(long time) {
+    return runOf(time).floor();
+  }
+
+  /** The first instant after a time that lies in another period. */
+  public long next(long time) {
+    return runOf(time).end();
+  }
+
+  /** The floor of a time that begins its period, and otherwise that of the following period. */
+  public long ceil(long time) {
+    return next(Math.decrementExact(time));
+  }
+
+  /** Whether a later time never has an earlier floor. */
+  public boolean ordered() {
+    return true;
+  }
+
+  /** The first instant after a time that no period lies on both sides of. */
+  public long divideAfter(long time) {
+    return next(time);
   }
 
   /** The division that an expression floors by, shared by all queries that use it. */
   public static TimeBuckets of(Expr.TimeFloor floor) {
-    return SHARED.get(
-        new Key(floor.period(), floor.origin(), floor.zone()),
-        key -> of(key.period(), key.origin(), key.zone()));
+    return of(floor.period(), floor.origin(), floor.zone());
   }
 
   private record Key(String period, @Nullable Long origin, String zone) {}
@@ -57,7 +79,9 @@ public abstract sealed class TimeBuckets {
   /** Fails with {@code SQL_INVALID} for an unknown zone or a period that is not positive. */
   public static TimeBuckets of(String period, @Nullable Long origin, String zone) {
     try {
-      return parse(period.toUpperCase(Locale.ROOT), origin, ZoneId.of(zone));
+      return SHARED.get(
+          new Key(period, origin, zone),
+          _ -> parse(period.toUpperCase(Locale.ROOT), origin, ZoneId.of(zone)));
     } catch (DateTimeException | ArithmeticException e) {
       throw new VarveException(
           ErrorCode.SQL_INVALID,
@@ -118,9 +142,9 @@ public abstract sealed class TimeBuckets {
     }
 
     @Override
-    public Interval bucketOf(long time) {
+    public Run runOf(long time) {
       long start = floor(time);
-      return new Interval(start, Math.addExact(start, length));
+      return new Run(start, Math.addExact(start, length), start);
     }
   }
 
@@ -133,7 +157,7 @@ public abstract sealed class TimeBuckets {
 
     private final TimeBuckets source;
     private final long usualLength;
-    private final @Nullable Interval[] recent = new Interval[SIZE];
+    private final @Nullable Run[] recent = new Run[SIZE];
 
     Remembering(TimeBuckets source, long usualLength) {
       this.source = source;
@@ -141,27 +165,32 @@ public abstract sealed class TimeBuckets {
     }
 
     @Override
-    public long floor(long time) {
-      return bucketOf(time).start();
-    }
-
-    @Override
-    public long next(long time) {
-      return bucketOf(time).end();
-    }
-
-    @Override
-    public Interval bucketOf(long time) {
+    public Run runOf(long time) {
       int slot = slotOf(time);
       for (int back = 0; back < 2; back++) {
-        Interval known = recent[(slot - back) & (SIZE - 1)];
-        if (known != null && known.contains(time)) {
+        Run known = recent[(slot - back) & (SIZE - 1)];
+        if (known != null && known.start() <= time && time < known.end()) {
           return known;
         }
       }
-      Interval bucket = source.bucketOf(time);
-      recent[slotOf(bucket.start())] = bucket;
-      return bucket;
+      Run run = source.runOf(time);
+      recent[slotOf(run.start())] = run;
+      return run;
+    }
+
+    @Override
+    public long ceil(long time) {
+      return ordered() ? super.ceil(time) : source.ceil(time);
+    }
+
+    @Override
+    public boolean ordered() {
+      return source.ordered();
+    }
+
+    @Override
+    public long divideAfter(long time) {
+      return ordered() ? next(time) : source.divideAfter(time);
     }
 
     private int slotOf(long time) {
@@ -180,6 +209,12 @@ public abstract sealed class TimeBuckets {
     ClockFace(long length, ZoneRules rules) {
       this.length = length;
       this.rules = rules;
+    }
+
+    @Override
+    public Run runOf(long time) {
+      long start = floor(time);
+      return new Run(start, next(time), start);
     }
 
     @Override
@@ -224,47 +259,117 @@ public abstract sealed class TimeBuckets {
     }
   }
 
-  /** Period n starts at the origin's local time plus n periods. */
+  /** Period n holds the times at which the clock shows n whole periods since the origin. */
   private static final class Calendar extends TimeBuckets {
+    /** A year in which every zone follows its recurring rules, if it has any. */
+    private static final int RULED_YEAR = 2200;
+
     private final LocalDateTime origin;
     private final long months;
     private final long millis;
     private final ZoneId zone;
+    private final ZoneRules rules;
     private final long firstStart;
+    private @Nullable Boolean ordered;
 
     Calendar(LocalDateTime origin, long months, long millis, ZoneId zone) {
       this.origin = origin;
       this.months = months;
       this.millis = millis;
       this.zone = zone;
+      this.rules = zone.getRules();
       this.firstStart = instant(origin, zone);
     }
 
     @Override
-    public long floor(long time) {
-      return start(number(time));
+    public Run runOf(long time) {
+      long n = number(time);
+      return new Run(startOfRun(n, time), endOfRun(n, time), start(n));
     }
 
     @Override
-    public long next(long time) {
-      return start(number(time) + 1);
+    public long ceil(long time) {
+      long n = number(time);
+      return start(time == start(n) || local(time, zone).equals(localStart(n)) ? n : n + 1);
+    }
+
+    @Override
+    public boolean ordered() {
+      Boolean known = ordered;
+      if (known == null) {
+        // A recurring change meets the periods' time of day in every year or in none.
+        Calendar days = new Calendar(origin, 0, DAY, zone);
+        Stream<ZoneOffsetTransition> recurring =
+            rules.getTransitionRules().stream().map(rule -> rule.createTransition(RULED_YEAR));
+        known =
+            rules.getTransitions().stream().noneMatch(this::resumesPeriod)
+                && recurring.noneMatch(change -> millis % DAY != 0 || days.resumesPeriod(change));
+        ordered = known;
+      }
+      return known;
+    }
+
+    @Override
+    public long divideAfter(long time) {
+      long end = next(time);
+      ZoneOffsetTransition change = rules.nextTransition(Instant.ofEpochMilli(end));
+      boolean divides = floor(end) == end && (change == null || floor(timeOf(change)) >= end);
+      return divides ? end : divideAfter(end);
+    }
+
+    private boolean resumesPeriod(ZoneOffsetTransition change) {
+      return change.isOverlap() && number(timeOf(change)) < number(timeOf(change) - 1);
+    }
+
+    private long startOfRun(long n, long time) {
+      long start = atOffsetOf(time, localStart(n));
+      ZoneOffsetTransition change =
+          rules.previousTransition(Instant.ofEpochMilli(time).plusMillis(1));
+      if (change == null || timeOf(change) < start) {
+        return start;
+      }
+      long before = timeOf(change) - 1;
+      return number(before) == n ? startOfRun(n, before) : timeOf(change);
+    }
+
+    private long endOfRun(long n, long time) {
+      long end = atOffsetOf(time, localStart(n + 1));
+      ZoneOffsetTransition change = rules.nextTransition(Instant.ofEpochMilli(time));
+      if (change == null || change.getInstant().isAfter(Instant.ofEpochMilli(end))) {
+        return end;
+      }
+      return number(timeOf(change)) == n ? endOfRun(n, timeOf(change)) : timeOf(change);
     }
 
     private long number(long time) {
+      LocalDateTime shown = local(time, zone);
       long n = Math.floorDiv(Math.subtractExact(time, firstStart), months * MEAN_MONTH + millis);
-      while (start(n) > time) {
+      while (localStart(n).isAfter(shown)) {
         n--;
       }
-      while (start(n + 1) <= time) {
+      while (!localStart(n + 1).isAfter(shown)) {
         n++;
       }
       return n;
     }
 
+    /** If the clock skips a period's start, the period begins with that jump. */
     private long start(long n) {
-      return instant(
-          origin.plusMonths(n * months).plus(Duration.ofMillis(Math.multiplyExact(n, millis))),
-          zone);
+      LocalDateTime shown = localStart(n);
+      ZoneOffsetTransition change = rules.getTransition(shown);
+      return change != null && change.isGap() ? timeOf(change) : instant(shown, zone);
+    }
+
+    private LocalDateTime localStart(long n) {
+      return origin.plusMonths(n * months).plus(Duration.ofMillis(Math.multiplyExact(n, millis)));
+    }
+
+    private long atOffsetOf(long time, LocalDateTime shown) {
+      return shown.toInstant(rules.getOffset(Instant.ofEpochMilli(time))).toEpochMilli();
+    }
+
+    private static long timeOf(ZoneOffsetTransition change) {
+      return change.getInstant().toEpochMilli();
     }
   }
 }

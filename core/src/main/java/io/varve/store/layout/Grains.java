@@ -44,7 +44,7 @@ final class Grains {
   static long alignment(List<TimeBuckets> floors, Interval window) {
     long common = 0;
     for (int i = 0; i < floors.size(); i++) {
-      Interval first = floors.get(i).bucketOf(window.start());
+      TimeBuckets.Run first = floors.get(i).runOf(window.start());
       common = gcd(gcd(gcd(common, first.start()), first.end()), floors.get(i).floor(window.end()));
     }
     return common;

@@ -140,7 +140,8 @@ record Region(Axes axes, List<Entry> entries, long slots, Interval times) {
     if (periods == null || time >= times.end()) {
       return;
     }
-    long cut = periods.floor(time) > times.start() ? periods.floor(time) : periods.next(time);
+    long floor = periods.floor(time);
+    long cut = periods.divideAfter(floor > times.start() ? floor - 1 : time);
     if (cut < times.end()) {
       ways.add(
           List.of(

@@ -3,8 +3,12 @@ package io.varve.query.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.varve.base.Interval;
+import io.varve.query.plan.TimeBuckets.Run;
+import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.zone.ZoneOffsetTransition;
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,15 +32,53 @@ class TimeBucketsTest {
     "PT7M, UTC, 1969-12-31T23:59Z, 1969-12-31T23:53Z, 1970-01-01T00:00Z",
   })
   void findsThePeriod(String period, String zone, String time, String start, String end) {
-    assertThat(TimeBuckets.of(period, null, zone).bucketOf(millis(time)))
-        .isEqualTo(new Interval(millis(start), millis(end)));
+    assertThat(TimeBuckets.of(period, null, zone).runOf(millis(time)))
+        .isEqualTo(new Run(millis(start), millis(end), millis(start)));
   }
 
   @Test
   void periodsCountFromTheOrigin() {
     TimeBuckets months = TimeBuckets.of("P1M", millis("2026-01-31T06:00Z"), "UTC");
-    assertThat(months.bucketOf(millis("2026-03-15T00:00Z")))
-        .isEqualTo(new Interval(millis("2026-02-28T06:00Z"), millis("2026-03-31T06:00Z")));
+    assertThat(months.runOf(millis("2026-03-15T00:00Z")))
+        .isEqualTo(
+            new Run(
+                millis("2026-02-28T06:00Z"),
+                millis("2026-03-31T06:00Z"),
+                millis("2026-02-28T06:00Z")));
+  }
+
+  @Test
+  void daysAreThoseOnTheClockAroundEveryChangeOfEveryZone() {
+    for (String name : ZoneId.getAvailableZoneIds()) {
+      ZoneId zone = ZoneId.of(name);
+      TimeBuckets days = TimeBuckets.of("P1D", null, name);
+      LongUnaryOperator day =
+          time ->
+              Instant.ofEpochMilli(time)
+                      .atZone(zone)
+                      .toLocalDate()
+                      .atStartOfDay(zone)
+                      .toEpochSecond()
+                  * 1000;
+      for (ZoneOffsetTransition change : zone.getRules().getTransitions()) {
+        long at = change.getInstant().toEpochMilli();
+        long jump = change.getDuration().abs().toMillis();
+        for (long time : new long[] {at - jump - 1, at - 1, at, at + jump}) {
+          Run run = days.runOf(time);
+          long floor = day.applyAsLong(time);
+          long divide = days.divideAfter(time);
+          boolean right =
+              run.floor() == floor
+                  && day.applyAsLong(run.start()) == floor
+                  && day.applyAsLong(run.end() - 1) == floor
+                  && day.applyAsLong(run.start() - 1) != floor
+                  && day.applyAsLong(run.end()) != floor
+                  && day.applyAsLong(Math.max(divide, at)) >= divide
+                  && (divide == run.end() || !days.ordered());
+          assertThat(right).as("%s at %d: %s", name, time, run).isTrue();
+        }
+      }
+    }
   }
 
   /** Projections rely on this: periods tile time, also where a clock moves by half an hour. */
@@ -44,12 +86,12 @@ class TimeBucketsTest {
   @ValueSource(strings = {"PT20M", "PT1H", "PT6H", "P1D", "P1DT90M"})
   void eachPeriodEndsWhereTheNextBegins(String period) {
     TimeBuckets walker = TimeBuckets.of(period, null, "Australia/Lord_Howe");
-    TimeBuckets checker = TimeBuckets.of(period, null, "Australia/Lord_Howe");
+    TimeBuckets checker = TimeBuckets.of(period, null, "Australia/LHI"); // It shares no memory.
     long at = walker.floor(millis("2026-04-01T00:00Z"));
     while (at < millis("2026-10-10T00:00Z")) {
-      Interval bucket = walker.bucketOf(at);
+      Run bucket = walker.runOf(at);
       assertThat(bucket.start()).isEqualTo(at);
-      assertThat(checker.bucketOf(bucket.end() - 1)).isEqualTo(bucket);
+      assertThat(checker.runOf(bucket.end() - 1)).isEqualTo(bucket);
       at = bucket.end();
     }
   }

@@ -3,7 +3,6 @@ package io.varve.query.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.varve.known.KnownBug;
 import io.varve.query.plan.Value;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -47,6 +46,13 @@ class DatesTest {
           Australia/Lord_Howe => CAST(FLOOR(TIMESTAMP '2026-10-04 02:40:00' TO HOUR) AS VARCHAR) => 2026-10-04 02:30:00
           Australia/Lord_Howe => CAST(CEIL(TIMESTAMP '2026-10-04 01:40:00' TO HOUR) AS VARCHAR) => 2026-10-04 02:30:00
           Australia/Lord_Howe => CAST(FLOOR(TIMESTAMP '2026-04-05 01:40:00+10:30' TO HOUR) AS VARCHAR) => 2026-04-05 01:00:00
+          America/St_Johns => CEIL(TIMESTAMP '2010-11-06 23:30:00-03:30' TO DAY) = DATE '2010-11-07' => true
+          America/St_Johns => FLOOR(TIMESTAMP '2009-10-31 23:30:00-03:30' TO MONTH) = DATE '2009-10-01' => true
+          America/Toronto => CAST(CAST(TIMESTAMP '1919-03-31 00:40:00' AS DATE) AS VARCHAR) => 1919-03-31
+          America/New_York => CAST(TIME_FLOOR(TIMESTAMP '2026-11-01 01:10:00-05:00', 'P1D', '2026-01-01 01:30:00') AS VARCHAR) => 2026-10-31 01:30:00
+          America/New_York => CAST(TIME_FLOOR(TIMESTAMP '2026-03-08 03:10:00', 'P1D', '2026-01-01 02:30:00') AS VARCHAR) => 2026-03-08 03:00:00
+          America/Toronto => CAST(TIMESTAMP '1919-03-31 12:00:00' AS DATE) = DATE '1919-03-31' => true
+          America/Toronto => CAST('1919-03-31' AS DATE) = DATE '1919-03-30' + INTERVAL '1' DAY => true
           Pacific/Chatham => CAST(FLOOR(TIMESTAMP '2026-09-27 03:50:00' TO HOUR) AS VARCHAR) => 2026-09-27 03:45:00
           Pacific/Chatham => CAST(FLOOR(TIMESTAMP '2026-04-05 02:50:00+12:45' TO HOUR) AS VARCHAR) => 2026-04-05 02:45:00
           """)
@@ -100,7 +106,38 @@ class DatesTest {
         .hasMessageContaining("is not a time");
   }
 
-  @KnownBug(id = "N672", failsWith = "2010-11-07")
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          = DATE '2010-11-06' => 5
+          = DATE '2010-11-07' => 10
+          <= DATE '2010-11-06' => 5
+          < DATE '2010-11-07' => 5
+          > DATE '2010-11-06' => 10
+          >= DATE '2010-11-07' => 10
+          = DATE '2010-11-05' + INTERVAL '1' DAY => 5
+          <= TIMESTAMP '2010-11-06 23:30:00-03:30' => 15
+          >= TIMESTAMP '2010-11-06 23:30:00-03:30' => 0
+          >= DATE '2010-11-01' => 15
+          """)
+  void aFilterFindsBothPartsOfADay(String condition, String sum) {
+    tables.zone = "America/St_Johns";
+    tables.with(
+        "night",
+        "s string, n long",
+        "2010-11-07T02:29:00Z 1; 2010-11-07T02:30:30Z 2; 2010-11-07T03:00:00Z 4; 2010-11-07T03:30:00Z 8");
+
+    assertThat(
+            tables.select(
+                "SELECT COALESCE(SUM(n), 0) FROM night WHERE CAST(CAST(s AS TIMESTAMP) AS DATE) "
+                    + condition))
+        .isEqualTo(sum);
+  }
+
+  @Test
   void anHourThatIsRepeatedAfterMidnightBelongsToTheDayOnTheClock() {
     tables.zone = "America/St_Johns";
 

@@ -118,6 +118,7 @@ class ReplacePlanTest {
           REPLACE INTO t OVERWRITE WHERE __time >= '2027-01-05' SELECT * FROM t => a start and a later end
           REPLACE INTO t OVERWRITE WHERE __time BETWEEN '2027-01-05' AND '2027-01-06' SELECT * FROM t => not whole segment buckets
           REPLACE INTO t OVERWRITE WHERE __time < '2027' OR __time >= '2028' SELECT * FROM t => one range of __time
+          REPLACE INTO t OVERWRITE WHERE TIME_FLOOR(__time, 'P1D', NULL, 'America/St_Johns') = '2027-01-05 03:30' SELECT * FROM t => covers 2027-01-05T03:30
           REPLACE INTO t OVERWRITE WHERE k = 1 SELECT * FROM t => Column k not found
           REPLACE INTO t OVERWRITE ALL SELECT * FROM t PARTITIONED BY DAY WHERE k = 1 => must end the statement
           REPLACE INTO t OVERWRITE ALL SELECT * FROM t CLUSTERED BY k UNION ALL SELECT * FROM t => must end the statement

@@ -1,7 +1,6 @@
 package io.varve.query.exec.kernel;
 
 import io.varve.base.ErrorCode;
-import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.query.plan.TimeBuckets;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +12,7 @@ final class TimeFloorKernel implements Kernel {
   private final Cells out;
   private long lastStart;
   private long lastEnd;
+  private long lastFloor;
 
   TimeFloorKernel(Kernel time, TimeBuckets buckets, Cells out) {
     this.time = time;
@@ -29,23 +29,26 @@ final class TimeFloorKernel implements Kernel {
     long[] floors = out.values;
     long start = lastStart;
     long end = lastEnd;
+    long floor = lastFloor;
     for (int row = 0; row < rows; row++) {
       long millis = times[row];
       if ((millis < start || millis >= end) && (dead == null || !dead[row])) {
         moveTo(millis);
         start = lastStart;
         end = lastEnd;
+        floor = lastFloor;
       }
-      floors[row] = start;
+      floors[row] = floor;
     }
     return out;
   }
 
   private void moveTo(long millis) {
     try {
-      Interval bucket = buckets.bucketOf(millis);
-      lastStart = bucket.start();
-      lastEnd = bucket.end();
+      TimeBuckets.Run run = buckets.runOf(millis);
+      lastStart = run.start();
+      lastEnd = run.end();
+      lastFloor = run.floor();
     } catch (ArithmeticException e) {
       throw new VarveException(
           ErrorCode.ARITHMETIC, "Timestamp " + millis + " is too far from 1970 to floor", e);

@@ -202,7 +202,7 @@ public final class Pushdown {
   private static long lastOfPeriod(TimeBuckets buckets, long time) {
     return time > Long.MAX_VALUE / 2
         ? Long.MAX_VALUE
-        : buckets.next(Math.max(time, Long.MIN_VALUE / 2)) - 1;
+        : buckets.divideAfter(Math.max(time, Long.MIN_VALUE / 2)) - 1;
   }
 
   List<ValueFilter> filters(Bindings bindings) {

@@ -111,7 +111,7 @@ public final class ReplaceBinder {
     Expr condition = ExprBinder.ofRows(binding, "OVERWRITE WHERE", time).condition(overwrite);
     long start = Long.MIN_VALUE;
     long end = Long.MAX_VALUE;
-    for (Expr term : Exprs.conjuncts(TimePredicates.simplify(condition))) {
+    for (Expr term : Exprs.conjuncts(TimePredicates.simplify(pinned(condition)))) {
       Interval part = range(term);
       start = Math.max(start, part.start());
       end = Math.min(end, part.end());
@@ -126,6 +126,13 @@ public final class ReplaceBinder {
               .formatted(interval, granularity.name().toLowerCase(Locale.ROOT)));
     }
     return interval;
+  }
+
+  /** In some zones, whether a day is one range of time depends on the day. */
+  private Expr pinned(Expr expr) {
+    return Exprs.isConstant(expr)
+        ? new Expr.Literal(binding.literals().pin(expr))
+        : Exprs.mapChildren(expr, this::pinned);
   }
 
   private Interval range(Expr term) {

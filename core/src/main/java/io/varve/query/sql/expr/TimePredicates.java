@@ -3,6 +3,8 @@ package io.varve.query.sql.expr;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Expr.Compare;
 import io.varve.query.plan.Expr.Compare.Op;
+import io.varve.query.plan.TimeBuckets;
+import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -53,7 +55,7 @@ public final class TimePredicates {
   private static Expr bare(Op op, Expr side, Expr constant) {
     Expr value = Exprs.withoutRelabelling(side);
     Expr bound = value.type() == constant.type() ? constant : new Expr.Cast(constant, value.type());
-    if (!(value instanceof Expr.TimeFloor floor)) {
+    if (!(value instanceof Expr.TimeFloor floor) || !isRange(TimeBuckets.of(floor), bound)) {
       return new Compare(op, value, bound);
     }
     Expr from = firstBoundaryFrom(bound, floor);
@@ -67,6 +69,19 @@ public final class TimePredicates {
           Exprs.and(List.of(bare(Op.GE, floor.time(), from), bare(Op.LT, floor.time(), after)));
       case NE -> new Compare(op, value, bound);
     };
+  }
+
+  /** Whether the times whose floors compare in some way with a constant are one range. */
+  private static boolean isRange(TimeBuckets periods, Expr bound) {
+    if (periods.ordered()) {
+      return true;
+    }
+    if (!(Exprs.withoutRelabelling(bound) instanceof Expr.Literal(Value time))
+        || time.bits() != Math.clamp(time.bits(), Long.MIN_VALUE / 2, Long.MAX_VALUE / 2)) {
+      return false;
+    }
+    return periods.ceil(time.bits()) == periods.divideAfter(time.bits() - 1)
+        && periods.next(time.bits()) == periods.divideAfter(time.bits());
   }
 
   /** The earliest start of one of a floor's periods that is not before a time. */
