@@ -152,6 +152,12 @@ final class BenchCommand implements Callable<Integer> {
       description = "Where stores keep their files, if --dir lacks the room.")
   @Nullable Path storeDir;
 
+  @Option(
+      names = "--saved-hours",
+      description =
+          "Where month keeps its first hour, for later runs with the same seed, rows and partitions.")
+  @Nullable Path savedHours;
+
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")
   Map<String, String> nodeSettings = new LinkedHashMap<>();
 
@@ -267,10 +273,22 @@ final class BenchCommand implements Callable<Integer> {
     }
     return new VarveTarget(events, rig.addresses("router"), rig.addresses("writer"))
         .withoutUndo()
-        .repeatedBy(() -> {
+        .repeatedBy(loadFirst -> {
           S3Server storage = rig.s3().orElseThrow();
           RepeatedHour.fill(
-              rig.cluster().orElseThrow(), storage, events, spec.commandLine().getOut());
+              rig.cluster().orElseThrow(),
+              storage,
+              events,
+              loadFirst,
+              savedHours == null
+                  ? null
+                  : savedHours.resolve(
+                      data.seed
+                          + "-"
+                          + events.layout().rowsPerHour()
+                          + "-"
+                          + events.layout().lanes()),
+              spec.commandLine().getOut());
           storage.limitBandwidth();
         })
         .pacedBy(new DiskRoom(rig.dir(), spec.commandLine().getOut())::await);

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param error why there is no answer, or null if there is one
  * @param commit the snapshot that the answer names, or -1
  * @param rowsSent how many events had been sent when the answer arrived
+ * @param fetched whether the answer says that it waited for object storage
  */
 public record Receipt(
     long due,
@@ -18,10 +19,23 @@ public record Receipt(
     long commit,
     boolean stale,
     boolean partial,
-    int rowsSent) {
+    int rowsSent,
+    boolean fetched) {
 
   /** How the error starts when the client gave up waiting. */
   public static final String NO_ANSWER = "no answer";
+
+  public Receipt(
+      long due,
+      long sent,
+      long done,
+      @Nullable String error,
+      long commit,
+      boolean stale,
+      boolean partial,
+      int rowsSent) {
+    this(due, sent, done, error, commit, stale, partial, rowsSent, false);
+  }
 
   public boolean failed() {
     return error != null;

@@ -155,9 +155,11 @@ final class QueryLoop implements ConnectionPool.Owner<Query> {
     long commit = Long.parseLong(headers.get("X-Varve-Commit", "-1"));
     boolean stale = headers.contains("X-Varve-Stale");
     boolean partial = headers.contains("X-Varve-Live");
+    boolean fetched = headers.contains("X-Varve-Fetched");
     Ledger ledger = shared.ledger();
     var receipt =
-        new Receipt(call.due, call.sent, done, null, commit, stale, partial, ledger.sent());
+        new Receipt(
+            call.due, call.sent, done, null, commit, stale, partial, ledger.sent(), fetched);
     if (router.wentBack(call.seen, commit)) {
       ledger
           .findings()

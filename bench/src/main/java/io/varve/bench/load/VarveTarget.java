@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -48,7 +49,7 @@ public final class VarveTarget implements Target {
   private final Endpoints watcher;
   private final String tablePath;
   private boolean withoutUndo;
-  private @Nullable Runnable repeater;
+  private @Nullable Consumer<Runnable> repeater;
   private Runnable pace = () -> {};
 
   public VarveTarget(Events events, List<URI> routers, List<URI> appenders) {
@@ -68,8 +69,8 @@ public final class VarveTarget implements Target {
     return this;
   }
 
-  /** Names what copies the first hour to the others, which a layout that repeats needs. */
-  public VarveTarget repeatedBy(Runnable copier) {
+  /** Names what fills a layout that repeats. It is given the means to load the first hour. */
+  public VarveTarget repeatedBy(Consumer<Runnable> copier) {
     repeater = copier;
     return this;
   }
@@ -115,10 +116,13 @@ public final class VarveTarget implements Target {
     Layout layout = events.layout();
     int first = layout.repeats() ? layout.thinRows() : 0;
     if (layout.repeats()) {
-      long _ = appendHistory(0, first);
-      long _ =
-          compactHistory(new Interval(layout.historyStart(), layout.historyStart() + Layout.HOUR));
-      Objects.requireNonNull(repeater).run();
+      Objects.requireNonNull(repeater)
+          .accept(() -> {
+            long _ = appendHistory(0, first);
+            long _ =
+                compactHistory(
+                    new Interval(layout.historyStart(), layout.historyStart() + Layout.HOUR));
+          });
     }
     long commit = appendHistory(first, layout.historyRows());
     if (layout.denseRows() > 0) {

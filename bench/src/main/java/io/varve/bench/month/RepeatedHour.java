@@ -2,8 +2,10 @@ package io.varve.bench.month;
 
 import static io.varve.bench.workload.Layout.HOUR;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 
 import io.varve.base.Interval;
+import io.varve.bench.load.Crew;
 import io.varve.bench.meta.MetaUser;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
@@ -12,6 +14,7 @@ import io.varve.bench.rig.VirtualObject;
 import io.varve.bench.workload.Events;
 import io.varve.bench.workload.Layout;
 import io.varve.segment.SegmentSummary;
+import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Rollups;
 import io.varve.timeline.StoredRollup;
@@ -26,10 +29,19 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits shifted copies of the first hour of history as all the others. Workers build that hour's
@@ -40,6 +52,8 @@ public final class RepeatedHour {
   public static final int LEAST_ROWS = 2_000_000;
 
   private static final long DAY = 24 * HOUR;
+  private static final int HOURS_AT_ONCE = 24;
+  private static final int DAYS_AT_ONCE = 2;
   private static final Duration PATIENCE = Duration.ofMinutes(20);
 
   private final MetaUser user;
@@ -49,53 +63,110 @@ public final class RepeatedHour {
   private final PrintWriter out;
   private final long startNanos = System.nanoTime();
 
+  /** Where the objects lie that are copied. */
+  private Path objects;
+
   /** A mapping outlives its file, which the cluster may delete. */
-  private final Map<FileRef, MemorySegment> mapped = new HashMap<>();
+  private final Map<FileRef, MemorySegment> mapped = new ConcurrentHashMap<>();
 
   private RepeatedHour(MetaUser user, S3Server storage, Events events, PrintWriter out) {
     this.user = user;
     this.storage = storage;
     this.out = out;
+    objects = storage.folder();
     table = events.workload().table();
     layout = events.layout();
   }
 
-  /** The first hour must be loaded and compacted, and no other. */
-  public static void fill(LocalCluster cluster, S3Server storage, Events events, PrintWriter out) {
+  /**
+   * Fills the empty table.
+   *
+   * @param loadFirst loads and compacts the first hour
+   * @param saved a folder that keeps that hour from run to run, if any
+   */
+  public static void fill(
+      LocalCluster cluster,
+      S3Server storage,
+      Events events,
+      Runnable loadFirst,
+      @Nullable Path saved,
+      PrintWriter out) {
     MetaUser user = MetaUser.of(cluster);
     try {
       user.awaitSession();
-      new RepeatedHour(user, storage, events, out).fill();
+      new RepeatedHour(user, storage, events, out).fill(loadFirst, saved);
       user.meta().session().drain().join();
     } finally {
       user.vanish();
     }
   }
 
-  private void fill() {
-    long start = layout.historyStart();
-    StoredRollup ofHour = awaitRollup(new Interval(start, start + HOUR));
-    List<SegmentShifter> segments =
-        requireNonNull(withTotals().bucket(start)).committed().stream()
-            .map(entry -> new SegmentShifter(map(entry.stored().file()), entry.stored().summary()))
-            .toList();
-    StoredRollup ofDay = null;
-    for (int hours = 1; hours < layout.historyHours(); hours++) {
-      Interval hour = Rollups.spanOf(start + hours * HOUR, HOUR);
-      copy(segments, hours, hour);
-      copy(ofHour, hour);
-      Interval day = Rollups.spanOf(hour.start(), DAY);
-      if (day.start() >= start && day.end() == hour.end()) {
-        if (ofDay == null) {
-          ofDay = awaitRollup(day);
-        } else {
-          copy(ofDay, day);
-        }
-      }
+  private void fill(Runnable loadFirst, @Nullable Path folder) {
+    SavedHour saved = folder == null ? null : SavedHour.in(folder);
+    if (saved == null) {
+      loadFirst.run();
+    } else {
+      objects = requireNonNull(folder);
     }
+    long start = layout.historyStart();
+    StoredRollup ofHour =
+        saved != null ? saved.ofHour() : awaitRollup(new Interval(start, start + HOUR));
+    List<StoredSegment> originals =
+        saved != null
+            ? saved.segments()
+            : requireNonNull(withTotals().bucket(start)).committed().stream()
+                .map(Entry::stored)
+                .toList();
+    long behind = (start - ofHour.span().start()) / HOUR;
+    List<SegmentShifter> segments =
+        originals.parallelStream()
+            .map(each -> new SegmentShifter(map(each.file()), each.summary(), behind))
+            .toList();
+    // A day's rollup follows its hours at once, or workers would begin on it.
+    Map<Interval, List<Integer>> days =
+        IntStream.range(saved == null ? 1 : 0, layout.historyHours())
+            .boxed()
+            .collect(groupingBy(hours -> Rollups.spanOf(start + hours * HOUR, DAY)));
+    Consumer<Integer> copyHour =
+        hours -> {
+          Interval hour = Rollups.spanOf(start + hours * HOUR, HOUR);
+          copy(segments, hours, hour);
+          copy(ofHour, hour);
+        };
+    Interval history = new Interval(start, start + layout.historyHours() * HOUR);
+    Interval firstDay = Rollups.spanOf(start + DAY - 1, DAY);
+    boolean builds = saved == null && history.encloses(firstDay);
+    if (builds) {
+      sideBySide(requireNonNull(days.remove(firstDay)), HOURS_AT_ONCE, copyHour);
+    }
+    StoredRollup ofDay = builds ? awaitRollup(firstDay) : saved == null ? null : saved.ofDay();
+    if (builds && folder != null) {
+      new SavedHour(originals, ofHour, requireNonNull(ofDay)).save(objects, folder);
+    }
+    sideBySide(
+        days.entrySet(),
+        DAYS_AT_ONCE,
+        day -> {
+          sideBySide(day.getValue(), HOURS_AT_ONCE, copyHour);
+          if (ofDay != null && history.encloses(day.getKey())) {
+            copy(ofDay, day.getKey());
+          }
+        });
     say(
         "copied %d segments to each of %d hours"
             .formatted(segments.size(), layout.historyHours() - 1));
+  }
+
+  /** Each commit waits for object storage. */
+  private static <T> void sideBySide(Collection<T> items, int atOnce, Consumer<T> action) {
+    Queue<T> left = new ConcurrentLinkedQueue<>(items);
+    try (Crew crew = new Crew()) {
+      for (int i = 0; i < atOnce; i++) {
+        crew.start(
+            "copy", () -> Stream.generate(left::poll).takeWhile(Objects::nonNull).forEach(action));
+      }
+      crew.finish();
+    }
   }
 
   private StoredRollup awaitRollup(Interval span) {
@@ -165,7 +236,7 @@ public final class RepeatedHour {
     return mapped.computeIfAbsent(
         ref,
         _ -> {
-          try (FileChannel file = FileChannel.open(storage.folder().resolve(ref.key()))) {
+          try (FileChannel file = FileChannel.open(objects.resolve(ref.key()))) {
             return file.map(
                 FileChannel.MapMode.READ_ONLY, ref.offset(), ref.length(), Arena.ofAuto());
           } catch (IOException e) {

@@ -32,7 +32,7 @@ final class SegmentShifter {
   private static final int TRAILER_BYTES = 4 * Integer.BYTES;
 
   /** Where a long lies in the file, and what an hour adds to it. */
-  private record Field(int position, long step) {}
+  private record Field(int position, long step, boolean isTime) {}
 
   private final MemorySegment file;
   private final SegmentSummary summary;
@@ -41,8 +41,11 @@ final class SegmentShifter {
   private final int headEnd;
   private final MemorySegment middle;
   private final Crc ofMiddle;
+  private final long behind;
 
-  SegmentShifter(MemorySegment file, SegmentSummary summary) {
+  /** Every copy's times, but not its ids, are shifted by {@code behind} hours more. */
+  SegmentShifter(MemorySegment file, SegmentSummary summary, long behind) {
+    this.behind = behind;
     this.file = file;
     this.summary = summary;
     contentsStart = file.get(JAVA_INT_UNALIGNED, file.byteSize() - 3 * Integer.BYTES);
@@ -73,10 +76,10 @@ final class SegmentShifter {
       contents.skip(3 * Integer.BYTES);
       int bounds = contents.skip(2 * Long.BYTES);
       if (column < STEPS.length) {
-        addBounds(bounds, bounds + Long.BYTES, STEPS[column]);
+        addBounds(bounds, bounds + Long.BYTES, STEPS[column], column == 0);
         for (int page = 0; page < pages; page++) {
           int entry = table + page * PAGE_ENTRY_BYTES;
-          addBounds(entry, entry + Long.BYTES, STEPS[column]);
+          addBounds(entry, entry + Long.BYTES, STEPS[column], column == 0);
         }
       }
     }
@@ -87,7 +90,7 @@ final class SegmentShifter {
     RollupShape shape =
         RollupShape.of(contents.nextLong(), contents.nextInts(), contents.nextInts());
     int lane = contents.skip(shape.lanes() * LANE_BYTES) + shape.laneOf(0) * LANE_BYTES;
-    addBounds(lane, lane + 2 * Long.BYTES, HOUR / shape.grainMillis());
+    addBounds(lane, lane + 2 * Long.BYTES, HOUR / shape.grainMillis(), true);
   }
 
   private static int rowsOfBlock(Cursor contents) {
@@ -96,9 +99,9 @@ final class SegmentShifter {
     return rows;
   }
 
-  private void addBounds(int min, int max, long step) {
-    fields.add(new Field(min, step));
-    fields.add(new Field(max, step));
+  private void addBounds(int min, int max, long step, boolean isTime) {
+    fields.add(new Field(min, step, isTime));
+    fields.add(new Field(max, step, isTime));
   }
 
   VirtualObject object(int hours) {
@@ -134,8 +137,8 @@ final class SegmentShifter {
                 + (column < STEPS.length ? summary.rows() * hours * STEPS[column] : 0));
     return new SegmentSummary(
             summary.rows(),
-            summary.minTime() + hours * HOUR,
-            summary.maxTime() + hours * HOUR,
+            summary.minTime() + (hours + behind) * HOUR,
+            summary.maxTime() + (hours + behind) * HOUR,
             summary.keyColumn(),
             summary.slots(),
             summary.layout(),
@@ -151,7 +154,8 @@ final class SegmentShifter {
       boolean inHead = field.position < contentsStart;
       MemorySegment piece = inHead ? head : tail;
       int at = inHead ? field.position : field.position - contentsStart;
-      piece.set(JAVA_LONG_UNALIGNED, at, piece.get(JAVA_LONG_UNALIGNED, at) + hours * field.step);
+      long shift = (hours + (field.isTime ? behind : 0)) * field.step;
+      piece.set(JAVA_LONG_UNALIGNED, at, piece.get(JAVA_LONG_UNALIGNED, at) + shift);
     }
     seal(head, tail);
     return List.of(head, middle, tail);

@@ -139,7 +139,7 @@ public record NodeCounts(List<Node> nodes) {
         total(fresh) / Math.max(1, events));
   }
 
-  private long total(String name) {
+  long total(String name) {
     return (long) ofStores(name).sum();
   }
 

@@ -23,6 +23,7 @@ public record Report(
     Phase timed,
     Map<String, Latency> byQuery,
     Map<String, Latency> inDenseHour,
+    Fetching fetching,
     Latency aroundReplaces,
     Map<String, Long> errors,
     Latency commitDelay,

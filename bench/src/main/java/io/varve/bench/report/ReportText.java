@@ -45,6 +45,7 @@ public final class ReportText {
     report.ladder().forEach(this::step);
     table("in dense hour", report.inDenseHour());
     table("second mix", report.secondMixByQuery());
+    fetching(report.fetching());
     line(
         "p99 of each 5 s: %s",
         report.steadiness().each().stream().map(p99 -> format("%.0f", p99)).collect(joining(" ")));
@@ -59,6 +60,14 @@ public final class ReportText {
     }
     if (!hasRoomForQueries()) {
       table("ms", report.byQuery());
+    }
+  }
+
+  private void fetching(Fetching its) {
+    if (its.requests() > 0) {
+      table("cached", its.cached());
+      table("fetched", its.fetched());
+      line("fetched for queries, a second: %d requests, %d MB", its.requests(), its.megabytes());
     }
   }
 

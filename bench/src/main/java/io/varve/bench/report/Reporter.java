@@ -98,6 +98,7 @@ public final class Reporter {
         layout.denseRows() == 0
             ? Map.of()
             : byQuery(timed, answer -> layout.denseHour().contains(answer.query().from())),
+        fetching(),
         aroundReplaces(),
         errors(),
         commitDelay,
@@ -229,6 +230,21 @@ public final class Reporter {
             latencies.put(
                 its.getFirst().query().shape().name(),
                 Latency.of(its.stream().map(Answer::receipt))));
+    return latencies;
+  }
+
+  private Fetching fetching() {
+    NodeCounts counts = seen.stretches.getFirst().counts();
+    return new Fetching(
+        byQueryAndAll(receipt -> !receipt.fetched()),
+        byQueryAndAll(Receipt::fetched),
+        Math.round(counts.total("varve_store_fetches_total") / timed.seconds()),
+        Math.round(counts.total("varve_store_fetched_bytes_total") / timed.seconds() / 1e6));
+  }
+
+  private Map<String, Latency> byQueryAndAll(Predicate<Receipt> wanted) {
+    Map<String, Latency> latencies = byQuery(timed, answer -> wanted.test(answer.receipt()));
+    latencies.put("all", Latency.of(receipts(timed).filter(wanted)));
     return latencies;
   }
 

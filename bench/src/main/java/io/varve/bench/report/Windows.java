@@ -63,13 +63,15 @@ public final class Windows {
   private static void print(Instant from, List<Receipt> receipts, PrintWriter out) {
     Latency latency = Latency.of(receipts.stream());
     out.printf(
-        "from %s: %d queries, p50 %.1f ms, p99 %.1f ms, failed %d, stale %d, partial %d%n",
+        "from %s: %d queries, p50 %.1f ms, p99 %.1f ms, failed %d, stale %d, partial %d; fetched %d, p99 of the others %.1f ms%n",
         from.truncatedTo(ChronoUnit.SECONDS),
         receipts.size(),
         latency.p50(),
         latency.p99(),
         receipts.stream().filter(Receipt::failed).count(),
         receipts.stream().filter(Receipt::stale).count(),
-        receipts.stream().filter(Receipt::partial).count());
+        receipts.stream().filter(Receipt::partial).count(),
+        receipts.stream().filter(Receipt::fetched).count(),
+        Latency.of(receipts.stream().filter(receipt -> !receipt.fetched())).p99());
   }
 }

@@ -43,6 +43,8 @@ final class S3Bucket {
       Map<String, List<String>> userHeaders,
       @Nullable VirtualObject virtual) {}
 
+  private record Upload(String key, Instant begun, NavigableMap<Integer, Path> parts) {}
+
   /** An object's bytes, which stay readable even if it is deleted. */
   interface Contents extends Closeable {
     void send(long offset, long length, WritableByteChannel out) throws IOException;
@@ -112,7 +114,7 @@ final class S3Bucket {
   private final Path folder;
   private final Path drafts;
   private final NavigableMap<String, Stored> objects = new ConcurrentSkipListMap<>();
-  private final Map<String, NavigableMap<Integer, Path>> uploads = new ConcurrentHashMap<>();
+  private final Map<String, Upload> uploads = new ConcurrentHashMap<>();
 
   S3Bucket(Path folder) throws IOException {
     this.folder = folder;
@@ -155,7 +157,9 @@ final class S3Bucket {
   Reply handle(HttpExchange exchange, String key, byte[] body) throws IOException {
     Map<String, String> query = queryOf(exchange);
     String upload = query.get("uploadId");
-    if (key.isEmpty()) {
+    if (key.isEmpty() && query.containsKey("uploads")) {
+      return listUploads(query.getOrDefault("prefix", ""));
+    } else if (key.isEmpty()) {
       return list(query.getOrDefault("prefix", ""), query.get("continuation-token"));
     } else if (!folder.resolve(key).normalize().startsWith(folder)) {
       return Reply.error(400, "InvalidArgument");
@@ -164,7 +168,7 @@ final class S3Bucket {
     }
     return switch (exchange.getRequestMethod()) {
       case "PUT" -> publish(exchange, key, Files.write(draft(), body));
-      case "POST" -> beginUpload();
+      case "POST" -> beginUpload(key);
       case "DELETE" -> delete(key);
       default -> get(exchange, key);
     };
@@ -256,9 +260,22 @@ final class S3Bucket {
     return Reply.of(200, xml + "</ListBucketResult>");
   }
 
-  private Reply beginUpload() {
+  private Reply listUploads(String prefix) {
+    StringBuilder xml =
+        new StringBuilder("<ListMultipartUploadsResult><IsTruncated>false</IsTruncated>");
+    uploads.forEach((id, upload) -> {
+      if (upload.key.startsWith(prefix)) {
+        xml.append(
+            "<Upload><Key>%s</Key><UploadId>%s</UploadId><Initiated>%s</Initiated></Upload>"
+                .formatted(upload.key, id, upload.begun));
+      }
+    });
+    return Reply.of(200, xml + "</ListMultipartUploadsResult>");
+  }
+
+  private Reply beginUpload(String key) {
     String id = UUID.randomUUID().toString();
-    uploads.put(id, new ConcurrentSkipListMap<>());
+    uploads.put(id, new Upload(key, Instant.now(), new ConcurrentSkipListMap<>()));
     return Reply.of(
         200,
         "<InitiateMultipartUploadResult><UploadId>"
@@ -269,16 +286,16 @@ final class S3Bucket {
   private Reply continueUpload(
       HttpExchange exchange, String key, String id, String part, byte[] body) throws IOException {
     String verb = exchange.getRequestMethod();
-    NavigableMap<Integer, Path> parts = verb.equals("PUT") ? uploads.get(id) : uploads.remove(id);
-    if (parts == null) {
+    Upload upload = verb.equals("PUT") ? uploads.get(id) : uploads.remove(id);
+    if (upload == null) {
       return Reply.error(404, "NoSuchUpload");
     } else if (verb.equals("PUT")) {
-      parts.put(Integer.parseInt(part), Files.write(draft(), body));
+      upload.parts.put(Integer.parseInt(part), Files.write(draft(), body));
       return Reply.of(200, "");
     }
     Path whole = draft();
     try (OutputStream out = Files.newOutputStream(whole)) {
-      for (Path piece : parts.values()) {
+      for (Path piece : upload.parts.values()) {
         Files.copy(piece, out);
         Files.delete(piece);
       }

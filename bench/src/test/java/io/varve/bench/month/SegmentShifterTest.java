@@ -43,7 +43,8 @@ class SegmentShifterTest {
   void aCopyIsByteForByteWhatTheWriterMakesOfTheShiftedRows(int rows) {
     EncodedSegment original = written(rows, 0);
     EncodedSegment later = written(rows, HOURS);
-    var shifter = new SegmentShifter(MemorySegment.ofArray(original.bytes()), original.summary());
+    var shifter =
+        new SegmentShifter(MemorySegment.ofArray(original.bytes()), original.summary(), 0);
 
     var copy = new ByteArrayOutputStream();
     shifter

@@ -12,8 +12,10 @@ import java.util.List;
  * What a scan read, along with the scans merged into it. Rows are those looked at after pruning.
  *
  * @param blocks how many row batches it was given, such as those of fresh rows
+ * @param fetched how many files it had to wait for object storage for
  */
-public record ScanStats(long segments, long blocks, long rawRows, List<ProjectionUse> projections) {
+public record ScanStats(
+    long segments, long blocks, long rawRows, List<ProjectionUse> projections, long fetched) {
   public static final ScanStats NONE = new ScanStats(0, 0, 0, List.of());
 
   /**
@@ -32,6 +34,14 @@ public record ScanStats(long segments, long blocks, long rawRows, List<Projectio
     }
   }
 
+  public ScanStats(long segments, long blocks, long rawRows, List<ProjectionUse> projections) {
+    this(segments, blocks, rawRows, projections, 0);
+  }
+
+  public ScanStats withFetched(long files) {
+    return new ScanStats(segments, blocks, rawRows, projections, files);
+  }
+
   public long projectionRows() {
     return projections.stream().mapToLong(ProjectionUse::rows).sum();
   }
@@ -47,13 +57,18 @@ public record ScanStats(long segments, long blocks, long rawRows, List<Projectio
       all.add(at, new ProjectionUse(use.grainMillis, use.columns, rows));
     }
     return new ScanStats(
-        segments + other.segments, blocks + other.blocks, rawRows + other.rawRows, all);
+        segments + other.segments,
+        blocks + other.blocks,
+        rawRows + other.rawRows,
+        all,
+        fetched + other.fetched);
   }
 
   public void write(ByteBuf out) {
     Wire.writeVarLong(out, segments);
     Wire.writeVarLong(out, blocks);
     Wire.writeVarLong(out, rawRows);
+    Wire.writeVarLong(out, fetched);
     Wire.writeVarInt(out, projections.size());
     for (ProjectionUse use : projections) {
       Wire.writeVarLong(out, use.grainMillis);
@@ -67,6 +82,7 @@ public record ScanStats(long segments, long blocks, long rawRows, List<Projectio
     long segments = Wire.readVarLong(in);
     long blocks = Wire.readVarLong(in);
     long rawRows = Wire.readVarLong(in);
+    long fetched = Wire.readVarLong(in);
     List<ProjectionUse> projections = new ArrayList<>();
     for (int left = Wire.readCount(in); left > 0; left--) {
       long grainMillis = Wire.readVarLong(in);
@@ -75,6 +91,6 @@ public record ScanStats(long segments, long blocks, long rawRows, List<Projectio
       Arrays.setAll(columns, _ -> Wire.readVarInt(in));
       projections.add(new ProjectionUse(grainMillis, List.of(columns), rows));
     }
-    return new ScanStats(segments, blocks, rawRows, projections);
+    return new ScanStats(segments, blocks, rawRows, projections, fetched);
   }
 }

@@ -61,7 +61,8 @@ final class CompoundQuery implements PlanRunner {
             snapshot.timeline().commit(),
             snapshot.stale(),
             partial,
-            parts.stream().map(Explanation.Part::answer).mapToLong(SqlResult::rowsRead).sum());
+            parts.stream().map(Explanation.Part::answer).mapToLong(SqlResult::rowsRead).sum(),
+            parts.stream().mapToLong(part -> part.answer().stats().fetched()).sum());
     return last.explain() ? Explanation.of(last, result, parts, query, startNanos) : result;
   }
 

@@ -86,7 +86,8 @@ final class Explanation {
         result.commit(),
         result.stale(),
         result.partial(),
-        result.rowsRead());
+        result.rowsRead(),
+        result.fetched());
   }
 
   private static Map<String, Object> facts(

@@ -124,6 +124,10 @@ final class QueryEndpoint {
     if (result.partial()) {
       headers.put("X-Varve-Live", "partial");
     }
+    // What stores lack depends on other tenants' queries.
+    if (result.fetched() > 0 && call.tenant() == null) {
+      headers.put("X-Varve-Fetched", Long.toString(result.fetched()));
+    }
     if (call.layout().names()) {
       headers.put("X-Druid-SQL-Header-Included", "yes");
     }

@@ -9,6 +9,7 @@ import java.util.List;
  * A whole answer, and what is known of the snapshot that it came from.
  *
  * @param rowsRead the raw and the pre-aggregated rows that stores looked at
+ * @param fetched the files for which they had to wait for object storage
  */
 record SqlResult(
     List<Column> columns,
@@ -16,7 +17,14 @@ record SqlResult(
     long commit,
     boolean stale,
     boolean partial,
-    long rowsRead) {
+    long rowsRead,
+    long fetched) {
+
+  /** One that no store was asked for. */
+  SqlResult(List<Column> columns, RowBatch rows, long commit, boolean stale) {
+    this(columns, rows, commit, stale, false, 0, 0);
+  }
+
   static long rowsRead(Answer answer) {
     return answer.stats().rawRows() + answer.stats().projectionRows();
   }

@@ -201,8 +201,7 @@ final class SqlService {
     RowBatch rows =
         LocalStages.run(
             plan, 0, systemRows(plan.source(), timeline, execution), execution.limits());
-    SqlResult result =
-        new SqlResult(plan.columns(), rows, timeline.commit(), runner.stale(), false, 0);
+    SqlResult result = new SqlResult(plan.columns(), rows, timeline.commit(), runner.stale());
     return plan.explain()
         ? Explanation.of(plan, result, List.of(), execution.query, execution.startNanos)
         : result;
@@ -334,7 +333,8 @@ final class SqlService {
               answer.commit(),
               answer.stale(),
               answer.partial(),
-              SqlResult.rowsRead(answer));
+              SqlResult.rowsRead(answer),
+              answer.stats().fetched());
       if (!plan.explain()) {
         return result;
       }

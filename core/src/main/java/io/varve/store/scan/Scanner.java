@@ -128,6 +128,7 @@ final class Scanner {
     ScanWork work = new ScanWork(image, request, select, scan, caching, layout);
     Pieces pieces = work.pieces();
     lease.reads(pieces.files());
+    int fetched = pieces.lacking().size();
     if (pieces.metParts() && request.view() == null && select.select().grouped()) {
       ahead.observe(request, stage.id(), select, image);
     }
@@ -154,7 +155,8 @@ final class Scanner {
             layout.observe(done.stats());
           }
           long ranNanos = env.loop().nanos() - ticket.waitedNanos() - ranFromNanos;
-          return new ScanReply.Scanned(work.coverage(), partial, done.stats(), result, ranNanos);
+          return new ScanReply.Scanned(
+              work.coverage(), partial, done.stats().withFetched(fetched), result, ranNanos);
         });
   }
 
