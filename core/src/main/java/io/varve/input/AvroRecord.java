@@ -68,6 +68,13 @@ final class AvroRecord {
       case UNION -> read(schema.getTypes().get(in.readIndex()), place, depth + 1);
       case RECORD -> {
         require(place, FieldPaths::isObject);
+        if (place != null) {
+          row.recordKeys()
+              .checkType(
+                  place,
+                  schema,
+                  () -> schema.getFields().stream().map(Schema.Field::name).toList());
+        }
         for (Schema.Field field : schema.getFields()) {
           read(field.schema(), place == null ? null : place.member(field.name()), depth + 1);
         }

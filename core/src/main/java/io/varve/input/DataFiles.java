@@ -1,18 +1,24 @@
 package io.varve.input;
 
 import io.varve.base.ErrorCode;
+import io.varve.base.Mappers;
 import io.varve.base.VarveException;
 import io.varve.objects.Lake;
 import io.varve.objects.LakeFolder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /** Tells a folder's files of rows from what their writers leave beside them. */
 public final class DataFiles {
@@ -39,6 +45,13 @@ public final class DataFiles {
       List.of("_delta_log/", ".hoodie/", "_spark_metadata/", "metadata/");
 
   private static final int LOG_FILES_SEEN = 1_000;
+
+  /** What Hadoop, Spark and Hive keep while they write, and remove once they have finished. */
+  private static final Pattern IN_PROGRESS =
+      Pattern.compile(
+          "(.*/)?(_temporary|__magic[^/]*|\\.(spark|hive)-staging[^/]*)/.*|.*\\._COPYING_");
+
+  private static final int MAX_MANIFEST_BYTES = 32 << 20;
 
   /** A file that an export wrote, in an attempt under some lock. */
   public record Exported(String folder, String export, long lock) {
@@ -78,10 +91,16 @@ public final class DataFiles {
           ErrorCode.TOO_LARGE,
           "%s holds over %,d files: name a smaller folder".formatted(folder.uri(), MAX_FILES));
     }
-    Set<String> names = all.stream().map(LakeFolder.Version::name).collect(Collectors.toSet());
-    all.forEach(file -> check(folder, file.name(), names));
+    Map<String, LakeFolder.Version> byName =
+        all.stream().collect(Collectors.toMap(LakeFolder.Version::name, file -> file));
+    all.forEach(file -> check(folder, file.name(), byName.keySet()));
     requireNoTableAbove(lake, folder.target());
     List<LakeFolder.Version> data = all.stream().filter(file -> holdsRows(file.name())).toList();
+    data.stream()
+        .filter(file -> Exported.of(file.name()) != null)
+        .collect(Collectors.groupingBy(file -> folderOf(file.name())))
+        .forEach((place, parts) ->
+            requireAsListed(folder, Objects.requireNonNull(byName.get(place + MANIFEST)), parts));
     if (data.isEmpty()) {
       throw VarveException.badInput("There is no file of rows at or under " + folder.uri());
     }
@@ -140,6 +159,11 @@ public final class DataFiles {
 
   private static void check(LakeFolder folder, String name, Set<String> names) {
     requireNoLog(folder.uriOf(name));
+    if (IN_PROGRESS.matcher(name).matches()) {
+      throw VarveException.badInput(
+          folder.uriOf(name)
+              + " shows that a write to this folder did not finish, so rows may be missing. Wait for it or, if it was given up, delete what it left");
+    }
     Exported exported = holdsRows(name) ? Exported.of(name) : null;
     if (exported == null) {
       return;
@@ -157,12 +181,47 @@ public final class DataFiles {
     }
   }
 
+  private static String folderOf(String name) {
+    return name.substring(0, name.lastIndexOf('/') + 1);
+  }
+
+  /** A copy of an export may lack some parts, or have another export's among them. */
+  private static void requireAsListed(
+      LakeFolder folder, LakeFolder.Version manifest, List<LakeFolder.Version> parts) {
+    SortedMap<String, Long> unseen = sizesIn(folder, manifest);
+    for (LakeFolder.Version part : parts) {
+      if (!Objects.equals(unseen.remove(part.name()), part.size())) {
+        throw VarveException.badInput(
+            "%s is not in the %s beside it, or has another size there: copy the export again, to an empty folder"
+                .formatted(folder.uriOf(part.name()), MANIFEST));
+      }
+    }
+    if (!unseen.isEmpty()) {
+      throw VarveException.badInput(
+          "%s is missing, though its export's %s lists it"
+              .formatted(folder.uriOf(unseen.firstKey()), MANIFEST));
+    }
+  }
+
+  private static SortedMap<String, Long> sizesIn(LakeFolder folder, LakeFolder.Version manifest) {
+    byte[] text = folder.read(manifest, 0, (int) Math.min(manifest.size(), MAX_MANIFEST_BYTES));
+    SortedMap<String, Long> sizes = new TreeMap<>();
+    try {
+      for (JsonNode each : Mappers.JSON.readTree(text).path("files")) {
+        sizes.put(
+            folderOf(manifest.name()) + each.path("path").asString(), each.path("bytes").asLong());
+      }
+    } catch (JacksonException _) {
+      throw VarveException.badInput(folder.uriOf(manifest.name()) + " is damaged or cut short");
+    }
+    return sizes;
+  }
+
   /** Hadoop's rule, by which a partition's folder may start with an underscore too. */
   private static boolean holdsRows(String name) {
     List<String> steps = List.of(name.split("/", -1));
     return !steps.getLast().equals(MANIFEST)
         && !name.endsWith("_$folder$")
-        && !name.endsWith("._COPYING_")
         && steps.stream()
             .noneMatch(
                 step -> step.startsWith(".") || (step.startsWith("_") && !step.contains("=")));

@@ -35,14 +35,14 @@ final class JsonRowReader {
 
   private final PlainJsonReader plain;
 
-  private final @Nullable MisspelledKeys keys;
+  private final MisspelledKeys keys;
 
-  /** For records that are judged one by one, where a sparse one cannot be told from a slip. */
+  /** For records that are judged one by one. */
   JsonRowReader(RowAssembler row) {
-    this(row, null);
+    this(row, row.recordKeys());
   }
 
-  JsonRowReader(RowAssembler row, @Nullable MisspelledKeys keys) {
+  JsonRowReader(RowAssembler row, MisspelledKeys keys) {
     this.row = row;
     this.keys = keys;
     plain = new PlainJsonReader(row, keys);
@@ -132,7 +132,7 @@ final class JsonRowReader {
       FieldPaths member = object.member(name);
       if (member != null) {
         known.add(name);
-      } else if (keys != null) {
+      } else {
         MisspelledKeys.Suspect suspect = keys.suspect(object, name);
         if (suspect != null) {
           suspects.add(suspect);
@@ -141,11 +141,7 @@ final class JsonRowReader {
       parser.nextToken();
       readValue(parser, member);
     }
-    if (keys != null) {
-      for (MisspelledKeys.Suspect each : suspects) {
-        keys.saw(each, known);
-      }
-    }
+    suspects.forEach(each -> keys.saw(each, known));
   }
 
   private void readField(JsonParser parser, JsonToken token, int column) {

@@ -2,16 +2,21 @@ package io.varve.input;
 
 import io.varve.schema.FieldPaths;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the keys of a batch of JSON that stand in the place of one which the table reads, and are a
  * slip away from it. Rows are often sparse, so a key is cleared if any row has both.
+ *
+ * <p>A stream's record must be judged by itself, where {@code user_ip} may well be no slip for
+ * {@code user_id}. There a key is suspect only if it differs in just its case and word breaks.
  */
 final class MisspelledKeys {
   private static final int MAX_REMEMBERED = 4_000;
@@ -27,6 +32,11 @@ final class MisspelledKeys {
       this.meant = meant;
     }
 
+    private String complaint() {
+      return "it has %s but no %s: correct the key or, if it is another field, give %2$s as null or add a column for %1$s"
+          .formatted(BadValue.quote(written), BadValue.quote(meant));
+    }
+
     boolean isCleared() {
       return cleared;
     }
@@ -34,13 +44,38 @@ final class MisspelledKeys {
 
   private record Key(FieldPaths object, String name) {}
 
-  private final LongSupplier line;
+  private final @Nullable LongSupplier line;
   private final Map<Key, @Nullable Suspect> judged = new HashMap<>();
   private final Map<String, String> looseNames = new HashMap<>();
   private final SequencedMap<Suspect, Long> firstLinesAlone = new LinkedHashMap<>();
 
-  MisspelledKeys(LongSupplier line) {
+  private final IdentityHashMap<FieldPaths, Object> lastTypes = new IdentityHashMap<>();
+
+  private MisspelledKeys(@Nullable LongSupplier line) {
     this.line = line;
+  }
+
+  static MisspelledKeys ofBatch(LongSupplier line) {
+    return new MisspelledKeys(line);
+  }
+
+  static MisspelledKeys ofRecords() {
+    return new MisspelledKeys(null);
+  }
+
+  /** Checks the fields of an Avro record or a Protobuf message, unless it has just done so. */
+  void checkType(FieldPaths object, Object type, Supplier<List<String>> fields) {
+    if (type.equals(lastTypes.get(object))) {
+      return;
+    }
+    List<String> names = fields.get();
+    for (String name : names) {
+      Suspect suspect = object.member(name) == null ? suspect(object, name) : null;
+      if (suspect != null) {
+        saw(suspect, names);
+      }
+    }
+    lastTypes.put(object, type);
   }
 
   /** For a name that is no member of the object. */
@@ -60,7 +95,7 @@ final class MisspelledKeys {
     String written = ColumnNames.loosely(name);
     for (String member : object.members().keySet()) {
       String meant = looseNames.computeIfAbsent(member, ColumnNames::loosely);
-      if (written.equals(meant) || ColumnNames.isSlip(written, meant)) {
+      if (written.equals(meant) || (line != null && ColumnNames.isSlip(written, meant))) {
         return new Suspect(name, member);
       }
     }
@@ -69,7 +104,11 @@ final class MisspelledKeys {
 
   /** Notes that an object of the current row had a suspect, and these known keys. */
   void saw(Suspect suspect, List<String> known) {
-    if (known.contains(suspect.meant)) {
+    if (line == null) {
+      if (!known.contains(suspect.meant)) {
+        throw new BadValue(suspect.complaint());
+      }
+    } else if (known.contains(suspect.meant)) {
       suspect.cleared = true;
       firstLinesAlone.remove(suspect);
     } else if (!suspect.cleared && firstLinesAlone.size() <= MAX_REMEMBERED) {
@@ -80,11 +119,7 @@ final class MisspelledKeys {
   void requireNone() {
     Map.Entry<Suspect, Long> first = firstLinesAlone.firstEntry();
     if (first != null) {
-      throw BatchReader.badLine(
-          first.getValue(),
-          "it has %s but no %s: correct the key or, if it is another field, give %2$s as null or add a column for %1$s"
-              .formatted(
-                  BadValue.quote(first.getKey().written), BadValue.quote(first.getKey().meant)));
+      throw BatchReader.badLine(first.getValue(), first.getKey().complaint());
     }
   }
 }

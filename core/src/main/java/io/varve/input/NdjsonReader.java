@@ -18,7 +18,7 @@ final class NdjsonReader {
   private final Rows objects;
   private byte[] buffer = new byte[FIRST_BUFFER_BYTES];
   private long line;
-  private final MisspelledKeys keys = new MisspelledKeys(() -> line);
+  private final MisspelledKeys keys = MisspelledKeys.ofBatch(() -> line);
 
   NdjsonReader(RowAssembler row, long firstLine) {
     objects = new JsonRowReader(row, keys)::add;

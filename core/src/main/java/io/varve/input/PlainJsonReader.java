@@ -64,7 +64,7 @@ final class PlainJsonReader {
   }
 
   private final RowAssembler row;
-  private final @Nullable MisspelledKeys keys;
+  private final MisspelledKeys keys;
   private final Members top;
   private int rememberedNames;
 
@@ -73,7 +73,7 @@ final class PlainJsonReader {
   private char[] text = new char[64];
   private int textLength;
 
-  PlainJsonReader(RowAssembler row, @Nullable MisspelledKeys keys) {
+  PlainJsonReader(RowAssembler row, MisspelledKeys keys) {
     this.keys = keys;
     this.row = row;
     top = new Members(row.paths());
@@ -134,7 +134,7 @@ final class PlainJsonReader {
 
   private Field unknown(Members object, String name) {
     Field field = new Field(null);
-    field.suspect = keys == null ? null : keys.suspect(object.paths, name);
+    field.suspect = keys.suspect(object.paths, name);
     if (rememberedNames < MAX_REMEMBERED_NAMES) {
       object.fields.put(name, field);
       rememberedNames++;

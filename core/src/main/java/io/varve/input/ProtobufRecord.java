@@ -31,6 +31,9 @@ final class ProtobufRecord {
   }
 
   void readMessage(Descriptor type, ByteString bytes, FieldPaths object) throws IOException {
+    row.recordKeys()
+        .checkType(
+            object, type, () -> type.getFields().stream().map(FieldDescriptor::getName).toList());
     Map<String, MapValue> lastByPath = new LinkedHashMap<>();
     ProtobufFields fields;
     try {

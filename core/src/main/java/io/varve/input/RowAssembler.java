@@ -39,6 +39,7 @@ final class RowAssembler {
 
   private final List<String> fieldNames;
   private final FieldPaths paths;
+  private final MisspelledKeys recordKeys = MisspelledKeys.ofRecords();
   private int[] required;
   private final ColumnType[] types;
   private final @Nullable Decimal[] decimals;
@@ -121,6 +122,10 @@ final class RowAssembler {
   /** What the input calls each column. */
   List<String> fieldNames() {
     return fieldNames;
+  }
+
+  MisspelledKeys recordKeys() {
+    return recordKeys;
   }
 
   FieldPaths paths() {

@@ -46,6 +46,9 @@ public final class RowFile {
   private static final Pattern OTHER_ARCHIVE =
       Pattern.compile("PK\\x03\\x04|\\x28\\xb5\\x2f\\xfd|BZh\\d1AY|\\xfd7zXZ");
 
+  /** Names of formats in which even no rows take some bytes. */
+  private static final Pattern NEVER_EMPTY = Pattern.compile("(?is).*\\.(parquet|parq|pq|gz)");
+
   /** A slice's rows, and which of the table's columns it names, if only for nulls. */
   public record Rows(RowBatch batch, Set<Integer> named) {}
 
@@ -174,6 +177,9 @@ public final class RowFile {
 
   private void read() throws IOException {
     ByteSource source = part.file();
+    if (source.size() == 0 && NEVER_EMPTY.matcher(file).matches()) {
+      throw VarveException.badInput("it has no bytes, so its writer did not finish");
+    }
     byte[] magic = source.read(0, (int) Math.min(source.size(), PARQUET.length()));
     if (new String(magic, StandardCharsets.ISO_8859_1).equals(PARQUET)) {
       readParquet(part);

@@ -8,6 +8,7 @@ import io.varve.objects.LakeFolder;
 import io.varve.objects.LakeLocations;
 import io.varve.objects.MemoryLake;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,9 +25,7 @@ final class DataFilesTest {
             dataAmong(
                 "_SUCCESS",
                 ".a.crc",
-                "_temporary/0/a",
                 "d=1_$folder$",
-                "b._COPYING_",
                 "manifest.json",
                 "d=1/_metadata",
                 "d=1/000000_0",
@@ -43,6 +42,10 @@ final class DataFilesTest {
     "_spark_metadata/0, a log says",
     "d=1/_committed_4711, a log says",
     "_started_4711, a log says",
+    "_temporary/0/a, a write to this folder did not finish",
+    "d=1/.spark-staging-7f/a, a write to this folder did not finish",
+    "__magic_job-7/a.pending, a write to this folder did not finish",
+    "b._COPYING_, a write to this folder did not finish",
     "part-00000-varve-1f-7-2.zstd.parquet, did not finish",
     "x/part-00000-varve-r1f-7-2.zstd.parquet, may not write"
   })
@@ -50,6 +53,40 @@ final class DataFilesTest {
     assertThatThrownBy(() -> dataAmong("a.parquet", "x/manifest.json", name))
         .hasMessageContaining(name)
         .hasMessageContaining(why);
+  }
+
+  @Test
+  void soIsAnExportThatDiffersFromItsManifest() {
+    MemoryLake.Folder folder = new MemoryLake().open("lake");
+    var export = new DataFiles.Exported("", "1f", 7);
+    folder.put(
+        "x/manifest.json",
+        "{\"files\": [{\"path\": \"%s\", \"bytes\": 3}, {\"path\": \"%s\", \"bytes\": 4}]}"
+            .formatted(export.name(2, 0), export.name(2, 1))
+            .getBytes(StandardCharsets.UTF_8));
+    folder.put("x/" + export.name(2, 0), new byte[3]);
+    assertThatThrownBy(() -> DataFiles.in(_ -> folder, "lake"))
+        .hasMessageContaining(export.name(2, 1) + " is missing");
+
+    folder.put("x/" + export.name(2, 1), new byte[2]);
+    assertThatThrownBy(() -> DataFiles.in(_ -> folder, "lake"))
+        .hasMessageContaining("another size");
+
+    folder.put("x/" + export.name(2, 1), new byte[4]);
+    assertThat(DataFiles.in(_ -> folder, "lake")).hasSize(2);
+
+    folder.put("x/" + export.name(3, 0), new byte[3]);
+    assertThatThrownBy(() -> DataFiles.in(_ -> folder, "lake"))
+        .hasMessageContaining(export.name(3, 0) + " is not in");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"part-0.snappy.parquet", "a.csv.gz"})
+  void aFileOfNoBytesIsRefusedIfItsFormatNeedsSome(String name, @TempDir Path root)
+      throws IOException {
+    Path file = Files.createFile(root.resolve(name));
+    assertThatThrownBy(() -> RowFile.slice(file, Inputs.SCHEMA, TimeWindow.ANY, (_, _) -> {}))
+        .hasMessageContaining(name + ": it has no bytes");
   }
 
   @Test

@@ -97,6 +97,11 @@ class ProtobufRecordTest {
   }
 
   @Test
+  void aFieldThatDiffersFromAColumnsOnlyInCaseIsRejected() throws Exception {
+    assertThat(read(click("item {a: 1}"), "$.item.A")).asString().contains("has 'a' but no 'A'");
+  }
+
+  @Test
   void messageIndexesWithoutZigzagAreRejected() {
     TimeSpec time = new TimeSpec("ts", TimeSpec.Format.MILLIS);
     var table =

@@ -1,0 +1,43 @@
+package io.varve.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.known.KnownBug;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A stream's records with keys that are nearly a column's. */
+final class RecordKeysTest {
+  private final RecordReader reader = new RecordReader(Inputs.SCHEMA);
+
+  private String complaint(String fields) {
+    return reader.add(("{\"ts\": 5, " + fields + "}").getBytes(UTF_8), null);
+  }
+
+  @Test
+  void anotherCaseIsRejectedWhateverRecordsCameBefore() {
+    assertThat(complaint("\"userId\": 1")).contains("has 'userId' but no 'user_id'");
+    assertThat(complaint("\"userId\": 1, \"user_id\": 2")).isNull();
+    assertThat(complaint("\"userId\": 1")).contains("has 'userId' but no 'user_id'");
+    assertThat(complaint("\"user_ip\": 1")).isNull();
+    assertThat(reader.finish().rows()).isEqualTo(2);
+  }
+
+  @Test
+  void soIsItInAvro() {
+    var schema =
+        new AvroSchema(
+            """
+            {"type": "record", "name": "C", "fields": [{"name": "ts", "type": "long"}, {"name": "UserID", "type": "long"}]}
+            """,
+            List.of());
+    assertThat(reader.add(new byte[] {0, 0, 0, 0, 1, 10, 2}, schema))
+        .contains("has 'UserID' but no");
+  }
+
+  @KnownBug(id = "N963", failsWith = "the complaint about the slip")
+  void aKeyWithAWrongLetterIsRejected() {
+    assertThat(complaint("\"prize\": 1")).as("the complaint about the slip").isNotNull();
+  }
+}
