@@ -1,6 +1,5 @@
 package io.varve.store;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.varve.base.Budget;
@@ -91,9 +90,7 @@ public final class StoreNode implements RoleNode {
             cores,
             lanes,
             LivePace.of(config),
-            new SlotMeter(
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
-                    ::getProcessCpuTime),
+            new SlotMeter(ManagementFactory.getThreadMXBean()::getThreadCpuTime),
             bounds(node, lanes));
     store = new Store(config.name(), env, layouts(memory, cores), node.rpcServer());
     store.export(node.metrics());

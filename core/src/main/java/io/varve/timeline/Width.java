@@ -10,8 +10,8 @@ import io.varve.schema.Slots;
  * stores as a shard has copies. It affects speed alone. All three counts are powers of two.
  *
  * @param next the groups that stores are to prepare for. The leader switches once they have.
- * @param stored the groups that the table's size alone calls for. Old hours are divided by these,
- *     so that a passing load rewrites none.
+ * @param stored the most groups that the table's size or a lasting load has called for. Old hours
+ *     are divided by these, so that a passing load rewrites none, and a daily one does so once.
  * @param anchor one anchor. The others have the same position in their groups.
  */
 public record Width(int groups, int next, int stored, int anchor) {

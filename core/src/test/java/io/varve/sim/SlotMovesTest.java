@@ -8,6 +8,7 @@ import io.varve.router.scatter.Answer;
 import io.varve.schema.Shards;
 import io.varve.schema.Slots;
 import io.varve.store.Store;
+import io.varve.timeline.Assignment;
 import io.varve.timeline.Width;
 import io.varve.timeline.command.Command;
 import java.util.List;
@@ -151,6 +152,31 @@ final class SlotMovesTest {
       assertThat(script.cluster.table().width().groups()).isEqualTo(groups);
       assertThat(script.ask(1, Question.EVERYTHING).nodes().size() > 1).isEqualTo(groups > 1);
     }
+  }
+
+  @Test
+  void aTableWidensWithoutItsBusyStoresTakingInAnyRowAgain() {
+    changeWidthTo(1);
+    List<String> busy =
+        script.cluster.meta.timeline().placement().stream()
+            .filter(store -> !script.cluster.table().width().shareOf(store.followed()).isEmpty())
+            .map(Assignment::store)
+            .toList();
+    Network.Gate polls = script.hold(LiveApi.POLL.name(), message -> busy.contains(message.to()));
+
+    changeWidthTo(Slots.COUNT);
+
+    polls.open();
+    script.commitLiveRows();
+    script.watch(6_000, 110);
+  }
+
+  private void changeWidthTo(int groups) {
+    Width from = script.cluster.table().width();
+    script.cluster.apply(
+        new Command.SetWidth(Table.NAME, from, new Width(from.groups(), groups, 1, 9)));
+    script.watch(4_000, 110);
+    assertThat(script.cluster.table().width().groups()).isEqualTo(groups);
   }
 
   @Test

@@ -120,7 +120,7 @@ public final class Balancer {
       return;
     }
     if (widths == null) {
-      widths = new Widths(loop, narrowFrom, timeline.commit());
+      widths = new Widths(loop, copies, narrowFrom, timeline.commit());
     }
     int placedBefore = placements;
     Map<String, CompletableFuture<@Nullable SlotLoad>> asked = new TreeMap<>();

@@ -5,6 +5,7 @@ import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.TableView;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 
 /** What one table holds, and what it costs one copy of each slot. */
@@ -14,13 +15,16 @@ final class TableLoad {
     final double[] freshRows = new double[Slots.COUNT];
     final double[] scanCores = new double[Slots.COUNT];
     private final double memorySeconds;
+    private double latestWeight;
 
     Rates(Duration memory) {
       memorySeconds = (double) memory.toSeconds();
     }
 
     private void pass(Duration elapsed) {
-      double kept = Math.exp(-(double) elapsed.toMillis() / 1e3 / memorySeconds);
+      double seconds = (double) elapsed.toMillis() / 1e3;
+      double kept = Math.exp(-seconds / memorySeconds);
+      latestWeight = (1 - kept) / seconds;
       for (int slot = 0; slot < Slots.COUNT; slot++) {
         freshRows[slot] *= kept;
         scanCores[slot] *= kept;
@@ -28,8 +32,8 @@ final class TableLoad {
     }
 
     private void add(int slot, double rows, double scanNanos) {
-      freshRows[slot] += rows / memorySeconds;
-      scanCores[slot] += scanNanos / 1e9 / memorySeconds;
+      freshRows[slot] += rows * latestWeight;
+      scanCores[slot] += scanNanos / 1e9 * latestWeight;
     }
   }
 
@@ -37,7 +41,7 @@ final class TableLoad {
   final Rates steady = new Rates(SlotWeights.MEMORY);
 
   /** For giving the table more stores, which cannot. */
-  final Rates recent = new Rates(Duration.ofSeconds(8));
+  final Rates recent = new Rates(Duration.ofSeconds(3));
 
   /** Each segment's bytes are shared equally among its slots. */
   final double[] storedBytes = new double[Slots.COUNT];
@@ -50,6 +54,10 @@ final class TableLoad {
 
   TableView table() {
     return table;
+  }
+
+  double bytes() {
+    return Arrays.stream(storedBytes).sum();
   }
 
   void pass(Duration elapsed) {

@@ -12,10 +12,8 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.Width;
 import io.varve.timeline.command.Command;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -25,38 +23,34 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives each table the {@link Width} that it needs, during one leader's term. A change is first
- * announced, and made once stores have loaded their new shares, however long that takes. The
- * figures are explained in journal/table-widths.md.
+ * announced, and made once stores have loaded their new shares, however long that takes.
  */
 final class Widths {
   private static final Logger LOG = LoggerFactory.getLogger(Widths.class);
 
-  /** A group may cost each of its stores this much. Even a store of one core can exceed it. */
-  private static final double GROUP_SCAN_CORES = 0.4;
-
-  private static final double GROUP_ROWS_A_SECOND = 100_000;
-
   /**
-   * A table is spread by its size until it is on every store, so that all can share a long scan.
+   * A table is narrowed once fewer groups could have carried twice its load for this long. Its old
+   * hours are divided by a width that it still needs after this long.
    */
-  private static final double GROUP_BYTES = 1L << 30;
-
-  /** Beyond that, more groups only even out the disks. */
-  private static final double LARGE_GROUP_BYTES = 16L << 30;
-
-  /** A table is narrowed once fewer groups could have carried twice its load for this long. */
   private static final Duration CALM = Duration.ofMinutes(2);
 
+  /**
+   * What is known of a table's present width.
+   *
+   * @param neededAtNanos when it was last needed. A table that is new in this term never has.
+   */
+  private record Held(long sinceNanos, long neededAtNanos) {}
+
   private final Clock clock;
+  private final int copies;
   private final int narrowFrom;
   private final long firstCommit;
-
-  /** When each table last needed its width. One that is new in this term never has. */
-  private Map<Long, Long> neededAtNanos = Map.of();
+  private Map<Long, Held> held = Map.of();
 
   /** With fewer stores than {@code narrowFrom}, tables only grow. */
-  Widths(Clock clock, int narrowFrom, long firstCommit) {
+  Widths(Clock clock, int copies, int narrowFrom, long firstCommit) {
     this.clock = clock;
+    this.copies = copies;
     this.narrowFrom = narrowFrom;
     this.firstCommit = firstCommit;
   }
@@ -65,68 +59,55 @@ final class Widths {
   List<Command> steps(
       Timeline timeline, Collection<TableLoad> loads, Map<String, SlotLoad> reports) {
     List<Node> stores = StoreApi.stores(timeline);
+    GroupCounts counts = new GroupCounts(loads, stores.size(), copies);
+    Anchors anchors = new Anchors(timeline);
+    boolean narrows = stores.size() >= narrowFrom;
     long now = clock.nanos();
-    Map<Long, Long> needed = new HashMap<>();
+    Map<Long, Held> stillHeld = new HashMap<>();
     List<Command> steps = new ArrayList<>();
     for (TableLoad load : loads) {
       TableView table = load.table();
       Width width = table.width();
-      int stored = groupsForSize(load, stores.size());
-      int least = Math.max(stored, groupsForWork(load, 1));
-      int ample = Math.max(stored, groupsForWork(load, 2));
-      long never = table.id() > firstCommit ? now - CALM.toNanos() : now;
-      long neededAt = ample >= width.groups() ? now : neededAtNanos.getOrDefault(table.id(), never);
-      boolean calm = now - neededAt >= CALM.toNanos() && stores.size() >= narrowFrom;
-      needed.put(table.id(), width.changing() ? now : neededAt);
-      int next = Math.max(least, calm && !width.changing() ? ample : width.next());
+      int atRest = narrows ? counts.atRest(load) : counts.forSize(load);
+      int least = Math.max(atRest, counts.forWork(load, 1));
+      int ample = Math.max(atRest, counts.forWork(load, 2));
+      Held own = heldNow(table, ample >= width.groups(), now);
+      stillHeld.put(table.id(), own);
+      boolean calm = narrows && now - own.neededAtNanos >= CALM.toNanos();
+      int next = calm || least > width.next() ? ample : width.next();
+      boolean lasts = now - own.sinceNanos >= CALM.toNanos();
+      int stored =
+          Math.max(
+              Math.max(width.stored(), counts.forSize(load)),
+              lasts ? Math.min(ample, width.groups()) : 1);
       boolean unanchored = width.groups() == Slots.COUNT && !width.changing();
       Width wanted =
           new Width(
               width.groups(),
               next,
-              stores.size() >= narrowFrom ? stored : width.stored(),
-              unanchored && next < Slots.COUNT ? anchorOf(table) : width.anchor());
-      if (width.changing()
-          && next == width.next()
-          && isPrepared(timeline, table, stores, reports)) {
-        LOG.info("Table {} goes from a width of {} to {}", table.name(), width.groups(), next);
-        wanted = wanted.switched();
+              narrows ? stored : width.stored(),
+              unanchored && next < Slots.COUNT ? anchors.choose(table, next) : width.anchor());
+      if (width.changing() && isPrepared(timeline, table, stores, reports)) {
+        LOG.info(
+            "Table {} goes from a width of {} to {}", table.name(), width.groups(), width.next());
+        // Stores that are ready help at once, even if the load has outgrown them meanwhile.
+        int groups = next == width.next() ? next : Math.max(width.groups(), width.next());
+        wanted = new Width(groups, next, wanted.stored(), wanted.anchor());
       }
       if (!wanted.equals(width)) {
         steps.add(new Command.SetWidth(table.name(), width, wanted));
       }
     }
-    neededAtNanos = needed;
+    held = stillHeld;
     return steps;
   }
 
-  private static int anchorOf(TableView table) {
-    return Math.floorMod(HashCommon.murmurHash3(table.id()), Slots.COUNT);
-  }
-
-  private static int groupsForSize(TableLoad load, int stores) {
-    double bytes = Arrays.stream(load.storedBytes).sum();
-    double needed = Math.max(Math.min(bytes / GROUP_BYTES, stores), bytes / LARGE_GROUP_BYTES);
-    return Integer.highestOneBit(2 * Math.clamp((long) Math.ceil(needed), 1, Slots.COUNT) - 1);
-  }
-
-  /** The fewest groups of which none would be too busy at some multiple of the table's load. */
-  private static int groupsForWork(TableLoad load, double times) {
-    int groups = 1;
-    while (groups < Slots.COUNT
-        && (times * busiest(load.recent.freshRows, groups) > GROUP_ROWS_A_SECOND
-            || times * busiest(load.recent.scanCores, groups) > GROUP_SCAN_CORES)) {
-      groups *= 2;
-    }
-    return groups;
-  }
-
-  private static double busiest(double[] bySlot, int groups) {
-    double[] sums = new double[groups];
-    for (int slot = 0; slot < Slots.COUNT; slot++) {
-      sums[slot * groups / Slots.COUNT] += bySlot[slot];
-    }
-    return Arrays.stream(sums).max().orElseThrow();
+  private Held heldNow(TableView table, boolean needed, long now) {
+    long never = table.id() > firstCommit ? now - CALM.toNanos() : now;
+    Held before = held.getOrDefault(table.id(), new Held(now, never));
+    return table.width().changing()
+        ? new Held(now, now)
+        : new Held(before.sinceNanos, needed ? now : before.neededAtNanos);
   }
 
   /** Whether each running store has its share at the next width, and together they have all. */

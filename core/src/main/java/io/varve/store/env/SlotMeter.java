@@ -8,8 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Counts a store's work by table and slot, on any thread. */
 public final class SlotMeter {
@@ -25,21 +26,22 @@ public final class SlotMeter {
 
   private final Map<Long, Counters> tables = new ConcurrentHashMap<>();
 
-  private final LongSupplier processCpuNanos;
-  private long takenAtCpuNanos;
+  private final @Nullable LongUnaryOperator cpuNanosOfThread;
+
+  /** For each thread that has scanned, its processor time at the last taking. */
+  private final Map<Long, Long> scanners = new ConcurrentHashMap<>();
 
   /** A meter that believes the time that scans report. */
   public SlotMeter() {
-    this(() -> -1);
+    cpuNanosOfThread = null;
   }
 
   /**
    * Scans are timed by the clock, which also runs while they wait for a core. So together they
-   * count for no more than the process has used, if that is known and so not negative.
+   * count for no more than their threads have used.
    */
-  public SlotMeter(LongSupplier processCpuNanos) {
-    this.processCpuNanos = processCpuNanos;
-    takenAtCpuNanos = processCpuNanos.getAsLong();
+  public SlotMeter(LongUnaryOperator cpuNanosOfThread) {
+    this.cpuNanosOfThread = cpuNanosOfThread;
   }
 
   public void addFreshRows(long table, int slot, long rows) {
@@ -48,6 +50,10 @@ public final class SlotMeter {
 
   /** Shares a scan's time equally among its slots. */
   public void addScan(long table, long slots, long nanos) {
+    long thread = Thread.currentThread().threadId();
+    if (cpuNanosOfThread != null && !scanners.containsKey(thread)) {
+      scanners.put(thread, cpuNanosOfThread.applyAsLong(thread));
+    }
     LongAdder[] scanNanos = of(table).scanNanos;
     for (long left = slots; left != 0; left &= left - 1) {
       scanNanos[Long.numberOfTrailingZeros(left)].add(nanos / Long.bitCount(slots));
@@ -72,16 +78,25 @@ public final class SlotMeter {
       }
     });
     tables.values().removeIf(counters -> counters.sinceWork > LATELY);
-    capScans(all);
+    if (cpuNanosOfThread != null) {
+      capScans(all, takeCpuNanos(cpuNanosOfThread));
+    }
     return all;
   }
 
-  private void capScans(List<SlotLoad.Work> all) {
-    long now = processCpuNanos.getAsLong();
-    long used = now - takenAtCpuNanos;
-    takenAtCpuNanos = now;
+  private long takeCpuNanos(LongUnaryOperator ofThread) {
+    long used = 0;
+    for (Map.Entry<Long, Long> scanner : scanners.entrySet()) {
+      long now = ofThread.applyAsLong(scanner.getKey());
+      used += Math.max(0, now - scanner.setValue(now));
+    }
+    scanners.values().removeIf(nanos -> nanos < 0); // The thread has ended.
+    return used;
+  }
+
+  private static void capScans(List<SlotLoad.Work> all, long used) {
     long timed = all.stream().flatMapToLong(work -> Arrays.stream(work.scanNanos())).sum();
-    if (now >= 0 && timed > used) {
+    if (timed > used) {
       double share = (double) used / (double) timed;
       for (SlotLoad.Work work : all) {
         Arrays.setAll(work.scanNanos(), slot -> (long) ((double) work.scanNanos()[slot] * share));

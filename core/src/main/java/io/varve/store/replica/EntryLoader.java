@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,21 +57,22 @@ final class EntryLoader {
   private final SegmentCache cache;
   private final Tail tail;
   private final Mirrors mirrors;
-  private final FollowedShards share;
+  private final Supplier<FollowedShards> followed;
   private final List<Pin> pins = new ArrayList<>();
   private long bytesOnTheirWay;
   private long lastAppend;
   private List<ColumnType> types = List.of();
   private boolean closed;
 
-  EntryLoader(ReplicaContext context, Tail tail, Mirrors mirrors, FollowedShards share) {
+  EntryLoader(
+      ReplicaContext context, Tail tail, Mirrors mirrors, Supplier<FollowedShards> followed) {
     this.context = context;
     this.env = context.env();
     this.loop = env.loop();
     this.cache = context.cache();
     this.tail = tail;
     this.mirrors = mirrors;
-    this.share = share;
+    this.followed = followed;
   }
 
   /**
@@ -139,6 +141,7 @@ final class EntryLoader {
     if (writer == null || bytesOf(pack) > room()) {
       return CompletableFuture.completedFuture(false);
     }
+    FollowedShards share = followed.get();
     var request =
         new LiveApi.PackRead(
             key,
@@ -188,6 +191,7 @@ final class EntryLoader {
 
   /** Whether it is a bulk load's append, mostly of others' rows, in a table that nobody queries. */
   private boolean mayGoUnread(Entry entry) {
+    FollowedShards share = followed.get();
     long slots = share.slotsOf(entry);
     return entry.appended()
         && !entry.fresh()
@@ -220,7 +224,7 @@ final class EntryLoader {
   /** It blocks. */
   private Runs readPack(List<Entry> pack) {
     List<StoredSegment> stored = pack.stream().map(Entry::stored).toList();
-    List<RowBatch> runs = PackReader.rows(env.objects(), stored, share::select);
+    List<RowBatch> runs = PackReader.rows(env.objects(), stored, followed.get()::select);
     context.intake().countBytes(stored.stream().mapToLong(each -> each.file().length()).sum());
     int[] ends = runs.stream().mapToInt(RowBatch::rows).toArray();
     Counts.accumulate(ends);

@@ -19,6 +19,13 @@ public record FollowedShards(int keyColumn, ShardRange range) {
     return range.slots();
   }
 
+  /** Whether another share is this one, perhaps without some slots. */
+  boolean covers(FollowedShards other) {
+    return keyColumn == other.keyColumn
+        && range.stripes() == other.range.stripes()
+        && (other.slots() & ~slots()) == 0;
+  }
+
   /** Whether it has the live rows of a task. */
   boolean follows(long task) {
     return range.hasStripe(Stripes.ofTask(task));

@@ -13,6 +13,7 @@ final class Intake {
   private final SlotMeter meter;
   private final LongAdder bytes;
   private final long table;
+  private volatile boolean serving;
 
   Intake(SlotMeter meter) {
     this(meter, new LongAdder(), 0);
@@ -27,6 +28,11 @@ final class Intake {
   /** The one that a table's replicas count with. */
   Intake of(long tableId) {
     return new Intake(meter, bytes, tableId);
+  }
+
+  /** Until then its rows are no load of the table's, since the copies that serve count them. */
+  void beginToServe() {
+    serving = true;
   }
 
   boolean scannedLately() {
@@ -46,7 +52,7 @@ final class Intake {
     bytes.add(chunk.wireBytes());
     int rows = chunk.rows().rows();
     int step = Math.max(1, rows / SAMPLED_ROWS);
-    for (int row = 0; row < rows; row += step) {
+    for (int row = 0; serving && row < rows; row += step) {
       int slot = keyColumn < 0 ? Slots.of(bytes.sum() + row) : chunk.rows().slot(keyColumn, row);
       meter.addFreshRows(table, slot, Math.min(step, rows - row));
     }

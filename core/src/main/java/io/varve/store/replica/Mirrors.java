@@ -121,7 +121,7 @@ final class Mirrors {
     boolean isShort = false;
     for (TaskCut cut : cuts) {
       TaskMirror mirror = byTask.get(cut.task());
-      long unmirrored = target.share().follows(cut.task()) ? cut.committed() : cut.chunk();
+      long unmirrored = target.share().get().follows(cut.task()) ? cut.committed() : cut.chunk();
       long last = mirror == null ? unmirrored : mirror.show(cut);
       lastChunks.put(cut.task(), last);
       coverage += ScanReply.coverageOf(cut.task(), last);
@@ -139,6 +139,6 @@ final class Mirrors {
   }
 
   private boolean reads(Task task) {
-    return !task.partitions().isEmpty() && target.share().follows(task.id());
+    return !task.partitions().isEmpty() && target.share().get().follows(task.id());
   }
 }

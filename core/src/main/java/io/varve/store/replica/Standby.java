@@ -1,7 +1,6 @@
 package io.varve.store.replica;
 
 import io.varve.cluster.api.StoreApi;
-import io.varve.schema.ShardRange;
 import io.varve.schema.ShardRanges;
 import io.varve.schema.Shards;
 import io.varve.timeline.Assignment;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Replicas for a store's next set of shards, or for a table's next width. While the present ones
  * still serve, these follow the timeline unseen, until taking over costs no more than any other
- * epoch.
+ * epoch. A share that only loses slots needs none.
  *
  * <p>One that served sooner would hold its store at an old epoch while it loaded files, and make
  * queries read seconds of unsorted rows. Both copies of a shard often change their sets together.
@@ -38,13 +37,15 @@ final class Standby {
   /** A replica whose images nobody reads yet. */
   private static final class Trainee {
     final TableReplica replica;
+    final Intake intake;
     private @Nullable Loading loading;
     private boolean late = true;
     private boolean whole;
     private boolean preloaded;
 
-    Trainee(TableReplica replica) {
+    Trainee(TableReplica replica, Intake intake) {
       this.replica = replica;
+      this.intake = intake;
     }
 
     /** Tells whether it keeps up: it has loaded this epoch, or had loaded the one before. */
@@ -153,15 +154,21 @@ final class Standby {
   }
 
   private static List<Key> newShares(TableView table, ShardRanges shares, ShardRanges present) {
-    List<ShardRange> served = table.width().shareOf(present).ranges();
-    return shares.ranges().stream()
-        .filter(range -> !served.contains(range))
-        .map(range -> new Key(table.id(), new FollowedShards(table.schema().keyColumn(), range)))
+    List<FollowedShards> served = sharesOf(table, table.width().shareOf(present));
+    return sharesOf(table, shares).stream()
+        .filter(share -> served.stream().noneMatch(each -> each.covers(share)))
+        .map(share -> new Key(table.id(), share))
         .toList();
   }
 
+  private static List<FollowedShards> sharesOf(TableView table, ShardRanges shares) {
+    int key = table.schema().keyColumn();
+    return shares.ranges().stream().map(range -> new FollowedShards(key, range)).toList();
+  }
+
   private Trainee train(Key key) {
-    return new Trainee(new TableReplica(context.of(key.table), key.share));
+    ReplicaContext own = context.of(key.table);
+    return new Trainee(new TableReplica(own, key.share), own.intake());
   }
 
   private static void retain(Map<Key, Trainee> trainees, Set<Key> kept) {
@@ -177,7 +184,9 @@ final class Standby {
   TableReplica take(long table, FollowedShards share) {
     Key key = new Key(table, share);
     Trainee ready = (forWidths.containsKey(key) ? forWidths : forShards).remove(key);
-    return (ready != null ? ready : train(key)).replica;
+    Trainee trainee = ready != null ? ready : train(key);
+    trainee.intake.beginToServe();
+    return trainee.replica;
   }
 
   /** Notes an epoch at which the store has the shards that it should. */

@@ -37,11 +37,11 @@ final class TableEpochs {
     }
   }
 
+  /** A replica, and its share at an epoch. It has more until that epoch is published. */
+  private record Part(TableReplica replica, FollowedShards share) {}
+
   private record Load(
-      Epoch epoch,
-      TableView table,
-      Map<Images.Key, TableReplica> replicas,
-      CompletableFuture<?> loaded) {}
+      Epoch epoch, TableView table, Map<Images.Key, Part> parts, CompletableFuture<?> loaded) {}
 
   private final Clock clock;
   private final Standby standby;
@@ -56,19 +56,20 @@ final class TableEpochs {
   /** Starts to load what an epoch adds. The future never fails. */
   CompletableFuture<?> prepare(Epoch epoch, TableView table) {
     Load last = last();
-    Map<Images.Key, TableReplica> replicas = new LinkedHashMap<>();
+    Map<Images.Key, Part> parts = new LinkedHashMap<>();
     List<CompletableFuture<?>> loads = new ArrayList<>();
     for (ShardRange range : table.width().shareOf(epoch.shards).ranges()) {
       FollowedShards share = new FollowedShards(table.schema().keyColumn(), range);
       var key = new Images.Key(table.id(), range.stripes());
-      TableReplica replica = last == null ? null : last.replicas.get(key);
-      if (replica == null || !replica.share().equals(share)) {
-        replica = standby.take(table.id(), share);
-      }
-      replicas.put(key, replica);
+      Part before = last == null ? null : last.parts.get(key);
+      TableReplica replica =
+          (before != null && before.share.covers(share))
+              ? before.replica
+              : standby.take(table.id(), share);
+      parts.put(key, new Part(replica, share));
       loads.add(replica.prepare(table, epoch.timeline));
     }
-    loading.add(new Load(epoch, table, replicas, Futures.allOf(loads)));
+    loading.add(new Load(epoch, table, parts, Futures.allOf(loads)));
     return loading.getLast().loaded;
   }
 
@@ -108,17 +109,20 @@ final class TableEpochs {
   void moveOn() {
     Load next = loading.removeFirst();
     if (current != null) {
-      current.replicas.forEach((key, replica) -> {
-        TableReplica successor = next.replicas.get(key);
-        if (successor != replica) {
-          if (successor != null) {
-            successor.succeed(replica);
-          }
-          replica.close();
-        }
-      });
+      current.parts.forEach((key, part) -> handOver(part, next.parts.get(key)));
     }
     current = next;
+  }
+
+  private static void handOver(Part part, @Nullable Part successor) {
+    if (successor == null) {
+      part.replica.close();
+    } else if (successor.replica != part.replica) {
+      successor.replica.succeed(part.replica);
+      part.replica.close();
+    } else if (!successor.share.equals(part.share)) {
+      part.replica.narrowTo(successor.share);
+    }
   }
 
   /** Freezes its current epoch, perhaps again. */
@@ -126,8 +130,9 @@ final class TableEpochs {
     Load load = Objects.requireNonNull(current);
     Timeline timeline = load.epoch.timeline;
     Map<Images.Key, TableImage> images = new LinkedHashMap<>();
-    load.replicas.forEach((key, replica) ->
-        images.put(key, replica.publish(load.table, timeline.commit(), timeline.nextOrigin())));
+    load.parts.forEach((key, part) ->
+        images.put(
+            key, part.replica.publish(load.table, timeline.commit(), timeline.nextOrigin())));
     return images;
   }
 
@@ -138,7 +143,7 @@ final class TableEpochs {
   void upkeep() {
     if (current != null) {
       Timeline timeline = current.epoch.timeline;
-      current.replicas.values().forEach(replica -> replica.upkeep(timeline));
+      replicasOf(current).forEach(replica -> replica.upkeep(timeline));
     }
   }
 
@@ -151,6 +156,6 @@ final class TableEpochs {
   }
 
   private static Collection<TableReplica> replicasOf(@Nullable Load load) {
-    return load == null ? List.of() : load.replicas.values();
+    return load == null ? List.of() : load.parts.values().stream().map(Part::replica).toList();
   }
 }

@@ -29,14 +29,15 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReferenceEquality") // What an epoch did not change is the same object.
 public final class TableReplica {
-  private final FollowedShards share;
+  private final SegmentCache cache;
   private final Tail tail;
   private final Mirrors mirrors;
   private final EntryLoader loader;
-  private final EntryPlaces places;
-  private final RollupHolds rollups;
   private final TailSpiller spiller;
   private final Runnable onNews;
+  private volatile FollowedShards share;
+  private EntryPlaces places;
+  private RollupHolds rollups;
   private FileTiers tiers;
   private @Nullable TableView prepared;
   private CompletableFuture<?> loaded = CompletableFuture.completedFuture(true);
@@ -47,6 +48,7 @@ public final class TableReplica {
   TableReplica(ReplicaContext context, FollowedShards share) {
     StoreEnv env = context.env();
     this.share = share;
+    cache = context.cache();
     onNews = context.onNews();
     tail =
         new Tail(
@@ -54,9 +56,10 @@ public final class TableReplica {
             new TailBlocks(env.loop(), env.sorters(), env.bounds().loopSortRows(), this::noteNews));
     mirrors =
         new Mirrors(
-            new TaskMirror.Target(context, tail, share, () -> publishedCommit, this::noteNews));
+            new TaskMirror.Target(
+                context, tail, this::share, () -> publishedCommit, this::noteNews));
     tiers = new FileTiers(env.loop(), context.cache()::nextId);
-    loader = new EntryLoader(context, tail, mirrors, share);
+    loader = new EntryLoader(context, tail, mirrors, this::share);
     places = new EntryPlaces(share, context.cache(), tail);
     rollups = new RollupHolds(share.range(), context.cache());
     spiller = new TailSpiller(env.loop(), context.cache(), tail, this::spill);
@@ -110,8 +113,16 @@ public final class TableReplica {
     List<Entry> added = new ArrayList<>();
     table.forEachChangedBucket(
         orEmpty(prepared, table),
-        (before, after) -> Bucket.compare(before, after, _ -> {}, added::add));
-    added.removeIf(entry -> entry.data() == null || !share.overlaps(entry));
+        (before, after) ->
+            Bucket.compare(
+                before,
+                after,
+                _ -> {},
+                entry -> {
+                  if (entry.data() != null && share.overlaps(entry)) {
+                    added.add(entry);
+                  }
+                }));
     boolean cold = prepared == null;
     prepared = table;
     loaded =
@@ -169,6 +180,23 @@ public final class TableReplica {
     places.touch(tiers.buckets());
     tiers = predecessor.tiers;
     places.touch(tiers.buckets());
+    latest = null;
+  }
+
+  /**
+   * Gives up some slots, just before it publishes the first epoch without them. Their fresh rows
+   * stay until merges take them, since a scan reads only the slots that it was asked for.
+   */
+  void narrowTo(FollowedShards part) {
+    if (published != null) {
+      places.follow(published, orEmpty(null, published));
+    }
+    rollups.close();
+    share = part;
+    places = new EntryPlaces(part, cache, tail);
+    places.touch(tiers.buckets());
+    rollups = new RollupHolds(part.range(), cache);
+    published = null;
     latest = null;
   }
 

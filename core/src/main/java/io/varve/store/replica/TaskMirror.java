@@ -18,6 +18,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,14 +43,14 @@ final class TaskMirror {
   record Target(
       ReplicaContext context,
       Tail tail,
-      FollowedShards share,
+      Supplier<FollowedShards> share,
       LongSupplier published,
       Semaphore resumptions,
       Runnable onGapFilled) {
     Target(
         ReplicaContext context,
         Tail tail,
-        FollowedShards share,
+        Supplier<FollowedShards> share,
         LongSupplier published,
         Runnable onGapFilled) {
       this(context, tail, share, published, new Semaphore(4), onGapFilled);
@@ -264,7 +265,7 @@ final class TaskMirror {
 
   private CompletableFuture<LiveReply> send(LiveApi.Need need) {
     askedAtNanos = target.loop().nanos();
-    FollowedShards share = target.share;
+    FollowedShards share = target.share.get();
     long published = target.published.getAsLong();
     var poll = new LivePoll(task, seq, share.keyColumn(), share.slots(), need, published);
     return target
@@ -316,7 +317,7 @@ final class TaskMirror {
     for (LiveChunk chunk : reply.chunks()) {
       if (chunk.seq() > seq) {
         target.tail.addChunk(task, chunk);
-        target.context.intake().count(chunk, target.share.keyColumn());
+        target.context.intake().count(chunk, target.share.get().keyColumn());
       }
     }
     if (shown != null && !passed(shown.chunk())) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** The leader gives a new table its width, against made-up stores in virtual time. */
@@ -59,36 +60,76 @@ final class WidthsTest implements Rpc {
   @Test
   void aTableWidensQuicklyAndNarrowsSlowly() {
     start(16);
-    assertThat(groups()).isOne();
+    assertThat(groups()).isEqualTo(4);
 
-    Arrays.fill(rowsASecond, 8_000);
-    loop.run(20_000);
-    assertThat(groups()).isEqualTo(8);
+    Arrays.fill(rowsASecond, 12_000);
+    loop.run(8_000);
+    assertThat(groups()).isEqualTo(16);
     loop.run(600_000);
-    assertThat(groups()).isEqualTo(8);
+    assertThat(groups()).isEqualTo(16);
     assertThat(catalog.timeline().placement())
-        .as("each store has one whole group")
+        .as("each store has two whole groups")
         .allMatch(
             store -> Long.bitCount(shareOf(store.followed()).slotsInAll(Shards.ALL_STRIPES)) == 8);
 
     Arrays.fill(rowsASecond, 0);
     loop.run(100_000);
-    assertThat(groups()).isEqualTo(8);
+    assertThat(groups()).isEqualTo(16);
     loop.run(60_000);
-    assertThat(groups()).isOne();
+    assertThat(groups()).isEqualTo(4);
+  }
+
+  @Test
+  void aTableGetsNoMoreGroupsThanItTakesToShareItEvenly() {
+    start(6);
+    Arrays.fill(rowsASecond, 200_000);
+    loop.run(60_000);
+
+    assertThat(groups()).isLessThanOrEqualTo(8);
+  }
+
+  @Test
+  void oldHoursAreDividedByAWidthThatLastsAndNotJoinedAgain() {
+    start(16);
+    Arrays.fill(rowsASecond, 12_000);
+    loop.run(60_000);
+    assertThat(catalog.timeline().requireTable("t").width().stored()).isOne();
+
+    loop.run(90_000);
+    Arrays.fill(rowsASecond, 0);
+    loop.run(600_000);
+
+    assertThat(catalog.timeline().requireTable("t").width().stored()).isEqualTo(16);
+  }
+
+  @Test
+  void manyQuietTablesGetOneGroupEachOnTheEmptiestStores() {
+    start(16);
+    for (int n = 1; n <= 3; n++) {
+      apply(new Command.PutTable(100 + n, "t" + n, SampleRows.schema(List.of("key"))));
+    }
+    loop.run(150_000);
+
+    List<TableView> tables = catalog.timeline().tables();
+    assertThat(tables).allMatch(table -> table.width().groups() == 1);
+    for (Assignment store : catalog.timeline().placement()) {
+      assertThat(tables)
+          .filteredOn(table -> !table.width().shareOf(store.followed()).isEmpty())
+          .hasSizeLessThanOrEqualTo(1);
+    }
   }
 
   @Test
   void theWidthStaysUntilStoresArePrepared() {
     start(16);
     storesPrepare = false;
-    Arrays.fill(rowsASecond, 8_000);
+    Arrays.fill(rowsASecond, 12_000);
     loop.run(600_000);
-    assertThat(groups()).isOne();
+    assertThat(groups()).isEqualTo(4);
 
     storesPrepare = true;
     loop.run(2_000);
-    assertThat(groups()).isEqualTo(8);
+    assertThat(groups()).isEqualTo(16);
   }
 
   @Test
@@ -126,7 +167,9 @@ final class WidthsTest implements Rpc {
         rows, slot -> rowsASecond[slot] * Integer.bitCount(share.stripesOf(slot)) / Shards.STRIPES);
     var work = new SlotLoad.Work(table.id(), rows, new long[Slots.COUNT]);
     Map<Long, Integer> prepared =
-        storesPrepare ? Map.of(table.id(), table.width().next()) : Map.of();
+        catalog.timeline().tables().stream()
+            .filter(_ -> storesPrepare)
+            .collect(Collectors.toMap(TableView::id, each -> each.width().next()));
     return CompletableFuture.completedFuture((R) new SlotLoad(held, List.of(work), prepared));
   }
 

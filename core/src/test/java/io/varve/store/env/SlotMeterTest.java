@@ -10,9 +10,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class SlotMeterTest {
   @ParameterizedTest
   @CsvSource({"400, 100, 300", "9000, 1000, 3000"})
-  void scansCountForNoMoreThanTheProcessUsed(long used, long first, long second) {
+  void scansCountForNoMoreThanTheirThreadsUsed(long used, long first, long second) {
     AtomicLong cpuNanos = new AtomicLong(77);
-    SlotMeter meter = new SlotMeter(cpuNanos::get);
+    SlotMeter meter = new SlotMeter(_ -> cpuNanos.get());
     meter.addScan(1, Slots.only(0), 1_000);
     meter.addScan(1, Slots.only(1), 3_000);
     cpuNanos.addAndGet(used);

@@ -1,0 +1,80 @@
+package io.varve.meta.placement;
+
+import io.varve.schema.Slots;
+import java.util.Arrays;
+import java.util.Collection;
+
+/** How many groups each of a cluster's tables calls for. See journal/table-widths.md. */
+final class GroupCounts {
+  /** A group may cost each of its stores this much. Even a store of one core can exceed it. */
+  private static final double GROUP_SCAN_CORES = 0.5;
+
+  private static final double GROUP_ROWS_A_SECOND = 150_000;
+
+  /** Groups that are this share of the mean store's load can be dealt out evenly enough. */
+  private static final double EVEN_ENOUGH = 0.75;
+
+  /**
+   * A table is spread by its size until it is on every store, so that all can share a long scan.
+   */
+  private static final double GROUP_BYTES = 1L << 30;
+
+  /** Beyond that, more groups only even out the disks. */
+  private static final double LARGE_GROUP_BYTES = 16L << 30;
+
+  /** However quiet they are, the tables share so many groups, to be ready for a sudden load. */
+  private static final int READY_GROUPS = 4;
+
+  /** They share them by their sizes, to each of which this is added. */
+  private static final double EMPTY_TABLE_BYTES = 1 << 20;
+
+  private final int stores;
+  private final int copies;
+  private final double allBytes;
+
+  GroupCounts(Collection<TableLoad> tables, int stores, int copies) {
+    this.stores = Math.max(1, stores);
+    this.copies = copies;
+    allBytes = tables.stream().mapToDouble(load -> load.bytes() + EMPTY_TABLE_BYTES).sum();
+  }
+
+  /** The groups that a table should have without any load. */
+  int atRest(TableLoad load) {
+    double share = (load.bytes() + EMPTY_TABLE_BYTES) / allBytes;
+    return Math.max(forSize(load), atLeast(Math.rint(READY_GROUPS * share)));
+  }
+
+  /** The groups that its size alone calls for. */
+  int forSize(TableLoad load) {
+    double bytes = load.bytes();
+    return atLeast(Math.max(Math.min(bytes / GROUP_BYTES, stores), bytes / LARGE_GROUP_BYTES));
+  }
+
+  /** The fewest groups of which none would be too busy at some multiple of the table's load. */
+  int forWork(TableLoad load, double times) {
+    return Math.max(
+        fewestWithin(load.recent.freshRows, GROUP_ROWS_A_SECOND / times),
+        fewestWithin(load.recent.scanCores, GROUP_SCAN_CORES / times));
+  }
+
+  private int fewestWithin(double[] bySlot, double limit) {
+    double even = EVEN_ENOUGH * Arrays.stream(bySlot).sum() * copies / stores;
+    int groups = 1;
+    while (groups < Slots.COUNT && busiest(bySlot, groups) > Math.max(limit, even)) {
+      groups *= 2;
+    }
+    return groups;
+  }
+
+  private static double busiest(double[] bySlot, int groups) {
+    double[] sums = new double[groups];
+    for (int slot = 0; slot < Slots.COUNT; slot++) {
+      sums[slot * groups / Slots.COUNT] += bySlot[slot];
+    }
+    return Arrays.stream(sums).max().orElseThrow();
+  }
+
+  private static int atLeast(double groups) {
+    return Integer.highestOneBit(2 * Math.clamp((long) Math.ceil(groups), 1, Slots.COUNT) - 1);
+  }
+}
