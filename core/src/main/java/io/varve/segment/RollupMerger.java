@@ -71,19 +71,10 @@ public final class RollupMerger {
       return;
     }
     RollupRows part = RollupRows.of(shape, source, ranges, maxRows, maxBytes);
-    keep(part == null || keyLane < 0 ? part : inSlots(part));
+    keep(part == null || keyLane < 0 ? part : part.inSlots(keyLane, shape.slots()));
     if (unmergedRows > maxRows / 2) {
       merge();
     }
-  }
-
-  private RollupRows inSlots(RollupRows part) {
-    byte[] slots = RowBatch.of(part.rows(), part.lanes()).slots(keyLane);
-    int[] kept =
-        IntStream.range(0, slots.length)
-            .filter(row -> Slots.contains(shape.slots(), slots[row]))
-            .toArray();
-    return new RollupRows(shape, part.lanes().stream().map(lane -> lane.take(kept)).toList());
   }
 
   private boolean willDo(Rollup rollup) {

@@ -67,13 +67,13 @@ record RollupRequests(
   /** A projection that serves the layout already is only renewed. */
   private void choose(TableView table, LastingLayout layout) {
     Projection wanted = layout.projection();
-    if (table.schema().projections().stream().anyMatch(each -> each.serves(wanted))) {
+    if (table.schema().projections().stream().anyMatch(each -> layout.isServedBy(each, table.schema()))) {
       return;
     }
     boolean reachesFar = layout.unrolledMillis() >= Granularity.DAY.millis();
     table.rollups().chosen().stream()
         .map(Rollups.Chosen::projection)
-        .filter(each -> each.serves(wanted))
+        .filter(each -> layout.isServedBy(each, table.schema()))
         .findFirst()
         .or(() -> Optional.of(wanted).filter(_ -> reachesFar))
         .map(each -> new Command.ChooseProjection(table.name(), each, layout.from()))

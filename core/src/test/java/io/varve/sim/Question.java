@@ -12,8 +12,10 @@ import java.util.List;
  * A query whose right answer the ledger can tell.
  *
  * @param key the one key to read, or {@link #ANY_KEY}
+ * @param source the one source to read, or {@link #ANY_SOURCE}
  */
-record Question(Kind kind, Interval range, int key, boolean live) {
+record Question(Kind kind, Interval range, int key, int source, boolean live) {
+static final int ANY_SOURCE = -1;
   static final int ANY_KEY = -1;
   static final int TOP = 3;
   static final Question EVERYTHING =
@@ -36,7 +38,15 @@ record Question(Kind kind, Interval range, int key, boolean live) {
     }
   }
 
-  static Question random(World world) {
+  Question(Kind kind, Interval range, int key, boolean live) {
+this(kind, range, key, ANY_SOURCE, live);
+}
+
+Question ofSource(int other) {
+return new Question(kind, range, key, other, live);
+}
+
+static Question random(World world) {
     Kind kind =
         world.oneOf(
             List.of(Kind.ROWS, Kind.ROWS, Kind.ROWS, Kind.TOTALS, Kind.TOTALS, Kind.TOP_KEYS));
@@ -55,7 +65,7 @@ record Question(Kind kind, Interval range, int key, boolean live) {
   }
 
   boolean selects(Row row) {
-    return range.contains(row.time) && (key == ANY_KEY || key == row.key);
+    return range.contains(row.time) && (key == ANY_KEY || key == row.key) && (source == ANY_SOURCE || source == row.source);
   }
 
   TableScan plan() {
@@ -64,7 +74,7 @@ record Question(Kind kind, Interval range, int key, boolean live) {
             + " FROM t WHERE "
             + Table.within(range)
             + (key == ANY_KEY ? "" : " AND k = " + key)
-            + kind.tail;
+            + (source == ANY_SOURCE ? "" : " AND src = " + source) + kind.tail;
     PlannedQuery planned =
         PLANNER.plan(
             Lexed.of(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0)),

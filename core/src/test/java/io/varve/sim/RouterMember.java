@@ -125,7 +125,10 @@ final class RouterMember extends Member {
     if (answer.stats().projectionRows() > 0) {
       world.count("answers from projections");
     }
-    if (answer.nodes().size() > 1) {
+    if (answer.stats().projections().stream().anyMatch(use -> use.columns().equals(Table.BY_SOURCE_FIRST))) {
+ world.count("answers by a projection's own key");
+}
+if (answer.nodes().size() > 1) {
       world.count("answers from several stores");
       if (!answer.partial()
           && cluster.all(StoreMember.class).stream()

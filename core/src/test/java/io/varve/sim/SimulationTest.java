@@ -23,7 +23,7 @@ final class SimulationTest {
     assertThat(report.tally())
         .as("what the runs must reach for their passing to mean anything")
         .containsKeys(
-            "answers from named snapshots",
+            "answers by a projection's own key", "answers from named snapshots",
             "answers from projections",
             "answers from several stores",
             "answers marked partial",

@@ -1,5 +1,6 @@
 package io.varve.sim;
 
+import java.util.SplittableRandom;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.StoredRollup;
@@ -17,7 +18,8 @@ final class Users {
   private final List<Producer> producers;
   private final List<Backfill> backfills = new ArrayList<>();
   private final int burst;
-  private List<StoredRollup> rollups = List.of();
+  private final SplittableRandom sources;
+private List<StoredRollup> rollups = List.of();
   private int corrections;
   private boolean widened;
   private boolean stopped;
@@ -25,6 +27,7 @@ final class Users {
   Users(Cluster cluster) {
     this.cluster = cluster;
     world = cluster.world;
+sources = new SplittableRandom(~world.seed);
     burst = world.oneOf(List.of(1, 4, 12));
     producers =
         IntStream.range(0, world.between(0, 2))
@@ -94,7 +97,8 @@ final class Users {
   }
 
   private void query(long minCommit) {
-    Question question = Question.random(world);
+    Question drawn = Question.random(world);
+Question question = drawn.kind() != Question.Kind.ROWS && sources.nextInt(4) == 0 ? drawn.ofSource(anySource()) : drawn;
     var _ =
         cluster
             .any(RouterMember.class)
@@ -108,9 +112,20 @@ final class Users {
       Question question =
           new Question(Question.Kind.TOTALS, Question.EVERYTHING.range(), Question.ANY_KEY, true);
       var _ = cluster.any(RouterMember.class).ask(question);
-    }
-    rollups = built;
-  }
+if (built.stream().flatMap(each -> each.layers().stream()).anyMatch(each -> each.shape().ownKey())) {
+ for (Question.Kind kind : List.of(Question.Kind.TOTALS, Question.Kind.TOP_KEYS)) {
+  Interval span = built.get(sources.nextInt(built.size())).span();
+  var _ = cluster.any(RouterMember.class).ask(new Question(kind, span, Question.ANY_KEY, anySource(), kind == Question.Kind.TOTALS));
+ }
+}
+}
+rollups = built;
+}
+
+private int anySource() {
+ int drawn = sources.nextInt(cluster.broker.partitions() + producers.size());
+ return drawn < producers.size() ? Row.FIRST_PRODUCER + drawn : drawn - producers.size();
+}
 
   private void replace() {
     int from = world.between(0, 1);
@@ -130,7 +145,7 @@ final class Users {
 
   private void alterTable() {
     widened |= world.chance(0.3);
-    TableSchema schema = Table.schema(world.oneOf(Table.SORT_ORDERS), world.chance(0.5), widened);
+    TableSchema schema = Table.schemaFor(world,world.oneOf(Table.SORT_ORDERS), world.chance(0.5), widened);
     cluster.clientMetadata.settle(
         new Command.PutTable(world.random.nextLong(), Table.NAME, schema),
         _ -> world.count("tables altered"));

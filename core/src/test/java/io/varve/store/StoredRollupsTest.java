@@ -43,7 +43,9 @@ final class StoredRollupsTest {
     new Projection(Granularity.MINUTE, List.of("flag"), List.of("amount")),
     new Projection(Granularity.HOUR, List.of("key", "text"), List.of("amount", "key")),
     new Projection(Granularity.HOUR, List.of("text"), List.of("real")),
-    new Projection(Granularity.DAY, List.of("flag"), List.of("wide"))
+    new Projection(Granularity.DAY, List.of("flag"), List.of("wide")),
+new Projection(Granularity.MINUTE, List.of("text"), List.of("amount"), List.of("text")),
+new Projection(Granularity.HOUR, List.of("key", "flag"), List.of("amount"), List.of("flag"))
   };
 
   private static final String BY_DAY =
@@ -122,7 +124,24 @@ final class StoredRollupsTest {
   }
 
   @Test
-  void aProjectionOfAnAddedColumnIsBuiltForOldRowsToo() {
+void aProjectionWithItsOwnKeyHasEachValueInOneFileAndGrowsWithoutRawRows() {
+ var byText = new Projection(Granularity.HOUR, List.of("flag", "text"), List.of("amount"), List.of("text"));
+ rig.define(SampleRows.schema(List.of("key"), byText));
+ IntStream.range(0, 3).forEach(_ -> rig.append(20_000, 0, 1));
+ rig.startWorker().buildRollups();
+ rig.loop.run(60_000);
+ List<String> ofFirstHour = rig.bucket(0).committed().stream().map(entry -> entry.stored().file().key()).toList();
+ rig.append(20_000, 1);
+ rig.reads.clear();
+ rig.loop.run(60_000);
+
+ assertThat(rig.reads).doesNotContainAnyElementsOf(ofFirstHour);
+ assertThat(built()).hasSize(4).flatExtracting(StoredRollup::layers).hasSize(4).allSatisfy(layer ->
+   assertThat(layer.files()).filteredOn(file -> Slots.contains(file.summary().slots(), Slots.of("ab"))).hasSize(1));
+ assertThat(fetchedBy("SELECT flag, SUM(amount) FROM t WHERE text = 'ab' GROUP BY 1")).hasSize(1).isSubsetOf(rollupObjects());
+}
+
+@Test void aProjectionOfAnAddedColumnIsBuiltForOldRowsToo() {
     fill(List.of("key"), 400, PROJECTIONS[2]);
     TableSchema old = rig.timeline().requireTable(Rig.TABLE).schema();
     List<Column> columns = new ArrayList<>(old.columns());

@@ -37,14 +37,18 @@ public record Workload(
   /** The log-normal long column that queries sum. */
   public record Measure(String name, double median, double sigma) {}
 
-  /** A projection of the measure. */
-  public record Rollup(Grain grain, List<Dimension> dimensions) {
-    public static Rollup of(Grain grain, Dimension... dimensions) {
-      return new Rollup(grain, List.of(dimensions));
-    }
-  }
+  /** A projection of the measure. With {@code ownKey}, it is clustered by its first dimension. */
+public record Rollup(Grain grain, List<Dimension> dimensions, boolean ownKey) {
+public static Rollup of(Grain grain, Dimension... dimensions) {
+return new Rollup(grain, List.of(dimensions), false);
+}
 
-  public Dimension key() {
+public Rollup withOwnKey() {
+return new Rollup(grain, dimensions, true);
+}
+}
+
+public Dimension key() {
     return dimensions.getFirst();
   }
 
@@ -104,9 +108,13 @@ public record Workload(
   }
 
   private Map<String, Object> projectionSpec(Rollup rollup) {
-    return Map.of(
-        "granularity", rollup.grain().name().toLowerCase(Locale.ROOT),
-        "dimensions", rollup.dimensions().stream().map(Dimension::name).toList(),
-        "measures", List.of(measure.name()));
+    Map<String, Object> spec = new LinkedHashMap<>();
+spec.put("granularity", rollup.grain().name().toLowerCase(Locale.ROOT));
+spec.put("dimensions", rollup.dimensions().stream().map(Dimension::name).toList());
+spec.put("measures", List.of(measure.name()));
+if (rollup.ownKey()) {
+spec.put("clusterBy", List.of(rollup.dimensions().getFirst().name()));
+}
+return spec;
   }
 }

@@ -1,5 +1,6 @@
 package io.varve.router.scatter;
 
+import io.varve.base.Interval;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -50,6 +51,7 @@ public final class Scatter implements QueryRunner {
   private final NamedSnapshots named;
   private final ScatterContext context;
   private final AtomicLong nextId;
+private final AskedSlots askedSlots = new AskedSlots();
   private final Cache<Select, Prepared> prepared =
       Caffeine.newBuilder()
           .weakKeys()
@@ -276,16 +278,16 @@ public final class Scatter implements QueryRunner {
             millisLeft,
             options.tenant(),
             select.keys.hash(scan.params(), select.shape));
-    int key = table.schema().keyColumn();
-    long slots = key < 0 ? Slots.ALL : select.compiled.slots(scan.params(), key);
-    return new ScanPlan(
+    Interval range = select.compiled.timeRange(scan.params());
+long slots = askedSlots.of(table, select.compiled, query, range);
+return new ScanPlan(
         chosen,
         table,
         select.compiled,
         query,
         Flow.of(query, select.shape),
-        select.compiled.timeRange(scan.params()),
-        // When no row can match, any one store gives the empty answer its shape.
+        range,
+// When no row can match, any one store gives the empty answer its shape.
         slots == 0 ? Slots.only(0) : slots,
         deadline);
   }

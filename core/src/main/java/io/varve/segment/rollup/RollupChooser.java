@@ -73,7 +73,7 @@ public final class RollupChooser {
     Map<Groups, List<String>> declared = new LinkedHashMap<>();
     for (Projection each : projections) {
       declared
-          .computeIfAbsent(groups(each.granularity(), each.dimensions()), _ -> new ArrayList<>())
+          .computeIfAbsent(groups(each), _ -> new ArrayList<>())
           .addAll(each.measures());
     }
     declared.forEach((groups, measures) ->
@@ -118,7 +118,7 @@ public final class RollupChooser {
   private List<Groups> implicitGroups() {
     List<String> key = schema.clusterBy().stream().limit(1).toList();
     return Stream.of(schema.segmentGranularity(), Granularity.MINUTE)
-        .map(granularity -> groups(granularity, key))
+        .map(granularity -> groups(new Projection(granularity, key, List.of())))
         .distinct()
         .toList();
   }
@@ -130,24 +130,13 @@ public final class RollupChooser {
     return all.subList(0, Math.min(all.size(), MAX_IMPLICIT_MEASURES));
   }
 
-  /** The key leads, so that it can be looked up. Time follows, unless it never varies. */
-  private Groups groups(Granularity granularity, List<String> dimensions) {
-    long bucket = schema.segmentGranularity().millis();
-    long grain = Math.min(granularity.millis(), bucket);
-    List<Integer> named = dimensions.stream().map(schema::indexOf).toList();
-    List<Integer> columns = new ArrayList<>();
-    if (named.contains(schema.keyColumn())) {
-      columns.add(schema.keyColumn());
-    }
-    if (grain < bucket) {
-      columns.add(0);
-    }
-    columns.addAll(named);
-    columns.add(0);
-    return new Groups(grain, columns.stream().distinct().toList());
-  }
+  private Groups groups(Projection projection) {
+long bucket = schema.segmentGranularity().millis();
+long grain = Math.min(projection.granularity().millis(), bucket);
+return new Groups(grain, projection.sortOrder(schema, grain < bucket));
+}
 
-  private List<Integer> numeric(IntStream columns) {
+private List<Integer> numeric(IntStream columns) {
     Block block = rows.get();
     return columns
         .distinct()

@@ -1,5 +1,8 @@
 package io.varve.segment.rollup;
 
+import java.util.stream.IntStream;
+import io.varve.schema.Slots;
+import io.varve.segment.column.RowBatch;
 import io.varve.segment.bytes.HeapBudget;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.Vector;
@@ -63,4 +66,11 @@ public record RollupRows(RollupShape shape, List<Vector> lanes) {
   public int rows() {
     return lanes.getFirst().values().length;
   }
+
+/** The groups whose values in one lane lie in some slots. */
+public RollupRows inSlots(int lane, long wanted) {
+byte[] slots = RowBatch.of(rows(), lanes).slots(lane);
+int[] kept = IntStream.range(0, slots.length).filter(row -> Slots.contains(wanted, slots[row])).toArray();
+return new RollupRows(shape, lanes.stream().map(each -> each.take(kept)).toList());
+}
 }

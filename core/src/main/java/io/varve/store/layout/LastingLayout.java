@@ -10,10 +10,15 @@ import java.util.stream.Stream;
  * A layout whose queries keep coming, so that its rollups may be worth storing.
  *
  * @param projection the least that would answer those queries
+ * @param keyed whether they name the table's key
  * @param from the first bucket that they read without a stored rollup, or the greatest long
  * @param unrolledMillis the length of all such buckets together
  */
-public record LastingLayout(long table, Projection projection, long from, long unrolledMillis) {
+public record LastingLayout(long table, Projection projection, boolean keyed, long from, long unrolledMillis) {
+/** Queries on the table's key cannot read stored rollups that are placed by another. */
+public boolean isServedBy(Projection other, TableSchema schema) {
+ return other.serves(projection) && !(keyed && other.ownKey(schema) >= 0);
+}
   static LastingLayout of(Layout layout, LayoutPlanner.Goal goal) {
     TableSchema schema = goal.table().schema();
     Granularity grain =
@@ -25,7 +30,8 @@ public record LastingLayout(long table, Projection projection, long from, long u
         layout.shape(1).groupedBy().stream().filter(each -> each != 0).toList();
     return new LastingLayout(
         layout.key().table(),
-        new Projection(grain, names(dimensions, schema), names(layout.need().measures(), schema)),
+        new Projection(grain, names(dimensions, schema), names(layout.need().measures(), schema), names(layout.seeks() && !layout.keyed() ? dimensions.subList(0, 1) : List.of(), schema)),
+layout.keyed(),
         goal.wants().keySet().stream().min(Long::compare).orElse(Long.MAX_VALUE),
         goal.wants().size() * schema.segmentGranularity().millis());
   }

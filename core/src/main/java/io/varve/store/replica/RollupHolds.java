@@ -1,5 +1,6 @@
 package io.varve.store.replica;
 
+import io.varve.cluster.RollupCover;
 import io.varve.base.Interval;
 import io.varve.cluster.BucketArray;
 import io.varve.schema.Granularity;
@@ -90,8 +91,7 @@ final class RollupHolds {
     return new HeldRollup(
         cache.nextId(),
         rollup,
-        rollup.layers().stream()
-            .sorted(Comparator.comparingLong(StoredRollup.Layer::rows))
+        RollupCover.layersOf(rollup)
             .map(layer -> hold(rollup, layer))
             .toList());
   }
@@ -104,7 +104,7 @@ final class RollupHolds {
             .map(file -> hold(rollup, file))
             .toList();
     return new HeldRollup.Layer(
-        layer.shape().inSlots(Slots.ALL), new FileSet(cache.nextId(), files));
+        layer.shape().inSlots(Slots.ALL), layer.shape().ownKey(), new FileSet(cache.nextId(), files));
   }
 
   private HeldFile hold(StoredRollup rollup, StoredSegment file) {

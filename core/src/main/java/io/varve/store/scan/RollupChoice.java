@@ -1,5 +1,6 @@
 package io.varve.store.scan;
 
+import io.varve.cluster.RollupCover;
 import io.varve.base.Interval;
 import io.varve.cluster.api.ScanRequest;
 import io.varve.query.exec.CompiledSelect;
@@ -19,11 +20,8 @@ import java.util.List;
 import java.util.function.LongUnaryOperator;
 
 /**
- * Chooses the stored rollups that answer one request: at most one for each bucket, and the longest
- * that has a layer which fits the window's ends and the query's boundaries in time.
- *
- * <p>Where the requests of a query share a rollup's rows, all must choose alike. The choice then
- * follows from the query and the timeline alone.
+ * The stored rollups that one request reads. They are those of the {@link RollupCover}, unless the
+ * request shares their rows with no other, and has a quicker way.
  */
 final class RollupChoice {
 
@@ -42,7 +40,7 @@ final class RollupChoice {
   private final Granularity bucket;
   private final RollupRead.Share share;
 
-  private final LongUnaryOperator boundaryAfter;
+  
   private final List<RollupRead> reads = new ArrayList<>();
 
   private RollupChoice(TableImage image, ScanRequest request, CompiledSelect select) {
@@ -54,7 +52,7 @@ final class RollupChoice {
     long scanned = Scanner.restrictedColumn(request, key) < 0 ? Slots.ALL : request.slots();
     share = new RollupRead.Share(key, request.slots(), scanned);
 
-    boundaryAfter = select.timeCuts(request.query().params());
+    
   }
 
   /** In order of time. The window must be far enough from the ends of a long to be rounded. */
@@ -64,98 +62,28 @@ final class RollupChoice {
       return List.of();
     }
     RollupChoice choice = new RollupChoice(image, request, select);
-    choice.cover(Rollups.LENGTHS.size() - 1, window.start(), window.end());
-    return choice.reads;
-  }
+    RollupCover.<HeldRollup, Layer>choose(select, request.query().params(), image.schema(), window,
+ (level, starts) -> image.rollups().get(level).overlapping(starts, choice.bucket), choice::read);
+return choice.reads;
+}
 
-  private void cover(int level, long from, long to) {
-    if (level < 0 || from >= to) {
-      return;
-    }
-    long first = Rollups.spanOf(from, Rollups.LENGTHS.get(level)).start();
-    long at = from;
-    for (HeldRollup rollup :
-        image.rollups().get(level).overlapping(new Interval(first, to), bucket)) {
-      Interval span = rollup.stored().span();
-      cover(level - 1, at, span.start());
-      coverWith(rollup, level, Math.max(at, span.start()), Math.min(to, span.end()));
-      at = span.end();
-    }
-    cover(level - 1, at, to);
-  }
+private void read(HeldRollup rollup, Layer layer, Interval times) {
+ add(rollup, layer, choosesAlone(layer) ? whereQuicker(layer, times) : times);
+}
 
-  /** Where a boundary is too fine for a rollup, one step of time is left to the shorter ones. */
-  private void coverWith(HeldRollup rollup, int level, long from, long to) {
-    long finest = Long.MAX_VALUE;
-    for (Layer layer : rollup.layers()) {
-      if (layer.shape().grainMillis() < finest && select.canRead(layer.shape())) {
-        finest = layer.shape().grainMillis();
-      }
-    }
-    if (finest == Long.MAX_VALUE || isStale(rollup)) {
-      cover(level - 1, from, to);
-      return;
-    }
-    long shorter = level == 0 ? 0 : Rollups.LENGTHS.get(level - 1);
-    long step = Math.max(finest, Math.max(shorter, bucket.millis()));
-    // For the sake of one end, a long rollup is not read at a finer grain throughout.
-    long endGrain = shorter > bucket.millis() ? step : finest;
-    long start = from;
-    long alignment = 0;
-    for (long at = from; start < to; ) {
-      if (at % (at == from || at == to ? endGrain : finest) != 0) {
-        long cell = at - Math.floorMod(at, step);
-        read(rollup, start, cell, alignment);
-        cover(level - 1, Math.max(start, cell), Math.min(to, cell + step));
-        start = cell + step;
-        at = start;
-        alignment = 0;
-      } else if (at == to) {
-        read(rollup, start, to, alignment);
-        start = to;
-      } else {
-        alignment = gcd(alignment, at);
-        at = Math.min(to, boundaryAfter.applyAsLong(at));
-      }
-    }
-  }
-
-  /** It goes by the query's slots, and not the request's, so that all requests agree. */
-  private boolean isStale(HeldRollup rollup) {
-    long stale = rollup.stored().staleSlots();
-    return stale != 0 && (stale & select.slots(request.query().params(), share.keyColumn())) != 0;
-  }
-
-  /** Every boundary between the two times is a multiple of {@code alignment}. */
-  private void read(HeldRollup rollup, long from, long to, long alignment) {
-    if (from >= to) {
-      return;
-    }
-    for (Layer layer : rollup.layers()) {
-      long grain = layer.shape().grainMillis();
-      if ((alignment % grain | from % grain | to % grain) == 0 && select.canRead(layer.shape())) {
-        Interval times = new Interval(from, to);
-        add(rollup, layer, choosesAlone(layer.shape()) ? whereQuicker(layer, times) : times);
-        return;
-      }
-    }
-  }
-
-  private void add(HeldRollup rollup, Layer layer, Interval times) {
+private void add(HeldRollup rollup, Layer layer, Interval times) {
     if (times.start() < times.end()) {
       reads.add(
           new RollupRead(
               rollup,
-              layer,
-              share,
-              times,
+              layer, share, layer.ownKey() ? select.slots(request.query().params(), layer.shape().sortColumn(0)) : Slots.ALL, times,
               WindowFiles.outward(times, bucket),
-              choosesAlone(layer.shape())));
+              choosesAlone(layer)));
     }
   }
 
-  private boolean choosesAlone(RollupShape shape) {
-    return request.range().isWhole() && (request.slots() == Slots.ALL || share.isKeyIn(shape));
+  private boolean choosesAlone(Layer layer) {
+    return request.range().isWhole() && (request.slots() == Slots.ALL || share.divides(layer));
   }
 
   /**

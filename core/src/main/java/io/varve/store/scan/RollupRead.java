@@ -1,5 +1,6 @@
 package io.varve.store.scan;
 
+import io.varve.schema.Slots;
 import io.varve.base.Interval;
 import io.varve.query.exec.read.Span;
 import io.varve.segment.RollupFile;
@@ -14,14 +15,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One layer of a stored rollup, in place of the entries that it covers in some buckets.
  *
+ * @param sought the slots in which the query may find values of the layer's own key
  * @param times all that the window has of those buckets
  * @param optional whether the request may read those entries instead, whatever others do
  */
 record RollupRead(
     HeldRollup rollup,
     HeldRollup.Layer layer,
-    Share share,
-    Interval times,
+    Share share, long sought, Interval times,
     Interval buckets,
     boolean optional) {
   /**
@@ -30,8 +31,8 @@ record RollupRead(
    * @param scanned the slots to which its scans restrict the key
    */
   record Share(int keyColumn, long slots, long scanned) {
-    boolean isKeyIn(RollupShape shape) {
-      return keyColumn >= 0 && shape.has(keyColumn);
+    /** Whether requests share a layer's rows by the table's key. Otherwise they share its files. */
+boolean divides(HeldRollup.Layer layer) { return keyColumn >= 0 && !layer.ownKey() && layer.shape().has(keyColumn);
     }
   }
 
@@ -58,14 +59,17 @@ record RollupRead(
   void addTo(Pieces pieces, @Nullable Recording into) {
     List<HeldFile> files = new ArrayList<>(2);
     layer.files().collect(0, layer.files().size(), share.slots, files);
-    RollupShape shape = layer.shape();
+    if (layer.ownKey()) {
+files.removeIf(file -> (readerOf(file) & share.slots) == 0);
+}
+RollupShape shape = layer.shape();
     // A scan takes every row of a shape that has its very slots.
     RollupShape unfiltered = shape.inSlots(share.scanned);
 
     Span span = new Span(times.start(), times.end() - 1);
     for (HeldFile file : files) {
 
-      boolean whole = !share.isKeyIn(shape) || (file.slots() & ~share.slots) == 0;
+      boolean whole = !share.divides(layer) || (file.slots() & ~share.slots) == 0;
       RollupShape read = whole ? unfiltered : shape;
       pieces.open(
           file,
@@ -75,4 +79,10 @@ record RollupRead(
           groups -> pieces.read(groups, groups, span, into));
     }
   }
+
+/** The one slot whose request reads a file with a key of its own. Each rollup picks another. */
+private long readerOf(HeldFile file) {
+ long slots = file.slots() & sought;
+ return slots == 0 ? 0 : Long.expand(Slots.only(Slots.of(rollup.stored().cut()) % Long.bitCount(slots)), slots);
+}
 }

@@ -1,5 +1,6 @@
 package io.varve.store.scan;
 
+import io.varve.cluster.RollupCover;
 import io.varve.base.Interval;
 import io.varve.cluster.api.ScanRequest;
 import io.varve.query.exec.CompiledSelect;
@@ -53,7 +54,7 @@ final class ScanWork {
     Params params = request.query().params();
     Interval times = select.timeRange(params);
     pieces = new Pieces(scan, request.slots(), layout);
-    Interval window = WindowFiles.windowOf(times);
+    Interval window = RollupCover.windowOf(times);
     rolled = RollupChoice.of(image, request, select, window);
     WindowFiles files =
         new WindowFiles(
@@ -141,7 +142,12 @@ final class ScanWork {
     return coverage + pieces.unread();
   }
 
-  boolean hasLostARollup() {
+  /** Whether each request of the query reads all the rows of its slots, and no others. */
+boolean keepsToItsSlots() {
+ return rolled.stream().noneMatch(read -> read.layer().ownKey());
+}
+
+boolean hasLostARollup() {
     return rolled.stream().anyMatch(RollupRead::isLost);
   }
 

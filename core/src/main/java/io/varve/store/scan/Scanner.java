@@ -142,7 +142,7 @@ final class Scanner {
                     next -> lanes.run(ticket, hold, pieces, next, scans))
                 .run(scan, !select.select().grouped())
             : lanes.run(ticket, hold, pieces, scan, scans);
-    boolean groupedByKey = key >= 0 && request.range().isWhole() && select.groupsBy(key);
+    boolean groupedByKey = key >= 0 && request.range().isWhole() && select.groupsBy(key) && work.keepsToItsSlots();
     boolean whole = groupedByKey || request.want() == ScanRequest.Want.ROWS;
     return scanned
         .exceptionallyCompose(failure ->

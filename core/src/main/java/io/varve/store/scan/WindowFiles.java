@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * summary or a stored rollup stands for it.
  */
 final class WindowFiles {
-  /** Beyond every stored time, and far enough from the ends of a long to be rounded. */
-  private static final long FAR = 3L << 61;
-
   /** Fewer files are as quick to read as to look up. */
   private static final int MIN_RUN_FILES = 4;
 
@@ -82,11 +79,6 @@ final class WindowFiles {
       singles.removeIf(this::isOutside);
       loose.removeIf(this::isOutside);
     }
-  }
-
-  /** The window that has all rows within some times. */
-  static Interval windowOf(Interval times) {
-    return new Interval(Math.clamp(times.start(), -FAR, FAR), Math.clamp(times.end(), -FAR, FAR));
   }
 
   private boolean isOutside(HeldFile file) {

@@ -62,6 +62,6 @@ final class StaleSlots {
   }
 
   private boolean hasKey(Layer layer) {
-    return layer.shape().groupedBy().contains(keyColumn);
+    return layer.shape().followsKey(keyColumn);
   }
 }

@@ -1,5 +1,10 @@
 package io.varve.worker.rollup;
 
+import io.varve.worker.rewrite.InputSplitter;
+import java.util.function.Predicate;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import java.util.HashMap;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.schema.Slots;
@@ -44,13 +49,30 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Carries out one build: makes and stages its files a few slots at a time, and commits them. */
+/**
+ * Carries out one build: makes and stages its files a few slots at a time, and commits them.
+ *
+ * <p>Segments are divided by the table's key. So a layer with a key of its own first gets <i>drafts</i>, each
+ * of some segments. A second sweep adds those up, by the slots of that key.
+ */
 final class RollupBuild {
   /** A layer with more rows for each that it covers is hardly quicker to read than those. */
   private static final double MAX_SHARE = 0.6;
 
-  /** How many groups some files have, and how many raw rows those stand for. */
-  private record Size(long groups, long rawRows) {}
+  /** Drafts are staged as a layer that is never committed, so the catalog sees to their end. */
+private static final Shape DRAFTS = new Shape(1, List.of(0), List.of());
+
+/** A layer is judged by its drafts only once they fill so many outputs, for they shrink less. */
+private static final int JUDGED_DRAFT_OUTPUTS = 16;
+
+/** How many groups some files have, and how many raw rows those stand for. */
+  private record Size(long groups, long rawRows) {
+ static final Size NONE = new Size(0, 0);
+
+ boolean shrinks(long from) {
+  return groups <= Math.max(RollupChooser.MIN_ROWS, (long) (MAX_SHARE * (double) from));
+ }
+}
 
   /** The inputs that were fetched together, for the rows of some slots. */
   private record Pass(long slots, Set<Entry> inputs, Inputs fetched) {}
@@ -65,8 +87,10 @@ final class RollupBuild {
   private final StoredRollup begun;
   private final List<RollupSources> layers;
 
-  /** The files of earlier rollups, as entries, so that they are fetched as segments are. */
-  private final Map<StoredSegment, Entry> rolledFiles = new LinkedHashMap<>();
+  /** Drafts and earlier rollups' files, as entries, so that they are fetched as segments are. */
+private final Map<StoredSegment, Entry> rolledFiles = new HashMap<>();
+
+private final Map<Shape, Queue<StoredSegment>> drafts = new ConcurrentHashMap<>();
 
   /** Of the files so far, for each shape that has not been given up. */
   private final Map<Shape, Size> sizes = new ConcurrentHashMap<>();
@@ -86,18 +110,15 @@ final class RollupBuild {
             .map(shape -> RollupSources.of(table, build.span(), shape))
             .flatMap(Optional::stream)
             .toList();
-    for (RollupSources layer : layers) {
-      sizes.put(layer.shape, new Size(0, 0));
-      layer.rolled().forEach(each -> each.files().forEach(this::addAsEntry));
-    }
-  }
+    layers.forEach(layer -> sizes.put(layer.shape, Size.NONE));
+}
 
-  private void addAsEntry(StoredSegment file) {
-    long noOrigin = -1L - rolledFiles.size();
-    rolledFiles.putIfAbsent(file, new Entry(noOrigin, 0, Entry.Source.MERGE, 0, file, 0, 0));
-  }
+private synchronized Entry entryOf(StoredSegment file) {
+long noOrigin = -1L - rolledFiles.size();
+return rolledFiles.computeIfAbsent(file, _ -> new Entry(noOrigin, 0, Entry.Source.MERGE, 0, file, 0, 0));
+}
 
-  /** It stops soon, as {@code CANCELLED}, once a timeline lacks the build. */
+/** It stops soon, as {@code CANCELLED}, once a timeline lacks the build. */
   void onTimeline(Timeline timeline) {
     TableView now = timeline.table(table);
     StoredRollup build = now == null ? null : now.rollups().buildIndex().find(begun.span());
@@ -114,9 +135,10 @@ final class RollupBuild {
   }
 
   CompletableFuture<Outcome.Done> run() {
-    return pool.supply(() -> slotGroups(inputs(rawIn(Slots.ALL), Slots.ALL)))
+    return pool.supply(() -> slotGroups(inputs(rawIn(Slots.ALL), Slots.ALL), schema.keyColumn()))
         .thenCompose(groups -> pool.forEachAsync(groups, this::build))
-        .thenComposeAsync(_ -> commit(), context.loop());
+        .thenCompose(_ -> WorkerPool.inTurn(wanted().filter(layer -> layer.shape.ownKey()).toList(), this::sweep))
+.thenComposeAsync(_ -> commit(), context.loop());
   }
 
   /** For each shape that has not been given up. */
@@ -133,7 +155,7 @@ final class RollupBuild {
 
   private List<Entry> inputs(Map<Shape, List<Raw>> raw, long slots) {
     return Stream.concat(
-            rolledFiles.values().stream(),
+            layers.stream().flatMap(layer -> layer.rolled(false).stream()).flatMap(rolled -> rolled.files().stream()).map(this::entryOf),
             raw.values().stream().flatMap(List::stream).map(Raw::entry))
         .filter(entry -> (slotsOf(entry) & slots) != 0)
         .distinct()
@@ -145,10 +167,10 @@ final class RollupBuild {
   }
 
   /** Slots are divided as finely as the inputs are, so that few inputs are fetched twice. */
-  private List<Long> slotGroups(List<Entry> inputs) {
+  private static List<Long> slotGroups(List<Entry> inputs, int key) {
     double spread =
         inputs.stream()
-            .mapToDouble(each -> (double) Run.rowsOf(each) * Long.bitCount(slotsOf(each)))
+            .mapToDouble(each -> (double) Run.rowsOf(each) * Long.bitCount(InputSplitter.slotsOf(each, key)))
             .sum();
     long usual = Math.round(1.4 * spread / (double) Math.max(1, Run.rowsOf(inputs)));
     int size = Integer.highestOneBit(Math.clamp(usual, 1, Slots.COUNT));
@@ -176,72 +198,106 @@ final class RollupBuild {
                     .thenComposeAsync(this::stage, context.loop()));
   }
 
-  /** Any edit ends the layers without the key, so their files share no object with others. */
-  private List<Layer> write(Pass pass, Map<Shape, List<Raw>> raw) {
-    List<Layer> made = new ArrayList<>();
-    for (boolean keyed : List.of(true, false)) {
-      Packer packer = new Packer(context);
-      List<Shape> shapes = new ArrayList<>();
-      for (RollupSources layer : wanted().filter(each -> hasKey(each.shape) == keyed).toList()) {
-        write(
-            pass,
-            layer,
-            raw.getOrDefault(layer.shape, List.of()),
-            file -> {
-              packer.add(file);
-              shapes.add(layer.shape);
-            });
-      }
-      var _ = view();
-      List<StoredSegment> files = packer.finish();
-      for (int i = 0; i < files.size(); i++) {
-        made.add(new Layer(shapes.get(i), List.of(files.get(i))));
-      }
-    }
-    return made;
+  /** Files share an object only if they end together. Any edit ends those without the key. */
+private List<Layer> write(Pass pass, Map<Shape, List<Raw>> raw) {
+ List<Layer> made = new ArrayList<>();
+ for (Predicate<Shape> kind : List.<Predicate<Shape>>of(this::hasKey, shape -> !hasKey(shape) && !shape.ownKey(), Shape::ownKey)) {
+  Packer packer = new Packer(context);
+  List<Shape> shapes = new ArrayList<>();
+  for (RollupSources layer : wanted().filter(each -> kind.test(each.shape)).toList()) {
+   write(pass, layer, raw.getOrDefault(layer.shape, List.of()), file -> {
+    packer.add(file);
+    shapes.add(layer.shape);
+   });
   }
-
-  private void write(Pass pass, RollupSources layer, List<Raw> raw, Consumer<EncodedSegment> sink) {
-    Shape shape = layer.shape;
-    long heap = context.capacity().bytesPerThread();
-    var writer = new RollupFileWriter(schema, shape.inSlots(Slots.ALL), begun.span(), heap);
-    for (Raw rows : raw) {
-      if (pass.inputs.contains(rows.entry())) {
-        writer.add(
-            pass.fetched.get(rows.entry()), rows.slots() & pass.slots, slotsOf(rows.entry()));
-      }
-    }
-    for (Rolled rolled : layer.rolled()) {
-      open(rolled, pass).forEach(file -> writer.add(file, rolled.slots() & pass.slots));
-    }
-    boolean whole =
-        writer.write(file -> {
-          var _ = view(); // Rows that were erased meanwhile must not be uploaded.
-          sink.accept(placed(file, shape, pass.slots));
-          sizes.computeIfPresent(shape, (_, size) -> ifWorthwhile(size, shape, file.summary()));
-        });
-    if (!whole) {
-      sizes.remove(shape);
-    }
+  var _ = view();
+  List<StoredSegment> files = packer.finish();
+  for (int i = 0; i < files.size(); i++) {
+   Shape shape = shapes.get(i);
+   if (shape.ownKey()) {
+    draftsOf(shape).add(files.get(i));
+   }
+   made.add(new Layer(shape.ownKey() ? DRAFTS : shape, List.of(files.get(i))));
   }
+ }
+ return made;
+}
 
-  private boolean hasKey(Shape shape) {
-    return shape.groupedBy().contains(schema.keyColumn());
+private void write(Pass pass, RollupSources layer, List<Raw> raw, Consumer<EncodedSegment> sink) {
+ Shape shape = layer.shape;
+ RollupFileWriter writer = writerOf(shape, schema.keyColumn());
+ for (Raw rows : raw) {
+  if (pass.inputs.contains(rows.entry())) {
+   writer.add(pass.fetched.get(rows.entry()), rows.slots() & pass.slots, slotsOf(rows.entry()));
   }
+ }
+ for (Rolled rolled : layer.rolled(false)) {
+  open(rolled, pass).forEach(file -> writer.add(file, rolled.slots() & pass.slots));
+ }
+ write(writer, shape, Integer.MAX_VALUE, shape.ownKey(), file -> sink.accept(placed(file, shape, pass.slots)));
+}
 
-  /** A large layer is judged by its first files, which spares the work on the others. */
-  private @Nullable Size ifWorthwhile(Size before, Shape shape, SegmentSummary file) {
-    int counts = RollupFile.columnOf(shape.inSlots(Slots.ALL), Rollup.ROW_COUNT);
-    Size size =
-        new Size(before.groups + file.rows(), before.rawRows + file.totals()[2 * counts + 1]);
-    long rawRows =
-        size.groups > Capacity.STANDARD.outputRows(schema) ? size.rawRows : begun.coveredRows();
-    return size.groups > Math.max(RollupChooser.MIN_ROWS, (long) (MAX_SHARE * (double) rawRows))
-        ? null
-        : size;
-  }
+private RollupFileWriter writerOf(Shape shape, int key) {
+ return new RollupFileWriter(schema, key, shape.inSlots(Slots.ALL), begun.span(), context.capacity().bytesPerThread());
+}
 
-  /** A damaged rollup is dropped, so that the next build does without it. */
+private void write(RollupFileWriter writer, Shape shape, int fileRows, boolean draft, Consumer<EncodedSegment> sink) {
+ boolean whole = writer.write(fileRows, file -> {
+  var _ = view(); // Rows that were erased meanwhile must not be uploaded.
+  sink.accept(file);
+  sizes.computeIfPresent(shape, (_, size) -> ifWorthwhile(size, shape, file.summary(), draft));
+ });
+ if (!whole) {
+  sizes.remove(shape);
+ }
+}
+
+private Queue<StoredSegment> draftsOf(Shape shape) {
+ return drafts.computeIfAbsent(shape, _ -> new ConcurrentLinkedQueue<>());
+}
+
+/** Makes a layer with a key of its own, from its drafts and from earlier layers with that key. */
+private CompletableFuture<?> sweep(RollupSources layer) {
+ Shape shape = layer.shape;
+ int key = shape.groupedBy().getFirst();
+ sizes.put(shape, Size.NONE);
+ List<Rolled> sources = new ArrayList<>(layer.rolled(true));
+ sources.add(new Rolled(begun, new Layer(shape, List.copyOf(draftsOf(shape))), Slots.ALL));
+ List<Entry> all = sources.stream().flatMap(each -> each.files().stream()).map(this::entryOf).toList();
+ Passes passes = new Passes(context, pool, context.fetches(), key, false);
+ Passes.Step step = (split, fetched, _) ->
+   pool.supply(() -> addUp(new Pass(split.slots(), new HashSet<>(split.entries()), fetched), shape, sources))
+     .thenComposeAsync(this::stage, context.loop());
+ return pool.forEachAsync(slotGroups(all, key), slots -> {
+  List<Entry> inputs = all.stream().filter(each -> (InputSplitter.slotsOf(each, key) & slots) != 0).toList();
+  return inputs.isEmpty() || !sizes.containsKey(shape) ? CompletableFuture.completedFuture(null) : passes.run(new InputSplit(List.of(inputs), slots), step);
+ });
+}
+
+private List<Layer> addUp(Pass pass, Shape shape, List<Rolled> sources) {
+ RollupFileWriter writer = writerOf(shape, shape.groupedBy().getFirst());
+ sources.forEach(rolled -> open(rolled, pass).forEach(file -> writer.add(file, pass.slots)));
+ Packer packer = new Packer(context);
+ int fileRows = Math.ceilDiv(context.capacity().outputRows(schema), Slots.COUNT);
+ write(writer, shape, fileRows, false, file -> packer.add(placed(file, shape, pass.slots)));
+ var _ = view();
+ return List.of(new Layer(shape, packer.finish()));
+}
+
+private boolean hasKey(Shape shape) {
+ return shape.followsKey(schema.keyColumn());
+}
+
+/** A large layer is judged by its first files, which spares the work on the others. */
+private @Nullable Size ifWorthwhile(Size before, Shape shape, SegmentSummary file, boolean draft) {
+ int counts = RollupFile.columnOf(shape.inSlots(Slots.ALL), Rollup.ROW_COUNT);
+ Size size = new Size(before.groups + file.rows(), before.rawRows + file.totals()[2 * counts + 1]);
+ long large = (draft ? JUDGED_DRAFT_OUTPUTS : 1L) * Capacity.STANDARD.outputRows(schema);
+ boolean pays = size.groups > large ? size.shrinks(size.rawRows) : draft || size.shrinks(begun.coveredRows());
+ return pays ? size : null;
+}
+
+/** A damaged rollup is dropped, so that the next build does without it. */
   private List<RollupFile> open(Rolled rolled, Pass pass) {
     StoredRollup rollup = rolled.rollup();
     List<RollupFile> files = new ArrayList<>();
@@ -261,15 +317,14 @@ final class RollupBuild {
     return files;
   }
 
-  /** A file without the table's key goes to one of its slots, and each rollup picks another. */
+  /** A file without a key goes to one of its slots, and each rollup picks another. */
   private EncodedSegment placed(EncodedSegment file, Shape shape, long slots) {
     int turn = Slots.of(begun.cut()) % Long.bitCount(slots);
-    int key = schema.keyColumn();
-    SegmentSummary own = file.summary();
+    int key = shape.ownKey() ? shape.groupedBy().getFirst() : schema.keyColumn();
+SegmentSummary own = file.summary();
     return new EncodedSegment(
         file.bytes(),
-        hasKey(shape)
-            ? own.placedBy(key, own.slots(), own.cells())
+        hasKey(shape) || shape.ownKey() ? own.placedBy(key, own.slots(), own.cells())
             : own.placedBy(key, Long.expand(Slots.only(turn), slots), KeyCells.ALL));
   }
 

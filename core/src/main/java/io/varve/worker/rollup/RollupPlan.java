@@ -32,7 +32,7 @@ public record RollupPlan(List<Shape> shapes, int fingerprint) {
     this(
         shapes,
         shapes.stream()
-            .map(shape -> List.of(shape.grain(), shape.groupedBy(), shape.measures()))
+            .map(shape -> List.of(shape.grain(), shape.groupedBy(), shape.measures(), shape.ownKey()))
             .toList()
             .toString()
             .hashCode());
@@ -72,24 +72,13 @@ public record RollupPlan(List<Shape> shapes, int fingerprint) {
         Stream.of(length), CHART_GRAINS.stream().map(grain -> Math.max(own, grain.millis())));
   }
 
-  /** The key leads, so that it can be looked up. Time follows, unless it never varies. */
   private static Shape shapeOf(TableSchema schema, Projection projection, long grain, long length) {
-    List<Integer> dimensions = projection.dimensions().stream().map(schema::indexOf).toList();
-    List<Integer> order = new ArrayList<>();
-    if (dimensions.contains(schema.keyColumn())) {
-      order.add(schema.keyColumn());
-    }
-    if (grain < length) {
-      order.add(0);
-    }
-    order.addAll(dimensions);
-    order.add(0);
     List<Integer> measures =
         projection.measures().stream()
             .map(schema::indexOf)
             .filter(column -> NUMBERS.contains(schema.columns().get(column).type()))
             .distinct()
             .toList();
-    return new Shape(grain, order.stream().distinct().toList(), measures);
+    return new Shape(grain, projection.sortOrder(schema, grain < length), measures, projection.ownKey(schema) >= 0);
   }
 }

@@ -50,7 +50,7 @@ final class RollupSources {
    * of their day, which may shrink far more.
    */
   static Optional<RollupSources> of(TableView table, Interval span, Shape shape) {
-    RollupShape wanted = shape.inSlots(Slots.ALL);
+    
     RollupSources sources = new RollupSources(shape);
     int key = table.schema().keyColumn();
     for (StoredRollup rollup : table.rollups().built().reversed()) {
@@ -63,35 +63,36 @@ final class RollupSources {
       }
       Optional<Layer> layer =
           rollup.layers().stream()
-              .filter(each -> gives(each.shape(), wanted))
-              .filter(each -> slots == Slots.ALL || each.shape().groupedBy().contains(key))
+              .filter(each -> gives(each.shape(), shape))
+              .filter(each -> slots == Slots.ALL || each.shape().followsKey(key))
               .min(Comparator.comparingLong(Layer::rows));
       boolean telling =
           rollup.span().equals(span)
               || Rollups.lengthOf(rollup.span()) > Rollups.LENGTHS.getFirst();
       if (layer.isPresent()) {
         sources.rolled.put(rollup.span(), new Rolled(rollup, layer.get(), slots));
-      } else if (telling && tried(table, rollup, wanted)) {
+      } else if (telling && tried(table, rollup, shape)) {
         return Optional.empty();
       }
     }
     return Optional.of(sources);
   }
 
-  private static boolean tried(TableView table, StoredRollup rollup, RollupShape wanted) {
+  private static boolean tried(TableView table, StoredRollup rollup, Shape wanted) {
     RollupPlan plan = RollupPlan.of(table, rollup.span());
     return rollup.staleSlots() == 0
         && rollup.plan() == plan.fingerprint()
         && plan.shapes().stream().anyMatch(each -> gives(each, wanted));
   }
 
-  private static boolean gives(Shape source, RollupShape wanted) {
-    return wanted.followsFrom(source.inSlots(Slots.ALL));
-  }
+  /** A layer with a key of its own is divided by that, which suits only another such. */
+private static boolean gives(Shape source, Shape wanted) {
+ boolean sameKey = wanted.ownKey() && wanted.groupedBy().getFirst().equals(source.groupedBy().getFirst());
+ return (!source.ownKey() || sameKey) && wanted.inSlots(Slots.ALL).followsFrom(source.inSlots(Slots.ALL));
+}
 
-  Collection<Rolled> rolled() {
-    return rolled.values();
-  }
+/** Those that are divided by its own key, or else the others. */
+List<Rolled> rolled(boolean byOwnKey) { return rolled.values().stream().filter(each -> each.layer.shape().ownKey() == byOwnKey).toList(); }
 
   private List<Rolled> over(long time) {
     return Rollups.LENGTHS.stream()

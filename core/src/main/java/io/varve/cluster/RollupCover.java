@@ -1,0 +1,180 @@
+package io.varve.cluster;
+
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.List;
+import io.varve.timeline.StoredRollup;
+import io.varve.timeline.Rollups;
+import io.varve.segment.rollup.RollupShape;
+import io.varve.schema.Slots;
+import io.varve.schema.TableSchema;
+import io.varve.query.plan.Params;
+import io.varve.query.exec.CompiledSelect;
+import io.varve.base.Interval;
+/**
+ * Chooses the stored rollups that answer a query: at most one for each bucket, and the longest that
+ * has a layer which fits the window's ends and the query's boundaries in time.
+ *
+ * <p>The choice follows from the query and the timeline alone, so a router and all stores agree.
+ */
+public final class RollupCover<R extends RollupCover.Candidate<L>, L extends RollupCover.Layer> {
+  /** Beyond every stored time, and far enough from the ends of a long to be rounded. */
+  private static final long FAR = 3L << 61;
+
+  /** A rollup as one kind of node keeps it. */
+  public interface Candidate<L> {
+    StoredRollup stored();
+
+    /** In the order of {@link #layersOf}. */
+    List<L> layers();
+  }
+
+  /** One of its layers. */
+  public interface Layer {
+    RollupShape shape();
+
+    /** See {@link StoredRollup.Shape#ownKey}. */
+    boolean ownKey();
+  }
+
+  /** Finds the rollups of one of {@link Rollups#LENGTHS} that start in an interval, in order. */
+  public interface Finder<R> {
+    List<R> startingIn(int level, Interval starts);
+  }
+
+  /** Takes the choices in order of time. {@code times} are all that the window has of some buckets. */
+  public interface Choices<R, L> {
+    void read(R rollup, L layer, Interval times);
+  }
+
+  private final CompiledSelect select;
+  private final Params params;
+  private final TableSchema schema;
+  private final List<Integer> sought;
+  private final Finder<R> finder;
+  private final Choices<R, L> choices;
+  private final LongUnaryOperator boundaryAfter;
+
+  private RollupCover(CompiledSelect select, Params params, TableSchema schema, Finder<R> finder, Choices<R, L> choices) {
+    this.select = select;
+    this.params = params;
+    this.schema = schema;
+    this.finder = finder;
+    this.choices = choices;
+    sought = Objects.requireNonNull(select.rollupNeed()).sought();
+    boundaryAfter = select.timeCuts(params);
+  }
+
+  /** The {@code window} is what {@link #windowOf} gives for the query's times. */
+  public static <R extends Candidate<L>, L extends Layer> void choose(
+      CompiledSelect select, Params params, TableSchema schema, Interval window, Finder<R> finder, Choices<R, L> choices) {
+    if (select.rollupNeed() != null) {
+      new RollupCover<>(select, params, schema, finder, choices).cover(Rollups.LENGTHS.size() - 1, window.start(), window.end());
+    }
+  }
+
+  /** The window that has all rows within some times. */
+  public static Interval windowOf(Interval times) {
+    return new Interval(Math.clamp(times.start(), -FAR, FAR), Math.clamp(times.end(), -FAR, FAR));
+  }
+
+  /** The smallest first. */
+  public static Stream<StoredRollup.Layer> layersOf(StoredRollup rollup) {
+    return rollup.layers().stream().sorted(Comparator.comparingLong(StoredRollup.Layer::rows));
+  }
+
+  private void cover(int level, long from, long to) {
+    if (level < 0 || from >= to) {
+      return;
+    }
+    long first = Rollups.spanOf(from, Rollups.LENGTHS.get(level)).start();
+    long at = from;
+    for (R rollup : finder.startingIn(level, new Interval(first, to))) {
+      Interval span = rollup.stored().span();
+      cover(level - 1, at, span.start());
+      coverWith(rollup, level, Math.max(at, span.start()), Math.min(to, span.end()));
+      at = span.end();
+    }
+    cover(level - 1, at, to);
+  }
+
+  /** Where a boundary is too fine for a rollup, one step of time is left to the shorter ones. */
+  private void coverWith(R rollup, int level, long from, long to) {
+    long finest = Long.MAX_VALUE;
+    for (L layer : rollup.layers()) {
+      if (layer.shape().grainMillis() < finest && canRead(layer)) {
+        finest = layer.shape().grainMillis();
+      }
+    }
+    if (finest == Long.MAX_VALUE || isStale(rollup)) {
+      cover(level - 1, from, to);
+      return;
+    }
+    long bucket = schema.segmentGranularity().millis();
+    long shorter = level == 0 ? 0 : Rollups.LENGTHS.get(level - 1);
+    long step = Math.max(finest, Math.max(shorter, bucket));
+    // For the sake of one end, a long rollup is not read at a finer grain throughout.
+    long endGrain = shorter > bucket ? step : finest;
+    long start = from;
+    long alignment = 0;
+    for (long at = from; start < to; ) {
+      if (at % (at == from || at == to ? endGrain : finest) != 0) {
+        long cell = at - Math.floorMod(at, step);
+        read(rollup, start, cell, alignment);
+        cover(level - 1, Math.max(start, cell), Math.min(to, cell + step));
+        start = cell + step;
+        at = start;
+        alignment = 0;
+      } else if (at == to) {
+        read(rollup, start, to, alignment);
+        start = to;
+      } else {
+        alignment = gcd(alignment, at);
+        at = Math.min(to, boundaryAfter.applyAsLong(at));
+      }
+    }
+  }
+
+  /** A query on some of the table's keys asks only their stores, and others may have the layer. */
+  private boolean canRead(L layer) {
+    return select.canRead(layer.shape()) && (!layer.ownKey() || slots() == Slots.ALL);
+  }
+
+  /** It goes by the query's slots, and not a request's, so that all requests agree. */
+  private boolean isStale(R rollup) {
+    long stale = rollup.stored().staleSlots();
+    return stale != 0 && (stale & slots()) != 0;
+  }
+
+  private long slots() {
+    return select.slots(params, schema.keyColumn());
+  }
+
+  /**
+   * Chooses the smallest layer that fits, unless the query can look another's own key up. Every
+   * boundary between the two times is a multiple of {@code alignment}.
+   */
+  private void read(R rollup, long from, long to, long alignment) {
+    L best = null;
+    for (L layer : from < to ? rollup.layers() : List.<L>of()) {
+      long grain = layer.shape().grainMillis();
+      if ((best == null || (seeks(layer) && !seeks(best)))
+          && (alignment % grain | from % grain | to % grain) == 0 && canRead(layer)) {
+        best = layer;
+      }
+    }
+    if (best != null) {
+      choices.read(rollup, best, new Interval(from, to));
+    }
+  }
+
+  private boolean seeks(L layer) {
+    return layer.ownKey() && sought.contains(layer.shape().sortColumn(0));
+  }
+
+  private static long gcd(long a, long b) {
+    return b == 0 ? Math.abs(a) : gcd(b, a % b);
+  }
+}
