@@ -5,7 +5,7 @@ import io.varve.segment.rollup.RollupSet;
 import org.jspecify.annotations.Nullable;
 
 /** At least one raw row, all of one bucket, with the rollups that can answer in their place. */
-public sealed interface RowSet extends RollupSet permits Segment, RowsWithRollups {
+public sealed interface RowSet extends RollupSet permits Segment, RowsWithRollups, RowsInSlots {
   Block raw();
 
   default @Nullable TimeIndex timeIndex() {

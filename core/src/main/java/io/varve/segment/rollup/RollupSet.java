@@ -1,5 +1,6 @@
 package io.varve.segment.rollup;
 
+import io.varve.schema.Slots;
 import java.util.List;
 
 /** Rollups that each stand for the same rows, of which there is at least one. */
@@ -11,4 +12,9 @@ public interface RollupSet {
 
   /** The rollups, cheapest to read first. Any of the table's projections may be missing. */
   List<Rollup> projections();
+
+/** The slots of the table's key, outside which it is known to have no row. */
+default long slots() {
+return Slots.ALL;
+}
 }

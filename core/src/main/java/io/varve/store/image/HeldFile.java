@@ -1,5 +1,8 @@
 package io.varve.store.image;
 
+import io.varve.schema.Slots;
+import io.varve.segment.RowsInSlots;
+import io.varve.segment.RowSet;
 import io.varve.store.cache.CachedSegment;
 
 /**
@@ -14,4 +17,9 @@ public record HeldFile(
     long slots,
     long minTime,
     long maxTime,
-    long rows) {}
+    long rows) {
+/** Adds to its rows what is known of their slots. */
+public RowSet inItsSlots(RowSet read) {
+return slots == Slots.ALL ? read : new RowsInSlots(read, slots);
+}
+}

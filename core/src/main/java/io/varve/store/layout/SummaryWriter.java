@@ -40,7 +40,7 @@ record SummaryWriter(Layout layout, TableSchema schema, long maxBytes) {
       if (segment == null) {
         return null;
       }
-      inputs.add(layout.rowsOf(file.copy(), segment));
+      inputs.add(file.inItsSlots(layout.rowsOf(file.copy(), segment)));
     }
     DerivedRollup finest = rollUp(inputs, span, finestGrain);
     return finest == null ? null : new Summary(layout.nextId(), span, files, List.of(finest));

@@ -257,7 +257,7 @@ final class Pieces {
    * of the query's keys.
    */
   void open(HeldFile file, Span times, @Nullable Recording into, Consumer<RowSet> use) {
-    open(file, Function.identity(), times, into, use);
+    this.<RowSet>open(file, file::inItsSlots, times, into, use);
   }
 
   /** The same for a file that is read through a view of its segment. */

@@ -167,9 +167,9 @@ public final class InputReader {
 
   private boolean canRead(RollupSet set, Rollup rollup) {
     Source source = sourceOf(rollup);
-    if (source.reading == null) {
-      return false;
-    }
+    RollupShape shape = rollup.shape();
+boolean tellsSlots = (slots & set.slots() & ~shape.slots()) == 0 && (slotColumn < 0 || shape.has(slotColumn) || hasOnlyOurSlots(set, rollup));
+if (source.reading == null || !tellsSlots) { return false; }
     // A projection takes a NaN with a sign for the least value. Its sum is a NaN without one.
     for (int sum : source.sumsBesideExtremes) {
       if (rollup.type(sum) == ColumnType.DOUBLE && rollup.max(sum) > INFINITY) {
@@ -338,8 +338,8 @@ public final class InputReader {
 
   /** Aims the time filter at a span, and returns the filters that its rows need. */
   private int filtersFor(RollupSet set, @Nullable Rollup rollup, long first, long last) {
-    boolean onlyOurSlots = rollup != null && rollup.shape().slots() == slots;
-    int needed = onlyOurSlots ? filters & ~slotFilter : filters;
+    
+    int needed = hasOnlyOurSlots(set, rollup) ? filters & ~slotFilter : filters;
     if (first == set.minTime() && last == set.maxTime()) {
       return needed & ~TIME_FILTER;
     }
@@ -348,7 +348,11 @@ public final class InputReader {
     return needed;
   }
 
-  private int filtersForWindow() {
+  private boolean hasOnlyOurSlots(RollupSet set, @Nullable Rollup rollup) {
+return (set.slots() & (rollup == null ? Slots.ALL : rollup.shape().slots()) & ~slots) == 0;
+}
+
+private int filtersForWindow() {
     if (window == null) {
       return filters & ~TIME_FILTER;
     }
@@ -367,11 +371,8 @@ public final class InputReader {
         return projections.get(i);
       }
     }
-    boolean tellsSlots =
-        (slots & ~shape.slots()) == 0
-            && (slotColumn < 0 || shape.has(slotColumn) || shape.slots() == slots);
-    projections.add(new Source(shape, tellsSlots ? plan.of(shape) : null));
-    return projections.getLast();
+    projections.add(new Source(shape, plan.of(shape)));
+return projections.getLast();
   }
 
   private boolean stringsPiledUp() {
