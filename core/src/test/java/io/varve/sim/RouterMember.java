@@ -122,6 +122,9 @@ final class RouterMember extends Member {
     }
     highestCommit = Math.max(highestCommit, answer.commit());
     world.count("answers");
+if (counted.counter("varve.query.shared").count() > 0) {
+world.count("answers since a router shared one");
+}
     if (answer.stats().projectionRows() > 0) {
       world.count("answers from projections");
     }

@@ -27,7 +27,7 @@ final class SimulationTest {
             "answers from projections",
             "answers from several stores",
             "answers marked partial",
-            "answers marked stale",
+            "answers marked stale", "answers since a router shared one",
             "backfills from outside",
             "batches refused without quorum",
             "batches taken as duplicates",

@@ -103,7 +103,23 @@ Question question = drawn.kind() != Question.Kind.ROWS && sources.nextInt(4) == 
         cluster
             .any(RouterMember.class)
             .ask(question, RouterMember.options(question, minCommit, null));
-  }
+if (question.kind() != Question.Kind.ROWS && question.key() == Question.ANY_KEY && sources.nextInt(4) == 0) {
+ cluster.all(RouterMember.class).stream().findFirst().ifPresent(router -> refresh(router, question, 3));
+}
+}
+
+/** As dashboards do: much the same question again and again, with other ends. */
+private void refresh(RouterMember router, Question question, int times) {
+long start = question.range().start();
+long end = sources.nextBoolean() ? sources.nextLong(Table.HOUR, 2 * Table.HOUR) : sources.nextLong(2, 4) * Table.HOUR - sources.nextInt(2);
+Question asked = new Question(question.kind(), new Interval(start, Math.max(start + 1, end)), question.key(), question.source(), question.live());
+var _ = router.ask(asked);
+world.after(sources.nextLong(20 * World.MILLI), () -> {
+ if (times > 1 && !stopped) {
+  refresh(router, question, times - 1);
+ }
+});
+}
 
   /** Replaces soon end them, and few other questions can use them. */
   private void queryNewRollups() {

@@ -24,17 +24,18 @@ public sealed interface ScanReply {
    *     and over the cuts if it counted all live rows
    * @param partial whether the store lacks some live rows that the commit names
    * @param result a row batch or a partial result, as the request wanted
-   * @param ranNanos how long it took, without its waits for a turn. A router takes the rest of the
+   * @param newest no row that the request could read in the bucket where its window ends is later than this
+ * @param ranNanos how long it took, without its waits for a turn. A router takes the rest of the
    *     round trip for the age of the store's queue.
    */
-  record Scanned(long coverage, boolean partial, ScanStats stats, byte[] result, long ranNanos)
+  record Scanned(long coverage, boolean partial, ScanStats stats, byte[] result, long newest, long ranNanos)
       implements ScanReply {
     public Scanned(long coverage, boolean partial, ScanStats stats, byte[] result) {
-      this(coverage, partial, stats, result, 0);
+      this(coverage, partial, stats, result, Long.MAX_VALUE, 0);
     }
 
     public Scanned ranFor(long nanos) {
-      return new Scanned(coverage, partial, stats, result, nanos);
+      return new Scanned(coverage, partial, stats, result, newest, nanos);
     }
   }
 
@@ -75,7 +76,7 @@ public sealed interface ScanReply {
         out.writeByte(1).writeLong(scan.coverage).writeBoolean(scan.partial);
         scan.stats.write(out);
         Wire.writeBytes(out, scan.result);
-        out.writeLong(scan.ranNanos);
+        out.writeLong(scan.newest).writeLong(scan.ranNanos);
       }
       case Refused _ -> out.writeByte(2);
     }
@@ -89,8 +90,7 @@ public sealed interface ScanReply {
               in.readLong(),
               in.readBoolean(),
               ScanStats.read(in),
-              Wire.readBytes(in),
-              in.readLong());
+              Wire.readBytes(in), in.readLong(), in.readLong());
       default -> new Refused();
     };
   }

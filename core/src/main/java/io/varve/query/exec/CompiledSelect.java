@@ -48,6 +48,7 @@ public final class CompiledSelect {
   private final int wordColumn;
   private final int[] groupColumns;
   private final int[] paramsBesidesWindow;
+private final int[] paramsOfResults;
 
   private CompiledSelect(Select select, int width, FunctionLibrary functions) {
     this.select = select;
@@ -65,6 +66,7 @@ public final class CompiledSelect {
     groupColumns =
         ExprShapes.columns(results).keySet().stream().mapToInt(Integer::intValue).toArray();
     paramsBesidesWindow = paramsBesidesWindow(select);
+paramsOfResults = results.stream().flatMapToInt(ExprShapes::params).distinct().toArray();
   }
 
   private static int[] paramsBesidesWindow(Select select) {
@@ -111,8 +113,17 @@ public final class CompiledSelect {
    * a grouped stage that agree on these may exchange partial results of times in both ranges.
    */
   public Params paramsBesidesWindow(Params params) {
-    List<Value> values = new ArrayList<>(paramsBesidesWindow.length);
-    for (int index : paramsBesidesWindow) {
+    return pick(params, paramsBesidesWindow);
+}
+
+/** The constants that decide which rows some groups give. */
+public Params paramsOfResults(Params params) {
+return pick(params, paramsOfResults);
+}
+
+private static Params pick(Params params, int[] indexes) {
+List<Value> values = new ArrayList<>(indexes.length);
+for (int index : indexes) {
       values.add(params.get(index));
     }
     return new Params(values);

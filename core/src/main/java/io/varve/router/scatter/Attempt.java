@@ -202,9 +202,9 @@ final class Attempt implements Round.Requests {
     boolean partial = plan.marked() || replies.stream().anyMatch(Scanned::partial);
     List<String> nodes = legs.stream().map(leg -> leg.store().name).distinct().toList();
     ScanStats stats = replies.stream().map(Scanned::stats).reduce(ScanStats::plus).orElseThrow();
-    result.complete(
-        new Answered(
-            new Answer(rows, plan.commit(), plan.chosen().stale(), partial, nodes, stats)));
+    long newest = replies.stream().mapToLong(Scanned::newest).max().orElseThrow();
+result.complete( new Answered(
+            new Answer(rows, plan.commit(), plan.chosen().stale(), partial, nodes, stats, newest)));
   }
 
   private VarveException wrongCoverage(StoreLink store) {

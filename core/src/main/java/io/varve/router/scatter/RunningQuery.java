@@ -70,12 +70,13 @@ final class RunningQuery {
     this.readsThePast = readsThePast;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // It only passes a signal on.
-  CompletableFuture<Answer> start(CompletableFuture<?> cancellation) {
+  /** It has {@code first} planned again if a later commit has come meanwhile. */
+@SuppressWarnings("FutureReturnValueIgnored") // It only passes a signal on.
+  CompletableFuture<Answer> start(ScanPlan first, CompletableFuture<?> cancellation) {
     CompletableFuture<Answer> answer = new CompletableFuture<>();
     unanswered.set(answer);
     cancellation.thenRun(() -> fail(cancelled()));
-    attempt(Reason.FIRST);
+    attempt(Reason.FIRST, () -> first.commit() == latest.get().snapshot().commit() ? first : planFor(Reason.FIRST));
     return answer;
   }
 
@@ -83,14 +84,16 @@ final class RunningQuery {
     return new VarveException(ErrorCode.CANCELLED, "The query was cancelled.");
   }
 
-  private synchronized void attempt(Reason reason) {
+  private void attempt(Reason reason) {
+attempt(reason, () -> planFor(reason));
+}
+
+private synchronized void attempt(Reason reason, Supplier<ScanPlan> planned) {
     if (unanswered.get() == null) {
       return;
     }
     try {
-      ScanPlan plan = planFor(reason);
-      List<Leg> legs = route(plan);
-      if (legs == null || (refused() && !promising(plan, legs))) {
+      ScanPlan plan = planned.get(); List<Leg> legs = route(plan); if (legs == null || (refused() && !promising(plan, legs))) {
         if (attempts.isEmpty()) {
           waitForStores(reason);
         }

@@ -50,7 +50,8 @@ public final class Scatter implements QueryRunner {
   private final Snapshots snapshots;
   private final NamedSnapshots named;
   private final ScatterContext context;
-  private final AtomicLong nextId;
+  private final SharedAnswers shared;
+private final AtomicLong nextId;
 private final AskedSlots askedSlots = new AskedSlots();
   private final Cache<Select, Prepared> prepared =
       Caffeine.newBuilder()
@@ -75,7 +76,8 @@ private final AskedSlots askedSlots = new AskedSlots();
     this.metadata = metadata;
     named = new NamedSnapshots(metadata, mergers);
     snapshots = new Snapshots(loop, rpc, zone, feed, metadata::latestCommit);
-    nextId = new AtomicLong(random.nextLong());
+    shared = new SharedAnswers(metrics);
+nextId = new AtomicLong(random.nextLong());
     context = new ScatterContext(loop, snapshots, new Brake(snapshots.stores(), metrics), mergers);
   }
 
@@ -235,8 +237,14 @@ private final AskedSlots askedSlots = new AskedSlots();
             options.memory(),
             cancellation::isDone,
             options.fastPaths());
-    return new RunningQuery(context, latest, planner, limits, options.readsThePast())
-        .start(cancellation);
+    RunningQuery query = new RunningQuery(context, latest, planner, limits, options.readsThePast());
+ScanPlan plan;
+try {
+plan = planner.apply(latest.get());
+} catch (RuntimeException failure) {
+return CompletableFuture.failedFuture(failure);
+}
+return options.readsThePast() ? query.start(plan, cancellation) : shared.get(plan, cancellation, () -> query.start(plan, cancellation));
   }
 
   private ChosenSnapshot choose(Snapshot first, QueryOptions options, long deadline) {

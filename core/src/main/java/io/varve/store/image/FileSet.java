@@ -29,6 +29,8 @@ public final class FileSet {
   /** The sum of the coverages of the first so many files. */
   private final long[] coverageBefore;
 
+private final long[] newestBefore;
+
   /** For each slot that was asked for alone, the ranks of the files that have it. */
   private final Map<Long, int[]> ranksBySlot = new ConcurrentHashMap<>(0);
 
@@ -43,8 +45,11 @@ public final class FileSet {
     this.files = files.toArray(HeldFile[]::new);
     slots = files.stream().mapToLong(HeldFile::slots).toArray();
     coverageBefore = new long[slots.length + 1];
+newestBefore = new long[slots.length + 1];
+newestBefore[0] = Long.MIN_VALUE;
     for (int i = 0; i < slots.length; i++) {
       coverageBefore[i + 1] = coverageBefore[i] + ScanReply.coverageOf(this.files[i].origin());
+newestBefore[i + 1] = Math.max(newestBefore[i], this.files[i].maxTime());
     }
   }
 
@@ -53,7 +58,12 @@ public final class FileSet {
     return coverageBefore[to] - coverageBefore[from];
   }
 
-  public int size() {
+  /** The latest time in the first so many files, or the least long. */
+public long newestBefore(int rank) {
+return newestBefore[rank];
+}
+
+public int size() {
     return files.length;
   }
 

@@ -1,5 +1,10 @@
 package io.varve.store.scan;
 
+import io.varve.cluster.api.ScanReply;
+import io.varve.store.image.FileSet;
+import io.varve.store.image.FileTiers;
+import io.varve.store.image.BucketGroup;
+import io.varve.schema.Granularity;
 import io.varve.cluster.RollupCover;
 import io.varve.base.Interval;
 import io.varve.cluster.api.ScanRequest;
@@ -41,7 +46,8 @@ final class ScanWork {
 
   private final Pieces pieces;
   private final List<RollupRead> rolled;
-  private long coverage;
+  private final long newest;
+private long coverage;
 
   /** {@code scan} only estimates here. */
   ScanWork(
@@ -55,7 +61,8 @@ final class ScanWork {
     Interval times = select.timeRange(params);
     pieces = new Pieces(scan, request.slots(), layout);
     Interval window = RollupCover.windowOf(times);
-    rolled = RollupChoice.of(image, request, select, window);
+    newest = request.want() == ScanRequest.Want.PARTIAL ? newestNear(window.end() - 1, image) : Long.MAX_VALUE;
+rolled = RollupChoice.of(image, request, select, window);
     WindowFiles files =
         new WindowFiles(
             image.groups(),
@@ -98,7 +105,27 @@ final class ScanWork {
     }
   }
 
-  private void addUncached(List<HeldFile> files, CompiledSelect select) {
+  /** A bound on the times of all the image's rows in the bucket of some time. */
+private static long newestNear(long time, TableImage image) {
+Granularity width = image.schema().segmentGranularity();
+Interval bucket = width.bucketOf(time);
+long newest = Long.MIN_VALUE;
+for (TailSlice slice : image.tail()) {
+ newest = Math.max(newest, slice.block().minTime() < bucket.end() ? slice.block().maxTime() : newest);
+}
+BucketGroup group = image.groups().at(FileTiers.spanOf(time, width).start()).orElse(null);
+for (FileSet set : group == null ? List.<FileSet>of() : List.of(group.bulk(), group.extra(), group.loose())) {
+ newest = Math.max(newest, set.newestBefore(set.rank(bucket.end())));
+}
+return newest;
+}
+
+/** See {@link ScanReply.Scanned#newest}. */
+long newest() {
+return newest;
+}
+
+private void addUncached(List<HeldFile> files, CompiledSelect select) {
     if (!select.select().grouped()) {
       // A LIMIT on rows in order of time skips the most this way.
       files.sort(Comparator.comparingLong(HeldFile::minTime));

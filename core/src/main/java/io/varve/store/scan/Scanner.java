@@ -156,7 +156,7 @@ final class Scanner {
           }
           long ranNanos = env.loop().nanos() - ticket.waitedNanos() - ranFromNanos;
           return new ScanReply.Scanned(
-              work.coverage(), partial, done.stats().withFetched(fetched), result, ranNanos);
+              work.coverage(), partial, done.stats().withFetched(fetched), result, work.newest(), ranNanos);
         });
   }
 
