@@ -198,9 +198,7 @@ SHARED_ANSWERS_REACH_INTO_ANOTHER_BUCKET(Promise.ACKNOWLEDGED_ROWS_ARE_KEPT, "ro
 OWN_KEY_EVERY_HOLDER_READS_A_FILE(Promise.NO_ROW_COUNTS_TWICE, "store/scan/RollupRead", "(readerOf(file) & share.slots) == 0", "false"),
 OWN_KEY_A_QUERY_ON_THE_TABLES_KEY_READS_THE_LAYER(Promise.ACKNOWLEDGED_ROWS_ARE_KEPT, "cluster/RollupCover", "slots() == Slots.ALL", "true"),
 OWN_KEY_A_STORE_CUTS_A_TOP_LIST_SHORT(Promise.ONE_COMMIT_GIVES_ONE_ANSWER, "store/scan/ScanWork", "read.layer().ownKey()", "false"),
-OWN_KEY_THE_STORES_OF_LATE_ROWS_ARE_NOT_ASKED(Promise.ACKNOWLEDGED_ROWS_ARE_KEPT, "router/scatter/AskedSlots", "bucket.committedAfter(read.rollup.cutOf(bucket.start()))", "List.of()"),
-OWN_KEY_THE_STORES_OF_LIVE_ROWS_ARE_NOT_ASKED(Promise.MISSING_LIVE_ROWS_ARE_MARKED_PARTIAL, "router/scatter/AskedSlots", "!bucket.pending().isEmpty()", "false"),
-    RULE_10_A_PACK_DIES_WITH_ITS_FIRST_SEGMENT(
+RULE_10_A_PACK_DIES_WITH_ITS_FIRST_SEGMENT(
         Promise.NEEDED_FILES_ARE_KEPT,
         "timeline/catalog/FileRules",
         "if (count == 0)",

@@ -57,12 +57,13 @@ static final List<Integer> BY_SOURCE_FIRST = List.of(3, 0, 4);
   /** In half of the seeds, the projections with the source are clustered by it. */
 static TableSchema schemaFor(World world, List<String> clusterBy, boolean projected, boolean widened) {
  TableSchema plain = schema(clusterBy, projected, widened);
- if (Math.floorMod(world.seed, 8) < 4) {
-  return plain;
- }
+ return Math.floorMod(world.seed, 8) < 4 ? plain : clusteredBySource(plain);
+}
+
+static TableSchema clusteredBySource(TableSchema plain) {
  List<Projection> clustered = plain.projections().stream()
   .map(each -> new Projection(each.granularity(), each.dimensions(), each.measures(), each.dimensions().stream().filter("src"::equals).toList())).toList();
- return new TableSchema(plain.time(), plain.columns(), Granularity.HOUR, clusterBy, clustered, null);
+ return new TableSchema(plain.time(), plain.columns(), Granularity.HOUR, plain.clusterBy(), clustered, null);
 }
 
 static Interval hours(int from, int to) {

@@ -52,6 +52,7 @@ final class ApiTest extends ApiSetting {
           {TIME, COLUMNS, 'clusterBy': ['x']} | no column named x
           {TIME, COLUMNS, 'clusterBy': [null]} | 'clusterBy'
           {TIME, COLUMNS, 'projections': [{'granularity': 'hour', 'measures': ['s']}]} | s is a string
+          {TIME, COLUMNS, 'projections': [{'granularity': 'hour', 'clusterBy': ['s']}]} | just one of its dimensions
           {TIME, COLUMNS, 'retention': 'P1M'} | fixed length
           {TIME, COLUMNS, 'retention': 'P0D'} | positive
           """)

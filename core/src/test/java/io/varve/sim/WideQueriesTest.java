@@ -1,0 +1,82 @@
+package io.varve.sim;
+
+import java.util.concurrent.CompletableFuture;
+import io.varve.base.Interval;
+import io.varve.base.ErrorCode;
+import io.varve.router.scatter.Answer;
+import io.varve.router.scatter.QueryOptions;
+import io.varve.timeline.command.Command;
+import io.varve.cluster.api.StoreApi;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Whom a router asks, when a query does not name the table's key. */
+final class WideQueriesTest {
+  private static final Question OF_THE_STREAM = new Question(Question.Kind.TOTALS, Script.THE_HOUR, Question.ANY_KEY, 0, true);
+
+  private final Script script = new Script(1, new Shape(5, 2, 1, 1, 1, Table.clusteredBySource(Table.SCHEMA), false, true, 0));
+  private final World world = script.world;
+  private int legs;
+
+  WideQueriesTest() {
+    script.hold(StoreApi.SCAN.name(), message -> {
+      legs += message.from().startsWith("router") ? 1 : 0;
+      return false;
+    });
+  }
+
+  @Test
+  void oneStoreHasASourcesHistoryAndOthersAreAskedOnlyForLaterRows() {
+    script.commitLiveRows();
+    world.run(30_000);
+    script.until(() -> !script.cluster.table().rollups().built().isEmpty());
+
+    assertThat(script.ask(1, OF_THE_STREAM).nodes()).hasSize(1);
+    for (int rows = 111; rows < 117; rows++) {
+      Network.Gate commits = script.hold(Command.CommitAppend.class.getSimpleName(), _ -> true);
+      script.stream(1);
+      assertThat(countOf(OF_THE_STREAM)).as("with a live row").isEqualTo(rows);
+      commits.open();
+      world.run(3_000);
+      assertThat(countOf(new Question(Question.Kind.TOTALS, Script.THE_HOUR, Question.ANY_KEY, 0, false))).as("with a late row").isEqualTo(rows);
+    }
+  }
+
+  @Test
+  void windowsThatEndAfterTheNewestRowShareTheirLegs() {
+    long newest = script.cluster.ledger.rows().stream().mapToLong(row -> row.time).max().orElseThrow();
+    assertThat(countOf(until(Script.THE_HOUR.end()))).isEqualTo(110);
+    int ofOne = legs;
+
+    for (long end = newest + 1; end < newest + 20; end++) {
+      assertThat(countOf(until(end))).isEqualTo(110);
+    }
+
+    assertThat(legs).isBetween(3, 2 * ofOne);
+    assertThat(countOf(until(newest))).isLessThan(110);
+  }
+
+  @Test
+  void aQueryOutlivesTheCancelledOneThatItWaitedFor() {
+    countOf(OF_THE_STREAM);
+    script.stream(1);
+    Network.Gate scans = script.hold(StoreApi.SCAN.name(), _ -> true);
+    QueryOptions options = RouterMember.options(OF_THE_STREAM, 0, null);
+    CompletableFuture<Answer> first = script.router(1).scatter.run(options, _ -> OF_THE_STREAM.plan());
+    CompletableFuture<Answer> second = script.router(1).ask(OF_THE_STREAM);
+    world.run(2);
+
+    options.cancellation().complete(null);
+    scans.open();
+
+    assertThat(script.failureOf(first).code()).isEqualTo(ErrorCode.CANCELLED);
+    assertThat(script.await(second).rows().get(2, 0)).isEqualTo(111);
+  }
+
+  private static Question until(long end) {
+    return new Question(Question.Kind.TOTALS, new Interval(0, end), Question.ANY_KEY, true);
+  }
+
+  private long countOf(Question question) {
+    return script.ask(1, question).rows().get(2, 0);
+  }
+}
