@@ -1,18 +1,19 @@
 package io.varve.cluster;
 
-import java.util.function.LongUnaryOperator;
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.Objects;
-import java.util.List;
-import io.varve.timeline.StoredRollup;
-import io.varve.timeline.Rollups;
-import io.varve.segment.rollup.RollupShape;
+import io.varve.base.Interval;
+import io.varve.query.exec.CompiledSelect;
+import io.varve.query.plan.Params;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
-import io.varve.query.plan.Params;
-import io.varve.query.exec.CompiledSelect;
-import io.varve.base.Interval;
+import io.varve.segment.rollup.RollupShape;
+import io.varve.timeline.Rollups;
+import io.varve.timeline.StoredRollup;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
+
 /**
  * Chooses the stored rollups that answer a query: at most one for each bucket, and the longest that
  * has a layer which fits the window's ends and the query's boundaries in time.
@@ -44,7 +45,9 @@ public final class RollupCover<R extends RollupCover.Candidate<L>, L extends Rol
     List<R> startingIn(int level, Interval starts);
   }
 
-  /** Takes the choices in order of time. {@code times} are all that the window has of some buckets. */
+  /**
+   * Takes the choices in order of time. {@code times} are all that the window has of some buckets.
+   */
   public interface Choices<R, L> {
     void read(R rollup, L layer, Interval times);
   }
@@ -57,7 +60,12 @@ public final class RollupCover<R extends RollupCover.Candidate<L>, L extends Rol
   private final Choices<R, L> choices;
   private final LongUnaryOperator boundaryAfter;
 
-  private RollupCover(CompiledSelect select, Params params, TableSchema schema, Finder<R> finder, Choices<R, L> choices) {
+  private RollupCover(
+      CompiledSelect select,
+      Params params,
+      TableSchema schema,
+      Finder<R> finder,
+      Choices<R, L> choices) {
     this.select = select;
     this.params = params;
     this.schema = schema;
@@ -69,9 +77,15 @@ public final class RollupCover<R extends RollupCover.Candidate<L>, L extends Rol
 
   /** The {@code window} is what {@link #windowOf} gives for the query's times. */
   public static <R extends Candidate<L>, L extends Layer> void choose(
-      CompiledSelect select, Params params, TableSchema schema, Interval window, Finder<R> finder, Choices<R, L> choices) {
+      CompiledSelect select,
+      Params params,
+      TableSchema schema,
+      Interval window,
+      Finder<R> finder,
+      Choices<R, L> choices) {
     if (select.rollupNeed() != null) {
-      new RollupCover<>(select, params, schema, finder, choices).cover(Rollups.LENGTHS.size() - 1, window.start(), window.end());
+      new RollupCover<>(select, params, schema, finder, choices)
+          .cover(Rollups.LENGTHS.size() - 1, window.start(), window.end());
     }
   }
 
@@ -161,7 +175,8 @@ public final class RollupCover<R extends RollupCover.Candidate<L>, L extends Rol
     for (L layer : from < to ? rollup.layers() : List.<L>of()) {
       long grain = layer.shape().grainMillis();
       if ((best == null || (seeks(layer) && !seeks(best)))
-          && (alignment % grain | from % grain | to % grain) == 0 && canRead(layer)) {
+          && (alignment % grain | from % grain | to % grain) == 0
+          && canRead(layer)) {
         best = layer;
       }
     }

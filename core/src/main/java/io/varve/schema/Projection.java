@@ -1,16 +1,19 @@
 package io.varve.schema;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+
 /**
  * A pre-aggregate by time and dimensions: the row count, and each measure's sum, min and max.
  *
  * @param clusterBy at most one of the dimensions, by which it is sorted and placed
  */
 public record Projection(
-    Granularity granularity, List<String> dimensions, List<String> measures,
+    Granularity granularity,
+    List<String> dimensions,
+    List<String> measures,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> clusterBy) {
 
   /** Release 0.3.0 stored no {@code clusterBy}. */

@@ -67,7 +67,8 @@ record RollupRequests(
   /** A projection that serves the layout already is only renewed. */
   private void choose(TableView table, LastingLayout layout) {
     Projection wanted = layout.projection();
-    if (table.schema().projections().stream().anyMatch(each -> layout.isServedBy(each, table.schema()))) {
+    if (table.schema().projections().stream()
+        .anyMatch(each -> layout.isServedBy(each, table.schema()))) {
       return;
     }
     boolean reachesFar = layout.unrolledMillis() >= Granularity.DAY.millis();

@@ -29,28 +29,29 @@ public record StoredRollup(
     long staleSlots,
     List<Layer> layers) {
   /**
- * See {@link RollupShape}.
- *
- * @param ownKey whether its files are placed by its first column, and not by the table's key
- */
-public record Shape(long grain, List<Integer> groupedBy, List<Integer> measures, boolean ownKey) {
-public Shape(long grain, List<Integer> groupedBy, List<Integer> measures) {
- this(grain, groupedBy, measures, false);
-}
+   * See {@link RollupShape}.
+   *
+   * @param ownKey whether its files are placed by its first column, and not by the table's key
+   */
+  public record Shape(long grain, List<Integer> groupedBy, List<Integer> measures, boolean ownKey) {
+    public Shape(long grain, List<Integer> groupedBy, List<Integer> measures) {
+      this(grain, groupedBy, measures, false);
+    }
 
-/** Whether a file's slots are those that its rows have by the table's key. */
-public boolean followsKey(int tableKey) {
- return !ownKey && groupedBy.contains(tableKey);
-}
+    /** Whether a file's slots are those that its rows have by the table's key. */
+    public boolean followsKey(int tableKey) {
+      return !ownKey && groupedBy.contains(tableKey);
+    }
 
-public RollupShape inSlots(long slots) {
+    public RollupShape inSlots(long slots) {
       return RollupShape.of(grain, groupedBy, measures, true, slots);
     }
   }
 
   /**
    * All the covered rows in one shape. A file's summary names the table's key column, and the slots
-   * whose readers read it: those of its keys, or any one slot if the shape lacks the key. If the shape has a key of its own, the summary names that column, and the slots of its values.
+   * whose readers read it: those of its keys, or any one slot if the shape lacks the key. If the
+   * shape has a key of its own, the summary names that column, and the slots of its values.
    */
   public record Layer(Shape shape, List<StoredSegment> files) {
     public long rows() {

@@ -193,12 +193,29 @@ final class BrokenRulesTest {
         ".limit(0)"),
     ROLLUPS_OVERLAP_IN_A_PLAN(
         Promise.NOTHING_BREAKS_DOWN, "cluster/RollupCover", "at = span.end();", ""),
-SHARED_ANSWERS_IGNORE_THE_WINDOWS_END(Promise.ONE_COMMIT_GIVES_ONE_ANSWER, "router/scatter/SharedAnswers", "answer.newest() < Math.min(own, end)", "true"),
-SHARED_ANSWERS_REACH_INTO_ANOTHER_BUCKET(Promise.ACKNOWLEDGED_ROWS_ARE_KEPT, "router/scatter/SharedAnswers", "bucket.floor(own - 1) == bucket.floor(end - 1)", "true"),
-OWN_KEY_EVERY_HOLDER_READS_A_FILE(Promise.NO_ROW_COUNTS_TWICE, "store/scan/RollupRead", "(readerOf(file) & share.slots) == 0", "false"),
-OWN_KEY_A_QUERY_ON_THE_TABLES_KEY_READS_THE_LAYER(Promise.ACKNOWLEDGED_ROWS_ARE_KEPT, "cluster/RollupCover", "slots() == Slots.ALL", "true"),
-OWN_KEY_A_STORE_CUTS_A_TOP_LIST_SHORT(Promise.ONE_COMMIT_GIVES_ONE_ANSWER, "store/scan/ScanWork", "read.layer().ownKey()", "false"),
-RULE_10_A_PACK_DIES_WITH_ITS_FIRST_SEGMENT(
+    SHARED_ANSWERS_IGNORE_THE_WINDOWS_END(
+        Promise.ONE_COMMIT_GIVES_ONE_ANSWER,
+        "router/scatter/SharedAnswers",
+        "answer.newest() < Math.min(own, end)",
+        "true"),
+    SHARED_ANSWERS_REACH_INTO_ANOTHER_BUCKET(
+        Promise.ACKNOWLEDGED_ROWS_ARE_KEPT,
+        "router/scatter/SharedAnswers",
+        "bucket.floor(own - 1) == bucket.floor(end - 1)",
+        "true"),
+    OWN_KEY_EVERY_HOLDER_READS_A_FILE(
+        Promise.NO_ROW_COUNTS_TWICE,
+        "store/scan/RollupRead",
+        "(readerOf(file) & share.slots) == 0",
+        "false"),
+    OWN_KEY_A_QUERY_ON_THE_TABLES_KEY_READS_THE_LAYER(
+        Promise.ACKNOWLEDGED_ROWS_ARE_KEPT, "cluster/RollupCover", "slots() == Slots.ALL", "true"),
+    OWN_KEY_A_STORE_CUTS_A_TOP_LIST_SHORT(
+        Promise.ONE_COMMIT_GIVES_ONE_ANSWER,
+        "store/scan/ScanWork",
+        "read.layer().ownKey()",
+        "false"),
+    RULE_10_A_PACK_DIES_WITH_ITS_FIRST_SEGMENT(
         Promise.NEEDED_FILES_ARE_KEPT,
         "timeline/catalog/FileRules",
         "if (count == 0)",

@@ -15,7 +15,7 @@ import java.util.List;
  * @param source the one source to read, or {@link #ANY_SOURCE}
  */
 record Question(Kind kind, Interval range, int key, int source, boolean live) {
-static final int ANY_SOURCE = -1;
+  static final int ANY_SOURCE = -1;
   static final int ANY_KEY = -1;
   static final int TOP = 3;
   static final Question EVERYTHING =
@@ -39,14 +39,14 @@ static final int ANY_SOURCE = -1;
   }
 
   Question(Kind kind, Interval range, int key, boolean live) {
-this(kind, range, key, ANY_SOURCE, live);
-}
+    this(kind, range, key, ANY_SOURCE, live);
+  }
 
-Question ofSource(int other) {
-return new Question(kind, range, key, other, live);
-}
+  Question ofSource(int other) {
+    return new Question(kind, range, key, other, live);
+  }
 
-static Question random(World world) {
+  static Question random(World world) {
     Kind kind =
         world.oneOf(
             List.of(Kind.ROWS, Kind.ROWS, Kind.ROWS, Kind.TOTALS, Kind.TOTALS, Kind.TOP_KEYS));
@@ -65,7 +65,9 @@ static Question random(World world) {
   }
 
   boolean selects(Row row) {
-    return range.contains(row.time) && (key == ANY_KEY || key == row.key) && (source == ANY_SOURCE || source == row.source);
+    return range.contains(row.time)
+        && (key == ANY_KEY || key == row.key)
+        && (source == ANY_SOURCE || source == row.source);
   }
 
   TableScan plan() {
@@ -74,7 +76,8 @@ static Question random(World world) {
             + " FROM t WHERE "
             + Table.within(range)
             + (key == ANY_KEY ? "" : " AND k = " + key)
-            + (source == ANY_SOURCE ? "" : " AND src = " + source) + kind.tail;
+            + (source == ANY_SOURCE ? "" : " AND src = " + source)
+            + kind.tail;
     PlannedQuery planned =
         PLANNER.plan(
             Lexed.of(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0)),

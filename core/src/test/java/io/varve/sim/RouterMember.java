@@ -122,16 +122,17 @@ final class RouterMember extends Member {
     }
     highestCommit = Math.max(highestCommit, answer.commit());
     world.count("answers");
-if (counted.counter("varve.query.shared").count() > 0) {
-world.count("answers since a router shared one");
-}
+    if (counted.counter("varve.query.shared").count() > 0) {
+      world.count("answers since a router shared one");
+    }
     if (answer.stats().projectionRows() > 0) {
       world.count("answers from projections");
     }
-    if (answer.stats().projections().stream().anyMatch(use -> use.columns().equals(Table.BY_SOURCE_FIRST))) {
- world.count("answers by a projection's own key");
-}
-if (answer.nodes().size() > 1) {
+    if (answer.stats().projections().stream()
+        .anyMatch(use -> use.columns().equals(Table.BY_SOURCE_FIRST))) {
+      world.count("answers by a projection's own key");
+    }
+    if (answer.nodes().size() > 1) {
       world.count("answers from several stores");
       if (!answer.partial()
           && cluster.all(StoreMember.class).stream()

@@ -23,11 +23,13 @@ final class SimulationTest {
     assertThat(report.tally())
         .as("what the runs must reach for their passing to mean anything")
         .containsKeys(
-            "answers by a projection's own key", "answers from named snapshots",
+            "answers by a projection's own key",
+            "answers from named snapshots",
             "answers from projections",
             "answers from several stores",
             "answers marked partial",
-            "answers marked stale", "answers since a router shared one",
+            "answers marked stale",
+            "answers since a router shared one",
             "backfills from outside",
             "batches refused without quorum",
             "batches taken as duplicates",

@@ -21,8 +21,8 @@ final class Table {
   static final int ID = 1;
   static final int REVISION = 2;
 
-/** The order of the projection by minute, if the source is its own key. */
-static final List<Integer> BY_SOURCE_FIRST = List.of(3, 0, 4);
+  /** The order of the projection by minute, if the source is its own key. */
+  static final List<Integer> BY_SOURCE_FIRST = List.of(3, 0, 4);
 
   static final List<List<String>> SORT_ORDERS =
       List.of(List.of("k"), List.of("k", "src"), List.of("tag"), List.of());
@@ -55,18 +55,27 @@ static final List<Integer> BY_SOURCE_FIRST = List.of(3, 0, 4);
   }
 
   /** In half of the seeds, the projections with the source are clustered by it. */
-static TableSchema schemaFor(World world, List<String> clusterBy, boolean projected, boolean widened) {
- TableSchema plain = schema(clusterBy, projected, widened);
- return Math.floorMod(world.seed, 8) < 4 ? plain : clusteredBySource(plain);
-}
+  static TableSchema schemaFor(
+      World world, List<String> clusterBy, boolean projected, boolean widened) {
+    TableSchema plain = schema(clusterBy, projected, widened);
+    return Math.floorMod(world.seed, 8) < 4 ? plain : clusteredBySource(plain);
+  }
 
-static TableSchema clusteredBySource(TableSchema plain) {
- List<Projection> clustered = plain.projections().stream()
-  .map(each -> new Projection(each.granularity(), each.dimensions(), each.measures(), each.dimensions().stream().filter("src"::equals).toList())).toList();
- return new TableSchema(plain.time(), plain.columns(), Granularity.HOUR, plain.clusterBy(), clustered, null);
-}
+  static TableSchema clusteredBySource(TableSchema plain) {
+    List<Projection> clustered =
+        plain.projections().stream()
+            .map(each ->
+                new Projection(
+                    each.granularity(),
+                    each.dimensions(),
+                    each.measures(),
+                    each.dimensions().stream().filter("src"::equals).toList()))
+            .toList();
+    return new TableSchema(
+        plain.time(), plain.columns(), Granularity.HOUR, plain.clusterBy(), clustered, null);
+  }
 
-static Interval hours(int from, int to) {
+  static Interval hours(int from, int to) {
     return new Interval(from * HOUR, to * HOUR);
   }
 

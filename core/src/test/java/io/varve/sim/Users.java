@@ -1,12 +1,12 @@
 package io.varve.sim;
 
-import java.util.SplittableRandom;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.command.Command;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -19,7 +19,7 @@ final class Users {
   private final List<Backfill> backfills = new ArrayList<>();
   private final int burst;
   private final SplittableRandom sources;
-private List<StoredRollup> rollups = List.of();
+  private List<StoredRollup> rollups = List.of();
   private int corrections;
   private boolean widened;
   private boolean stopped;
@@ -27,7 +27,7 @@ private List<StoredRollup> rollups = List.of();
   Users(Cluster cluster) {
     this.cluster = cluster;
     world = cluster.world;
-sources = new SplittableRandom(~world.seed);
+    sources = new SplittableRandom(~world.seed);
     burst = world.oneOf(List.of(1, 4, 12));
     producers =
         IntStream.range(0, world.between(0, 2))
@@ -98,28 +98,46 @@ sources = new SplittableRandom(~world.seed);
 
   private void query(long minCommit) {
     Question drawn = Question.random(world);
-Question question = drawn.kind() != Question.Kind.ROWS && sources.nextInt(4) == 0 ? drawn.ofSource(anySource()) : drawn;
+    Question question =
+        drawn.kind() != Question.Kind.ROWS && sources.nextInt(4) == 0
+            ? drawn.ofSource(anySource())
+            : drawn;
     var _ =
         cluster
             .any(RouterMember.class)
             .ask(question, RouterMember.options(question, minCommit, null));
-if (question.kind() != Question.Kind.ROWS && question.key() == Question.ANY_KEY && sources.nextInt(4) == 0) {
- cluster.all(RouterMember.class).stream().findFirst().ifPresent(router -> refresh(router, question, 3));
-}
-}
+    if (question.kind() != Question.Kind.ROWS
+        && question.key() == Question.ANY_KEY
+        && sources.nextInt(4) == 0) {
+      cluster.all(RouterMember.class).stream()
+          .findFirst()
+          .ifPresent(router -> refresh(router, question, 3));
+    }
+  }
 
-/** As dashboards do: much the same question again and again, with other ends. */
-private void refresh(RouterMember router, Question question, int times) {
-long start = question.range().start();
-long end = sources.nextBoolean() ? sources.nextLong(Table.HOUR, 2 * Table.HOUR) : sources.nextLong(2, 4) * Table.HOUR - sources.nextInt(2);
-Question asked = new Question(question.kind(), new Interval(start, Math.max(start + 1, end)), question.key(), question.source(), question.live());
-var _ = router.ask(asked);
-world.after(sources.nextLong(20 * World.MILLI), () -> {
- if (times > 1 && !stopped) {
-  refresh(router, question, times - 1);
- }
-});
-}
+  /** As dashboards do: much the same question again and again, with other ends. */
+  private void refresh(RouterMember router, Question question, int times) {
+    long start = question.range().start();
+    long end =
+        sources.nextBoolean()
+            ? sources.nextLong(Table.HOUR, 2 * Table.HOUR)
+            : sources.nextLong(2, 4) * Table.HOUR - sources.nextInt(2);
+    Question asked =
+        new Question(
+            question.kind(),
+            new Interval(start, Math.max(start + 1, end)),
+            question.key(),
+            question.source(),
+            question.live());
+    var _ = router.ask(asked);
+    world.after(
+        sources.nextLong(20 * World.MILLI),
+        () -> {
+          if (times > 1 && !stopped) {
+            refresh(router, question, times - 1);
+          }
+        });
+  }
 
   /** Replaces soon end them, and few other questions can use them. */
   private void queryNewRollups() {
@@ -128,20 +146,27 @@ world.after(sources.nextLong(20 * World.MILLI), () -> {
       Question question =
           new Question(Question.Kind.TOTALS, Question.EVERYTHING.range(), Question.ANY_KEY, true);
       var _ = cluster.any(RouterMember.class).ask(question);
-if (built.stream().flatMap(each -> each.layers().stream()).anyMatch(each -> each.shape().ownKey())) {
- for (Question.Kind kind : List.of(Question.Kind.TOTALS, Question.Kind.TOP_KEYS)) {
-  Interval span = built.get(sources.nextInt(built.size())).span();
-  var _ = cluster.any(RouterMember.class).ask(new Question(kind, span, Question.ANY_KEY, anySource(), kind == Question.Kind.TOTALS));
- }
-}
-}
-rollups = built;
-}
+      if (built.stream()
+          .flatMap(each -> each.layers().stream())
+          .anyMatch(each -> each.shape().ownKey())) {
+        for (Question.Kind kind : List.of(Question.Kind.TOTALS, Question.Kind.TOP_KEYS)) {
+          Interval span = built.get(sources.nextInt(built.size())).span();
+          var _ =
+              cluster
+                  .any(RouterMember.class)
+                  .ask(
+                      new Question(
+                          kind, span, Question.ANY_KEY, anySource(), kind == Question.Kind.TOTALS));
+        }
+      }
+    }
+    rollups = built;
+  }
 
-private int anySource() {
- int drawn = sources.nextInt(cluster.broker.partitions() + producers.size());
- return drawn < producers.size() ? Row.FIRST_PRODUCER + drawn : drawn - producers.size();
-}
+  private int anySource() {
+    int drawn = sources.nextInt(cluster.broker.partitions() + producers.size());
+    return drawn < producers.size() ? Row.FIRST_PRODUCER + drawn : drawn - producers.size();
+  }
 
   private void replace() {
     int from = world.between(0, 1);
@@ -161,7 +186,8 @@ private int anySource() {
 
   private void alterTable() {
     widened |= world.chance(0.3);
-    TableSchema schema = Table.schemaFor(world,world.oneOf(Table.SORT_ORDERS), world.chance(0.5), widened);
+    TableSchema schema =
+        Table.schemaFor(world, world.oneOf(Table.SORT_ORDERS), world.chance(0.5), widened);
     cluster.clientMetadata.settle(
         new Command.PutTable(world.random.nextLong(), Table.NAME, schema),
         _ -> world.count("tables altered"));

@@ -1,27 +1,34 @@
 package io.varve.sim;
 
-import java.util.concurrent.CompletableFuture;
-import io.varve.base.Interval;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.varve.base.ErrorCode;
+import io.varve.base.Interval;
+import io.varve.cluster.api.StoreApi;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.timeline.command.Command;
-import io.varve.cluster.api.StoreApi;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Whom a router asks, when a query does not name the table's key. */
 final class WideQueriesTest {
-  private static final Question OF_THE_STREAM = new Question(Question.Kind.TOTALS, Script.THE_HOUR, Question.ANY_KEY, 0, true);
+  private static final Question OF_THE_STREAM =
+      new Question(Question.Kind.TOTALS, Script.THE_HOUR, Question.ANY_KEY, 0, true);
 
-  private final Script script = new Script(1, new Shape(5, 2, 1, 1, 1, Table.clusteredBySource(Table.SCHEMA), false, true, 0));
+  private final Script script =
+      new Script(
+          1, new Shape(5, 2, 1, 1, 1, Table.clusteredBySource(Table.SCHEMA), false, true, 0));
   private final World world = script.world;
   private int legs;
 
   WideQueriesTest() {
-    script.hold(StoreApi.SCAN.name(), message -> {
-      legs += message.from().startsWith("router") ? 1 : 0;
-      return false;
-    });
+    script.hold(
+        StoreApi.SCAN.name(),
+        message -> {
+          legs += message.from().startsWith("router") ? 1 : 0;
+          return false;
+        });
   }
 
   @Test
@@ -29,6 +36,7 @@ final class WideQueriesTest {
     script.commitLiveRows();
     world.run(30_000);
     script.until(() -> !script.cluster.table().rollups().built().isEmpty());
+    world.run(1_000);
 
     assertThat(script.ask(1, OF_THE_STREAM).nodes()).hasSize(1);
     for (int rows = 111; rows < 117; rows++) {
@@ -37,13 +45,18 @@ final class WideQueriesTest {
       assertThat(countOf(OF_THE_STREAM)).as("with a live row").isEqualTo(rows);
       commits.open();
       world.run(3_000);
-      assertThat(countOf(new Question(Question.Kind.TOTALS, Script.THE_HOUR, Question.ANY_KEY, 0, false))).as("with a late row").isEqualTo(rows);
+      assertThat(
+              countOf(
+                  new Question(Question.Kind.TOTALS, Script.THE_HOUR, Question.ANY_KEY, 0, false)))
+          .as("with a late row")
+          .isEqualTo(rows);
     }
   }
 
   @Test
   void windowsThatEndAfterTheNewestRowShareTheirLegs() {
-    long newest = script.cluster.ledger.rows().stream().mapToLong(row -> row.time).max().orElseThrow();
+    long newest =
+        script.cluster.ledger.rows().stream().mapToLong(row -> row.time).max().orElseThrow();
     assertThat(countOf(until(Script.THE_HOUR.end()))).isEqualTo(110);
     int ofOne = legs;
 
@@ -61,7 +74,8 @@ final class WideQueriesTest {
     script.stream(1);
     Network.Gate scans = script.hold(StoreApi.SCAN.name(), _ -> true);
     QueryOptions options = RouterMember.options(OF_THE_STREAM, 0, null);
-    CompletableFuture<Answer> first = script.router(1).scatter.run(options, _ -> OF_THE_STREAM.plan());
+    CompletableFuture<Answer> first =
+        script.router(1).scatter.run(options, _ -> OF_THE_STREAM.plan());
     CompletableFuture<Answer> second = script.router(1).ask(OF_THE_STREAM);
     world.run(2);
 

@@ -44,8 +44,8 @@ final class StoredRollupsTest {
     new Projection(Granularity.HOUR, List.of("key", "text"), List.of("amount", "key")),
     new Projection(Granularity.HOUR, List.of("text"), List.of("real")),
     new Projection(Granularity.DAY, List.of("flag"), List.of("wide")),
-new Projection(Granularity.MINUTE, List.of("text"), List.of("amount"), List.of("text")),
-new Projection(Granularity.HOUR, List.of("key", "flag"), List.of("amount"), List.of("flag"))
+    new Projection(Granularity.MINUTE, List.of("text"), List.of("amount"), List.of("text")),
+    new Projection(Granularity.HOUR, List.of("key", "flag"), List.of("amount"), List.of("flag"))
   };
 
   private static final String BY_DAY =
@@ -124,24 +124,36 @@ new Projection(Granularity.HOUR, List.of("key", "flag"), List.of("amount"), List
   }
 
   @Test
-void aProjectionWithItsOwnKeyHasEachValueInOneFileAndGrowsWithoutRawRows() {
- var byText = new Projection(Granularity.HOUR, List.of("flag", "text"), List.of("amount"), List.of("text"));
- rig.define(SampleRows.schema(List.of("key"), byText));
- IntStream.range(0, 3).forEach(_ -> rig.append(20_000, 0, 1));
- rig.startWorker().buildRollups();
- rig.loop.run(60_000);
- List<String> ofFirstHour = rig.bucket(0).committed().stream().map(entry -> entry.stored().file().key()).toList();
- rig.append(20_000, 1);
- rig.reads.clear();
- rig.loop.run(60_000);
+  void aProjectionWithItsOwnKeyHasEachValueInOneFileAndGrowsWithoutRawRows() {
+    var byText =
+        new Projection(
+            Granularity.HOUR, List.of("flag", "text"), List.of("amount"), List.of("text"));
+    rig.define(SampleRows.schema(List.of("key"), byText));
+    IntStream.range(0, 3).forEach(_ -> rig.append(20_000, 0, 1));
+    rig.startWorker().buildRollups();
+    rig.loop.run(60_000);
+    List<String> ofFirstHour =
+        rig.bucket(0).committed().stream().map(entry -> entry.stored().file().key()).toList();
+    rig.append(20_000, 1);
+    rig.reads.clear();
+    rig.loop.run(60_000);
 
- assertThat(rig.reads).doesNotContainAnyElementsOf(ofFirstHour);
- assertThat(built()).hasSize(4).flatExtracting(StoredRollup::layers).hasSize(4).allSatisfy(layer ->
-   assertThat(layer.files()).filteredOn(file -> Slots.contains(file.summary().slots(), Slots.of("ab"))).hasSize(1));
- assertThat(fetchedBy("SELECT flag, SUM(amount) FROM t WHERE text = 'ab' GROUP BY 1")).hasSize(1).isSubsetOf(rollupObjects());
-}
+    assertThat(rig.reads).doesNotContainAnyElementsOf(ofFirstHour);
+    assertThat(built())
+        .hasSize(4)
+        .flatExtracting(StoredRollup::layers)
+        .hasSize(4)
+        .allSatisfy(layer ->
+            assertThat(layer.files())
+                .filteredOn(file -> Slots.contains(file.summary().slots(), Slots.of("ab")))
+                .hasSize(1));
+    assertThat(fetchedBy("SELECT flag, SUM(amount) FROM t WHERE text = 'ab' GROUP BY 1"))
+        .hasSize(1)
+        .isSubsetOf(rollupObjects());
+  }
 
-@Test void aProjectionOfAnAddedColumnIsBuiltForOldRowsToo() {
+  @Test
+  void aProjectionOfAnAddedColumnIsBuiltForOldRowsToo() {
     fill(List.of("key"), 400, PROJECTIONS[2]);
     TableSchema old = rig.timeline().requireTable(Rig.TABLE).schema();
     List<Column> columns = new ArrayList<>(old.columns());

@@ -41,7 +41,9 @@ public final class Mixes {
             QueryShape.of("agency-totals", 8, day).forOne(agency).by(advertiser));
     return clicks
         .declaring(
-            Stream.concat(clicks.projections().stream(), Stream.of(Rollup.of(MINUTE, publisher).withOwnKey()))
+            Stream.concat(
+                    clicks.projections().stream(),
+                    Stream.of(Rollup.of(MINUTE, publisher).withOwnKey()))
                 .toList())
         .asking(Stream.concat(clicks.queries().stream(), more).toList());
   }

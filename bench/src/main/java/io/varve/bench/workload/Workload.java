@@ -38,17 +38,17 @@ public record Workload(
   public record Measure(String name, double median, double sigma) {}
 
   /** A projection of the measure. With {@code ownKey}, it is clustered by its first dimension. */
-public record Rollup(Grain grain, List<Dimension> dimensions, boolean ownKey) {
-public static Rollup of(Grain grain, Dimension... dimensions) {
-return new Rollup(grain, List.of(dimensions), false);
-}
+  public record Rollup(Grain grain, List<Dimension> dimensions, boolean ownKey) {
+    public static Rollup of(Grain grain, Dimension... dimensions) {
+      return new Rollup(grain, List.of(dimensions), false);
+    }
 
-public Rollup withOwnKey() {
-return new Rollup(grain, dimensions, true);
-}
-}
+    public Rollup withOwnKey() {
+      return new Rollup(grain, dimensions, true);
+    }
+  }
 
-public Dimension key() {
+  public Dimension key() {
     return dimensions.getFirst();
   }
 
@@ -109,12 +109,12 @@ public Dimension key() {
 
   private Map<String, Object> projectionSpec(Rollup rollup) {
     Map<String, Object> spec = new LinkedHashMap<>();
-spec.put("granularity", rollup.grain().name().toLowerCase(Locale.ROOT));
-spec.put("dimensions", rollup.dimensions().stream().map(Dimension::name).toList());
-spec.put("measures", List.of(measure.name()));
-if (rollup.ownKey()) {
-spec.put("clusterBy", List.of(rollup.dimensions().getFirst().name()));
-}
-return spec;
+    spec.put("granularity", rollup.grain().name().toLowerCase(Locale.ROOT));
+    spec.put("dimensions", rollup.dimensions().stream().map(Dimension::name).toList());
+    spec.put("measures", List.of(measure.name()));
+    if (rollup.ownKey()) {
+      spec.put("clusterBy", List.of(rollup.dimensions().getFirst().name()));
+    }
+    return spec;
   }
 }

@@ -24,11 +24,13 @@ public sealed interface ScanReply {
    *     and over the cuts if it counted all live rows
    * @param partial whether the store lacks some live rows that the commit names
    * @param result a row batch or a partial result, as the request wanted
-   * @param newest no row that the request could read in the bucket where its window ends is later than this
- * @param ranNanos how long it took, without its waits for a turn. A router takes the rest of the
+   * @param newest no row that the request could read in the bucket where its window ends is later
+   *     than this
+   * @param ranNanos how long it took, without its waits for a turn. A router takes the rest of the
    *     round trip for the age of the store's queue.
    */
-  record Scanned(long coverage, boolean partial, ScanStats stats, byte[] result, long newest, long ranNanos)
+  record Scanned(
+      long coverage, boolean partial, ScanStats stats, byte[] result, long newest, long ranNanos)
       implements ScanReply {
     public Scanned(long coverage, boolean partial, ScanStats stats, byte[] result) {
       this(coverage, partial, stats, result, Long.MAX_VALUE, 0);
@@ -90,7 +92,9 @@ public sealed interface ScanReply {
               in.readLong(),
               in.readBoolean(),
               ScanStats.read(in),
-              Wire.readBytes(in), in.readLong(), in.readLong());
+              Wire.readBytes(in),
+              in.readLong(),
+              in.readLong());
       default -> new Refused();
     };
   }

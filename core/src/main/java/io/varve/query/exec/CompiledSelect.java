@@ -48,7 +48,7 @@ public final class CompiledSelect {
   private final int wordColumn;
   private final int[] groupColumns;
   private final int[] paramsBesidesWindow;
-private final int[] paramsOfResults;
+  private final int[] paramsOfResults;
 
   private CompiledSelect(Select select, int width, FunctionLibrary functions) {
     this.select = select;
@@ -66,7 +66,7 @@ private final int[] paramsOfResults;
     groupColumns =
         ExprShapes.columns(results).keySet().stream().mapToInt(Integer::intValue).toArray();
     paramsBesidesWindow = paramsBesidesWindow(select);
-paramsOfResults = results.stream().flatMapToInt(ExprShapes::params).distinct().toArray();
+    paramsOfResults = results.stream().flatMapToInt(ExprShapes::params).distinct().toArray();
   }
 
   private static int[] paramsBesidesWindow(Select select) {
@@ -114,16 +114,16 @@ paramsOfResults = results.stream().flatMapToInt(ExprShapes::params).distinct().t
    */
   public Params paramsBesidesWindow(Params params) {
     return pick(params, paramsBesidesWindow);
-}
+  }
 
-/** The constants that decide which rows some groups give. */
-public Params paramsOfResults(Params params) {
-return pick(params, paramsOfResults);
-}
+  /** The constants that decide which rows some groups give. */
+  public Params paramsOfResults(Params params) {
+    return pick(params, paramsOfResults);
+  }
 
-private static Params pick(Params params, int[] indexes) {
-List<Value> values = new ArrayList<>(indexes.length);
-for (int index : indexes) {
+  private static Params pick(Params params, int[] indexes) {
+    List<Value> values = new ArrayList<>(indexes.length);
+    for (int index : indexes) {
       values.add(params.get(index));
     }
     return new Params(values);

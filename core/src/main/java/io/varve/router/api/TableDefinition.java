@@ -51,10 +51,11 @@ public record TableDefinition(
   }
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
-record Rollup(
+  record Rollup(
       @Nullable String granularity,
       @Nullable List<String> dimensions,
-      @Nullable List<String> measures, @Nullable List<String> clusterBy) {}
+      @Nullable List<String> measures,
+      @Nullable List<String> clusterBy) {}
 
   public static TableDefinition of(TableSchema schema) {
     return new TableDefinition(
@@ -63,7 +64,12 @@ record Rollup(
         label(schema.segmentGranularity()),
         schema.clusterBy(),
         schema.projections().stream()
-            .map(p -> new Rollup(label(p.granularity()), p.dimensions(), p.measures(), p.clusterBy().isEmpty() ? null : p.clusterBy()))
+            .map(p ->
+                new Rollup(
+                    label(p.granularity()),
+                    p.dimensions(),
+                    p.measures(),
+                    p.clusterBy().isEmpty() ? null : p.clusterBy()))
             .toList(),
         schema.retention() == null ? null : spelled(schema.retention()),
         schema.undoFor().equals(TableSchema.DEFAULT_UNDO_FOR) ? null : spelled(schema.undoFor()));
@@ -137,7 +143,9 @@ record Rollup(
     }
     return new Projection(
         choice(Granularity.values(), rollup.granularity(), where + ".granularity"),
-        namesOf(rollup.dimensions(), where + ".dimensions"), measures, namesOf(rollup.clusterBy(), where + ".clusterBy"));
+        namesOf(rollup.dimensions(), where + ".dimensions"),
+        measures,
+        namesOf(rollup.clusterBy(), where + ".clusterBy"));
   }
 
   private static List<String> namesOf(@Nullable List<String> given, String where) {

@@ -11,7 +11,8 @@ import java.util.List;
  * @param stale whether the router could not confirm that this snapshot is current
  * @param partial whether some live rows may be missing
  * @param nodes the stores whose replies it is made of
- * @param newest no row that it could have read in the bucket where its window ends is later than this
+ * @param newest no row that it could have read in the bucket where its window ends is later than
+ *     this
  */
 public record Answer(
     RowBatch rows,
@@ -19,8 +20,15 @@ public record Answer(
     boolean stale,
     boolean partial,
     List<String> nodes,
-    ScanStats stats, long newest) {
-public Answer(RowBatch rows, long commit, boolean stale, boolean partial, List<String> nodes, ScanStats stats) {
-this(rows, commit, stale, partial, nodes, stats, Long.MAX_VALUE);
-}
+    ScanStats stats,
+    long newest) {
+  public Answer(
+      RowBatch rows,
+      long commit,
+      boolean stale,
+      boolean partial,
+      List<String> nodes,
+      ScanStats stats) {
+    this(rows, commit, stale, partial, nodes, stats, Long.MAX_VALUE);
+  }
 }

@@ -203,7 +203,8 @@ final class Attempt implements Round.Requests {
     List<String> nodes = legs.stream().map(leg -> leg.store().name).distinct().toList();
     ScanStats stats = replies.stream().map(Scanned::stats).reduce(ScanStats::plus).orElseThrow();
     long newest = replies.stream().mapToLong(Scanned::newest).max().orElseThrow();
-result.complete( new Answered(
+    result.complete(
+        new Answered(
             new Answer(rows, plan.commit(), plan.chosen().stale(), partial, nodes, stats, newest)));
   }
 

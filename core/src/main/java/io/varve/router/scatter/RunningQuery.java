@@ -71,12 +71,14 @@ final class RunningQuery {
   }
 
   /** It has {@code first} planned again if a later commit has come meanwhile. */
-@SuppressWarnings("FutureReturnValueIgnored") // It only passes a signal on.
+  @SuppressWarnings("FutureReturnValueIgnored") // It only passes a signal on.
   CompletableFuture<Answer> start(ScanPlan first, CompletableFuture<?> cancellation) {
     CompletableFuture<Answer> answer = new CompletableFuture<>();
     unanswered.set(answer);
     cancellation.thenRun(() -> fail(cancelled()));
-    attempt(Reason.FIRST, () -> first.commit() == latest.get().snapshot().commit() ? first : planFor(Reason.FIRST));
+    attempt(
+        Reason.FIRST,
+        () -> first.commit() == latest.get().snapshot().commit() ? first : planFor(Reason.FIRST));
     return answer;
   }
 
@@ -85,15 +87,17 @@ final class RunningQuery {
   }
 
   private void attempt(Reason reason) {
-attempt(reason, () -> planFor(reason));
-}
+    attempt(reason, () -> planFor(reason));
+  }
 
-private synchronized void attempt(Reason reason, Supplier<ScanPlan> planned) {
+  private synchronized void attempt(Reason reason, Supplier<ScanPlan> planned) {
     if (unanswered.get() == null) {
       return;
     }
     try {
-      ScanPlan plan = planned.get(); List<Leg> legs = route(plan); if (legs == null || (refused() && !promising(plan, legs))) {
+      ScanPlan plan = planned.get();
+      List<Leg> legs = route(plan);
+      if (legs == null || (refused() && !promising(plan, legs))) {
         if (attempts.isEmpty()) {
           waitForStores(reason);
         }

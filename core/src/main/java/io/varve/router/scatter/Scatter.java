@@ -1,10 +1,10 @@
 package io.varve.router.scatter;
 
-import io.varve.base.Interval;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.base.ErrorCode;
+import io.varve.base.Interval;
 import io.varve.base.Loop;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
@@ -51,8 +51,8 @@ public final class Scatter implements QueryRunner {
   private final NamedSnapshots named;
   private final ScatterContext context;
   private final SharedAnswers shared;
-private final AtomicLong nextId;
-private final AskedSlots askedSlots = new AskedSlots();
+  private final AtomicLong nextId;
+  private final AskedSlots askedSlots = new AskedSlots();
   private final Cache<Select, Prepared> prepared =
       Caffeine.newBuilder()
           .weakKeys()
@@ -77,7 +77,7 @@ private final AskedSlots askedSlots = new AskedSlots();
     named = new NamedSnapshots(metadata, mergers);
     snapshots = new Snapshots(loop, rpc, zone, feed, metadata::latestCommit);
     shared = new SharedAnswers(metrics);
-nextId = new AtomicLong(random.nextLong());
+    nextId = new AtomicLong(random.nextLong());
     context = new ScatterContext(loop, snapshots, new Brake(snapshots.stores(), metrics), mergers);
   }
 
@@ -238,13 +238,15 @@ nextId = new AtomicLong(random.nextLong());
             cancellation::isDone,
             options.fastPaths());
     RunningQuery query = new RunningQuery(context, latest, planner, limits, options.readsThePast());
-ScanPlan plan;
-try {
-plan = planner.apply(latest.get());
-} catch (RuntimeException failure) {
-return CompletableFuture.failedFuture(failure);
-}
-return options.readsThePast() ? query.start(plan, cancellation) : shared.get(plan, cancellation, () -> query.start(plan, cancellation));
+    ScanPlan plan;
+    try {
+      plan = planner.apply(latest.get());
+    } catch (RuntimeException failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return options.readsThePast()
+        ? query.start(plan, cancellation)
+        : shared.get(plan, cancellation, () -> query.start(plan, cancellation));
   }
 
   private ChosenSnapshot choose(Snapshot first, QueryOptions options, long deadline) {
@@ -287,15 +289,15 @@ return options.readsThePast() ? query.start(plan, cancellation) : shared.get(pla
             options.tenant(),
             select.keys.hash(scan.params(), select.shape));
     Interval range = select.compiled.timeRange(scan.params());
-long slots = askedSlots.of(table, select.compiled, query, range);
-return new ScanPlan(
+    long slots = askedSlots.of(table, select.compiled, query, range);
+    return new ScanPlan(
         chosen,
         table,
         select.compiled,
         query,
         Flow.of(query, select.shape),
         range,
-// When no row can match, any one store gives the empty answer its shape.
+        // When no row can match, any one store gives the empty answer its shape.
         slots == 0 ? Slots.only(0) : slots,
         deadline);
   }

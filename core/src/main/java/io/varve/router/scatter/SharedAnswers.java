@@ -1,16 +1,17 @@
 package io.varve.router.scatter;
 
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Counter;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.function.Supplier;
-import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
-import io.varve.schema.Granularity;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.cluster.api.ScanRequest;
-import io.varve.query.plan.Params;
 import io.varve.query.exec.CompiledSelect;
+import io.varve.query.plan.Params;
+import io.varve.schema.Granularity;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentMap;
+import java.util.function.Supplier;
+
 /**
  * Gives one answer to all the queries that ask many stores the same thing at one commit.
  *
@@ -26,20 +27,43 @@ final class SharedAnswers {
   private static final int BYTES_PER_VALUE = 64;
 
   /** All that decides an answer but the commit and the window's end. */
-  private record Question(long table, CompiledSelect select, Params ofGroups, Params ofResults, long start, boolean live, String tenant) {
+  private record Question(
+      long table,
+      CompiledSelect select,
+      Params ofGroups,
+      Params ofResults,
+      long start,
+      boolean live,
+      String tenant) {
     static Question of(ScanPlan plan) {
       ScanRequest.Query query = plan.query();
-      return new Question(query.table(), plan.select(), plan.select().paramsBesidesWindow(query.params()),
-          plan.select().paramsOfResults(query.params()), plan.range().start(), query.live(), query.tenant());
+      return new Question(
+          query.table(),
+          plan.select(),
+          plan.select().paramsBesidesWindow(query.params()),
+          plan.select().paramsOfResults(query.params()),
+          plan.range().start(),
+          query.live(),
+          query.tenant());
     }
   }
 
   /** A question's latest run. Its answer is empty if it failed, or must not be shared. */
-  private record Run(long commit, long end, long deadlineNanos, int bytes, CompletableFuture<Optional<Answer>> answer) {}
+  private record Run(
+      long commit,
+      long end,
+      long deadlineNanos,
+      int bytes,
+      CompletableFuture<Optional<Answer>> answer) {}
 
   /** A question is here only if its last answer could be shared, so nobody waits long in vain. */
   private final ConcurrentMap<Question, Run> runs =
-      Caffeine.newBuilder().maximumWeight(MAX_BYTES).<Question, Run>weigher((_, run) -> run.bytes).executor(Runnable::run).build().asMap();
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_BYTES)
+          .<Question, Run>weigher((_, run) -> run.bytes)
+          .executor(Runnable::run)
+          .build()
+          .asMap();
 
   private final Counter shared;
 
@@ -48,51 +72,91 @@ final class SharedAnswers {
   }
 
   /** {@code ask} runs the query itself, if need be. */
-  CompletableFuture<Answer> get(ScanPlan plan, CompletableFuture<?> cancellation, Supplier<CompletableFuture<Answer>> ask) {
-    if (Long.bitCount(plan.anchors()) < MIN_STORES || !plan.query().fastPaths() || !plan.select().select().grouped()
+  CompletableFuture<Answer> get(
+      ScanPlan plan, CompletableFuture<?> cancellation, Supplier<CompletableFuture<Answer>> ask) {
+    if (Long.bitCount(plan.anchors()) < MIN_STORES
+        || !plan.query().fastPaths()
+        || !plan.select().select().grouped()
         || plan.range().start() >= plan.range().end()) {
       return ask.get();
     }
     Question question = Question.of(plan);
     Run known = runs.get(question);
-    if (known == null || known.commit != plan.commit() || !(known.answer.isDone() || known.deadlineNanos - plan.deadlineNanos() <= 0)) {
+    if (known == null
+        || known.commit != plan.commit()
+        || !(known.answer.isDone() || known.deadlineNanos - plan.deadlineNanos() <= 0)) {
       return lead(question, plan, ask);
     }
     CompletableFuture<Optional<Answer>> awaited = known.answer.copy();
     if (!awaited.isDone()) {
       var _ = cancellation.thenRun(() -> awaited.completeExceptionally(RunningQuery.cancelled()));
     }
-    return awaited.thenCompose(found -> found.filter(answer -> holds(answer, known.end, plan))
-        .map(answer -> CompletableFuture.completedFuture(give(answer, plan))).orElseGet(ask));
+    return awaited.thenCompose(found ->
+        found
+            .filter(answer -> holds(answer, known.end, plan))
+            .map(answer -> CompletableFuture.completedFuture(give(answer, plan)))
+            .orElseGet(ask));
   }
 
-  private CompletableFuture<Answer> lead(Question question, ScanPlan plan, Supplier<CompletableFuture<Answer>> ask) {
+  private CompletableFuture<Answer> lead(
+      Question question, ScanPlan plan, Supplier<CompletableFuture<Answer>> ask) {
     Params params = plan.query().params();
-    int bytes = Math.clamp(CompiledSelect.weigh(plan.query().select().length) + 2L * params.textLength() + (long) BYTES_PER_VALUE * params.values().size(), 0, Integer.MAX_VALUE - MAX_ANSWER_BYTES);
-    Run run = new Run(plan.commit(), plan.range().end(), plan.deadlineNanos(), bytes, new CompletableFuture<>());
+    int bytes =
+        Math.clamp(
+            CompiledSelect.weigh(plan.query().select().length)
+                + 2L * params.textLength()
+                + (long) BYTES_PER_VALUE * params.values().size(),
+            0,
+            Integer.MAX_VALUE - MAX_ANSWER_BYTES);
+    Run run =
+        new Run(
+            plan.commit(),
+            plan.range().end(),
+            plan.deadlineNanos(),
+            bytes,
+            new CompletableFuture<>());
     runs.replace(question, run);
-    return ask.get().whenComplete((answer, failure) -> {
-      boolean shares = failure == null && answer.commit() == run.commit && !answer.partial()
-          && answer.nodes().size() >= MIN_STORES && answer.rows().heapBytes() <= MAX_ANSWER_BYTES;
-      if (shares && answer.newest() < run.end) {
-        Run done = new Run(run.commit, run.end, run.deadlineNanos, bytes + (int) answer.rows().heapBytes(), run.answer);
-        runs.merge(question, done, (other, _) -> other.commit > run.commit ? other : done);
-      } else {
-        runs.remove(question, run);
-      }
-      run.answer.complete(shares ? Optional.of(answer) : Optional.empty());
-    });
+    return ask.get()
+        .whenComplete((answer, failure) -> {
+          boolean shares =
+              failure == null
+                  && answer.commit() == run.commit
+                  && !answer.partial()
+                  && answer.nodes().size() >= MIN_STORES
+                  && answer.rows().heapBytes() <= MAX_ANSWER_BYTES;
+          if (shares && answer.newest() < run.end) {
+            Run done =
+                new Run(
+                    run.commit,
+                    run.end,
+                    run.deadlineNanos,
+                    bytes + (int) answer.rows().heapBytes(),
+                    run.answer);
+            runs.merge(question, done, (other, _) -> other.commit > run.commit ? other : done);
+          } else {
+            runs.remove(question, run);
+          }
+          run.answer.complete(shares ? Optional.of(answer) : Optional.empty());
+        });
   }
 
   /** Whether no row lies between the end that was asked for and a plan's. */
   private static boolean holds(Answer answer, long end, ScanPlan plan) {
     long own = plan.range().end();
     Granularity bucket = plan.table().schema().segmentGranularity();
-    return own == end || (answer.newest() < Math.min(own, end) && bucket.floor(own - 1) == bucket.floor(end - 1));
+    return own == end
+        || (answer.newest() < Math.min(own, end) && bucket.floor(own - 1) == bucket.floor(end - 1));
   }
 
   private Answer give(Answer answer, ScanPlan plan) {
     shared.increment();
-    return new Answer(answer.rows(), answer.commit(), plan.chosen().stale(), false, answer.nodes(), answer.stats(), answer.newest());
+    return new Answer(
+        answer.rows(),
+        answer.commit(),
+        plan.chosen().stale(),
+        false,
+        answer.nodes(),
+        answer.stats(),
+        answer.newest());
   }
 }

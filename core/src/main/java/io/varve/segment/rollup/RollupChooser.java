@@ -72,9 +72,7 @@ public final class RollupChooser {
     projections.sort(Comparator.comparingInt(each -> -each.dimensions().size()));
     Map<Groups, List<String>> declared = new LinkedHashMap<>();
     for (Projection each : projections) {
-      declared
-          .computeIfAbsent(groups(each), _ -> new ArrayList<>())
-          .addAll(each.measures());
+      declared.computeIfAbsent(groups(each), _ -> new ArrayList<>()).addAll(each.measures());
     }
     declared.forEach((groups, measures) ->
         offer(groups, numeric(measures.stream().mapToInt(schema::indexOf)), 1));
@@ -131,12 +129,12 @@ public final class RollupChooser {
   }
 
   private Groups groups(Projection projection) {
-long bucket = schema.segmentGranularity().millis();
-long grain = Math.min(projection.granularity().millis(), bucket);
-return new Groups(grain, projection.sortOrder(schema, grain < bucket));
-}
+    long bucket = schema.segmentGranularity().millis();
+    long grain = Math.min(projection.granularity().millis(), bucket);
+    return new Groups(grain, projection.sortOrder(schema, grain < bucket));
+  }
 
-private List<Integer> numeric(IntStream columns) {
+  private List<Integer> numeric(IntStream columns) {
     Block block = rows.get();
     return columns
         .distinct()

@@ -1,13 +1,13 @@
 package io.varve.segment.rollup;
 
-import java.util.stream.IntStream;
 import io.varve.schema.Slots;
-import io.varve.segment.column.RowBatch;
 import io.varve.segment.bytes.HeapBudget;
 import io.varve.segment.column.Block;
+import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.Vector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A computed rollup on the heap, with its columns in {@link RollupShape#laneOf} order. */
@@ -67,10 +67,13 @@ public record RollupRows(RollupShape shape, List<Vector> lanes) {
     return lanes.getFirst().values().length;
   }
 
-/** The groups whose values in one lane lie in some slots. */
-public RollupRows inSlots(int lane, long wanted) {
-byte[] slots = RowBatch.of(rows(), lanes).slots(lane);
-int[] kept = IntStream.range(0, slots.length).filter(row -> Slots.contains(wanted, slots[row])).toArray();
-return new RollupRows(shape, lanes.stream().map(each -> each.take(kept)).toList());
-}
+  /** The groups whose values in one lane lie in some slots. */
+  public RollupRows inSlots(int lane, long wanted) {
+    byte[] slots = RowBatch.of(rows(), lanes).slots(lane);
+    int[] kept =
+        IntStream.range(0, slots.length)
+            .filter(row -> Slots.contains(wanted, slots[row]))
+            .toArray();
+    return new RollupRows(shape, lanes.stream().map(each -> each.take(kept)).toList());
+  }
 }

@@ -13,8 +13,8 @@ public interface RollupSet {
   /** The rollups, cheapest to read first. Any of the table's projections may be missing. */
   List<Rollup> projections();
 
-/** The slots of the table's key, outside which it is known to have no row. */
-default long slots() {
-return Slots.ALL;
-}
+  /** The slots of the table's key, outside which it is known to have no row. */
+  default long slots() {
+    return Slots.ALL;
+  }
 }

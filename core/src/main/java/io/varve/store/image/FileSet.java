@@ -29,7 +29,7 @@ public final class FileSet {
   /** The sum of the coverages of the first so many files. */
   private final long[] coverageBefore;
 
-private final long[] newestBefore;
+  private final long[] newestBefore;
 
   /** For each slot that was asked for alone, the ranks of the files that have it. */
   private final Map<Long, int[]> ranksBySlot = new ConcurrentHashMap<>(0);
@@ -45,11 +45,11 @@ private final long[] newestBefore;
     this.files = files.toArray(HeldFile[]::new);
     slots = files.stream().mapToLong(HeldFile::slots).toArray();
     coverageBefore = new long[slots.length + 1];
-newestBefore = new long[slots.length + 1];
-newestBefore[0] = Long.MIN_VALUE;
+    newestBefore = new long[slots.length + 1];
+    newestBefore[0] = Long.MIN_VALUE;
     for (int i = 0; i < slots.length; i++) {
       coverageBefore[i + 1] = coverageBefore[i] + ScanReply.coverageOf(this.files[i].origin());
-newestBefore[i + 1] = Math.max(newestBefore[i], this.files[i].maxTime());
+      newestBefore[i + 1] = Math.max(newestBefore[i], this.files[i].maxTime());
     }
   }
 
@@ -59,11 +59,11 @@ newestBefore[i + 1] = Math.max(newestBefore[i], this.files[i].maxTime());
   }
 
   /** The latest time in the first so many files, or the least long. */
-public long newestBefore(int rank) {
-return newestBefore[rank];
-}
+  public long newestBefore(int rank) {
+    return newestBefore[rank];
+  }
 
-public int size() {
+  public int size() {
     return files.length;
   }
 

@@ -1,8 +1,8 @@
 package io.varve.store.image;
 
 import io.varve.schema.Slots;
-import io.varve.segment.RowsInSlots;
 import io.varve.segment.RowSet;
+import io.varve.segment.RowsInSlots;
 import io.varve.store.cache.CachedSegment;
 
 /**
@@ -18,8 +18,8 @@ public record HeldFile(
     long minTime,
     long maxTime,
     long rows) {
-/** Adds to its rows what is known of their slots. */
-public RowSet inItsSlots(RowSet read) {
-return slots == Slots.ALL ? read : new RowsInSlots(read, slots);
-}
+  /** Adds to its rows what is known of their slots. */
+  public RowSet inItsSlots(RowSet read) {
+    return slots == Slots.ALL ? read : new RowsInSlots(read, slots);
+  }
 }

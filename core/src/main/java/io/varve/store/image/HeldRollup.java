@@ -11,7 +11,9 @@ import java.util.List;
  * @param id no other rollup, file or set of this store has it
  * @param layers all that it has, smallest first. Every store has them in the same order.
  */
-public record HeldRollup(long id, StoredRollup stored, List<Layer> layers) implements RollupCover.Candidate<HeldRollup.Layer> {
+public record HeldRollup(long id, StoredRollup stored, List<Layer> layers)
+    implements RollupCover.Candidate<HeldRollup.Layer> {
   /** Its files' id names it in cached results. */
-  public record Layer(RollupShape shape, boolean ownKey, FileSet files) implements RollupCover.Layer {}
+  public record Layer(RollupShape shape, boolean ownKey, FileSet files)
+      implements RollupCover.Layer {}
 }

@@ -14,11 +14,13 @@ import java.util.stream.Stream;
  * @param from the first bucket that they read without a stored rollup, or the greatest long
  * @param unrolledMillis the length of all such buckets together
  */
-public record LastingLayout(long table, Projection projection, boolean keyed, long from, long unrolledMillis) {
-/** Queries on the table's key cannot read stored rollups that are placed by another. */
-public boolean isServedBy(Projection other, TableSchema schema) {
- return other.serves(projection) && !(keyed && other.ownKey(schema) >= 0);
-}
+public record LastingLayout(
+    long table, Projection projection, boolean keyed, long from, long unrolledMillis) {
+  /** Queries on the table's key cannot read stored rollups that are placed by another. */
+  public boolean isServedBy(Projection other, TableSchema schema) {
+    return other.serves(projection) && !(keyed && other.ownKey(schema) >= 0);
+  }
+
   static LastingLayout of(Layout layout, LayoutPlanner.Goal goal) {
     TableSchema schema = goal.table().schema();
     Granularity grain =
@@ -30,8 +32,13 @@ public boolean isServedBy(Projection other, TableSchema schema) {
         layout.shape(1).groupedBy().stream().filter(each -> each != 0).toList();
     return new LastingLayout(
         layout.key().table(),
-        new Projection(grain, names(dimensions, schema), names(layout.need().measures(), schema), names(layout.seeks() && !layout.keyed() ? dimensions.subList(0, 1) : List.of(), schema)),
-layout.keyed(),
+        new Projection(
+            grain,
+            names(dimensions, schema),
+            names(layout.need().measures(), schema),
+            names(
+                layout.seeks() && !layout.keyed() ? dimensions.subList(0, 1) : List.of(), schema)),
+        layout.keyed(),
         goal.wants().keySet().stream().min(Long::compare).orElse(Long.MAX_VALUE),
         goal.wants().size() * schema.segmentGranularity().millis());
   }

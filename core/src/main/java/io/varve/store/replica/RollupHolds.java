@@ -1,8 +1,8 @@
 package io.varve.store.replica;
 
-import io.varve.cluster.RollupCover;
 import io.varve.base.Interval;
 import io.varve.cluster.BucketArray;
+import io.varve.cluster.RollupCover;
 import io.varve.schema.Granularity;
 import io.varve.schema.ShardRange;
 import io.varve.schema.Slots;
@@ -91,9 +91,7 @@ final class RollupHolds {
     return new HeldRollup(
         cache.nextId(),
         rollup,
-        RollupCover.layersOf(rollup)
-            .map(layer -> hold(rollup, layer))
-            .toList());
+        RollupCover.layersOf(rollup).map(layer -> hold(rollup, layer)).toList());
   }
 
   /** A rollup has the rows of all stripes, and whoever reads a slot's first stripe reads it. */
@@ -104,7 +102,9 @@ final class RollupHolds {
             .map(file -> hold(rollup, file))
             .toList();
     return new HeldRollup.Layer(
-        layer.shape().inSlots(Slots.ALL), layer.shape().ownKey(), new FileSet(cache.nextId(), files));
+        layer.shape().inSlots(Slots.ALL),
+        layer.shape().ownKey(),
+        new FileSet(cache.nextId(), files));
   }
 
   private HeldFile hold(StoredRollup rollup, StoredSegment file) {

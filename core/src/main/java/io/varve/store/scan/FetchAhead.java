@@ -1,6 +1,5 @@
 package io.varve.store.scan;
 
-import io.varve.cluster.RollupCover;
 import io.varve.base.Clock;
 import io.varve.base.Interval;
 import io.varve.cluster.api.ScanRequest;

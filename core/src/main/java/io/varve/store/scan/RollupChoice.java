@@ -1,12 +1,11 @@
 package io.varve.store.scan;
 
-import io.varve.cluster.RollupCover;
 import io.varve.base.Interval;
+import io.varve.cluster.RollupCover;
 import io.varve.cluster.api.ScanRequest;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.schema.Granularity;
 import io.varve.schema.Slots;
-import io.varve.segment.rollup.RollupShape;
 import io.varve.store.cache.CachedSegment;
 import io.varve.store.image.BucketGroup;
 import io.varve.store.image.FileSet;
@@ -14,10 +13,8 @@ import io.varve.store.image.FileTiers;
 import io.varve.store.image.HeldRollup;
 import io.varve.store.image.HeldRollup.Layer;
 import io.varve.store.image.TableImage;
-import io.varve.timeline.Rollups;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
 
 /**
  * The stored rollups that one request reads. They are those of the {@link RollupCover}, unless the
@@ -40,7 +37,6 @@ final class RollupChoice {
   private final Granularity bucket;
   private final RollupRead.Share share;
 
-  
   private final List<RollupRead> reads = new ArrayList<>();
 
   private RollupChoice(TableImage image, ScanRequest request, CompiledSelect select) {
@@ -51,8 +47,6 @@ final class RollupChoice {
     int key = image.schema().keyColumn();
     long scanned = Scanner.restrictedColumn(request, key) < 0 ? Slots.ALL : request.slots();
     share = new RollupRead.Share(key, request.slots(), scanned);
-
-    
   }
 
   /** In order of time. The window must be far enough from the ends of a long to be rounded. */
@@ -62,21 +56,31 @@ final class RollupChoice {
       return List.of();
     }
     RollupChoice choice = new RollupChoice(image, request, select);
-    RollupCover.<HeldRollup, Layer>choose(select, request.query().params(), image.schema(), window,
- (level, starts) -> image.rollups().get(level).overlapping(starts, choice.bucket), choice::read);
-return choice.reads;
-}
+    RollupCover.<HeldRollup, Layer>choose(
+        select,
+        request.query().params(),
+        image.schema(),
+        window,
+        (level, starts) -> image.rollups().get(level).overlapping(starts, choice.bucket),
+        choice::read);
+    return choice.reads;
+  }
 
-private void read(HeldRollup rollup, Layer layer, Interval times) {
- add(rollup, layer, choosesAlone(layer) ? whereQuicker(layer, times) : times);
-}
+  private void read(HeldRollup rollup, Layer layer, Interval times) {
+    add(rollup, layer, choosesAlone(layer) ? whereQuicker(layer, times) : times);
+  }
 
-private void add(HeldRollup rollup, Layer layer, Interval times) {
+  private void add(HeldRollup rollup, Layer layer, Interval times) {
     if (times.start() < times.end()) {
       reads.add(
           new RollupRead(
               rollup,
-              layer, share, layer.ownKey() ? select.slots(request.query().params(), layer.shape().sortColumn(0)) : Slots.ALL, times,
+              layer,
+              share,
+              layer.ownKey()
+                  ? select.slots(request.query().params(), layer.shape().sortColumn(0))
+                  : Slots.ALL,
+              times,
               WindowFiles.outward(times, bucket),
               choosesAlone(layer)));
     }

@@ -1,8 +1,8 @@
 package io.varve.store.scan;
 
-import io.varve.schema.Slots;
 import io.varve.base.Interval;
 import io.varve.query.exec.read.Span;
+import io.varve.schema.Slots;
 import io.varve.segment.RollupFile;
 import io.varve.segment.rollup.RollupShape;
 import io.varve.store.image.HeldFile;
@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 record RollupRead(
     HeldRollup rollup,
     HeldRollup.Layer layer,
-    Share share, long sought, Interval times,
+    Share share,
+    long sought,
+    Interval times,
     Interval buckets,
     boolean optional) {
   /**
@@ -32,7 +34,8 @@ record RollupRead(
    */
   record Share(int keyColumn, long slots, long scanned) {
     /** Whether requests share a layer's rows by the table's key. Otherwise they share its files. */
-boolean divides(HeldRollup.Layer layer) { return keyColumn >= 0 && !layer.ownKey() && layer.shape().has(keyColumn);
+    boolean divides(HeldRollup.Layer layer) {
+      return keyColumn >= 0 && !layer.ownKey() && layer.shape().has(keyColumn);
     }
   }
 
@@ -60,9 +63,9 @@ boolean divides(HeldRollup.Layer layer) { return keyColumn >= 0 && !layer.ownKey
     List<HeldFile> files = new ArrayList<>(2);
     layer.files().collect(0, layer.files().size(), share.slots, files);
     if (layer.ownKey()) {
-files.removeIf(file -> (readerOf(file) & share.slots) == 0);
-}
-RollupShape shape = layer.shape();
+      files.removeIf(file -> (readerOf(file) & share.slots) == 0);
+    }
+    RollupShape shape = layer.shape();
     // A scan takes every row of a shape that has its very slots.
     RollupShape unfiltered = shape.inSlots(share.scanned);
 
@@ -80,9 +83,11 @@ RollupShape shape = layer.shape();
     }
   }
 
-/** The one slot whose request reads a file with a key of its own. Each rollup picks another. */
-private long readerOf(HeldFile file) {
- long slots = file.slots() & sought;
- return slots == 0 ? 0 : Long.expand(Slots.only(Slots.of(rollup.stored().cut()) % Long.bitCount(slots)), slots);
-}
+  /** The one slot whose request reads a file with a key of its own. Each rollup picks another. */
+  private long readerOf(HeldFile file) {
+    long slots = file.slots() & sought;
+    return slots == 0
+        ? 0
+        : Long.expand(Slots.only(Slots.of(rollup.stored().cut()) % Long.bitCount(slots)), slots);
+  }
 }

@@ -1,18 +1,18 @@
 package io.varve.store.scan;
 
-import io.varve.cluster.api.ScanReply;
-import io.varve.store.image.FileSet;
-import io.varve.store.image.FileTiers;
-import io.varve.store.image.BucketGroup;
-import io.varve.schema.Granularity;
-import io.varve.cluster.RollupCover;
 import io.varve.base.Interval;
+import io.varve.cluster.RollupCover;
+import io.varve.cluster.api.ScanReply;
 import io.varve.cluster.api.ScanRequest;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Scan;
 import io.varve.query.exec.read.Span;
 import io.varve.query.plan.Params;
+import io.varve.schema.Granularity;
 import io.varve.schema.Slots;
+import io.varve.store.image.BucketGroup;
+import io.varve.store.image.FileSet;
+import io.varve.store.image.FileTiers;
 import io.varve.store.image.HeldFile;
 import io.varve.store.image.TableImage;
 import io.varve.store.layout.Layout;
@@ -47,7 +47,7 @@ final class ScanWork {
   private final Pieces pieces;
   private final List<RollupRead> rolled;
   private final long newest;
-private long coverage;
+  private long coverage;
 
   /** {@code scan} only estimates here. */
   ScanWork(
@@ -61,8 +61,11 @@ private long coverage;
     Interval times = select.timeRange(params);
     pieces = new Pieces(scan, request.slots(), layout);
     Interval window = RollupCover.windowOf(times);
-    newest = request.want() == ScanRequest.Want.PARTIAL ? newestNear(window.end() - 1, image) : Long.MAX_VALUE;
-rolled = RollupChoice.of(image, request, select, window);
+    newest =
+        request.want() == ScanRequest.Want.PARTIAL
+            ? newestNear(window.end() - 1, image)
+            : Long.MAX_VALUE;
+    rolled = RollupChoice.of(image, request, select, window);
     WindowFiles files =
         new WindowFiles(
             image.groups(),
@@ -106,26 +109,29 @@ rolled = RollupChoice.of(image, request, select, window);
   }
 
   /** A bound on the times of all the image's rows in the bucket of some time. */
-private static long newestNear(long time, TableImage image) {
-Granularity width = image.schema().segmentGranularity();
-Interval bucket = width.bucketOf(time);
-long newest = Long.MIN_VALUE;
-for (TailSlice slice : image.tail()) {
- newest = Math.max(newest, slice.block().minTime() < bucket.end() ? slice.block().maxTime() : newest);
-}
-BucketGroup group = image.groups().at(FileTiers.spanOf(time, width).start()).orElse(null);
-for (FileSet set : group == null ? List.<FileSet>of() : List.of(group.bulk(), group.extra(), group.loose())) {
- newest = Math.max(newest, set.newestBefore(set.rank(bucket.end())));
-}
-return newest;
-}
+  private static long newestNear(long time, TableImage image) {
+    Granularity width = image.schema().segmentGranularity();
+    Interval bucket = width.bucketOf(time);
+    long newest = Long.MIN_VALUE;
+    for (TailSlice slice : image.tail()) {
+      newest =
+          Math.max(
+              newest, slice.block().minTime() < bucket.end() ? slice.block().maxTime() : newest);
+    }
+    BucketGroup group = image.groups().at(FileTiers.spanOf(time, width).start()).orElse(null);
+    for (FileSet set :
+        group == null ? List.<FileSet>of() : List.of(group.bulk(), group.extra(), group.loose())) {
+      newest = Math.max(newest, set.newestBefore(set.rank(bucket.end())));
+    }
+    return newest;
+  }
 
-/** See {@link ScanReply.Scanned#newest}. */
-long newest() {
-return newest;
-}
+  /** See {@link ScanReply.Scanned#newest}. */
+  long newest() {
+    return newest;
+  }
 
-private void addUncached(List<HeldFile> files, CompiledSelect select) {
+  private void addUncached(List<HeldFile> files, CompiledSelect select) {
     if (!select.select().grouped()) {
       // A LIMIT on rows in order of time skips the most this way.
       files.sort(Comparator.comparingLong(HeldFile::minTime));
@@ -170,11 +176,11 @@ private void addUncached(List<HeldFile> files, CompiledSelect select) {
   }
 
   /** Whether each request of the query reads all the rows of its slots, and no others. */
-boolean keepsToItsSlots() {
- return rolled.stream().noneMatch(read -> read.layer().ownKey());
-}
+  boolean keepsToItsSlots() {
+    return rolled.stream().noneMatch(read -> read.layer().ownKey());
+  }
 
-boolean hasLostARollup() {
+  boolean hasLostARollup() {
     return rolled.stream().anyMatch(RollupRead::isLost);
   }
 

@@ -142,7 +142,8 @@ final class Scanner {
                     next -> lanes.run(ticket, hold, pieces, next, scans))
                 .run(scan, !select.select().grouped())
             : lanes.run(ticket, hold, pieces, scan, scans);
-    boolean groupedByKey = key >= 0 && request.range().isWhole() && select.groupsBy(key) && work.keepsToItsSlots();
+    boolean groupedByKey =
+        key >= 0 && request.range().isWhole() && select.groupsBy(key) && work.keepsToItsSlots();
     boolean whole = groupedByKey || request.want() == ScanRequest.Want.ROWS;
     return scanned
         .exceptionallyCompose(failure ->
@@ -156,7 +157,12 @@ final class Scanner {
           }
           long ranNanos = env.loop().nanos() - ticket.waitedNanos() - ranFromNanos;
           return new ScanReply.Scanned(
-              work.coverage(), partial, done.stats().withFetched(fetched), result, work.newest(), ranNanos);
+              work.coverage(),
+              partial,
+              done.stats().withFetched(fetched),
+              result,
+              work.newest(),
+              ranNanos);
         });
   }
 

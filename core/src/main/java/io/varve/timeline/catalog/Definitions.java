@@ -32,9 +32,12 @@ final class Definitions {
   static void requireValid(TableSchema schema, Projection projection) {
     requireColumns(schema, "A projection's dimensions", projection.dimensions());
     requireColumns(schema, "A projection's measures", projection.measures());
-if (projection.clusterBy().size() > 1 || !projection.dimensions().containsAll(projection.clusterBy())) {
- throw Refusal.invalid("A projection's clusterBy takes just one of its dimensions, not " + String.join(", ", projection.clusterBy()));
-}
+    if (projection.clusterBy().size() > 1
+        || !projection.dimensions().containsAll(projection.clusterBy())) {
+      throw Refusal.invalid(
+          "A projection's clusterBy takes just one of its dimensions, not "
+              + String.join(", ", projection.clusterBy()));
+    }
   }
 
   static void requireValid(TableSchema schema) {

@@ -54,7 +54,7 @@ final class Sizes {
     long bytes = ofColumns(schema.columns()) + ofTexts(schema.clusterBy());
     for (Projection projection : schema.projections()) {
       bytes += ofTexts(projection.dimensions()) + ofTexts(projection.measures());
-bytes += projection.clusterBy().isEmpty() ? 0 : ofTexts(projection.clusterBy());
+      bytes += projection.clusterBy().isEmpty() ? 0 : ofTexts(projection.clusterBy());
     }
     for (StreamView stream : table.streams()) {
       StreamSpec spec = stream.spec();

@@ -1,10 +1,5 @@
 package io.varve.worker.rollup;
 
-import io.varve.worker.rewrite.InputSplitter;
-import java.util.function.Predicate;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import java.util.HashMap;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.schema.Slots;
@@ -30,21 +25,26 @@ import io.varve.worker.env.Run;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.env.WorkerPool;
 import io.varve.worker.rewrite.InputSplit;
+import io.varve.worker.rewrite.InputSplitter;
 import io.varve.worker.rewrite.Inputs;
 import io.varve.worker.rewrite.Packer;
 import io.varve.worker.rewrite.Passes;
 import io.varve.worker.rollup.RollupSources.Raw;
 import io.varve.worker.rollup.RollupSources.Rolled;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,27 +52,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * Carries out one build: makes and stages its files a few slots at a time, and commits them.
  *
- * <p>Segments are divided by the table's key. So a layer with a key of its own first gets <i>drafts</i>, each
- * of some segments. A second sweep adds those up, by the slots of that key.
+ * <p>Segments are divided by the table's key. So a layer with a key of its own first gets
+ * <i>drafts</i>, each of some segments. A second sweep adds those up, by the slots of that key.
  */
 final class RollupBuild {
   /** A layer with more rows for each that it covers is hardly quicker to read than those. */
   private static final double MAX_SHARE = 0.6;
 
   /** Drafts are staged as a layer that is never committed, so the catalog sees to their end. */
-private static final Shape DRAFTS = new Shape(1, List.of(0), List.of());
+  private static final Shape DRAFTS = new Shape(1, List.of(0), List.of());
 
-/** A layer is judged by its drafts only once they fill so many outputs, for they shrink less. */
-private static final int JUDGED_DRAFT_OUTPUTS = 16;
+  /** A layer is judged by its drafts only once they fill so many outputs, for they shrink less. */
+  private static final int JUDGED_DRAFT_OUTPUTS = 16;
 
-/** How many groups some files have, and how many raw rows those stand for. */
+  /** How many groups some files have, and how many raw rows those stand for. */
   private record Size(long groups, long rawRows) {
- static final Size NONE = new Size(0, 0);
+    static final Size NONE = new Size(0, 0);
 
- boolean shrinks(long from) {
-  return groups <= Math.max(RollupChooser.MIN_ROWS, (long) (MAX_SHARE * (double) from));
- }
-}
+    boolean shrinks(long from) {
+      return groups <= Math.max(RollupChooser.MIN_ROWS, (long) (MAX_SHARE * (double) from));
+    }
+  }
 
   /** The inputs that were fetched together, for the rows of some slots. */
   private record Pass(long slots, Set<Entry> inputs, Inputs fetched) {}
@@ -88,9 +88,9 @@ private static final int JUDGED_DRAFT_OUTPUTS = 16;
   private final List<RollupSources> layers;
 
   /** Drafts and earlier rollups' files, as entries, so that they are fetched as segments are. */
-private final Map<StoredSegment, Entry> rolledFiles = new HashMap<>();
+  private final Map<StoredSegment, Entry> rolledFiles = new HashMap<>();
 
-private final Map<Shape, Queue<StoredSegment>> drafts = new ConcurrentHashMap<>();
+  private final Map<Shape, Queue<StoredSegment>> drafts = new ConcurrentHashMap<>();
 
   /** Of the files so far, for each shape that has not been given up. */
   private final Map<Shape, Size> sizes = new ConcurrentHashMap<>();
@@ -111,14 +111,15 @@ private final Map<Shape, Queue<StoredSegment>> drafts = new ConcurrentHashMap<>(
             .flatMap(Optional::stream)
             .toList();
     layers.forEach(layer -> sizes.put(layer.shape, Size.NONE));
-}
+  }
 
-private synchronized Entry entryOf(StoredSegment file) {
-long noOrigin = -1L - rolledFiles.size();
-return rolledFiles.computeIfAbsent(file, _ -> new Entry(noOrigin, 0, Entry.Source.MERGE, 0, file, 0, 0));
-}
+  private synchronized Entry entryOf(StoredSegment file) {
+    long noOrigin = -1L - rolledFiles.size();
+    return rolledFiles.computeIfAbsent(
+        file, _ -> new Entry(noOrigin, 0, Entry.Source.MERGE, 0, file, 0, 0));
+  }
 
-/** It stops soon, as {@code CANCELLED}, once a timeline lacks the build. */
+  /** It stops soon, as {@code CANCELLED}, once a timeline lacks the build. */
   void onTimeline(Timeline timeline) {
     TableView now = timeline.table(table);
     StoredRollup build = now == null ? null : now.rollups().buildIndex().find(begun.span());
@@ -137,8 +138,9 @@ return rolledFiles.computeIfAbsent(file, _ -> new Entry(noOrigin, 0, Entry.Sourc
   CompletableFuture<Outcome.Done> run() {
     return pool.supply(() -> slotGroups(inputs(rawIn(Slots.ALL), Slots.ALL), schema.keyColumn()))
         .thenCompose(groups -> pool.forEachAsync(groups, this::build))
-        .thenCompose(_ -> WorkerPool.inTurn(wanted().filter(layer -> layer.shape.ownKey()).toList(), this::sweep))
-.thenComposeAsync(_ -> commit(), context.loop());
+        .thenCompose(_ ->
+            WorkerPool.inTurn(wanted().filter(layer -> layer.shape.ownKey()).toList(), this::sweep))
+        .thenComposeAsync(_ -> commit(), context.loop());
   }
 
   /** For each shape that has not been given up. */
@@ -155,7 +157,10 @@ return rolledFiles.computeIfAbsent(file, _ -> new Entry(noOrigin, 0, Entry.Sourc
 
   private List<Entry> inputs(Map<Shape, List<Raw>> raw, long slots) {
     return Stream.concat(
-            layers.stream().flatMap(layer -> layer.rolled(false).stream()).flatMap(rolled -> rolled.files().stream()).map(this::entryOf),
+            layers.stream()
+                .flatMap(layer -> layer.rolled(false).stream())
+                .flatMap(rolled -> rolled.files().stream())
+                .map(this::entryOf),
             raw.values().stream().flatMap(List::stream).map(Raw::entry))
         .filter(entry -> (slotsOf(entry) & slots) != 0)
         .distinct()
@@ -170,7 +175,8 @@ return rolledFiles.computeIfAbsent(file, _ -> new Entry(noOrigin, 0, Entry.Sourc
   private static List<Long> slotGroups(List<Entry> inputs, int key) {
     double spread =
         inputs.stream()
-            .mapToDouble(each -> (double) Run.rowsOf(each) * Long.bitCount(InputSplitter.slotsOf(each, key)))
+            .mapToDouble(
+                each -> (double) Run.rowsOf(each) * Long.bitCount(InputSplitter.slotsOf(each, key)))
             .sum();
     long usual = Math.round(1.4 * spread / (double) Math.max(1, Run.rowsOf(inputs)));
     int size = Integer.highestOneBit(Math.clamp(usual, 1, Slots.COUNT));
@@ -199,105 +205,143 @@ return rolledFiles.computeIfAbsent(file, _ -> new Entry(noOrigin, 0, Entry.Sourc
   }
 
   /** Files share an object only if they end together. Any edit ends those without the key. */
-private List<Layer> write(Pass pass, Map<Shape, List<Raw>> raw) {
- List<Layer> made = new ArrayList<>();
- for (Predicate<Shape> kind : List.<Predicate<Shape>>of(this::hasKey, shape -> !hasKey(shape) && !shape.ownKey(), Shape::ownKey)) {
-  Packer packer = new Packer(context);
-  List<Shape> shapes = new ArrayList<>();
-  for (RollupSources layer : wanted().filter(each -> kind.test(each.shape)).toList()) {
-   write(pass, layer, raw.getOrDefault(layer.shape, List.of()), file -> {
-    packer.add(file);
-    shapes.add(layer.shape);
-   });
+  private List<Layer> write(Pass pass, Map<Shape, List<Raw>> raw) {
+    List<Layer> made = new ArrayList<>();
+    for (Predicate<Shape> kind :
+        List.<Predicate<Shape>>of(
+            this::hasKey, shape -> !hasKey(shape) && !shape.ownKey(), Shape::ownKey)) {
+      Packer packer = new Packer(context);
+      List<Shape> shapes = new ArrayList<>();
+      for (RollupSources layer : wanted().filter(each -> kind.test(each.shape)).toList()) {
+        write(
+            pass,
+            layer,
+            raw.getOrDefault(layer.shape, List.of()),
+            file -> {
+              packer.add(file);
+              shapes.add(layer.shape);
+            });
+      }
+      var _ = view();
+      List<StoredSegment> files = packer.finish();
+      for (int i = 0; i < files.size(); i++) {
+        Shape shape = shapes.get(i);
+        if (shape.ownKey()) {
+          draftsOf(shape).add(files.get(i));
+        }
+        made.add(new Layer(shape.ownKey() ? DRAFTS : shape, List.of(files.get(i))));
+      }
+    }
+    return made;
   }
-  var _ = view();
-  List<StoredSegment> files = packer.finish();
-  for (int i = 0; i < files.size(); i++) {
-   Shape shape = shapes.get(i);
-   if (shape.ownKey()) {
-    draftsOf(shape).add(files.get(i));
-   }
-   made.add(new Layer(shape.ownKey() ? DRAFTS : shape, List.of(files.get(i))));
+
+  private void write(Pass pass, RollupSources layer, List<Raw> raw, Consumer<EncodedSegment> sink) {
+    Shape shape = layer.shape;
+    RollupFileWriter writer = writerOf(shape, schema.keyColumn());
+    for (Raw rows : raw) {
+      if (pass.inputs.contains(rows.entry())) {
+        writer.add(
+            pass.fetched.get(rows.entry()), rows.slots() & pass.slots, slotsOf(rows.entry()));
+      }
+    }
+    for (Rolled rolled : layer.rolled(false)) {
+      open(rolled, pass).forEach(file -> writer.add(file, rolled.slots() & pass.slots));
+    }
+    write(
+        writer,
+        shape,
+        Integer.MAX_VALUE,
+        shape.ownKey(),
+        file -> sink.accept(placed(file, shape, pass.slots)));
   }
- }
- return made;
-}
 
-private void write(Pass pass, RollupSources layer, List<Raw> raw, Consumer<EncodedSegment> sink) {
- Shape shape = layer.shape;
- RollupFileWriter writer = writerOf(shape, schema.keyColumn());
- for (Raw rows : raw) {
-  if (pass.inputs.contains(rows.entry())) {
-   writer.add(pass.fetched.get(rows.entry()), rows.slots() & pass.slots, slotsOf(rows.entry()));
+  private RollupFileWriter writerOf(Shape shape, int key) {
+    return new RollupFileWriter(
+        schema, key, shape.inSlots(Slots.ALL), begun.span(), context.capacity().bytesPerThread());
   }
- }
- for (Rolled rolled : layer.rolled(false)) {
-  open(rolled, pass).forEach(file -> writer.add(file, rolled.slots() & pass.slots));
- }
- write(writer, shape, Integer.MAX_VALUE, shape.ownKey(), file -> sink.accept(placed(file, shape, pass.slots)));
-}
 
-private RollupFileWriter writerOf(Shape shape, int key) {
- return new RollupFileWriter(schema, key, shape.inSlots(Slots.ALL), begun.span(), context.capacity().bytesPerThread());
-}
+  private void write(
+      RollupFileWriter writer,
+      Shape shape,
+      int fileRows,
+      boolean draft,
+      Consumer<EncodedSegment> sink) {
+    boolean whole =
+        writer.write(
+            fileRows,
+            file -> {
+              var _ = view(); // Rows that were erased meanwhile must not be uploaded.
+              sink.accept(file);
+              sizes.computeIfPresent(
+                  shape, (_, size) -> ifWorthwhile(size, shape, file.summary(), draft));
+            });
+    if (!whole) {
+      sizes.remove(shape);
+    }
+  }
 
-private void write(RollupFileWriter writer, Shape shape, int fileRows, boolean draft, Consumer<EncodedSegment> sink) {
- boolean whole = writer.write(fileRows, file -> {
-  var _ = view(); // Rows that were erased meanwhile must not be uploaded.
-  sink.accept(file);
-  sizes.computeIfPresent(shape, (_, size) -> ifWorthwhile(size, shape, file.summary(), draft));
- });
- if (!whole) {
-  sizes.remove(shape);
- }
-}
+  private Queue<StoredSegment> draftsOf(Shape shape) {
+    return drafts.computeIfAbsent(shape, _ -> new ConcurrentLinkedQueue<>());
+  }
 
-private Queue<StoredSegment> draftsOf(Shape shape) {
- return drafts.computeIfAbsent(shape, _ -> new ConcurrentLinkedQueue<>());
-}
+  /** Makes a layer with a key of its own, from its drafts and from earlier layers with that key. */
+  private CompletableFuture<?> sweep(RollupSources layer) {
+    Shape shape = layer.shape;
+    int key = shape.groupedBy().getFirst();
+    sizes.put(shape, Size.NONE);
+    List<Rolled> sources = new ArrayList<>(layer.rolled(true));
+    sources.add(new Rolled(begun, new Layer(shape, List.copyOf(draftsOf(shape))), Slots.ALL));
+    List<Entry> all =
+        sources.stream().flatMap(each -> each.files().stream()).map(this::entryOf).toList();
+    Passes passes = new Passes(context, pool, context.fetches(), key, false);
+    Passes.Step step =
+        (split, fetched, _) ->
+            pool.supply(() ->
+                    addUp(
+                        new Pass(split.slots(), new HashSet<>(split.entries()), fetched),
+                        shape,
+                        sources))
+                .thenComposeAsync(this::stage, context.loop());
+    return pool.forEachAsync(
+        slotGroups(all, key),
+        slots -> {
+          List<Entry> inputs =
+              all.stream().filter(each -> (InputSplitter.slotsOf(each, key) & slots) != 0).toList();
+          return inputs.isEmpty() || !sizes.containsKey(shape)
+              ? CompletableFuture.completedFuture(null)
+              : passes.run(new InputSplit(List.of(inputs), slots), step);
+        });
+  }
 
-/** Makes a layer with a key of its own, from its drafts and from earlier layers with that key. */
-private CompletableFuture<?> sweep(RollupSources layer) {
- Shape shape = layer.shape;
- int key = shape.groupedBy().getFirst();
- sizes.put(shape, Size.NONE);
- List<Rolled> sources = new ArrayList<>(layer.rolled(true));
- sources.add(new Rolled(begun, new Layer(shape, List.copyOf(draftsOf(shape))), Slots.ALL));
- List<Entry> all = sources.stream().flatMap(each -> each.files().stream()).map(this::entryOf).toList();
- Passes passes = new Passes(context, pool, context.fetches(), key, false);
- Passes.Step step = (split, fetched, _) ->
-   pool.supply(() -> addUp(new Pass(split.slots(), new HashSet<>(split.entries()), fetched), shape, sources))
-     .thenComposeAsync(this::stage, context.loop());
- return pool.forEachAsync(slotGroups(all, key), slots -> {
-  List<Entry> inputs = all.stream().filter(each -> (InputSplitter.slotsOf(each, key) & slots) != 0).toList();
-  return inputs.isEmpty() || !sizes.containsKey(shape) ? CompletableFuture.completedFuture(null) : passes.run(new InputSplit(List.of(inputs), slots), step);
- });
-}
+  private List<Layer> addUp(Pass pass, Shape shape, List<Rolled> sources) {
+    RollupFileWriter writer = writerOf(shape, shape.groupedBy().getFirst());
+    sources.forEach(rolled -> open(rolled, pass).forEach(file -> writer.add(file, pass.slots)));
+    Packer packer = new Packer(context);
+    int fileRows = Math.ceilDiv(context.capacity().outputRows(schema), Slots.COUNT);
+    write(writer, shape, fileRows, false, file -> packer.add(placed(file, shape, pass.slots)));
+    var _ = view();
+    return List.of(new Layer(shape, packer.finish()));
+  }
 
-private List<Layer> addUp(Pass pass, Shape shape, List<Rolled> sources) {
- RollupFileWriter writer = writerOf(shape, shape.groupedBy().getFirst());
- sources.forEach(rolled -> open(rolled, pass).forEach(file -> writer.add(file, pass.slots)));
- Packer packer = new Packer(context);
- int fileRows = Math.ceilDiv(context.capacity().outputRows(schema), Slots.COUNT);
- write(writer, shape, fileRows, false, file -> packer.add(placed(file, shape, pass.slots)));
- var _ = view();
- return List.of(new Layer(shape, packer.finish()));
-}
+  private boolean hasKey(Shape shape) {
+    return shape.followsKey(schema.keyColumn());
+  }
 
-private boolean hasKey(Shape shape) {
- return shape.followsKey(schema.keyColumn());
-}
+  /** A large layer is judged by its first files, which spares the work on the others. */
+  private @Nullable Size ifWorthwhile(
+      Size before, Shape shape, SegmentSummary file, boolean draft) {
+    int counts = RollupFile.columnOf(shape.inSlots(Slots.ALL), Rollup.ROW_COUNT);
+    Size size =
+        new Size(before.groups + file.rows(), before.rawRows + file.totals()[2 * counts + 1]);
+    long large = (draft ? JUDGED_DRAFT_OUTPUTS : 1L) * Capacity.STANDARD.outputRows(schema);
+    boolean pays =
+        size.groups > large
+            ? size.shrinks(size.rawRows)
+            : draft || size.shrinks(begun.coveredRows());
+    return pays ? size : null;
+  }
 
-/** A large layer is judged by its first files, which spares the work on the others. */
-private @Nullable Size ifWorthwhile(Size before, Shape shape, SegmentSummary file, boolean draft) {
- int counts = RollupFile.columnOf(shape.inSlots(Slots.ALL), Rollup.ROW_COUNT);
- Size size = new Size(before.groups + file.rows(), before.rawRows + file.totals()[2 * counts + 1]);
- long large = (draft ? JUDGED_DRAFT_OUTPUTS : 1L) * Capacity.STANDARD.outputRows(schema);
- boolean pays = size.groups > large ? size.shrinks(size.rawRows) : draft || size.shrinks(begun.coveredRows());
- return pays ? size : null;
-}
-
-/** A damaged rollup is dropped, so that the next build does without it. */
+  /** A damaged rollup is dropped, so that the next build does without it. */
   private List<RollupFile> open(Rolled rolled, Pass pass) {
     StoredRollup rollup = rolled.rollup();
     List<RollupFile> files = new ArrayList<>();
@@ -321,10 +365,11 @@ private @Nullable Size ifWorthwhile(Size before, Shape shape, SegmentSummary fil
   private EncodedSegment placed(EncodedSegment file, Shape shape, long slots) {
     int turn = Slots.of(begun.cut()) % Long.bitCount(slots);
     int key = shape.ownKey() ? shape.groupedBy().getFirst() : schema.keyColumn();
-SegmentSummary own = file.summary();
+    SegmentSummary own = file.summary();
     return new EncodedSegment(
         file.bytes(),
-        hasKey(shape) || shape.ownKey() ? own.placedBy(key, own.slots(), own.cells())
+        hasKey(shape) || shape.ownKey()
+            ? own.placedBy(key, own.slots(), own.cells())
             : own.placedBy(key, Long.expand(Slots.only(turn), slots), KeyCells.ALL));
   }
 

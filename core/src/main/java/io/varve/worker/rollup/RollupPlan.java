@@ -8,7 +8,6 @@ import io.varve.schema.TableSchema;
 import io.varve.timeline.Rollups;
 import io.varve.timeline.StoredRollup.Shape;
 import io.varve.timeline.TableView;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -32,7 +31,8 @@ public record RollupPlan(List<Shape> shapes, int fingerprint) {
     this(
         shapes,
         shapes.stream()
-            .map(shape -> List.of(shape.grain(), shape.groupedBy(), shape.measures(), shape.ownKey()))
+            .map(shape ->
+                List.of(shape.grain(), shape.groupedBy(), shape.measures(), shape.ownKey()))
             .toList()
             .toString()
             .hashCode());
@@ -79,6 +79,10 @@ public record RollupPlan(List<Shape> shapes, int fingerprint) {
             .filter(column -> NUMBERS.contains(schema.columns().get(column).type()))
             .distinct()
             .toList();
-    return new Shape(grain, projection.sortOrder(schema, grain < length), measures, projection.ownKey(schema) >= 0);
+    return new Shape(
+        grain,
+        projection.sortOrder(schema, grain < length),
+        measures,
+        projection.ownKey(schema) >= 0);
   }
 }

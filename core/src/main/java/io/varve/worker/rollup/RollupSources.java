@@ -4,7 +4,6 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.schema.Slots;
-import io.varve.segment.rollup.RollupShape;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Rollups;
@@ -14,7 +13,6 @@ import io.varve.timeline.StoredRollup.Shape;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,7 +48,7 @@ final class RollupSources {
    * of their day, which may shrink far more.
    */
   static Optional<RollupSources> of(TableView table, Interval span, Shape shape) {
-    
+
     RollupSources sources = new RollupSources(shape);
     int key = table.schema().keyColumn();
     for (StoredRollup rollup : table.rollups().built().reversed()) {
@@ -86,13 +84,19 @@ final class RollupSources {
   }
 
   /** A layer with a key of its own is divided by that, which suits only another such. */
-private static boolean gives(Shape source, Shape wanted) {
- boolean sameKey = wanted.ownKey() && wanted.groupedBy().getFirst().equals(source.groupedBy().getFirst());
- return (!source.ownKey() || sameKey) && wanted.inSlots(Slots.ALL).followsFrom(source.inSlots(Slots.ALL));
-}
+  private static boolean gives(Shape source, Shape wanted) {
+    boolean sameKey =
+        wanted.ownKey() && wanted.groupedBy().getFirst().equals(source.groupedBy().getFirst());
+    return (!source.ownKey() || sameKey)
+        && wanted.inSlots(Slots.ALL).followsFrom(source.inSlots(Slots.ALL));
+  }
 
-/** Those that are divided by its own key, or else the others. */
-List<Rolled> rolled(boolean byOwnKey) { return rolled.values().stream().filter(each -> each.layer.shape().ownKey() == byOwnKey).toList(); }
+  /** Those that are divided by its own key, or else the others. */
+  List<Rolled> rolled(boolean byOwnKey) {
+    return rolled.values().stream()
+        .filter(each -> each.layer.shape().ownKey() == byOwnKey)
+        .toList();
+  }
 
   private List<Rolled> over(long time) {
     return Rollups.LENGTHS.stream()

@@ -168,8 +168,12 @@ public final class InputReader {
   private boolean canRead(RollupSet set, Rollup rollup) {
     Source source = sourceOf(rollup);
     RollupShape shape = rollup.shape();
-boolean tellsSlots = (slots & set.slots() & ~shape.slots()) == 0 && (slotColumn < 0 || shape.has(slotColumn) || hasOnlyOurSlots(set, rollup));
-if (source.reading == null || !tellsSlots) { return false; }
+    boolean tellsSlots =
+        (slots & set.slots() & ~shape.slots()) == 0
+            && (slotColumn < 0 || shape.has(slotColumn) || hasOnlyOurSlots(set, rollup));
+    if (source.reading == null || !tellsSlots) {
+      return false;
+    }
     // A projection takes a NaN with a sign for the least value. Its sum is a NaN without one.
     for (int sum : source.sumsBesideExtremes) {
       if (rollup.type(sum) == ColumnType.DOUBLE && rollup.max(sum) > INFINITY) {
@@ -338,7 +342,7 @@ if (source.reading == null || !tellsSlots) { return false; }
 
   /** Aims the time filter at a span, and returns the filters that its rows need. */
   private int filtersFor(RollupSet set, @Nullable Rollup rollup, long first, long last) {
-    
+
     int needed = hasOnlyOurSlots(set, rollup) ? filters & ~slotFilter : filters;
     if (first == set.minTime() && last == set.maxTime()) {
       return needed & ~TIME_FILTER;
@@ -349,10 +353,10 @@ if (source.reading == null || !tellsSlots) { return false; }
   }
 
   private boolean hasOnlyOurSlots(RollupSet set, @Nullable Rollup rollup) {
-return (set.slots() & (rollup == null ? Slots.ALL : rollup.shape().slots()) & ~slots) == 0;
-}
+    return (set.slots() & (rollup == null ? Slots.ALL : rollup.shape().slots()) & ~slots) == 0;
+  }
 
-private int filtersForWindow() {
+  private int filtersForWindow() {
     if (window == null) {
       return filters & ~TIME_FILTER;
     }
@@ -372,7 +376,7 @@ private int filtersForWindow() {
       }
     }
     projections.add(new Source(shape, plan.of(shape)));
-return projections.getLast();
+    return projections.getLast();
   }
 
   private boolean stringsPiledUp() {
