@@ -42,7 +42,7 @@ final class Benchmark {
   private static final Duration SIZES_GAP = Duration.ofMinutes(1);
 
   /** Room for the replaces that are running at the end, during which events go on. */
-  private static final Duration WIND_DOWN = Duration.ofMinutes(3);
+  private static final Duration WIND_DOWN = Duration.ofSeconds(15);
 
   /**
    * The query rates of a run, and how long each lasts.

@@ -42,6 +42,9 @@ final class Feed {
   /** The least time between epochs. A commit after a longer silence ends one at once. */
   static final Duration EPOCH = Duration.ofMillis(50);
 
+  /** A large cluster has fewer, but still one for each advance of the cuts. */
+  private static final Duration EPOCH_FOR_A_STORE = Duration.ofMillis(8);
+
   /** A follower that is further behind is told of only so many, and skips the rest. */
   private static final int MAX_EPOCHS_A_REPLY = 16;
 
@@ -123,7 +126,7 @@ final class Feed {
     image = next;
     if (!epochIsOpen()) {
       openSinceNanos = loop.nanos();
-      loop.schedule(EPOCH.minusNanos(openSinceNanos - epochAtNanos), this::endEpoch);
+      loop.schedule(epochFor(next.timeline()).minusNanos(openSinceNanos - epochAtNanos), this::endEpoch);
     }
     whole.history.add(delta);
     Timeline nextOutline = next.timeline().outline();
@@ -133,6 +136,12 @@ final class Feed {
       outlines.history.add(outlineDelta);
       loop.execute(() -> wake(outlines));
     }
+  }
+
+  /** Each epoch wakes every store, and each store then wakes every router. */
+  private static Duration epochFor(Timeline timeline) {
+    long wanted = timeline.placement().size() * EPOCH_FOR_A_STORE.toNanos();
+    return Duration.ofNanos(Math.clamp(wanted, EPOCH.toNanos(), CutKeeper.PERIOD.toNanos()));
   }
 
   private boolean epochIsOpen() {

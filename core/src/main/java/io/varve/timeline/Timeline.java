@@ -141,11 +141,11 @@ public record Timeline(
         .sum();
   }
 
-  /** What a writer needs: nodes, and tables without their buckets and cuts. It seldom changes. */
+  /** What a writer needs: nodes, the placement, and tables without their buckets and cuts. It seldom changes. */
   public Timeline outline() {
     List<TableView> bare =
         tables.stream().map(table -> table.withBuckets(List.of()).withCuts(List.of())).toList();
-    return new Timeline(commit, nextOrigin, bare, nodes, List.of(), List.of(), List.of());
+    return new Timeline(commit, nextOrigin, bare, nodes, List.of(), List.of(), placement);
   }
 
   /** The timeline that a delta leads to. The delta must start at this commit. */

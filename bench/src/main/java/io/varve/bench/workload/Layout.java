@@ -28,6 +28,9 @@ public record Layout(
     boolean repeats) {
   public static final long HOUR = Grain.HOUR.millis();
 
+  /** Events stop here, if a last replace keeps a run going. An index is an int. */
+  private static final int MAX_EVENTS = Integer.MAX_VALUE - (1 << 24);
+
   private static final Duration CLOCK_START = Duration.ofMinutes(20);
 
   /** The checker packs a time's distance from the earliest into 33 bits. */
@@ -102,7 +105,7 @@ public record Layout(
 
   /** How many events, history included, are due this long after the first live event. */
   public int dueBy(long nanos) {
-    return Math.toIntExact(
+    return (int) Math.min(MAX_EVENTS,
         historyRows() + bursts.toSteady(nanos) / 1_000 * eventsPerSecond / 1_000_000);
   }
 
@@ -113,8 +116,7 @@ public record Layout(
 
   /** Whether every event of a run this long has an index. */
   public boolean fits(Duration run) {
-    return historyRows() + bursts.toSteady(run.toNanos()) / 1e9 * eventsPerSecond
-        < Integer.MAX_VALUE;
+    return historyRows() + bursts.toSteady(run.toNanos()) / 1e9 * eventsPerSecond < MAX_EVENTS;
   }
 
   public int peakEventsPerSecond() {

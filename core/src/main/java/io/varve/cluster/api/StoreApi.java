@@ -261,6 +261,17 @@ public final class StoreApi {
     return timeline.nodes().stream().filter(node -> node.role().equals(Node.STORE)).toList();
   }
 
+  /** The running stores that the placement gives any shard of some slots, or has yet to place. */
+  public static List<Node> holdersOf(Timeline timeline, long slots) {
+    return stores(timeline).stream()
+        .filter(store -> {
+          Assignment place = timeline.assignment(store.name());
+          return place == null
+              || place.followed().ranges().stream().anyMatch(range -> (range.slots() & slots) != 0);
+        })
+        .toList();
+  }
+
   /**
    * Has stores load segments before their commit makes queries need them. The wait is bounded, and
    * the future never fails: a store that missed this loads them afterwards.

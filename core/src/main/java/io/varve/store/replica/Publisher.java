@@ -1,5 +1,6 @@
 package io.varve.store.replica;
 
+import io.varve.schema.ShardRange;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -211,12 +212,15 @@ public final class Publisher {
       shards = wanted;
     }
     Epoch epoch = new Epoch(timeline, shards, start);
+    long placed = shards.ranges().stream().mapToLong(ShardRange::slots).reduce(0, (a, b) -> a | b);
     Map<Long, TableEpochs> next = new LinkedHashMap<>();
     List<CompletableFuture<?>> loads = new ArrayList<>();
     for (TableView view : timeline.tables()) {
-      TableEpochs table =
-          Objects.requireNonNullElseGet(
-              tables.get(view.id()), () -> new TableEpochs(loop, standby));
+      TableEpochs known = tables.get(view.id());
+      if (view.width().slotsAt(placed) == 0 && (known == null || known.holdsNothing())) {
+        continue;
+      }
+      TableEpochs table = Objects.requireNonNullElseGet(known, () -> new TableEpochs(loop, standby));
       next.put(view.id(), table);
       if (!table.late() || !shards.equals(before)) {
         loads.add(table.prepare(epoch, view));

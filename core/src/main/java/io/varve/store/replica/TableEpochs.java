@@ -81,6 +81,10 @@ final class TableEpochs {
     return !loading.isEmpty();
   }
 
+  boolean holdsNothing() {
+    return replicasOf(current).isEmpty() && loading.stream().allMatch(load -> load.parts.isEmpty());
+  }
+
   boolean late() {
     return loading() && loadedEpoch() == null && loading.getFirst().epoch.lateBy(clock);
   }

@@ -245,7 +245,7 @@ public final class Appender {
   private Appended acknowledge(ParsedBatch batch, TableView table, Outcome outcome) {
     Outcome.Pushed pushed = outcome.expect(Outcome.Pushed.class);
     if (!pushed.duplicate()) {
-      throttle.acknowledged(pushed.commit(), batch.bytes());
+      throttle.acknowledged(table, pushed.commit(), batch.bytes());
       env.metrics()
           .counter("varve.append.rows", "table", table.name())
           .increment((double) pushed.rows());

@@ -1,5 +1,6 @@
 package io.varve.writer.push;
 
+import io.varve.schema.Slots;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * whole share, it holds each table to its {@link UsualRate}.
  *
  * <p>Just the best store of each slot counts, so one that is slow, paused or dead holds up nothing.
- * Stores are asked only while pushes come.
+ * Only the stores of tables that get pushes are asked.
  */
 final class PushThrottle {
   /** Leaves stores time to work off what was let in, within the five seconds that are promised. */
@@ -51,7 +52,7 @@ final class PushThrottle {
   private static final int MIN_SPACINGS = 8;
   private static final int MAX_SPACINGS = 40;
 
-  private record Acknowledged(long commit, long bytes, long atNanos) {}
+  private record Acknowledged(long anchors, long commit, long bytes, long atNanos) {}
 
   private final Loop loop;
   private final Rpc rpc;
@@ -86,19 +87,20 @@ final class PushThrottle {
   /** Throws {@code OVERLOADED} if a table should take no more rows for now. */
   synchronized void admit(TableView table, long bytes, Timeline timeline) {
     usedAtNanos = loop.nanos();
-    StoreApi.stores(timeline).forEach(store -> stores.put(store.rpc(), usedAtNanos));
+    long anchors = table.width().anchorsOf(Slots.ALL);
+    StoreApi.holdersOf(timeline, anchors).forEach(store -> stores.put(store.rpc(), usedAtNanos));
     if (!watching) {
       rates.keySet().retainAll(timeline.tables().stream().map(TableView::id).toList());
       watching = true;
       loop.execute(this::watch);
     }
     boolean hasRoom =
-        coveredBy(status ->
+        coveredBy(anchors, status ->
             LongStream.of(status.epochs().strainedTables()).noneMatch(id -> id == table.id()));
     UsualRate rate = rates.computeIfAbsent(table.id(), _ -> new UsualRate(loop.nanos()));
     boolean inTurn =
         rate.allowsBatch(loop.nanos())
-            || coveredBy(status -> !status.epochs().ingestionMustYield());
+            || coveredBy(anchors, status -> !status.epochs().ingestionMustYield());
     if (!hasRoom || !inTurn || isBehind()) {
       throw new VarveException(
           ErrorCode.OVERLOADED,
@@ -118,21 +120,25 @@ final class PushThrottle {
         || (lagging && (double) unshownBytes > Math.max((double) minWindowBytes, window));
   }
 
-  /** Whether the stores that pass a test hold every shard that any store does. */
-  private boolean coveredBy(Predicate<Status> test) {
+  private boolean isShown(Acknowledged batch) {
+    return coveredBy(batch.anchors, status -> status.reached(batch.commit));
+  }
+
+  /** Whether the stores that pass a test hold every shard of some slots that any store does. */
+  private boolean coveredBy(long slots, Predicate<Status> test) {
     Shards followed = Shards.NONE;
     Shards passed = Shards.NONE;
     for (Status status : statuses.values()) {
-      Shards held = status.holding().current().shards();
+      Shards held = status.holding().current().shards().intersect(Shards.of(slots, Shards.ALL_STRIPES));
       followed = followed.plus(held);
       passed = test.test(status) ? passed.plus(held) : passed;
     }
     return passed.equals(followed);
   }
 
-  synchronized void acknowledged(long commit, long bytes) {
+  synchronized void acknowledged(TableView table, long commit, long bytes) {
     if (watching) {
-      unshown.add(new Acknowledged(commit, bytes, loop.nanos()));
+      unshown.add(new Acknowledged(table.width().anchorsOf(Slots.ALL), commit, bytes, loop.nanos()));
       unshownBytes += bytes;
     }
   }
@@ -141,7 +147,7 @@ final class PushThrottle {
   private synchronized void watch() {
     long now = loop.nanos();
     shownLately *= Math.exp((double) (askedAtNanos - now) / (double) LATELY.toNanos());
-    while (!unshown.isEmpty() && coveredBy(status -> status.reached(unshown.getFirst().commit))) {
+    while (!unshown.isEmpty() && isShown(unshown.getFirst())) {
       Acknowledged shown = unshown.removeFirst();
       unshownBytes -= shown.bytes;
       shownLately += (double) shown.bytes;
