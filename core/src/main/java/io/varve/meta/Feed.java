@@ -126,7 +126,8 @@ final class Feed {
     image = next;
     if (!epochIsOpen()) {
       openSinceNanos = loop.nanos();
-      loop.schedule(epochFor(next.timeline()).minusNanos(openSinceNanos - epochAtNanos), this::endEpoch);
+      loop.schedule(
+          epochFor(next.timeline()).minusNanos(openSinceNanos - epochAtNanos), this::endEpoch);
     }
     whole.history.add(delta);
     Timeline nextOutline = next.timeline().outline();

@@ -141,7 +141,10 @@ public record Timeline(
         .sum();
   }
 
-  /** What a writer needs: nodes, the placement, and tables without their buckets and cuts. It seldom changes. */
+  /**
+   * What a writer needs: nodes, the placement, and tables without their buckets and cuts. It seldom
+   * changes.
+   */
   public Timeline outline() {
     List<TableView> bare =
         tables.stream().map(table -> table.withBuckets(List.of()).withCuts(List.of())).toList();

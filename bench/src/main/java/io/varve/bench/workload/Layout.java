@@ -105,8 +105,10 @@ public record Layout(
 
   /** How many events, history included, are due this long after the first live event. */
   public int dueBy(long nanos) {
-    return (int) Math.min(MAX_EVENTS,
-        historyRows() + bursts.toSteady(nanos) / 1_000 * eventsPerSecond / 1_000_000);
+    return (int)
+        Math.min(
+            MAX_EVENTS,
+            historyRows() + bursts.toSteady(nanos) / 1_000 * eventsPerSecond / 1_000_000);
   }
 
   /** When an event is due, in nanoseconds after the first live one. Filled rows come before. */

@@ -38,10 +38,10 @@ final class GroupCounts {
     allBytes = tables.stream().mapToDouble(load -> load.bytes() + EMPTY_TABLE_BYTES).sum();
   }
 
-  /** The groups that a table should have without any load. */
-  int atRest(TableLoad load) {
+  /** The groups that a table should have without any load, at some multiple of its share. */
+  int ready(TableLoad load, double times) {
     double share = (load.bytes() + EMPTY_TABLE_BYTES) / allBytes;
-    return Math.max(forSize(load), atLeast(Math.rint(READY_GROUPS * share)));
+    return atLeast(Math.rint(READY_GROUPS * times * share));
   }
 
   /** The groups that its size alone calls for. */

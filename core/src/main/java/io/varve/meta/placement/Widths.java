@@ -35,9 +35,15 @@ final class Widths {
   private static final Duration CALM = Duration.ofMinutes(2);
 
   /**
+   * A table keeps its groups until its share of the cluster is so many times too small for them.
+   */
+  private static final double SHARE_SLACK = 1.1;
+
+  /**
    * What is known of a table's present width.
    *
-   * @param neededAtNanos when it was last needed. A table that is new in this term never has.
+   * @param neededAtNanos when its load last needed it. That of a table that is new in this term
+   *     never has.
    */
   private record Held(long sinceNanos, long neededAtNanos) {}
 
@@ -68,18 +74,18 @@ final class Widths {
     for (TableLoad load : loads) {
       TableView table = load.table();
       Width width = table.width();
-      int atRest = narrows ? counts.atRest(load) : counts.forSize(load);
-      int least = Math.max(atRest, counts.forWork(load, 1));
-      int ample = Math.max(atRest, counts.forWork(load, 2));
-      Held own = heldNow(table, ample >= width.groups(), now);
+      int sized = counts.forSize(load);
+      int loaded = Math.max(sized, counts.forWork(load, 2));
+      int least =
+          Math.max(Math.max(sized, counts.forWork(load, 1)), narrows ? counts.ready(load, 1) : 1);
+      int ample = Math.max(loaded, narrows ? counts.ready(load, SHARE_SLACK) : 1);
+      Held own = heldNow(table, loaded > 1 && loaded >= width.next(), now);
       stillHeld.put(table.id(), own);
-      boolean calm = narrows && now - own.neededAtNanos >= CALM.toNanos();
+      boolean calm = narrows && !width.changing() && now - own.neededAtNanos >= CALM.toNanos();
       int next = calm || least > width.next() ? ample : width.next();
       boolean lasts = now - own.sinceNanos >= CALM.toNanos();
       int stored =
-          Math.max(
-              Math.max(width.stored(), counts.forSize(load)),
-              lasts ? Math.min(ample, width.groups()) : 1);
+          Math.max(Math.max(width.stored(), sized), lasts ? Math.min(ample, width.groups()) : 1);
       boolean unanchored = width.groups() == Slots.COUNT && !width.changing();
       Width wanted =
           new Width(
@@ -105,9 +111,8 @@ final class Widths {
   private Held heldNow(TableView table, boolean needed, long now) {
     long never = table.id() > firstCommit ? now - CALM.toNanos() : now;
     Held before = held.getOrDefault(table.id(), new Held(now, never));
-    return table.width().changing()
-        ? new Held(now, now)
-        : new Held(before.sinceNanos, needed ? now : before.neededAtNanos);
+    return new Held(
+        table.width().changing() ? now : before.sinceNanos, needed ? now : before.neededAtNanos);
   }
 
   /** Whether each running store has its share at the next width, and together they have all. */

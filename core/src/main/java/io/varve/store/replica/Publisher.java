@@ -1,6 +1,5 @@
 package io.varve.store.replica;
 
-import io.varve.schema.ShardRange;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -8,6 +7,7 @@ import io.micrometer.core.instrument.Timer;
 import io.varve.base.Futures;
 import io.varve.base.Loop;
 import io.varve.cluster.api.StoreApi;
+import io.varve.schema.ShardRange;
 import io.varve.schema.ShardRanges;
 import io.varve.store.cache.BulkLoads;
 import io.varve.store.cache.SegmentCache;
@@ -220,7 +220,8 @@ public final class Publisher {
       if (view.width().slotsAt(placed) == 0 && (known == null || known.holdsNothing())) {
         continue;
       }
-      TableEpochs table = Objects.requireNonNullElseGet(known, () -> new TableEpochs(loop, standby));
+      TableEpochs table =
+          Objects.requireNonNullElseGet(known, () -> new TableEpochs(loop, standby));
       next.put(view.id(), table);
       if (!table.late() || !shards.equals(before)) {
         loads.add(table.prepare(epoch, view));

@@ -1,6 +1,5 @@
 package io.varve.writer.push;
 
-import io.varve.schema.Slots;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
@@ -8,6 +7,7 @@ import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.api.StoreApi.Status;
 import io.varve.rpc.Rpc;
 import io.varve.schema.Shards;
+import io.varve.schema.Slots;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
@@ -95,8 +95,10 @@ final class PushThrottle {
       loop.execute(this::watch);
     }
     boolean hasRoom =
-        coveredBy(anchors, status ->
-            LongStream.of(status.epochs().strainedTables()).noneMatch(id -> id == table.id()));
+        coveredBy(
+            anchors,
+            status ->
+                LongStream.of(status.epochs().strainedTables()).noneMatch(id -> id == table.id()));
     UsualRate rate = rates.computeIfAbsent(table.id(), _ -> new UsualRate(loop.nanos()));
     boolean inTurn =
         rate.allowsBatch(loop.nanos())
@@ -129,7 +131,8 @@ final class PushThrottle {
     Shards followed = Shards.NONE;
     Shards passed = Shards.NONE;
     for (Status status : statuses.values()) {
-      Shards held = status.holding().current().shards().intersect(Shards.of(slots, Shards.ALL_STRIPES));
+      Shards held =
+          status.holding().current().shards().intersect(Shards.of(slots, Shards.ALL_STRIPES));
       followed = followed.plus(held);
       passed = test.test(status) ? passed.plus(held) : passed;
     }
@@ -138,7 +141,8 @@ final class PushThrottle {
 
   synchronized void acknowledged(TableView table, long commit, long bytes) {
     if (watching) {
-      unshown.add(new Acknowledged(table.width().anchorsOf(Slots.ALL), commit, bytes, loop.nanos()));
+      unshown.add(
+          new Acknowledged(table.width().anchorsOf(Slots.ALL), commit, bytes, loop.nanos()));
       unshownBytes += bytes;
     }
   }

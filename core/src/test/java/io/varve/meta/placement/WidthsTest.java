@@ -108,7 +108,7 @@ final class WidthsTest implements Rpc {
     for (int n = 1; n <= 3; n++) {
       apply(new Command.PutTable(100 + n, "t" + n, SampleRows.schema(List.of("key"))));
     }
-    loop.run(150_000);
+    loop.run(5_000);
 
     List<TableView> tables = catalog.timeline().tables();
     assertThat(tables).allMatch(table -> table.width().groups() == 1);
