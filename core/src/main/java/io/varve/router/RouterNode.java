@@ -1,5 +1,6 @@
 package io.varve.router;
 
+import io.varve.timeline.Timeline;
 import io.varve.base.Pools;
 import io.varve.base.ThreadLoop;
 import io.varve.cluster.link.MetaClient;
@@ -36,11 +37,26 @@ public final class RouterNode implements RoleNode {
             RandomGenerator.getDefault(),
             node.metrics());
     queries.fallBackOn(meta::gone);
+    deferToWarmPeers(node);
     IngestRoutes.register(node, meta, queries::awaitVisible, queries::serving);
     var unread = new UnreadRecords(meta, node.rpc());
     ApiRoutes.install(node, meta, queries, unread);
     ConsoleRoutes.install(node.routes(), meta.feed());
     SqlRoutes.install(node, queries, meta.feed(), meta.metadata(), meta.session(), unread);
+  }
+
+  private void deferToWarmPeers(NodeContext node) {
+    var peers =
+        new WarmPeers(
+            node.config().name(),
+            loop,
+            node.rpc(),
+            () -> meta.feed().current() instanceof Timeline known ? known.nodes() : null);
+    CompletableFuture<?> warm = node.routes().refuseQueriesAtStart(peers::likely);
+    peers.askUntil(warm::isDone);
+    var _ =
+        warm.thenRun(
+            () -> node.rpcServer().serve(WarmPeers.WARM, CompletableFuture::completedFuture));
   }
 
   public static RoleNode start(NodeContext node, StoredLog log) {
