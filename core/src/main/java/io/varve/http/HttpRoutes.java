@@ -1,6 +1,5 @@
 package io.varve.http;
 
-import java.util.function.BooleanSupplier;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.varve.base.VarveException;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

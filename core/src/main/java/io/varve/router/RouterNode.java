@@ -1,6 +1,5 @@
 package io.varve.router;
 
-import io.varve.timeline.Timeline;
 import io.varve.base.Pools;
 import io.varve.base.ThreadLoop;
 import io.varve.cluster.link.MetaClient;
@@ -13,6 +12,7 @@ import io.varve.router.console.ConsoleRoutes;
 import io.varve.router.ingest.IngestRoutes;
 import io.varve.router.scatter.Scatter;
 import io.varve.router.sql.SqlRoutes;
+import io.varve.timeline.Timeline;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.random.RandomGenerator;

@@ -47,7 +47,9 @@ public final class LiveApi {
   public enum Need {
     /** Its next chunks, as they come. */
     MORE,
-    /** Its next chunk, but no backlog at full speed, since ingestion has had its share. */
+    /** The same, but a backlog must gather speed slowly, since it makes many queries dearer. */
+    GENTLY,
+    /** Its next chunk, but no backlog at full speed, since queries are waiting. */
     NO_RUSH,
     /** Its next chunk, and a pause in its reading, since the store can hardly take more. */
     PAUSE,

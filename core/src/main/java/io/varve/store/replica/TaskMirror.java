@@ -281,7 +281,7 @@ final class TaskMirror {
     }
     return target.context.ingestionMustYield().getAsBoolean()
         ? LiveApi.Need.NO_RUSH
-        : LiveApi.Need.MORE;
+        : target.context.env().cores().roomForBacklog();
   }
 
   /** On an I/O thread. */

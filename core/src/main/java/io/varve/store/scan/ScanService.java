@@ -104,6 +104,7 @@ public final class ScanService {
   private ScanCall open(ScanRequest request) {
     ScanRequest.Query query = request.query();
     long now = env.loop().nanos();
+    env.cores().noteScan();
     Ticket ticket =
         gate.issue(
             query.id(),

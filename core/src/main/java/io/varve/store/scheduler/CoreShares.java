@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.base.Clock;
 import io.varve.base.Loop;
 import io.varve.cluster.api.Braking;
+import io.varve.cluster.api.LiveApi.Need;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -38,10 +39,15 @@ public final class CoreShares {
   /** Longer than a stall, and than the time that writers take to hear and slow down. */
   private static final Duration AVERAGED_OVER = Duration.ofSeconds(1);
 
+  /** Fewer scans a second fit on any store, even if each must read a whole backlog. */
+  private static final int MANY_SCANS = 30;
+
   private final Clock clock;
   private final RunQueue scans;
   private final Map<Work, LongAdder> spentNanos = new EnumMap<>(Work.class);
 
+  private final LongAdder newScans = new LongAdder();
+  private double scansASecond;
   private long sampledAtNanos;
   private long brakedUntilNanos;
   private double crowdedPart;
@@ -101,6 +107,10 @@ public final class CoreShares {
     };
   }
 
+  public void noteScan() {
+    newScans.increment();
+  }
+
   /** Scans that a router refuses want a core as much as those that wait here. */
   public synchronized void noteBraking() {
     brakedUntilNanos = clock.nanos() + Braking.BELIEVED.toNanos();
@@ -118,10 +128,26 @@ public final class CoreShares {
     double kept = Math.exp((double) (sampledAtNanos - now) / (double) AVERAGED_OVER.toNanos());
     sampledAtNanos = now;
     crowdedPart = kept * crowdedPart + (demand > scans.cores() ? 1 - kept : 0);
+    scansASecond = kept * (scansASecond + (double) newScans.sumThenReset());
     long excess = SCANS_TO_INGESTION * spent(Work.INGESTION).sum() - spent(Work.SCANS).sum();
     recentExcessNanos = kept * recentExcessNanos + (double) (excess - excessNanos);
     excessNanos = excess;
-    return (crowdedPart > 0.5 || now - brakedUntilNanos < 0) && recentExcessNanos >= 0;
+    return crowded() && recentExcessNanos >= 0;
+  }
+
+  /**
+   * How a stream may work off a backlog while ingestion is within its share, as of the last sample.
+   * Under many scans, most of what a backlog costs is their time in its unmerged rows.
+   */
+  public synchronized Need roomForBacklog() {
+    if (scansASecond < MANY_SCANS) {
+      return Need.MORE;
+    }
+    return crowded() ? Need.NO_RUSH : Need.GENTLY;
+  }
+
+  private boolean crowded() {
+    return crowdedPart > 0.5 || sampledAtNanos - brakedUntilNanos < 0;
   }
 
   public void export(MeterRegistry metrics) {

@@ -3,6 +3,7 @@ package io.varve.store.scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Clock;
+import io.varve.cluster.api.LiveApi.Need;
 import io.varve.store.scheduler.CoreShares.Work;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +46,23 @@ final class CoreSharesTest implements Clock {
 
     assertThat(yields).isTrue();
     assertThat(run(2_000, 1, 1, 2)).isFalse();
+  }
+
+  @Test
+  void aBacklogYieldsToManyScansThoughIngestionIsWithinItsShare() {
+    assertThat(run(2_000, 1_000, 3.5, 0.5)).isFalse();
+    assertThat(shares.roomForBacklog()).isEqualTo(Need.MORE);
+
+    assertThat(roomUnderManyScans(1_000)).isEqualTo(Need.NO_RUSH);
+    assertThat(roomUnderManyScans(1)).isEqualTo(Need.GENTLY);
+  }
+
+  private Need roomUnderManyScans(int demand) {
+    for (int scan = 0; scan < 200; scan++) {
+      shares.noteScan();
+      var _ = run(10, demand, 3.5, 0.5);
+    }
+    return shares.roomForBacklog();
   }
 
   private boolean run(int millis, int demand, double scanCores, double ingestionCores) {

@@ -121,6 +121,25 @@ class FollowersTest {
     assertThat(chunks() - before).isBetween(2L, 6L);
   }
 
+  @Test
+  void underManyQueriesABacklogGathersSpeedGradually() {
+    rig.memoryBytes = 1;
+    rig.objects.setFailing(true);
+    feed(20, () -> poll(Slots.ALL, Need.GENTLY));
+    feed(60, () -> {});
+    rig.produce(0, 0, 100 * FakeTopic.MAX_RECORDS);
+    long before = chunks();
+    rig.memoryBytes = 64 << 20;
+    rig.objects.setFailing(false);
+
+    feed(20, () -> {});
+    feed(30, () -> poll(Slots.ALL, Need.GENTLY));
+    assertThat(chunks() - before).isBetween(3L, 20L);
+
+    feed(200, () -> poll(Slots.ALL, Need.GENTLY));
+    assertThat(chunks() - before).isGreaterThan(100);
+  }
+
   /** Adds a row each tenth of a second. */
   private void feed(int rows, Runnable stores) {
     for (int row = 0; row < rows; row++) {
