@@ -51,7 +51,10 @@ public final class RouterNode implements RoleNode {
             node.config().name(),
             loop,
             node.rpc(),
-            () -> meta.feed().current() instanceof Timeline known ? known.nodes() : null);
+            () -> {
+              Timeline known = meta.feed().current();
+              return known == null ? null : known.nodes();
+            });
     CompletableFuture<?> warm = node.routes().refuseQueriesAtStart(peers::likely);
     peers.askUntil(warm::isDone);
     var _ =
