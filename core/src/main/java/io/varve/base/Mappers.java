@@ -1,5 +1,6 @@
 package io.varve.base;
 
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
@@ -33,8 +34,17 @@ public final class Mappers {
                   .build())
           .enable(SmileWriteFeature.LENIENT_UTF_ENCODING)
           .disable(SmileWriteFeature.ENCODE_BINARY_AS_7BIT)
+          .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
           .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .build();
+
+  /**
+   * Reads {@link #BINARY}, but fails on a component that only a later release knows. It is for
+   * commands and plans, whose meaning would change without it.
+   */
+  public static ObjectReader exactly(Class<?> type) {
+    return BINARY.readerFor(type).with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+  }
 
   private Mappers() {}
 }

@@ -1,5 +1,6 @@
 package io.varve.cli;
 
+import io.varve.cli.admin.FinalizeUpgradeCommand;
 import io.varve.base.VarveException;
 import io.varve.base.Version;
 import io.varve.cli.admin.BackupCommand;
@@ -44,7 +45,8 @@ public final class Main {
           VerifyCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
-          MoveReplicaCommand.class);
+          MoveReplicaCommand.class,
+ FinalizeUpgradeCommand.class);
 
   private Main() {}
 

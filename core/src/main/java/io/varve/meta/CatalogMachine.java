@@ -1,5 +1,7 @@
 package io.varve.meta;
 
+import io.varve.cluster.node.UpgradeMarks;
+import io.varve.cluster.node.Identity;
 import io.varve.base.Mappers;
 import io.varve.meta.log.LogStateMachine;
 import io.varve.timeline.Job;
@@ -18,11 +20,13 @@ final class CatalogMachine implements LogStateMachine {
   private final Feed feed;
   private final Proposer proposer;
   private final Agreement agreement;
+  private final Identity node;
   private volatile Catalog catalog = new Catalog();
   private List<Job> searched = List.of();
   private long erasure;
 
-  CatalogMachine(Beginnings beginnings, Feed feed, Proposer proposer, Agreement agreement) {
+  CatalogMachine(Beginnings beginnings, Feed feed, Proposer proposer, Agreement agreement, Identity node) {
+    this.node = node;
     this.beginnings = beginnings;
     this.feed = feed;
     this.proposer = proposer;
@@ -42,7 +46,10 @@ final class CatalogMachine implements LogStateMachine {
 
   private Change adopt(CatalogImage image) {
     catalog = new Catalog(image);
-    return new Change(image.timeline().commit(), () -> feed.reset(image));
+    return new Change(image.timeline().commit(), () -> {
+      node.protocols().raiseTo(image.protocol());
+      feed.reset(image);
+    });
   }
 
   @Override
@@ -62,10 +69,16 @@ final class CatalogMachine implements LogStateMachine {
     CatalogImage before = catalog.image();
     Catalog.Applied applied = catalog.apply(entry.rules(), entry.wallMillis(), commands);
     CatalogImage image = catalog.image();
+    String objection = UpgradeMarks.objectionTo(image.protocol());
+    if (objection != null) {
+      node.refuse(objection);
+      throw new IllegalStateException(agreement.refuseLaterRules(before.timeline().commit()));
+    }
     List<Outcome> outcomes = applied.outcomes();
     return new Change(
         applied.timeline().commit(),
         () -> {
+          node.protocols().raiseTo(image.protocol());
           feed.publish(image, applied.delta());
           proposer.answer(entry.token(), outcomes);
           agreement.applied(before, image);

@@ -1,5 +1,6 @@
 package io.varve.meta;
 
+import io.varve.cluster.node.UpgradeMarks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.Clock;
@@ -216,7 +217,8 @@ final class Founding {
       return "This replica has a log, but %s holds no cluster. Check the objects setting, and that the share is mounted. For a new cluster, start it on an empty folder."
           .formatted(location);
     }
-    return null;
+    // It would take a later release's snapshot for a damaged one, and give up its folder.
+    return stored == null ? null : UpgradeMarks.objectionTo(new UpgradeMarks(node.objects()).latest());
   }
 
   /** Not sooner, so that a first start on the wrong storage does not bind the folder to it. */

@@ -1,5 +1,6 @@
 package io.varve.meta;
 
+import io.varve.cluster.node.UpgradeMarks;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.base.Clock;
@@ -72,7 +73,7 @@ public final class MetaNode implements RoleNode {
     Feed feed = new Feed(log, polls);
     Duration entryEvery =
         Duration.ofMillis(positive(config, "meta.entryMillis", Proposer.ENTRY_EVERY.toMillis()));
-    Proposer proposer = new Proposer(log, commands, entryEvery, new SplittableRandom());
+    Proposer proposer = new Proposer(log, feed::imageOfLeader, commands, entryEvery, new SplittableRandom());
     Leases leases =
         new Leases(
             Duration.ofMillis(positive(config, "meta.writerLeaseMillis", 2000)),
@@ -93,10 +94,13 @@ public final class MetaNode implements RoleNode {
     measure(node.metrics(), feed, backups, reaper);
     new Vitals(log, feed).export(node.metrics());
     var machine =
-        new CatalogMachine(new Beginnings(node.objects()), feed, proposer, agree(node, feed));
+        new CatalogMachine(new Beginnings(node.objects()), feed, proposer, agree(node, feed), node.identity());
     ancestry.watch(machine::applied);
     founding.start(() -> log.start(machine, node.rpcServer()));
     founding.holdCatalogToId(new Leader(log, feed, proposer));
+    var upgrades = new Upgrades(new Leader(log, feed, proposer), new UpgradeMarks(node.objects()), replicas.names(), replicas::call);
+    upgrades.start(backing);
+    node.rpcServer().serve(MetaApi.FINALIZE, protocol -> CompletableFuture.supplyAsync(() -> upgrades.finalizeAt(protocol), Thread::startVirtualThread));
     var storageClock = new StorageClock(node.objects(), timing);
     storageClock.start(new Leader(log, feed, proposer));
     new Timekeeper(log, feed, proposer, leases, cuts, storageClock::millis, commands).start();

@@ -1,5 +1,7 @@
 package io.varve.meta;
 
+import io.varve.base.Mappers;
+import tools.jackson.databind.ObjectReader;
 import io.micrometer.core.instrument.Timer;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
@@ -42,6 +44,8 @@ import tools.jackson.core.JacksonException;
 final class MetaService {
   /** After this long, a replica says that it is loading rather than keep the asker waiting. */
   private static final Duration SETTLE_WAIT = Duration.ofSeconds(1);
+
+  private static final ObjectReader COMMANDS = Mappers.exactly(Command.class);
 
   private final NodeContext node;
   private final Founding founding;
@@ -154,11 +158,11 @@ final class MetaService {
   /** A command that can't be read must not reach the log, where it would stop every replica. */
   private static void requireReadable(byte[] command) {
     try {
-      if (command.length > MetaApi.MAX_COMMAND_BYTES || CatalogMachine.decode(command) == null) {
+      if (command.length > MetaApi.MAX_COMMAND_BYTES || COMMANDS.readValue(command) == null) {
         throw VarveException.badInput("A metadata command is empty or too large");
       }
     } catch (JacksonException e) {
-      throw VarveException.badInput("A metadata command can't be read: " + e.getOriginalMessage());
+      throw VarveException.badInput("A metadata command can't be read. If it is new in a later release, it needs `varve finalize-upgrade`. " + e.getOriginalMessage());
     }
   }
 
@@ -246,7 +250,7 @@ final class MetaService {
         feed.commit() < 0 ? List.of() : feed.image().gone(),
         reign == null ? Map.of() : leases.problems(),
         node.config().zone(),
-        Version.CURRENT);
+        Version.CURRENT, Version.PROTOCOL, node.identity().protocols().finalized());
   }
 
   private @Nullable String problem(boolean leads) {

@@ -1,5 +1,8 @@
 package io.varve.meta;
 
+import io.varve.timeline.catalog.CatalogImage;
+import java.util.Objects;
+import java.util.function.Supplier;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.Mappers;
@@ -46,6 +49,7 @@ final class Proposer {
   }
 
   private final Log log;
+  private final Supplier<CatalogImage> catalog;
   private final Loop loop;
   private final Duration entryEvery;
   private final Deque<Proposal> waiting = new ArrayDeque<>();
@@ -57,13 +61,22 @@ final class Proposer {
   private long nextEntryNanos;
   private boolean flushScheduled;
 
-  Proposer(Log log, Loop loop, Duration entryEvery, RandomGenerator random) {
+  /**
+   * @param catalog while this replica leads, a state with all that earlier leaders committed
+   */
+  Proposer(Log log, Supplier<CatalogImage> catalog, Loop loop, Duration entryEvery, RandomGenerator random) {
+    this.catalog = catalog;
     this.entryEvery = entryEvery;
     this.log = log;
     this.loop = loop;
     this.nextToken = random.nextLong();
     this.nextEntryNanos = loop.nanos();
     loop.schedule(CHECK_EVERY, this::check);
+  }
+
+  /** The rules of the next entry. A new cluster has no earlier release to go back to. */
+  static Rules rulesAfter(CatalogImage image) {
+    return image.timeline().commit() == 0 ? Rules.CURRENT : Objects.requireNonNull(Rules.numbered(image.protocol()));
   }
 
   static VarveException notLeading() {
@@ -81,13 +94,27 @@ final class Proposer {
         proposal.outcome().completeExceptionally(notLeading());
       } else if (waitingBytes > MAX_WAITING_BYTES) {
         proposal.outcome().completeExceptionally(stuck());
-      } else {
+      } else if (suitsEveryReplica(proposal)) {
         waiting.add(proposal);
         waitingBytes += command.length;
         flush();
       }
     });
     return proposal.outcome();
+  }
+
+  /** Fails a proposal that needs an upgrade to be finalized. */
+  private boolean suitsEveryReplica(Proposal proposal) {
+    Rules rules = rulesAfter(catalog.get());
+    try {
+      if (rules != Rules.CURRENT) {
+        new Novelties(rules.number()).refuseIn(CatalogMachine.decode(proposal.command()));
+      }
+      return true;
+    } catch (VarveException refusal) {
+      proposal.outcome().completeExceptionally(refusal);
+      return false;
+    }
   }
 
   /** Ends once an entry made after this call is acknowledged, which proves that we still led. */
@@ -161,7 +188,7 @@ final class Proposer {
     List<byte[]> commands = batch.proposals().stream().map(Proposal::command).toList();
     inFlight.put(token, batch);
     loop.await(
-        log.append(new LogEntry(Rules.CURRENT, token, loop.wallMillis(), commands).encode()),
+        log.append(new LogEntry(rulesAfter(catalog.get()), token, loop.wallMillis(), commands).encode()),
         _ -> {},
         _ -> {
           inFlight.remove(token);

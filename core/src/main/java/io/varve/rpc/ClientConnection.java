@@ -1,5 +1,6 @@
 package io.varve.rpc;
 
+import io.varve.transport.Protocols;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,7 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The calls in flight to one peer. Once broken it stays broken. Used only on its loop. */
+/** The calls in flight to one peer. Once broken it stays broken. Used only on its loop, but for {@link #protocol}. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in breakOff.
 final class ClientConnection extends FrameHandler {
   /** With this much unsent, as when the peer is paused, further calls fail at once. */
@@ -49,30 +50,38 @@ final class ClientConnection extends FrameHandler {
   private final String address;
   private final @Nullable ClusterKey key;
   private final ZoneMeter zone;
+  private final Protocols protocols;
   private final Runnable onBroken;
   private final Long2ObjectMap<Call<?>> calls = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<ByteBuf> awaitingGreeting = new Long2ObjectLinkedOpenHashMap<>();
   private long bytesAwaitingGreeting;
   private @Nullable Channel channel;
+  private volatile int agreed;
   private int peerZone;
   private boolean greeted;
   private boolean broken;
   private long nextId;
 
   ClientConnection(
-      EventLoop loop, String address, @Nullable ClusterKey key, ZoneMeter zone, Runnable onBroken) {
+      EventLoop loop, String address, @Nullable ClusterKey key, ZoneMeter zone, Protocols protocols, Runnable onBroken) {
     this.loop = loop;
     this.address = address;
     this.key = key;
     this.zone = zone;
+    this.protocols = protocols;
     this.onBroken = onBroken;
+  }
+
+  /** The newest version that the peer is known to speak. */
+  int protocol() {
+    return Math.max(agreed, protocols.finalized());
   }
 
   /** Looks the name up on a thread of its own, because a name server may take seconds. */
   void open(Transport transport, boolean bulk, @Nullable UUID cluster) {
     CompletableFuture.supplyAsync(this::resolve, Thread::startVirtualThread)
         .thenAcceptAsync(
-            peer -> connect(transport, peer, new Greeting(bulk, key != null, cluster, zone.tag())),
+            peer -> connect(transport, peer, Greeting.of(transport, bulk, key != null, cluster)),
             loop)
         .exceptionallyAsync(
             failure -> {
@@ -92,6 +101,7 @@ final class ClientConnection extends FrameHandler {
 
   <R> void call(
       Method<?, R> method,
+      int protocol,
       ByteBuf frame,
       Duration timeout,
       Consumer<R> onPart,
@@ -108,7 +118,7 @@ final class ClientConnection extends FrameHandler {
             () -> expire(id, method, timeout),
             TimeUnit.NANOSECONDS.convert(timeout),
             TimeUnit.NANOSECONDS);
-    calls.put(id, new Call<>(method.reply(), onPart, result, timer));
+    calls.put(id, new Call<>(method.reply().at(protocol), onPart, result, timer));
     if (ready == null) {
       bytesAwaitingGreeting += frame.readableBytes();
       awaitingGreeting.put(id, Frames.withId(frame, id));
@@ -178,6 +188,13 @@ final class ClientConnection extends FrameHandler {
       breakOff("only one of the two nodes has a cluster key; give all nodes the same secrets");
       return;
     }
+    if (!theirs.suits(protocols)) {
+      breakOff(
+          "it speaks protocols %d to %d, and this node %d to %d; upgrade the older of the two"
+              .formatted(theirs.oldest(), theirs.newest(), protocols.finalized(), protocols.newest()));
+      return;
+    }
+    agreed = Math.min(theirs.newest(), protocols.newest());
     if (key != null) {
       SslHandler tls = key.client().newHandler(fresh.alloc());
       fresh.pipeline().addFirst(tls);

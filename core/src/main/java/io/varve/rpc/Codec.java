@@ -14,6 +14,32 @@ public interface Codec<T> {
   /** Reads what {@link #write} wrote. The buffer is freed afterwards, so copy what you keep. */
   T read(ByteBuf in);
 
+  /** The codec for a version of the protocol. */
+  default Codec<T> at(int protocol) {
+    return this;
+  }
+
+  /** This codec, but with another layout between nodes that both speak that version or a later. */
+  default Codec<T> changedIn(int version, Codec<T> later) {
+    Codec<T> earlier = this;
+    return new Codec<>() {
+      @Override
+      public void write(T value, ByteBuf out) {
+        earlier.write(value, out);
+      }
+
+      @Override
+      public T read(ByteBuf in) {
+        return earlier.read(in);
+      }
+
+      @Override
+      public Codec<T> at(int protocol) {
+        return (protocol >= version ? later : earlier).at(protocol);
+      }
+    };
+  }
+
   /** A record as length-prefixed Smile, so it may be embedded in a hand-packed message. */
   static <T> Codec<T> of(Class<T> type) {
     return of(

@@ -10,11 +10,13 @@ import java.util.function.Consumer;
  * The bytes of a call. Integers are big-endian, and strings are as in {@link Wire}.
  *
  * <pre>
- * request: int32 length of the rest, int64 call id, string method, payload
+ * request: int32 length of the rest, int64 call id, byte protocol, string method, payload
  * reply:   int32 length of the rest, int64 call id, then 0 and the payload,
  *          or 1, string error code, string message
  * part:    as a reply, with 2 and the payload. The call goes on.
  * </pre>
+ *
+ * <p>A request is encoded before its connection is known, so it names its own version of the protocol. Its replies use the same.
  */
 final class Frames {
   static final int MAX_BYTES = 256 << 20;
@@ -26,12 +28,12 @@ final class Frames {
   private Frames() {}
 
   /** A request whose id is set later, on its connection's thread. */
-  static <Q> ByteBuf request(Method<Q, ?> method, Q request) {
+  static <Q> ByteBuf request(Method<Q, ?> method, int protocol, Q request) {
     return frame(
         0,
         out -> {
-          Wire.writeString(out, method.name());
-          method.request().write(request, out);
+          Wire.writeString(out.writeByte(protocol), method.name());
+          method.request().at(protocol).write(request, out);
         });
   }
 

@@ -1,5 +1,7 @@
 package io.varve.rpc;
 
+import io.varve.transport.Transport;
+import io.varve.transport.Protocols;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -11,18 +13,26 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the client and then the server send first, before TLS and any frame: {@code VRPC}, the
- * protocol version, a byte each for {@code bulk} and {@code secure}, the cluster, and the tag of
- * the zone.
+ * What the client and then the server send first, before TLS and any frame: {@code VRPC}, the version of this framing, a byte each for {@code bulk} and {@code secure}, the cluster, the tag of the zone, and a byte each for the oldest and the newest protocol that the node speaks. The two use the newest that both do.
  *
  * @param cluster null, sent as zeros, from a node that does not know its cluster yet
  */
-record Greeting(boolean bulk, boolean secure, @Nullable UUID cluster, int zone) {
+record Greeting(boolean bulk, boolean secure, @Nullable UUID cluster, int zone, int oldest, int newest) {
   private static final int MAGIC = 0x56525043;
   private static final byte VERSION = 5;
   private static final int VERSIONED_BYTES = 5;
-  private static final int BYTES = 27;
+  private static final int BYTES = 29;
   private static final UUID UNKNOWN = new UUID(0, 0);
+
+  static Greeting of(Transport transport, boolean bulk, boolean secure, @Nullable UUID cluster) {
+    Protocols ours = transport.protocols();
+    return new Greeting(bulk, secure, cluster, transport.zone().tag(), ours.finalized(), ours.newest());
+  }
+
+  /** This may turn false while a connection is open, when an upgrade is finalized. */
+  boolean suits(Protocols ours) {
+    return ours.overlap(oldest, newest);
+  }
 
   ByteBuf encode() {
     UUID id = cluster == null ? UNKNOWN : cluster;
@@ -33,7 +43,7 @@ record Greeting(boolean bulk, boolean secure, @Nullable UUID cluster, int zone) 
         .writeBoolean(secure)
         .writeLong(id.getMostSignificantBits())
         .writeLong(id.getLeastSignificantBits())
-        .writeInt(zone);
+        .writeInt(zone).writeByte(oldest).writeByte(newest);
   }
 
   /** A handler that reads the peer's greeting and leaves the pipeline. */
@@ -59,7 +69,7 @@ record Greeting(boolean bulk, boolean secure, @Nullable UUID cluster, int zone) 
         boolean secure = in.readBoolean();
         UUID id = new UUID(in.readLong(), in.readLong());
         Greeting greeting =
-            new Greeting(bulk, secure, id.equals(UNKNOWN) ? null : id, in.readInt());
+            new Greeting(bulk, secure, id.equals(UNKNOWN) ? null : id, in.readInt(), in.readUnsignedByte(), in.readUnsignedByte());
         context.pipeline().remove(this);
         next.accept(greeting);
       }

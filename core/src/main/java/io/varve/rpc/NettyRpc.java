@@ -27,7 +27,7 @@ public final class NettyRpc implements Rpc {
   private final @Nullable ClusterKey key;
   private final Supplier<@Nullable UUID> cluster;
 
-  /** An entry is read and written only on its own loop. */
+  /** An entry is written only on its own loop. */
   private final Map<ConnectionKey, ClientConnection> connections = new ConcurrentHashMap<>();
 
   public NettyRpc(Transport transport, @Nullable ClusterKey key) {
@@ -52,18 +52,21 @@ public final class NettyRpc implements Rpc {
   @Override
   public <Q, R> CompletableFuture<R> call(
       String address, Method<Q, R> method, Q request, Duration timeout, Consumer<R> onPart) {
+    EventLoop loop = method.bulk() ? transport.bulkLoop(address) : transport.quickLoop(address);
+    var which = new ConnectionKey(loop, address);
+    ClientConnection open = connections.get(which);
+    int protocol = open == null ? transport.protocols().finalized() : open.protocol();
     ByteBuf frame;
     try {
-      frame = Frames.request(method, request);
+      frame = Frames.request(method, protocol, request);
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(VarveException.of(e));
     }
     var result = new CompletableFuture<R>();
-    EventLoop loop = method.bulk() ? transport.bulkLoop(address) : transport.quickLoop(address);
     Runnable start =
         () ->
-            connection(new ConnectionKey(loop, address), method.bulk())
-                .call(method, frame, timeout, onPart, result);
+            connection(which, method.bulk())
+                .call(method, protocol, frame, timeout, onPart, result);
     try {
       if (loop.inEventLoop()) {
         start.run();
@@ -85,7 +88,7 @@ public final class NettyRpc implements Rpc {
               which.loop(),
               which.address(),
               key,
-              transport.zone(),
+              transport.zone(), transport.protocols(),
               () -> connections.remove(which));
       connections.put(which, connection);
       connection.open(transport, bulk, cluster.get());

@@ -1,5 +1,6 @@
 package io.varve.rpc;
 
+import io.varve.base.Version;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -45,6 +46,7 @@ final class ServerConnection extends FrameHandler {
   private final ReplyBudget unsent = new ReplyBudget(MAX_UNSENT_BYTES);
   private volatile boolean answered;
   private volatile @Nullable UUID theirCluster;
+  private volatile int theirNewest;
   private boolean warned;
 
   ServerConnection(
@@ -89,8 +91,12 @@ final class ServerConnection extends FrameHandler {
 
   private void answer(Greeting theirs) {
     theirCluster = theirs.cluster();
-    channel.writeAndFlush(
-        new Greeting(theirs.bulk(), key != null, null, transport.zone().tag()).encode());
+    theirNewest = theirs.newest();
+    var sent = channel.writeAndFlush(Greeting.of(transport, theirs.bulk(), key != null, null).encode());
+    if (!theirs.suits(transport.protocols())) {
+      sent.addListener(_ -> channel.close());
+      return;
+    }
     if (key != null) {
       channel.pipeline().addFirst(key.server().newHandler(channel.alloc()));
     }
@@ -111,17 +117,27 @@ final class ServerConnection extends FrameHandler {
   @Override
   void onFrame(long id, ByteBuf frame) {
     IoTurn.noteRequest(channel.eventLoop());
+    int protocol = frame.readUnsignedByte();
     String name = Wire.readString(frame);
     Service<?, ?> service = services.get(name);
     UUID ours = cluster.get();
     if (ours != null && theirCluster != null && !ours.equals(theirCluster)) {
       refuseStranger(id, ours);
+    } else if (peerIsOutdated()) {
+      channel.close();
+    } else if (protocol < Version.OLDEST_PROTOCOL || protocol > transport.protocols().newest()) {
+      fail(id, ErrorCode.UNAVAILABLE, "The node does not speak protocol " + protocol);
     } else if (service == null) {
       String message = "The node is still starting, or does not serve " + name;
       fail(id, ErrorCode.UNAVAILABLE, message);
     } else {
-      service.answer(id, frame, this);
+      service.answer(id, protocol, frame, this);
     }
+  }
+
+  /** It might misread what it is told from now on. Its next greeting shows it why it is cut off. */
+  private boolean peerIsOutdated() {
+    return theirNewest < transport.protocols().finalized();
   }
 
   private void refuseStranger(long id, UUID ours) {
@@ -138,7 +154,10 @@ final class ServerConnection extends FrameHandler {
   /** A peer that has taken its earlier replies always gets the next, whatever others hold. */
   void reply(boolean onlyReads, long id, ByteBuf frame) {
     int bytes = frame.readableBytes();
-    if (!ReplyBudget.counts(bytes)) {
+    if (peerIsOutdated()) {
+      frame.release();
+      channel.close();
+    } else if (!ReplyBudget.counts(bytes)) {
       sendOnLoop(frame, channel.voidPromise());
     } else if (unsent.full() || (unsent.held() > 0 && allUnsent.full())) {
       frame.release();

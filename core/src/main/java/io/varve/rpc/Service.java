@@ -14,14 +14,15 @@ record Service<Q, R>(
     Method<Q, R> method, BiFunction<Q, Consumer<R>, CompletableFuture<R>> handler) {
   private static final Logger LOG = LoggerFactory.getLogger(Service.class);
 
-  void answer(long id, ByteBuf request, ServerConnection connection) {
+  void answer(long id, int protocol, ByteBuf request, ServerConnection connection) {
+    Codec<R> replies = method.reply().at(protocol);
     CompletableFuture<R> result;
     try {
       result =
           handler.apply(
-              method.request().read(request),
+              method.request().at(protocol).read(request),
               part ->
-                  connection.reply(method.onlyReads(), id, Frames.part(id, method.reply(), part)));
+                  connection.reply(method.onlyReads(), id, Frames.part(id, replies, part)));
     } catch (RuntimeException | Error e) {
       result = CompletableFuture.failedFuture(e);
     }
@@ -30,7 +31,7 @@ record Service<Q, R>(
             connection.reply(
                 method.onlyReads(),
                 id,
-                failure == null ? Frames.reply(id, method.reply(), reply) : failed(id, failure)));
+                failure == null ? Frames.reply(id, replies, reply) : failed(id, failure)));
   }
 
   private ByteBuf failed(long id, Throwable thrown) {

@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import io.varve.base.Version;
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
@@ -31,8 +32,6 @@ import tools.jackson.core.exc.JacksonIOException;
  * </pre>
  */
 public final class Envelope {
-  private static final int VERSION = 4;
-
   /**
    * The CRC-32C of any bytes that end in their own. It lets the parser read ahead into the trailer.
    */
@@ -40,10 +39,10 @@ public final class Envelope {
 
   private Envelope() {}
 
-  public static void write(OutputStream out, int magic, Consumer<JsonGenerator> body)
+  public static void write(OutputStream out, int magic, int version, Consumer<JsonGenerator> body)
       throws IOException {
     CheckedOutputStream checked = new CheckedOutputStream(out, new CRC32C());
-    checked.write(ByteBuffer.allocate(2 * Integer.BYTES).putInt(magic).putInt(VERSION).array());
+    checked.write(ByteBuffer.allocate(2 * Integer.BYTES).putInt(magic).putInt(version).array());
     try (JsonGenerator generator =
         Mappers.BINARY
             .writer()
@@ -69,9 +68,9 @@ public final class Envelope {
       throw damaged("it is not the expected kind of file", null);
     }
     int version = header.getInt();
-    if (version < 1 || version > VERSION) {
+    if (version < 1 || version > Version.PROTOCOL) {
       throw damaged(
-          "its format version is " + version + ", and this release reads 1 to " + VERSION, null);
+          "its format version is " + version + ", and this release reads 1 to " + Version.PROTOCOL, null);
     }
     T value;
     try (JsonParser parser =

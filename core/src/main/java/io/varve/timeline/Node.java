@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param session never reused; a process that loses its session opens another
  * @param role "writer", "store", "router", "worker" or "meta"
  * @param version its release. Those before 0.4.0 gave none.
+ * @param protocol the newest that its release knows, or 0 likewise
  */
 public record Node(
     long session,
@@ -19,7 +20,8 @@ public record Node(
     String rpc,
     boolean draining,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String version) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String version,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int protocol) {
   public static final String WRITER = "writer";
   public static final String STORE = "store";
   public static final String ROUTER = "router";
@@ -28,10 +30,10 @@ public record Node(
   public static final Order<Long, Node> ORDER = Order.byLong(Node::session);
 
   public Node(long session, String name, String role, String http, String rpc, boolean draining) {
-    this(session, name, role, http, rpc, draining, null, null);
+    this(session, name, role, http, rpc, draining, null, null, 0);
   }
 
   public Node asDraining() {
-    return new Node(session, name, role, http, rpc, true, zone, version);
+    return new Node(session, name, role, http, rpc, true, zone, version, protocol);
   }
 }

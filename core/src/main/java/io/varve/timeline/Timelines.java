@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import io.varve.base.Version;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -12,7 +13,7 @@ public final class Timelines {
 
   /** Leaves out segments' column totals, and leaves the stream open. */
   public static void write(Timeline timeline, OutputStream out) throws IOException {
-    Envelope.write(out, MAGIC, generator -> Packing.FOR_READERS.writeValue(generator, timeline));
+    Envelope.write(out, MAGIC, Version.OLDEST_PROTOCOL, generator -> Packing.FOR_READERS.writeValue(generator, timeline));
   }
 
   /**

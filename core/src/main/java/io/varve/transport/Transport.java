@@ -58,6 +58,7 @@ public final class Transport implements AutoCloseable {
   private final List<EventLoop> quick;
   private final List<EventLoop> bulk;
   private final ZoneMeter zone;
+  private final Protocols protocols;
 
   /** Threads start when they are first needed. */
   public Transport(int threads) {
@@ -65,11 +66,20 @@ public final class Transport implements AutoCloseable {
   }
 
   public Transport(int threads, ZoneMeter zone) {
+    this(threads, zone, new Protocols());
+  }
+
+  public Transport(int threads, ZoneMeter zone, Protocols protocols) {
+    this.protocols = protocols;
     this.zone = zone;
     quickGroup = group(TimeSlices.of(QUICK_SLICE, new DefaultThreadFactory("io", true)), threads);
     bulkGroup = group(new DefaultThreadFactory("io-bulk", true), Math.ceilDiv(threads, 3));
     quick = loopsOf(quickGroup);
     bulk = loopsOf(bulkGroup);
+  }
+
+  public Protocols protocols() {
+    return protocols;
   }
 
   public ZoneMeter zone() {

@@ -1,5 +1,6 @@
 package io.varve.meta;
 
+import io.varve.cluster.node.Identity;
 import io.varve.base.VirtualLoop;
 import io.varve.meta.log.Log;
 import io.varve.objects.MemoryObjectStore;
@@ -20,15 +21,16 @@ import org.jspecify.annotations.Nullable;
 final class FakeLeader implements Log {
   final VirtualLoop loop = new VirtualLoop();
   final Feed feed = new Feed(this, loop);
-  final Proposer proposer = new Proposer(this, loop, Proposer.ENTRY_EVERY, new SplittableRandom(1));
+  final Proposer proposer = new Proposer(this, feed::imageOfLeader, loop, Proposer.ENTRY_EVERY, new SplittableRandom(1));
   final List<String> stops = new ArrayList<>();
+  final Identity identity = new Identity();
   final CatalogMachine machine =
       new CatalogMachine(
           new Beginnings(new MemoryObjectStore()),
           feed,
           proposer,
           new Agreement(
-              List.of(), AgreementTest.peers(Map.of()), Duration.ofMinutes(1), loop, stops::add));
+              List.of(), AgreementTest.peers(Map.of()), Duration.ofMinutes(1), loop, stops::add), identity);
   private final Queue<Runnable> unrevealed = new ArrayDeque<>();
 
   @Nullable Reign reign = new Reign(0, 1);

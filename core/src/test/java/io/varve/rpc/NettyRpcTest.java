@@ -1,5 +1,6 @@
 package io.varve.rpc;
 
+import io.varve.base.Version;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -184,7 +185,7 @@ final class NettyRpcTest {
   void aFrameOfImpossibleLengthEndsOnlyItsConnection() throws IOException {
     try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
       var out = new DataOutputStream(socket.getOutputStream());
-      byte[] greeting = ByteBufUtil.getBytes(new Greeting(false, false, null, 0).encode());
+      byte[] greeting = ByteBufUtil.getBytes(new Greeting(false, false, null, 0, Version.PROTOCOL, Version.PROTOCOL).encode());
       out.write(greeting);
       assertThat(socket.getInputStream().readNBytes(greeting.length)).isEqualTo(greeting);
       out.writeInt(Frames.MAX_BYTES + 1);

@@ -1,5 +1,6 @@
 package io.varve.rpc;
 
+import io.varve.base.Version;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -100,7 +101,7 @@ final class UnreadRepliesTest {
 
   private Socket askWithoutReading() throws IOException {
     Socket peer = new Socket(InetAddress.getLoopbackAddress(), server.port());
-    byte[] greeting = ByteBufUtil.getBytes(new Greeting(false, false, null, 0).encode());
+    byte[] greeting = ByteBufUtil.getBytes(new Greeting(false, false, null, 0, Version.PROTOCOL, Version.PROTOCOL).encode());
     peer.getOutputStream().write(greeting);
     assertThat(peer.getInputStream().readNBytes(greeting.length)).isEqualTo(greeting);
     ask(peer);
@@ -110,7 +111,7 @@ final class UnreadRepliesTest {
   private static void ask(Socket peer) throws IOException {
     ByteBuf all = Unpooled.buffer();
     for (int id = 0; id < CALLS; id++) {
-      ByteBuf request = Frames.withId(Frames.request(MUCH, Empty.INSTANCE), id);
+      ByteBuf request = Frames.withId(Frames.request(MUCH, Version.PROTOCOL, Empty.INSTANCE), id);
       all.writeBytes(request);
       request.release();
     }

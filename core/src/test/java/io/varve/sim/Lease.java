@@ -43,7 +43,7 @@ final class Lease implements Session {
             host.name,
             host.name,
             zone,
-            Version.CURRENT),
+            Version.CURRENT, Version.PROTOCOL),
         outcome -> {
           become(outcome.expect(Outcome.Done.class).commit());
           heartbeat();

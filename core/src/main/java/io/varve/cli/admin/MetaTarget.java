@@ -1,5 +1,8 @@
 package io.varve.cli.admin;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.cluster.node.UpgradeMarks;
 import io.varve.base.Clock;
 import io.varve.cli.launch.ClusterFile;
 import io.varve.cli.launch.ClusterFolder;
@@ -43,6 +46,10 @@ final class MetaTarget {
     NodeConfig node = file.toConfig();
     ObjectStore objects = ObjectStores.openExisting(node.objects());
     UUID cluster = Identity.readableIn(objects);
+    String objection = cluster == null ? null : UpgradeMarks.objectionTo(new UpgradeMarks(objects).latest());
+    if (objection != null) {
+      throw new VarveException(ErrorCode.CONFLICT, objection);
+    }
     try (Transport transport = new Transport(1);
         MetaAdmin metadata =
             new MetaAdmin(

@@ -69,7 +69,7 @@ final class LeasedSession implements Session {
             node.httpAddress(),
             node.rpcAddress(),
             node.zone(),
-            Version.CURRENT));
+            Version.CURRENT, Version.PROTOCOL));
   }
 
   private void open(Command command) {

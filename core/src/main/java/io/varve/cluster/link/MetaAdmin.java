@@ -1,5 +1,6 @@
 package io.varve.cluster.link;
 
+import io.varve.base.Version;
 import io.varve.base.ErrorCode;
 import io.varve.base.ThreadLoop;
 import io.varve.base.VarveException;
@@ -77,6 +78,15 @@ public final class MetaAdmin implements AutoCloseable {
     try {
       link.call(MetaApi.LATEST_COMMIT, Empty.INSTANCE).join(); // Fails soon without a leader.
       return link.call(MetaApi.BACKUP, Empty.INSTANCE, Duration.ZERO, BACKUP_LIMIT).join().reply();
+    } catch (RuntimeException e) {
+      throw VarveException.of(e);
+    }
+  }
+
+  /** Returns the protocol that the cluster writes from now on. */
+  public int finalizeUpgrade() {
+    try {
+      return link.call(MetaApi.FINALIZE, Version.PROTOCOL).join();
     } catch (RuntimeException e) {
       throw VarveException.of(e);
     }

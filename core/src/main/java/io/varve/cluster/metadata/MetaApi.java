@@ -99,6 +99,12 @@ public final class MetaApi {
   /** Backs metadata up now, and returns the backup's commit. */
   public static final Method<Empty, Long> BACKUP = new Method<>("meta.backup", Empty.CODEC, LONG);
 
+  /**
+   * Finalizes the upgrade to the caller's protocol, or to a later one that some node knows. It gives
+   * that protocol, or {@code CONFLICT}.
+   */
+  public static final Method<Integer, Integer> FINALIZE = Method.of("meta.finalize", Integer.class, Integer.class);
+
   /** Any replica answers. */
   public static final Method<Empty, MetaStatus.Replica> STATUS =
       new Method<>("meta.status", Empty.CODEC, Codec.of(MetaStatus.Replica.class));

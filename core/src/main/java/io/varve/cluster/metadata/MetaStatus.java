@@ -1,5 +1,6 @@
 package io.varve.cluster.metadata;
 
+import java.util.stream.IntStream;
 import io.varve.timeline.Node;
 import java.util.Comparator;
 import java.util.List;
@@ -18,6 +19,8 @@ public record MetaStatus(List<Replica> replicas) {
    * @param problem what keeps it from its job, and what to do
    * @param lost the nodes that it knows to be dead, or stopped if they were draining
    * @param reports on the leader, the problems that other nodes have, by session
+   * @param protocol the newest that its release knows
+   * @param finalized the protocol that it knows the cluster to write
    */
   public record Replica(
       String name,
@@ -29,12 +32,12 @@ public record MetaStatus(List<Replica> replicas) {
       List<Node> lost,
       Map<Long, String> reports,
       @Nullable String zone,
-      @Nullable String version) {
+      @Nullable String version, int protocol, int finalized) {
     public static final Comparator<Replica> BY_REIGN =
         Comparator.comparingLong(Replica::incarnation).thenComparingLong(Replica::term);
 
     public static Replica silent(String name) {
-      return new Replica(name, false, 0, 0, -1, null, List.of(), Map.of(), null, null);
+      return new Replica(name, false, 0, 0, -1, null, List.of(), Map.of(), null, null, 0, 0);
     }
 
     public boolean leads() {
@@ -73,6 +76,16 @@ public record MetaStatus(List<Replica> replicas) {
         .max(Replica.BY_REIGN)
         .map(leader -> leader.reports().get(node.session()))
         .orElse(null);
+  }
+
+  /** The newest protocol that a replica or one of these nodes knows. */
+  public int newestProtocol(List<Node> nodes) {
+    return IntStream.concat(replicas.stream().mapToInt(Replica::protocol), nodes.stream().mapToInt(Node::protocol)).max().orElse(0);
+  }
+
+  /** The protocol that the cluster writes, or 0 if no replica answers. */
+  public int finalized() {
+    return replicas.stream().mapToInt(Replica::finalized).max().orElse(0);
   }
 
   public boolean quorum() {

@@ -1,5 +1,6 @@
 package io.varve.cluster.node;
 
+import io.varve.transport.Protocols;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
@@ -22,6 +23,7 @@ public final class Identity {
   private static final String KEY = ObjectStore.ID_KEY;
 
   private final CompletableFuture<String> refusal = new CompletableFuture<>();
+  private final Protocols protocols = new Protocols();
   private volatile @Nullable UUID cluster;
 
   /** Null if the storage has none. Blocks. */
@@ -110,6 +112,10 @@ public final class Identity {
   /** Null until the node has joined. */
   public @Nullable UUID cluster() {
     return cluster;
+  }
+
+  public Protocols protocols() {
+    return protocols;
   }
 
   public void join(UUID id) {

@@ -112,7 +112,7 @@ public final class NodeServer implements AutoCloseable {
     var memory = new MemoryLedger(config, MemoryLimits.ofThisProcess());
     var zone = new ZoneMeter(config.zone());
     var transport =
-        own(new Transport((int) config.setting("io.threads", defaultIoThreads()), zone));
+        own(new Transport((int) config.setting("io.threads", defaultIoThreads()), zone, identity.protocols()));
     var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     var routes = new HttpRoutes();
     routes.add("GET", "/health", Access.OPEN, _ -> completedFuture(health()));
@@ -154,7 +154,9 @@ public final class NodeServer implements AutoCloseable {
     own(new JvmGcMetrics()).bindTo(metrics);
     var rpc =
         new MeteredRpc(new NettyRpc(transport, secrets.clusterKey(), identity::cluster), metrics);
-    var objects = new MeteredObjects(ObjectStores.openExisting(config.objects()), metrics);
+    var storage = ObjectStores.openExisting(config.objects());
+    own(new UpgradeMarks(storage).watch(identity));
+    var objects = new MeteredObjects(storage, metrics);
     role =
         own(
             startRole.apply(

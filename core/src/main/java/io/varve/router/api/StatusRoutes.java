@@ -30,6 +30,7 @@ record StatusRoutes(Supplier<CompletableFuture<MetaStatus>> replicas, TimelineFe
       @Nullable String leader,
       long commit,
       long pendingSegments,
+      @Nullable Boolean finalized,
       List<NodeView> nodes,
       List<NodeView> stopped,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String problem) {}
@@ -101,6 +102,7 @@ record StatusRoutes(Supplier<CompletableFuture<MetaStatus>> replicas, TimelineFe
             meta.leader(),
             timeline.commit(),
             timeline.pendingSegments(),
+ meta.quorum() ? meta.finalized() >= meta.newestProtocol(timeline.nodes()) : null,
             List.copyOf(nodes.values()),
             meta.stopped().stream()
                 .filter(node -> !nodes.containsKey(node.name()))

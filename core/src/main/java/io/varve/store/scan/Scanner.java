@@ -248,7 +248,7 @@ final class Scanner {
             new Stage(
                 stageIds.incrementAndGet(),
                 CompiledSelect.compile(
-                    Mappers.BINARY.readValue(select, Select.class),
+                    Mappers.exactly(Select.class).<Select>readValue(select),
                     schema.types(),
                     Functions.LIBRARY)));
   }

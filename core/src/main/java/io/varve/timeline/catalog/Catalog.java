@@ -207,6 +207,7 @@ public final class Catalog {
       case Command.DropSnapshot drop -> snapshots.drop(drop.name());
       case Command.ConfirmErased erased -> erasures.confirm(erased.job());
       case Command.Identify identify -> identify(identify.cluster().toString());
+      case Command.FinalizeUpgrade upgrade -> sessions.finalizeUpgrade(upgrade.protocol());
       case Command.Tick tick -> tick(tick.storageMillis());
       case Command.AcceptCalendar accept -> calendar.accept(accept.witnessMillis());
       case Command.RenewLeases _ -> locks.renewAll();

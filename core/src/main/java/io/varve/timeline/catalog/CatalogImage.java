@@ -112,6 +112,11 @@ public final class CatalogImage {
     return state.cluster.isEmpty() ? null : UUID.fromString(state.cluster);
   }
 
+  /** The version of the protocol whose rules and formats the cluster writes from here on. */
+  public int protocol() {
+    return state.protocol();
+  }
+
   /** The same state, for a new cluster to begin with. */
   public CatalogImage ofNoCluster() {
     State copy = thaw();

@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.base.Version;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +18,8 @@ public enum Rules {
   V3,
   V4;
 
-  /** The rules of the entries that this release writes. */
-  public static final Rules CURRENT = V4;
+  /** The rules of the entries that this release writes, once its upgrade is finalized. */
+  public static final Rules CURRENT = values()[Version.PROTOCOL - 1];
 
   /** The rules of that number, or null if they are from a later release. */
   public static @Nullable Rules numbered(int number) {

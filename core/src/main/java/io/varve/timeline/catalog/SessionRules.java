@@ -30,7 +30,13 @@ final class SessionRules {
   }
 
   Outcome open(Command.OpenSession command) {
+    if (command.protocol() < state.finalized) {
+      throw Refusal.conflict("The cluster has been upgraded past release " + command.version());
+    }
     if (state.rules.since(Rules.V4)) {
+      if (command.protocol() > Math.max(state.rules.number(), state.finalized) + 1) {
+        throw Refusal.conflict("Release %s is two upgrades ahead of the cluster. Finalize the one between first.".formatted(command.version()));
+      }
       new HandOverRules(state, tasks).sessionOpens(command);
     }
     state.nodes.stream().filter(node -> node.name().equals(command.name())).forEach(this::remove);
@@ -45,8 +51,20 @@ final class SessionRules {
                 command.rpc(),
                 false,
                 command.zone(),
-                command.version()));
+                command.version(), command.protocol()));
     tasks.balance();
+    return state.done();
+  }
+
+  Outcome finalizeUpgrade(int protocol) {
+    if (protocol > state.finalized) {
+      for (Node node : state.nodes) {
+        if (node.protocol() < protocol) {
+          throw Refusal.conflict(node.name() + " still runs release " + node.version());
+        }
+      }
+      state.finalized = protocol;
+    }
     return state.done();
   }
 

@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.base.Version;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Job;
 import io.varve.timeline.NamedSnapshot;
@@ -30,6 +31,9 @@ final class State {
 
   /** The rules of the latest log entry. */
   Rules rules = Rules.V1;
+
+  /** The protocol of the latest upgrade that was finalized by a command, or 0. */
+  int finalized;
 
   /** The cluster's id, or empty. */
   String cluster = "";
@@ -116,6 +120,7 @@ final class State {
 
   private void become(State other) {
     rules = other.rules;
+    finalized = other.finalized;
     cluster = other.cluster;
     commit = other.commit;
     nextId = other.nextId;
@@ -175,6 +180,10 @@ final class State {
           Outcome.Reason.BUG,
           "The catalog failed: " + (rules.since(Rules.V2) ? bug.getClass().getName() : bug));
     }
+  }
+
+  int protocol() {
+    return Math.max(Version.OLDEST_PROTOCOL, Math.max(rules.number(), finalized));
   }
 
   Outcome.Done done() {

@@ -49,7 +49,7 @@ final class StateCodec {
   }
 
   static void write(State state, OutputStream out) throws IOException {
-    Envelope.write(out, MAGIC, generator -> transfer(state, new Writing(generator)));
+    Envelope.write(out, MAGIC, state.protocol(), generator -> transfer(state, new Writing(generator)));
   }
 
   static State read(InputStream in) throws IOException {
@@ -118,6 +118,7 @@ final class StateCodec {
     state.storageMillis = channel.number(state.storageMillis);
     state.leadOverStorage = channel.number(state.leadOverStorage);
     // Format version 3 ends here.
+    state.finalized = channel.value(state.finalized, Integer.class);
     state.probations = channel.index(state.probations, HandOverRules.Probation.class);
     state.definitions = channel.value(state.definitions, Memory.class);
     state.stagedRollups = channel.index(state.stagedRollups, StoredRollup.class);

@@ -104,10 +104,11 @@ public sealed interface Command {
       String http,
       String rpc,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String version)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String version,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int protocol)
       implements Identified {
     public OpenSession(long request, String name, String role, String http, String rpc) {
-      this(request, name, role, http, rpc, null, null);
+      this(request, name, role, http, rpc, null, null, 0);
     }
   }
 
@@ -500,6 +501,12 @@ public sealed interface Command {
 
   /** Records which cluster the catalog belongs to. It never changes. {@link Outcome.Done}. */
   record Identify(UUID cluster) implements Command {}
+
+  /**
+   * Raises the cluster's version of the protocol for good, unless a node with a session does not
+   * know it. {@link Outcome.Done}.
+   */
+  record FinalizeUpgrade(int protocol) implements Command {}
 
   /** Gives every replace lock a fresh lease, after an election. {@link Outcome.Done}. */
   record RenewLeases() implements Command {}

@@ -34,7 +34,7 @@ final class ZoneProblemsTest {
 
   private static List<Replica> replicas(String... zones) {
     return Stream.of(zones)
-        .map(zone -> new Replica("m", true, 0, 0, 0, null, List.of(), Map.of(), zone, null))
+        .map(zone -> new Replica("m", true, 0, 0, 0, null, List.of(), Map.of(), zone, null, 0, 0))
         .toList();
   }
 

@@ -1,0 +1,78 @@
+package io.varve.cluster.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.varve.base.VarveException;
+import io.varve.base.Version;
+import io.varve.objects.NumberedKey;
+import io.varve.objects.ObjectStore;
+import io.varve.transport.Protocols;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object for each finalized upgrade. The catalog decides, and these repeat it for a process that
+ * is too old to read the catalog or to talk to the nodes that can.
+ */
+public record UpgradeMarks(ObjectStore objects) {
+  private static final String PREFIX = "meta/upgrades/";
+  private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
+
+  /** The latest protocol that is marked as finalized. Blocks. */
+  public int latest() {
+    return objects.list(PREFIX).stream()
+        .map(mark -> NumberedKey.parse(PREFIX, mark.key()))
+        .filter(Objects::nonNull)
+        .mapToInt(key -> (int) key.number())
+        .reduce(Version.FIRST_ROLLING_PROTOCOL, Math::max);
+  }
+
+  /** Blocks. */
+  public void add(int protocol) {
+    objects.put(new NumberedKey(protocol).in(PREFIX), (Version.CURRENT + "\n").getBytes(UTF_8));
+  }
+
+  /** Why this release must keep away from a cluster with that protocol, or null. */
+  public static @Nullable String objectionTo(int protocol) {
+    return protocol <= Version.PROTOCOL
+        ? null
+        : "The cluster's upgrade to protocol %d has been finalized, and release %s knows only up to %d. Use the release that the other nodes run."
+            .formatted(protocol, Version.CURRENT, Version.PROTOCOL);
+  }
+
+  /**
+   * Tells a node of finalized upgrades, and refuses it if it is too old, until the result is
+   * closed. Outside an upgrade it reads storage only once.
+   */
+  AutoCloseable watch(Identity node) {
+    Protocols protocols = node.protocols();
+    Runnable watch =
+        () -> {
+          boolean seen = false;
+          while (!Thread.currentThread().isInterrupted()) {
+            if (!seen || protocols.finalized() < protocols.newest() || protocols.metLater()) {
+              seen = tell(node);
+            }
+            LockSupport.parkNanos(LOOK_EVERY.toNanos());
+          }
+        };
+    return Thread.ofVirtual().name("upgrade-marks").start(watch)::interrupt;
+  }
+
+  private boolean tell(Identity node) {
+    int protocol;
+    try {
+      protocol = latest();
+    } catch (VarveException outOfReach) {
+      return false;
+    }
+    node.protocols().raiseTo(protocol);
+    String objection = objectionTo(protocol);
+    if (objection != null) {
+      node.refuse(objection);
+    }
+    return true;
+  }
+}
