@@ -27,7 +27,7 @@ final class FrozenRulesTest {
         .toList();
   }
 
-  private static Path recording(Rules rules) {
+  static Path recording(Rules rules) {
     return Path.of("src/test/frozen", "rules-" + rules.number() + ".gz");
   }
 
