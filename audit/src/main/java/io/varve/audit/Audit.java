@@ -189,9 +189,11 @@ final class Audit implements Callable<Integer> {
     Cluster cluster = first.cluster;
     Deck deck = new Deck(played, seed);
     FastPaths paths = new FastPaths(cluster, wide);
+    List<Card> cards = deal(deck, played.watch, storage);
     books.forEach(keepers -> cluster.router().create(keepers.session.path, Traffic.BARE));
     Tasks.together(tables, table -> table.prepare(broker));
 
+    ZoneBytes loaded = ZoneBytes.of(cluster);
     Tasks.say("load");
     long began = Tasks.now();
     sessions.forEach(session -> session.began = began);
@@ -211,8 +213,11 @@ final class Audit implements Callable<Integer> {
     archivists.forEach(archivist -> correctors.add(archivist::run));
     var corrections = Tasks.spawn(() -> Tasks.together(correctors, Runnable::run));
     Tasks.sleepUntil(began + CALM_MILLIS);
+    if (zones) {
+      totals.add(ZoneBytes.summary(cluster, loaded, tables));
+    }
     cluster.nodes.forEach(Disk::takeCopy);
-    for (Card episode : deal(deck, storage)) {
+    for (Card episode : cards) {
       boolean inTime = Tasks.now() < began + limit * 1000L;
       first.history.observe(Promise.COVERAGE, inTime, "no time for " + episode.name());
       if (inTime) {
@@ -241,7 +246,7 @@ final class Audit implements Callable<Integer> {
     played.watch.verifyFiles();
   }
 
-  private List<Card> deal(Deck deck, @Nullable Storage storage) {
+  private List<Card> deal(Deck deck, Watch watch, @Nullable Storage storage) {
     Network network = ownNetwork ? new Network(sessions.getFirst().cluster) : null;
     List<Card> cards = new ArrayList<>(deck.standard(network));
     if (zones) {
@@ -253,7 +258,16 @@ final class Audit implements Callable<Integer> {
     }
     String usual = zones ? "zone" : wide ? WIDE_EPISODES : "";
     String wanted = ".*(" + (episodes.isEmpty() ? usual : episodes) + ").*";
+    if (zones && "zone-roll all".matches(wanted)) {
+      cards.add(deck.upgrade(new Roll(watch, nextRelease(watch.cluster.processes), this::served)));
+    }
     return cards.stream().filter(card -> card.name().matches(wanted)).toList();
+  }
+
+  private static Path nextRelease(LocalCluster running) {
+    Path next = NextRelease.build(running, running.dir().resolveSibling("next"));
+    running.varveOf(next, "up", "--detach"); // Every node runs, so this only caches its classes.
+    return next;
   }
 
   private void settle() {

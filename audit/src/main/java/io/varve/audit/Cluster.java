@@ -50,7 +50,7 @@ final class Cluster {
     List<Node> all = withRole(role);
     while (true) {
       Node node = all.get(ThreadLocalRandom.current().nextInt(all.size()));
-      if (!node.out || ThreadLocalRandom.current().nextInt(20) == 0) {
+      if (!node.withdrawn && (!node.out || ThreadLocalRandom.current().nextInt(20) == 0)) {
         return node;
       }
     }

@@ -28,6 +28,9 @@ final class Deck {
   /** Long enough for the shards of one lost store to move. */
   private static final long ZONE_MILLIS = 60_000;
 
+  /** Long enough for each kind of replace to come round. */
+  private static final long BEFORE_ROLL_MILLIS = 30_000;
+
   private final Episodes episodes;
   private final Saboteur saboteur;
   private final Watch watch;
@@ -136,6 +139,22 @@ final class Deck {
       deck.add(new Card("zone-cut", "leader", Trouble.ONE_WRITER, node -> loseZone(node, cut)));
     }
     return deck;
+  }
+
+  /** Every node is stopped in good order, so it excuses no failure and no mark. */
+  Card upgrade(Roll roll) {
+    return new Card(
+        "zone-roll",
+        "all",
+        Trouble.ONE_NODE,
+        _ -> {
+          saboteur.note("upgrade", "every node");
+          episodes.span(Trouble.BEFORE_ROLL, "  of that, before the roll", () -> Tasks.sleep(BEFORE_ROLL_MILLIS));
+          episodes.span(Trouble.ROLL, "  of that, forward", roll::forward);
+          episodes.span(Trouble.ROLL, "  of that, back", roll::back);
+          episodes.span(Trouble.ROLL, "  of that, forward again", roll::forward);
+          episodes.span(Trouble.ROLL, "  of that, finalizing", roll::finish);
+        });
   }
 
   private void loseZone(Node leader, Consumer<List<Node>> fault) {

@@ -154,7 +154,11 @@ final class History {
     /** The same, for a flood of queries. */
     OVERLOAD,
     /** The same, for a router that can reach no replica, and must answer all the same. */
-    ROUTER_CUT
+    ROUTER_CUT,
+    /** The calm just before a roll, which sets its standard. */
+    BEFORE_ROLL,
+    /** While every node is restarted with another release. It excuses nothing. */
+    ROLL
   }
 
   record Span(Trouble trouble, String name, long from, long to) {

@@ -57,6 +57,9 @@ final class Node {
   /** Whether a load balancer would by now have stopped sending it work. */
   volatile boolean out;
 
+  /** Whether it was taken from the load balancer for a planned stop, and so gets no work at all. */
+  volatile boolean withdrawn;
+
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 

@@ -38,6 +38,8 @@ enum Promise {
   FLOODS_GO_FIRST,
   SERVED_WITHOUT_STORAGE,
   COMMITS_RESUME,
+  UPGRADES_WAIT_FOR_ALL,
+  ROLLS_ARE_SMOOTH,
   /** Not the product's promise: the run had its full load, and met the paths that it is for. */
   COVERAGE
 }

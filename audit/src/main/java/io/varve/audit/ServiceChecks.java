@@ -36,6 +36,16 @@ record ServiceChecks(History history, Verdict verdict) {
     history.spans.stream()
         .filter(span -> span.trouble() == Trouble.NO_QUORUM)
         .forEach(span -> checkStandstill(span, planned));
+    if (history.spans.stream().anyMatch(span -> span.trouble() == Trouble.ROLL)) {
+      long before = p99In(Trouble.BEFORE_ROLL);
+      long during = p99In(Trouble.ROLL);
+      verdict.check(Promise.ROLLS_ARE_SMOOTH, during <= 2 * before, () -> "the p99 rose from %d to %d ms".formatted(before, during));
+    }
+  }
+
+  private long p99In(Trouble trouble) {
+    long[] millis = history.answers.stream().map(Answer::call).filter(call -> in(call, trouble)).mapToLong(call -> call.received() - call.sent()).sorted().toArray();
+    return millis.length == 0 ? 0 : millis[(int) (millis.length * 0.99)];
   }
 
   /** Of the queries on one key during a flood, at most a tenth of the flood's share is refused. */

@@ -88,6 +88,10 @@ final class Traffic {
     return List.of(replaces::currentHour, replaces::earlierHours, replaces::fromOutside);
   }
 
+  long streamed() {
+    return appends.produced();
+  }
+
   /** Whether its clients are being served without a blemish. */
   boolean isServed() {
     return Tasks.now() - queries.lastBlemish > 1000 && appends.poll("read", 1);

@@ -230,9 +230,17 @@ public final class LocalCluster implements AutoCloseable {
       Deaths.watch(
           node.pid(),
           node.name(),
-          dir.resolve("logs/" + node.name() + ".log"),
+          logOf(node.name()),
           () -> ProcessHandle.of(node.pid()).filter(this::isOurs).isPresent());
     }
+  }
+
+  public boolean isRunning(String name) {
+    return ProcessHandle.of(node(name).pid()).filter(this::isOurs).isPresent();
+  }
+
+  public Path logOf(String name) {
+    return dir.resolve("logs/" + name + ".log");
   }
 
   /** Freezes a node, leaving its connections open. */
@@ -280,8 +288,19 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Runs {@code bin/varve} with these arguments and this cluster's {@code --dir}. */
   public void varve(String... arguments) {
+    if (arguments[0].equals("down")) {
+      nodes().forEach(node -> Deaths.expect(node.pid()));
+    }
+    varveOf(launcher(), arguments);
+    if (arguments[0].equals("up") || arguments[0].equals("start")) {
+      watch();
+    }
+  }
+
+  /** The same with any release's {@code bin/varve}. A node that this starts is not watched. */
+  public void varveOf(Path release, String... arguments) {
     List<String> command = new ArrayList<>();
-    command.add(launcher().toString());
+    command.add(release.toString());
     command.addAll(List.of(arguments));
     command.add("--dir=" + dir);
     ProcessBuilder builder = new ProcessBuilder(command);
@@ -292,13 +311,7 @@ public final class LocalCluster implements AutoCloseable {
           .environment()
           .merge("VARVE_JAVA_OPTS", switchboard.javaOption(), (a, b) -> a + " " + b);
     }
-    if (arguments[0].equals("down")) {
-      nodes().forEach(node -> Deaths.expect(node.pid()));
-    }
     Processes.run(builder, dir.resolveSibling(dir.getFileName() + ".log"), COMMAND_LIMIT);
-    if (arguments[0].equals("up") || arguments[0].equals("start")) {
-      watch();
-    }
   }
 
   /** A node that died long ago may have left its id to another process. */
