@@ -1,5 +1,6 @@
 package io.varve.cli.launch;
 
+import io.varve.cli.node.SessionShare;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cli.launch.ClusterFile.Member;
@@ -115,6 +116,9 @@ public final class Launcher {
   /** Starts a node unless it runs, and returns when it answers, ready or not. */
   public Member start(String name) {
     Member old = file().node(name);
+    if (profile().restartsGently(old)) {
+      SessionShare.lower();
+    }
     // A process that was just killed takes a moment to go.
     waitUntil(() -> process(old).isEmpty(), DYING_LIMIT);
     Member node = launch(name, true);

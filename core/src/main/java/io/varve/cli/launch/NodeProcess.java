@@ -1,5 +1,6 @@
 package io.varve.cli.launch;
 
+import io.varve.cli.node.SessionShare;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
@@ -62,6 +63,9 @@ public final class NodeProcess {
     List<String> command =
         command(profile.configOf(cluster, node, machine.cores(), restart), flags, attached);
     command.add(command.indexOf("-cp"), "-D" + LogRotation.FILE + "=" + log);
+    if (restart && profile.restartsGently(node) && Boolean.getBoolean(SessionShare.OWN)) {
+      command.add(command.indexOf("-cp"), "-D" + SessionShare.OWN + "=true");
+    }
     var builder =
         new ProcessBuilder(command)
             .redirectInput(attached ? Redirect.PIPE : Redirect.from(new File("/dev/null")))

@@ -57,6 +57,9 @@ public enum Profile {
   /** A store or router needs up to 150 CPU seconds, and stops as soon as it is warm. */
   private static final long WHOLE_WARM_UP_MILLIS = 90_000;
 
+  /** A store is then back before the leader gives its shards away. */
+  private static final long GENTLE_WARM_UP_MILLIS = 30_000;
+
   /** Busy cores are shared by thread, and one for each would get a router too little of them. */
   private static final long SMALL_ROUTER_THREADS = 4;
 
@@ -106,6 +109,11 @@ public enum Profile {
     return 2 * cluster.nodes(Role.WRITER).size() > machine.cores() ? PACKED : STANDARD;
   }
 
+  /** Other zones do a restarted node's work, so it warms up on the cores that they leave. */
+  boolean restartsGently(ClusterFile.Member node) {
+    return node.zone() != null && this != TEST;
+  }
+
   /** For one of {@code count} nodes of a role. */
   JvmFlags flags(Role role, int count, Machine machine) {
     JvmFlags share = JvmFlags.sharing(role, count, machine);
@@ -151,6 +159,8 @@ public enum Profile {
     if ((this == PACKED || this == CROWD) && !restart) {
       // Under load, its compilers would get no cores.
       settings.put(WarmUp.SETTING, WHOLE_WARM_UP_MILLIS);
+    } else if ((this == PACKED || this == CROWD) && restartsGently(node)) {
+      settings.put(WarmUp.SETTING, GENTLE_WARM_UP_MILLIS);
     }
     Map<String, String> texts = new TreeMap<>();
     settings.forEach((key, value) -> texts.put(key, value.toString()));
