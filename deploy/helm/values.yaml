@@ -15,6 +15,10 @@ https: true
 # Neither this list nor meta.count can be changed later, since they give the replicas their names.
 zones: []
 
+# The one zone whose pods are restarted to take up a change. Upgrade with each zone in turn.
+# Without zones, each role's pods are restarted one at a time.
+rollZone: ""
+
 # Every pod serves HTTP here, and other nodes on the next port.
 port: 8400
 

@@ -30,5 +30,5 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{- end }}
 {{- $settings := merge (dict "http.plain" (toString (not .Values.https))) .Values.settings }}
 {{- $objects := required "Set objects to the cluster's object storage" .Values.objects }}
-{{- toJson (dict "meta" $meta "objects" $objects "port" (int .Values.port) "settings" $settings) }}
+{{- toJson (dict "meta" $meta "objects" $objects "port" (int .Values.port) "secrets" "/etc/varve/secrets" "settings" $settings) }}
 {{- end }}

@@ -1,3 +1,6 @@
+{{- if and .Values.rollZone (not (has .Values.rollZone .Values.zones)) }}
+{{- fail (printf "rollZone must be one of the zones %v" .Values.zones) }}
+{{- end }}
 {{- range $name, $role := .Values.roles }}
 ---
 apiVersion: policy/v1
@@ -18,17 +21,24 @@ kind: StatefulSet
 metadata:
   name: {{ $set.name }}
   labels: {{- include "varve.labels" $ | nindent 4 }}
+    varve/zone: {{ $set.zone | quote }}
 spec:
   serviceName: {{ $.Release.Name }}-nodes
   replicas: {{ $set.pods }}
   podManagementPolicy: Parallel
   # Kubernetes would update every zone's set at once, and so stop all replicas together.
+  {{- if or (empty $set.zone) (eq $set.zone $.Values.rollZone) }}
+  updateStrategy: {type: RollingUpdate}
+  {{- else }}
   updateStrategy: {type: OnDelete}
+  {{- end }}
   selector:
     matchLabels:
       varve/set: {{ $set.name }}
   template:
     metadata:
+      annotations:
+        varve/config: {{ include "varve.config" $ | sha256sum }}
       labels: {{- include "varve.labels" $ | nindent 8 }}
         app.kubernetes.io/component: {{ $name }}
         varve/set: {{ $set.name }}
@@ -55,7 +65,6 @@ spec:
           args:
             - node
             - --config=/etc/varve/config/node.json
-            - --secrets=/etc/varve/secrets
             - --data-dir=/var/lib/varve/data
             - --role={{ $name }}
             - --name=$(POD_NAME)

@@ -1,5 +1,6 @@
 package io.varve.bench.ops;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Mappers;
@@ -46,7 +47,7 @@ class HelmChartTest {
     Files.createDirectories(dir.resolve("objects"));
     Files.writeString(
         Files.createDirectory(dir.resolve("config")).resolve("node.json"),
-        ofKind("ConfigMap", rendered).getFirst().at("/data/node.json").asString());
+        ofKind("ConfigMap", rendered).getFirst().at("/data/node.json").asString().replace("/etc/varve", dir.toString()));
     Files.write(dir.resolve("hosts"), pods.stream().map(HelmChartTest::hostsLine).toList());
     for (Pod pod : pods) {
       start(pod);
@@ -70,6 +71,9 @@ class HelmChartTest {
         .allSatisfy(node ->
             assertThat(node.path("name").asString())
                 .endsWith("-" + node.path("zone").asString() + "-0"));
+    var finalizing = new ProcessBuilder(LocalCluster.launcher().toString(), "finalize-upgrade", "--config=" + dir.resolve("config/node.json"));
+    finalizing.environment().put("JDK_JAVA_OPTIONS", "-Djdk.net.hosts.file=" + dir.resolve("hosts"));
+    Processes.run(finalizing, dir.resolve("finalize.log"), PATIENCE);
     router.putTable(
         "t",
         "{\"time\": {\"field\": \"ts\", \"format\": \"millis\"}, \"columns\": [{\"name\": \"n\", \"type\": \"long\"}]}");
@@ -79,6 +83,29 @@ class HelmChartTest {
         .filter(pod -> pod.name.endsWith("-a-0"))
         .forEach(pod -> processes.get(pods.indexOf(pod)).destroyForcibly().onExit().join());
     assertThat(router.sql("SELECT SUM(n) AS n FROM t", Map.of()).body()).contains("{\"n\":7}");
+  }
+
+  @Test
+  void anUpgradeRestartsAtMostOneZone() throws IOException {
+    assertThat(rolling(render())).isEmpty();
+    assertThat(rolling(render("--set=rollZone=b"))).hasSize(5).allMatch(name -> name.endsWith("-b"));
+    assertThat(rolling(render("--set=zones=null"))).hasSize(5).contains("ads-meta");
+    assertThatThrownBy(() -> render("--set=rollZone=d")).hasMessageContaining("rollZone must be one of the zones [a b c]");
+  }
+
+  @Test
+  void aChangedSettingChangesThePods() throws IOException {
+    JsonNode before = ofKind("StatefulSet", render()).getFirst();
+    JsonNode after = ofKind("StatefulSet", render("--set-string=settings.warmUpMillis=1")).getFirst();
+
+    assertThat(after.at("/spec/template")).isNotEqualTo(before.at("/spec/template"));
+  }
+
+  private static List<String> rolling(List<JsonNode> rendered) {
+    return ofKind("StatefulSet", rendered).stream()
+        .filter(set -> !set.at("/spec/updateStrategy/type").asString().equals("OnDelete"))
+        .map(set -> set.at("/metadata/name").asString())
+        .toList();
   }
 
   private VarveClient client(Pod pod) {
@@ -93,8 +120,8 @@ class HelmChartTest {
     }
   }
 
-  private List<JsonNode> render() throws IOException {
-    Path out = dir.resolve("rendered.yaml");
+  private List<JsonNode> render(String... options) throws IOException {
+    Path out = Files.createTempFile(dir, "rendered", ".yaml");
     var helm =
         new ProcessBuilder(
             Programs.require("helm").toString(),
@@ -105,6 +132,7 @@ class HelmChartTest {
             "--set=image=varve,secret=keys,https=false,zones={a,b,c},port=" + port,
             "--set=roles.store.count=2,roles.router.count=2,roles.writer.count=1,roles.worker.count=1",
             "--set-string=settings.warmUpMillis=0,objects=" + dir.resolve("objects"));
+    helm.command().addAll(List.of(options));
     Processes.run(helm, out, PATIENCE);
     List<JsonNode> documents = new ArrayList<>();
     new Yaml()
