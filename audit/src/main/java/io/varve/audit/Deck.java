@@ -149,7 +149,10 @@ final class Deck {
         Trouble.ONE_NODE,
         _ -> {
           saboteur.note("upgrade", "every node");
-          episodes.span(Trouble.BEFORE_ROLL, "  of that, before the roll", () -> Tasks.sleep(BEFORE_ROLL_MILLIS));
+          episodes.span(
+              Trouble.BEFORE_ROLL,
+              "  of that, before the roll",
+              () -> Tasks.sleep(BEFORE_ROLL_MILLIS));
           episodes.span(Trouble.ROLL, "  of that, forward", roll::forward);
           episodes.span(Trouble.ROLL, "  of that, back", roll::back);
           episodes.span(Trouble.ROLL, "  of that, forward again", roll::forward);

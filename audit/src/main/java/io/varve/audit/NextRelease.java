@@ -1,7 +1,5 @@
 package io.varve.audit;
 
-import java.util.TreeMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.bench.rig.LocalCluster;
@@ -11,10 +9,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -36,7 +34,8 @@ final class NextRelease {
               .findFirst()
               .orElseThrow();
       String classes = home.resolve("classes").toString();
-      List<String> javac = new ArrayList<>(List.of(tool("javac"), "-proc:none", "-d", classes, "-cp", jars + "/*"));
+      List<String> javac =
+          new ArrayList<>(List.of(tool("javac"), "-proc:none", "-d", classes, "-cp", jars + "/*"));
       javac.addAll(edit(checkout.resolve("core/src/main/java/io/varve"), home.resolve("src")));
       Tasks.run(javac.toArray(String[]::new));
       Tasks.run(tool("jar"), "--update", "--file=" + core, "-C", classes, ".");
@@ -80,7 +79,8 @@ final class NextRelease {
     for (String edit : edits()) {
       String[] parts = edit.split("\n", 3);
       Path source = sources.resolve(parts[0] + ".java");
-      Matcher place = Pattern.compile(parts[1]).matcher(texts.getOrDefault(source, Files.readString(source)));
+      Matcher place =
+          Pattern.compile(parts[1]).matcher(texts.getOrDefault(source, Files.readString(source)));
       if (!place.find()) {
         throw new IllegalStateException(source + " has changed, so adapt next-release.txt");
       }
@@ -96,7 +96,8 @@ final class NextRelease {
   }
 
   private static List<String> edits() throws IOException {
-    try (InputStream in = Objects.requireNonNull(NextRelease.class.getResourceAsStream("/next-release.txt"))) {
+    try (InputStream in =
+        Objects.requireNonNull(NextRelease.class.getResourceAsStream("/next-release.txt"))) {
       return Stream.of(new String(in.readAllBytes(), UTF_8).split("\n\n", -1))
           .filter(paragraph -> !paragraph.startsWith("#"))
           .toList();

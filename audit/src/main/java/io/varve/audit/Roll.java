@@ -1,9 +1,9 @@
 package io.varve.audit;
 
-import io.varve.bench.rig.Processes;
 import io.varve.audit.Node.Reply;
 import io.varve.audit.Watch.Condition;
 import io.varve.bench.rig.LocalCluster;
+import io.varve.bench.rig.Processes;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
@@ -19,6 +19,7 @@ final class Roll {
   private final Supplier<Condition> served;
   private final Path old = LocalCluster.launcher();
   private final Path next;
+  private int upgraded;
 
   Roll(Watch watch, Path next, Supplier<Condition> served) {
     this.watch = watch;
@@ -28,7 +29,8 @@ final class Roll {
   }
 
   void forward() {
-    for (List<Node> zone : zones()) {
+    for (; upgraded < zones().size(); upgraded++) {
+      List<Node> zone = zones().get(upgraded);
       String refusal = failureOf(next, "finalize-upgrade");
       observe(refusal.contains(zone.getLast() + " runs "), "finalizing too soon gave: " + refusal);
       restart(zone, next);
@@ -37,14 +39,23 @@ final class Roll {
   }
 
   void back() {
-    zones().forEach(zone -> restart(zone, old));
+    while (upgraded > 0) {
+      oneZoneBack();
+    }
+  }
+
+  void oneZoneBack() {
+    restart(zones().get(--upgraded), old);
   }
 
   void finish() {
     String failure = failureOf(next, "finalize-upgrade");
     observe(failure.isEmpty(), "finalizing gave: " + failure);
     expectNovelties(true, cluster.router());
-    List<Node> strays = List.of(cluster.node(watch.replicasLeaderFirst().getLast()), cluster.withRole("worker").getFirst());
+    List<Node> strays =
+        List.of(
+            cluster.node(watch.replicasLeaderFirst().getLast()),
+            cluster.withRole("worker").getFirst());
     Tasks.together(
         strays,
         node -> {
@@ -67,9 +78,18 @@ final class Roll {
           node.withdrawn = false;
         });
     watch.expectHealth("after restarting " + nodes, served.get());
-    for (JsonNode listed : nodes.stream().filter(Roll::isRouter).findFirst().orElseGet(cluster::router).get("/v1/status").json().path("nodes")) {
+    for (JsonNode listed :
+        nodes.stream()
+            .filter(Roll::isRouter)
+            .findFirst()
+            .orElseGet(cluster::router)
+            .get("/v1/status")
+            .json()
+            .path("nodes")) {
       if (Node.names(nodes).contains(listed.path("name").asString())) {
-        observe(listed.path("version").asString("").endsWith("-next") == release.equals(next), "after a restart from " + release + ": " + listed);
+        observe(
+            listed.path("version").asString("").endsWith("-next") == release.equals(next),
+            "after a restart from " + release + ": " + listed);
       }
     }
     Tasks.say(nodes.size() + " nodes now run " + release);
@@ -84,9 +104,13 @@ final class Roll {
   /** The next release's rules word one refusal differently, and it has one more request. */
   private void expectNovelties(boolean on, Node router) {
     Reply forget = router.send("DELETE", "/v1/nodes/nobody", "");
-    observe(forget.status() == 404 && forget.body().contains("The next rules") == on, "with the new rules " + (on ? "on: " : "off: ") + forget);
+    observe(
+        forget.status() == 404 && forget.body().contains("The next rules") == on,
+        "with the new rules " + (on ? "on: " : "off: ") + forget);
     Reply wave = router.send("POST", "/v1/wave", "");
-    observe(on ? wave.status() == 200 : wave.body().contains("finalize-upgrade"), "the new request gave " + wave);
+    observe(
+        on ? wave.status() == 200 : wave.body().contains("finalize-upgrade"),
+        "the new request gave " + wave);
     JsonNode status = router.get("/v1/status").json();
     observe(status.path("finalized").asBoolean(!on) == on, "the status is " + status);
   }

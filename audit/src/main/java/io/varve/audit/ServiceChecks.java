@@ -39,12 +39,21 @@ record ServiceChecks(History history, Verdict verdict) {
     if (history.spans.stream().anyMatch(span -> span.trouble() == Trouble.ROLL)) {
       long before = p99In(Trouble.BEFORE_ROLL);
       long during = p99In(Trouble.ROLL);
-      verdict.check(Promise.ROLLS_ARE_SMOOTH, during <= 2 * before, () -> "the p99 rose from %d to %d ms".formatted(before, during));
+      verdict.check(
+          Promise.ROLLS_ARE_SMOOTH,
+          during <= 2 * before,
+          () -> "the p99 rose from %d to %d ms".formatted(before, during));
     }
   }
 
   private long p99In(Trouble trouble) {
-    long[] millis = history.answers.stream().map(Answer::call).filter(call -> in(call, trouble)).mapToLong(call -> call.received() - call.sent()).sorted().toArray();
+    long[] millis =
+        history.answers.stream()
+            .map(Answer::call)
+            .filter(call -> in(call, trouble))
+            .mapToLong(call -> call.received() - call.sent())
+            .sorted()
+            .toArray();
     return millis.length == 0 ? 0 : millis[(int) (millis.length * 0.99)];
   }
 

@@ -9,7 +9,8 @@ import java.util.List;
 record ZoneBytes(double routers, double others) {
   static ZoneBytes of(Cluster cluster) {
     double routers = sum(cluster.withRole("router"));
-    return new ZoneBytes(routers, sum(cluster.nodes.stream().filter(node -> !node.role.equals("router")).toList()));
+    return new ZoneBytes(
+        routers, sum(cluster.nodes.stream().filter(node -> !node.role.equals("router")).toList()));
   }
 
   /** What the load has cost since it began. A restart would have reset some counters. */
@@ -22,6 +23,8 @@ record ZoneBytes(double routers, double others) {
   }
 
   private static double sum(List<Node> nodes) {
-    return nodes.stream().mapToDouble(node -> node.metrics().getOrDefault("varve_rpc_cross_zone_bytes_total", 0.0)).sum();
+    return nodes.stream()
+        .mapToDouble(node -> node.metrics().getOrDefault("varve_rpc_cross_zone_bytes_total", 0.0))
+        .sum();
   }
 }

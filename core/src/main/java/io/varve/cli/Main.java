@@ -1,10 +1,10 @@
 package io.varve.cli;
 
-import io.varve.cli.admin.FinalizeUpgradeCommand;
 import io.varve.base.VarveException;
 import io.varve.base.Version;
 import io.varve.cli.admin.BackupCommand;
 import io.varve.cli.admin.DownCommand;
+import io.varve.cli.admin.FinalizeUpgradeCommand;
 import io.varve.cli.admin.MoveReplicaCommand;
 import io.varve.cli.admin.NodeCommand;
 import io.varve.cli.admin.RestoreCommand;
@@ -46,7 +46,7 @@ public final class Main {
           BackupCommand.class,
           RestoreCommand.class,
           MoveReplicaCommand.class,
- FinalizeUpgradeCommand.class);
+          FinalizeUpgradeCommand.class);
 
   private Main() {}
 

@@ -1,8 +1,8 @@
 package io.varve.meta;
 
-import io.varve.cluster.node.UpgradeMarks;
-import io.varve.cluster.node.Identity;
 import io.varve.base.Mappers;
+import io.varve.cluster.node.Identity;
+import io.varve.cluster.node.UpgradeMarks;
 import io.varve.meta.log.LogStateMachine;
 import io.varve.timeline.Job;
 import io.varve.timeline.catalog.Catalog;
@@ -25,7 +25,8 @@ final class CatalogMachine implements LogStateMachine {
   private List<Job> searched = List.of();
   private long erasure;
 
-  CatalogMachine(Beginnings beginnings, Feed feed, Proposer proposer, Agreement agreement, Identity node) {
+  CatalogMachine(
+      Beginnings beginnings, Feed feed, Proposer proposer, Agreement agreement, Identity node) {
     this.node = node;
     this.beginnings = beginnings;
     this.feed = feed;
@@ -46,10 +47,12 @@ final class CatalogMachine implements LogStateMachine {
 
   private Change adopt(CatalogImage image) {
     catalog = new Catalog(image);
-    return new Change(image.timeline().commit(), () -> {
-      node.protocols().raiseTo(image.protocol());
-      feed.reset(image);
-    });
+    return new Change(
+        image.timeline().commit(),
+        () -> {
+          node.protocols().raiseTo(image.protocol());
+          feed.reset(image);
+        });
   }
 
   @Override

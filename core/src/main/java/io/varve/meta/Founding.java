@@ -1,6 +1,5 @@
 package io.varve.meta;
 
-import io.varve.cluster.node.UpgradeMarks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.Clock;
@@ -13,6 +12,7 @@ import io.varve.cluster.metadata.MetaApi;
 import io.varve.cluster.metadata.StoredImages;
 import io.varve.cluster.node.Identity;
 import io.varve.cluster.node.NodeContext;
+import io.varve.cluster.node.UpgradeMarks;
 import io.varve.meta.log.ReplicatedLog;
 import io.varve.meta.log.Witness;
 import io.varve.objects.ObjectStore;
@@ -218,7 +218,9 @@ final class Founding {
           .formatted(location);
     }
     // It would take a later release's snapshot for a damaged one, and give up its folder.
-    return stored == null ? null : UpgradeMarks.objectionTo(new UpgradeMarks(node.objects()).latest());
+    return stored == null
+        ? null
+        : UpgradeMarks.objectionTo(new UpgradeMarks(node.objects()).latest());
   }
 
   /** Not sooner, so that a first start on the wrong storage does not bind the folder to it. */

@@ -1,6 +1,5 @@
 package io.varve.meta;
 
-import io.varve.cluster.node.UpgradeMarks;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.base.Clock;
@@ -12,6 +11,7 @@ import io.varve.cluster.metadata.StoredImages;
 import io.varve.cluster.node.NodeConfig;
 import io.varve.cluster.node.NodeContext;
 import io.varve.cluster.node.RoleNode;
+import io.varve.cluster.node.UpgradeMarks;
 import io.varve.meta.log.Archive;
 import io.varve.meta.log.LogSettings;
 import io.varve.meta.log.ReplicatedLog;
@@ -73,7 +73,8 @@ public final class MetaNode implements RoleNode {
     Feed feed = new Feed(log, polls);
     Duration entryEvery =
         Duration.ofMillis(positive(config, "meta.entryMillis", Proposer.ENTRY_EVERY.toMillis()));
-    Proposer proposer = new Proposer(log, feed::imageOfLeader, commands, entryEvery, new SplittableRandom());
+    Proposer proposer =
+        new Proposer(log, feed::imageOfLeader, commands, entryEvery, new SplittableRandom());
     Leases leases =
         new Leases(
             Duration.ofMillis(positive(config, "meta.writerLeaseMillis", 2000)),
@@ -94,13 +95,24 @@ public final class MetaNode implements RoleNode {
     measure(node.metrics(), feed, backups, reaper);
     new Vitals(log, feed).export(node.metrics());
     var machine =
-        new CatalogMachine(new Beginnings(node.objects()), feed, proposer, agree(node, feed), node.identity());
+        new CatalogMachine(
+            new Beginnings(node.objects()), feed, proposer, agree(node, feed), node.identity());
     ancestry.watch(machine::applied);
     founding.start(() -> log.start(machine, node.rpcServer()));
     founding.holdCatalogToId(new Leader(log, feed, proposer));
-    var upgrades = new Upgrades(new Leader(log, feed, proposer), new UpgradeMarks(node.objects()), replicas.names(), replicas::call);
+    var upgrades =
+        new Upgrades(
+            new Leader(log, feed, proposer),
+            new UpgradeMarks(node.objects()),
+            replicas.names(),
+            replicas::call);
     upgrades.start(backing);
-    node.rpcServer().serve(MetaApi.FINALIZE, protocol -> CompletableFuture.supplyAsync(() -> upgrades.finalizeAt(protocol), Thread::startVirtualThread));
+    node.rpcServer()
+        .serve(
+            MetaApi.FINALIZE,
+            protocol ->
+                CompletableFuture.supplyAsync(
+                    () -> upgrades.finalizeAt(protocol), Thread::startVirtualThread));
     var storageClock = new StorageClock(node.objects(), timing);
     storageClock.start(new Leader(log, feed, proposer));
     new Timekeeper(log, feed, proposer, leases, cuts, storageClock::millis, commands).start();

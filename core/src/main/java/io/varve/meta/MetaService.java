@@ -1,10 +1,9 @@
 package io.varve.meta;
 
-import io.varve.base.Mappers;
-import tools.jackson.databind.ObjectReader;
 import io.micrometer.core.instrument.Timer;
 import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
+import io.varve.base.Mappers;
 import io.varve.base.VarveException;
 import io.varve.base.Version;
 import io.varve.cluster.metadata.MetaApi;
@@ -39,6 +38,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.ObjectReader;
 
 /** Answers {@link MetaApi}. */
 final class MetaService {
@@ -162,7 +162,9 @@ final class MetaService {
         throw VarveException.badInput("A metadata command is empty or too large");
       }
     } catch (JacksonException e) {
-      throw VarveException.badInput("A metadata command can't be read. If it is new in a later release, it needs `varve finalize-upgrade`. " + e.getOriginalMessage());
+      throw VarveException.badInput(
+          "A metadata command can't be read. If it is new in a later release, it needs `varve finalize-upgrade`. "
+              + e.getOriginalMessage());
     }
   }
 
@@ -250,7 +252,9 @@ final class MetaService {
         feed.commit() < 0 ? List.of() : feed.image().gone(),
         reign == null ? Map.of() : leases.problems(),
         node.config().zone(),
-        Version.CURRENT, Version.PROTOCOL, node.identity().protocols().finalized());
+        Version.CURRENT,
+        Version.PROTOCOL,
+        node.identity().protocols().finalized());
   }
 
   private @Nullable String problem(boolean leads) {

@@ -37,7 +37,8 @@ record Novelties(int finalized) {
         visit(map.keySet());
         visit(map.values());
       }
-      case Enum<?> constant -> check(constant.getDeclaringClass().getField(constant.name()), constant.name());
+      case Enum<?> constant ->
+          check(constant.getDeclaringClass().getField(constant.name()), constant.name());
       case Record record -> visitComponents(record);
       case null, default -> {}
     }
@@ -62,7 +63,8 @@ record Novelties(int finalized) {
     if (since != null && since.value() > finalized) {
       throw new VarveException(
           ErrorCode.CONFLICT,
-          "'%s' is new in this release, and stays off until `varve finalize-upgrade`".formatted(name));
+          "'%s' is new in this release, and stays off until `varve finalize-upgrade`"
+              .formatted(name));
     }
   }
 }

@@ -1,14 +1,12 @@
 package io.varve.meta;
 
-import io.varve.timeline.catalog.CatalogImage;
-import java.util.Objects;
-import java.util.function.Supplier;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.MetaApi;
 import io.varve.meta.log.Log;
+import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.catalog.Rules;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
@@ -19,7 +17,9 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +64,12 @@ final class Proposer {
   /**
    * @param catalog while this replica leads, a state with all that earlier leaders committed
    */
-  Proposer(Log log, Supplier<CatalogImage> catalog, Loop loop, Duration entryEvery, RandomGenerator random) {
+  Proposer(
+      Log log,
+      Supplier<CatalogImage> catalog,
+      Loop loop,
+      Duration entryEvery,
+      RandomGenerator random) {
     this.catalog = catalog;
     this.entryEvery = entryEvery;
     this.log = log;
@@ -76,7 +81,9 @@ final class Proposer {
 
   /** The rules of the next entry. A new cluster has no earlier release to go back to. */
   static Rules rulesAfter(CatalogImage image) {
-    return image.timeline().commit() == 0 ? Rules.CURRENT : Objects.requireNonNull(Rules.numbered(image.protocol()));
+    return image.timeline().commit() == 0
+        ? Rules.CURRENT
+        : Objects.requireNonNull(Rules.numbered(image.protocol()));
   }
 
   static VarveException notLeading() {
@@ -188,7 +195,8 @@ final class Proposer {
     List<byte[]> commands = batch.proposals().stream().map(Proposal::command).toList();
     inFlight.put(token, batch);
     loop.await(
-        log.append(new LogEntry(rulesAfter(catalog.get()), token, loop.wallMillis(), commands).encode()),
+        log.append(
+            new LogEntry(rulesAfter(catalog.get()), token, loop.wallMillis(), commands).encode()),
         _ -> {},
         _ -> {
           inFlight.remove(token);

@@ -40,7 +40,8 @@ final class Upgrades {
 
   /** An earlier leader may have died between the commit and its mark. */
   void start(Loop loop) {
-    loop.execute(() -> leader.repeat(loop, CHECK_EVERY, "record the latest upgrade", this::matchOnceAReign));
+    loop.execute(
+        () -> leader.repeat(loop, CHECK_EVERY, "record the latest upgrade", this::matchOnceAReign));
   }
 
   /** See {@link MetaApi#FINALIZE}. */

@@ -1,6 +1,5 @@
 package io.varve.rpc;
 
-import io.varve.transport.Protocols;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -10,6 +9,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.transport.ClusterKey;
+import io.varve.transport.Protocols;
 import io.varve.transport.Transport;
 import io.varve.transport.ZoneMeter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -24,7 +24,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The calls in flight to one peer. Once broken it stays broken. Used only on its loop, but for {@link #protocol}. */
+/**
+ * The calls in flight to one peer. Once broken it stays broken. Used only on its loop, but for
+ * {@link #protocol}.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in breakOff.
 final class ClientConnection extends FrameHandler {
   /** With this much unsent, as when the peer is paused, further calls fail at once. */
@@ -63,7 +66,12 @@ final class ClientConnection extends FrameHandler {
   private long nextId;
 
   ClientConnection(
-      EventLoop loop, String address, @Nullable ClusterKey key, ZoneMeter zone, Protocols protocols, Runnable onBroken) {
+      EventLoop loop,
+      String address,
+      @Nullable ClusterKey key,
+      ZoneMeter zone,
+      Protocols protocols,
+      Runnable onBroken) {
     this.loop = loop;
     this.address = address;
     this.key = key;
@@ -191,7 +199,8 @@ final class ClientConnection extends FrameHandler {
     if (!theirs.suits(protocols)) {
       breakOff(
           "it speaks protocols %d to %d, and this node %d to %d; upgrade the older of the two"
-              .formatted(theirs.oldest(), theirs.newest(), protocols.finalized(), protocols.newest()));
+              .formatted(
+                  theirs.oldest(), theirs.newest(), protocols.finalized(), protocols.newest()));
       return;
     }
     agreed = Math.min(theirs.newest(), protocols.newest());

@@ -16,7 +16,8 @@ import java.util.function.Consumer;
  * part:    as a reply, with 2 and the payload. The call goes on.
  * </pre>
  *
- * <p>A request is encoded before its connection is known, so it names its own version of the protocol. Its replies use the same.
+ * <p>A request is encoded before its connection is known, so it names its own version of the
+ * protocol. Its replies use the same.
  */
 final class Frames {
   static final int MAX_BYTES = 256 << 20;

@@ -1,23 +1,27 @@
 package io.varve.rpc;
 
-import io.varve.transport.Transport;
-import io.varve.transport.Protocols;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.varve.transport.Protocols;
+import io.varve.transport.Transport;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the client and then the server send first, before TLS and any frame: {@code VRPC}, the version of this framing, a byte each for {@code bulk} and {@code secure}, the cluster, the tag of the zone, and a byte each for the oldest and the newest protocol that the node speaks. The two use the newest that both do.
+ * What the client and then the server send first, before TLS and any frame: {@code VRPC}, the
+ * version of this framing, a byte each for {@code bulk} and {@code secure}, the cluster, the tag of
+ * the zone, and a byte each for the oldest and the newest protocol that the node speaks. The two
+ * use the newest that both do.
  *
  * @param cluster null, sent as zeros, from a node that does not know its cluster yet
  */
-record Greeting(boolean bulk, boolean secure, @Nullable UUID cluster, int zone, int oldest, int newest) {
+record Greeting(
+    boolean bulk, boolean secure, @Nullable UUID cluster, int zone, int oldest, int newest) {
   private static final int MAGIC = 0x56525043;
   private static final byte VERSION = 5;
   private static final int VERSIONED_BYTES = 5;
@@ -26,7 +30,8 @@ record Greeting(boolean bulk, boolean secure, @Nullable UUID cluster, int zone, 
 
   static Greeting of(Transport transport, boolean bulk, boolean secure, @Nullable UUID cluster) {
     Protocols ours = transport.protocols();
-    return new Greeting(bulk, secure, cluster, transport.zone().tag(), ours.finalized(), ours.newest());
+    return new Greeting(
+        bulk, secure, cluster, transport.zone().tag(), ours.finalized(), ours.newest());
   }
 
   /** This may turn false while a connection is open, when an upgrade is finalized. */
@@ -43,7 +48,9 @@ record Greeting(boolean bulk, boolean secure, @Nullable UUID cluster, int zone, 
         .writeBoolean(secure)
         .writeLong(id.getMostSignificantBits())
         .writeLong(id.getLeastSignificantBits())
-        .writeInt(zone).writeByte(oldest).writeByte(newest);
+        .writeInt(zone)
+        .writeByte(oldest)
+        .writeByte(newest);
   }
 
   /** A handler that reads the peer's greeting and leaves the pipeline. */
@@ -69,7 +76,13 @@ record Greeting(boolean bulk, boolean secure, @Nullable UUID cluster, int zone, 
         boolean secure = in.readBoolean();
         UUID id = new UUID(in.readLong(), in.readLong());
         Greeting greeting =
-            new Greeting(bulk, secure, id.equals(UNKNOWN) ? null : id, in.readInt(), in.readUnsignedByte(), in.readUnsignedByte());
+            new Greeting(
+                bulk,
+                secure,
+                id.equals(UNKNOWN) ? null : id,
+                in.readInt(),
+                in.readUnsignedByte(),
+                in.readUnsignedByte());
         context.pipeline().remove(this);
         next.accept(greeting);
       }

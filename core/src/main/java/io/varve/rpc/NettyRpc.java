@@ -65,8 +65,7 @@ public final class NettyRpc implements Rpc {
     var result = new CompletableFuture<R>();
     Runnable start =
         () ->
-            connection(which, method.bulk())
-                .call(method, protocol, frame, timeout, onPart, result);
+            connection(which, method.bulk()).call(method, protocol, frame, timeout, onPart, result);
     try {
       if (loop.inEventLoop()) {
         start.run();
@@ -88,7 +87,8 @@ public final class NettyRpc implements Rpc {
               which.loop(),
               which.address(),
               key,
-              transport.zone(), transport.protocols(),
+              transport.zone(),
+              transport.protocols(),
               () -> connections.remove(which));
       connections.put(which, connection);
       connection.open(transport, bulk, cluster.get());

@@ -1,6 +1,5 @@
 package io.varve.rpc;
 
-import io.varve.base.Version;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -10,6 +9,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.ReferenceCountUtil;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.base.Version;
 import io.varve.transport.ClusterKey;
 import io.varve.transport.IoTurn;
 import io.varve.transport.ReplyBudget;
@@ -92,7 +92,8 @@ final class ServerConnection extends FrameHandler {
   private void answer(Greeting theirs) {
     theirCluster = theirs.cluster();
     theirNewest = theirs.newest();
-    var sent = channel.writeAndFlush(Greeting.of(transport, theirs.bulk(), key != null, null).encode());
+    var sent =
+        channel.writeAndFlush(Greeting.of(transport, theirs.bulk(), key != null, null).encode());
     if (!theirs.suits(transport.protocols())) {
       sent.addListener(_ -> channel.close());
       return;

@@ -21,8 +21,7 @@ record Service<Q, R>(
       result =
           handler.apply(
               method.request().at(protocol).read(request),
-              part ->
-                  connection.reply(method.onlyReads(), id, Frames.part(id, replies, part)));
+              part -> connection.reply(method.onlyReads(), id, Frames.part(id, replies, part)));
     } catch (RuntimeException | Error e) {
       result = CompletableFuture.failedFuture(e);
     }

@@ -1,9 +1,9 @@
 package io.varve.timeline;
 
-import io.varve.base.Version;
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
+import io.varve.base.Version;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -70,7 +70,8 @@ public final class Envelope {
     int version = header.getInt();
     if (version < 1 || version > Version.PROTOCOL) {
       throw damaged(
-          "its format version is " + version + ", and this release reads 1 to " + Version.PROTOCOL, null);
+          "its format version is " + version + ", and this release reads 1 to " + Version.PROTOCOL,
+          null);
     }
     T value;
     try (JsonParser parser =

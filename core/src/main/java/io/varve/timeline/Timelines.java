@@ -13,7 +13,11 @@ public final class Timelines {
 
   /** Leaves out segments' column totals, and leaves the stream open. */
   public static void write(Timeline timeline, OutputStream out) throws IOException {
-    Envelope.write(out, MAGIC, Version.OLDEST_PROTOCOL, generator -> Packing.FOR_READERS.writeValue(generator, timeline));
+    Envelope.write(
+        out,
+        MAGIC,
+        Version.OLDEST_PROTOCOL,
+        generator -> Packing.FOR_READERS.writeValue(generator, timeline));
   }
 
   /**

@@ -98,7 +98,8 @@ final class BreakingChangesTest {
           /*layouts*/        | void write5(ByteBuf out) { out.writeInt(7); }           |
           /*calls*/          | @Since(5) static Method<Mode, Mode> M = Method.of("m", Mode.class, Mode.class); |
           """)
-  void aChangeIsReportedIfItWouldBreakAMixedCluster(String before, String after, @Nullable String report, @TempDir Path dir) throws Exception {
+  void aChangeIsReportedIfItWouldBreakAMixedCluster(
+      String before, String after, @Nullable String report, @TempDir Path dir) throws Exception {
     assertThat(RELEASED).containsOnlyOnce(before);
 
     List<String> breaks = Fact.breaks(FROZEN, 4, factsOf(RELEASED.replace(before, after), dir));
@@ -110,13 +111,28 @@ final class BreakingChangesTest {
     }
   }
 
-  private static List<Fact> factsOf(String source, Path dir) throws IOException, ClassNotFoundException {
+  private static List<Fact> factsOf(String source, Path dir)
+      throws IOException, ClassNotFoundException {
     Path file = Files.writeString(dir.resolve("Api.java"), source);
     String classPath = System.getProperty("java.class.path");
-    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", "-d", dir.toString(), "-cp", classPath, file.toString())).isZero();
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(
+                    null,
+                    null,
+                    null,
+                    "-proc:none",
+                    "-d",
+                    dir.toString(),
+                    "-cp",
+                    classPath,
+                    file.toString()))
+        .isZero();
     try (var loader = new URLClassLoader(new URL[] {dir.toUri().toURL()})) {
       Class<?> api = loader.loadClass("io.varve.fixture.Api");
-      List<Fact> facts = new ArrayList<>(Shapes.of(List.of(loader.loadClass(api.getName() + "$Command")), List.of(api)));
+      List<Fact> facts =
+          new ArrayList<>(
+              Shapes.of(List.of(loader.loadClass(api.getName() + "$Command")), List.of(api)));
       List.of(api.getNestMembers()).forEach(type -> facts.addAll(Layouts.of(type)));
       return facts;
     }

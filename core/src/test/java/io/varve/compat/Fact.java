@@ -23,7 +23,11 @@ record Fact(String line, @Nullable String owner, int since, @Nullable String obs
   }
 
   Fact(String line, @Nullable String owner, AnnotatedElement element, @Nullable String obstacle) {
-    this(line, owner, element.isAnnotationPresent(Since.class) ? element.getAnnotation(Since.class).value() : 0, obstacle);
+    this(
+        line,
+        owner,
+        element.isAnnotationPresent(Since.class) ? element.getAnnotation(Since.class).value() : 0,
+        obstacle);
   }
 
   static Set<String> linesOf(Collection<Fact> facts) {
@@ -34,7 +38,9 @@ record Fact(String line, @Nullable String owner, int since, @Nullable String obs
   static List<String> breaks(Set<String> frozen, int frozenProtocol, Collection<Fact> facts) {
     Set<String> kept = linesOf(facts);
     List<String> breaks = new ArrayList<>();
-    frozen.stream().filter(line -> !kept.contains(line)).forEach(line -> breaks.add("Changed or gone: " + line));
+    frozen.stream()
+        .filter(line -> !kept.contains(line))
+        .forEach(line -> breaks.add("Changed or gone: " + line));
     for (Fact fact : facts) {
       if (frozen.contains(fact.line) || fact.owner == null || !frozen.contains(fact.owner)) {
         continue;

@@ -28,10 +28,18 @@ import org.junit.platform.commons.support.ReflectionSupport;
  * to do then. With {@code -Dfreeze}, it first records this release's messages.
  */
 final class FrozenMessagesTest {
-  private static final List<Class<?>> EXACT = List.of(Command.class, CatalogImage.class, Delta.class, Select.class, RejectedRecord.class, ErrorCode.class);
+  private static final List<Class<?>> EXACT =
+      List.of(
+          Command.class,
+          CatalogImage.class,
+          Delta.class,
+          Select.class,
+          RejectedRecord.class,
+          ErrorCode.class);
 
   /** Their bytes are for clients, or never leave a process. */
-  private static final Pattern NOT_BETWEEN_NODES = Pattern.compile("io\\.varve\\.(http|client|cli|output|router\\.sql)\\..*|.*\\.DryRun.*");
+  private static final Pattern NOT_BETWEEN_NODES =
+      Pattern.compile("io\\.varve\\.(http|client|cli|output|router\\.sql)\\..*|.*\\.DryRun.*");
 
   private static final List<Fact> FACTS = new ArrayList<>();
 
@@ -44,7 +52,9 @@ final class FrozenMessagesTest {
             NOT_BETWEEN_NODES.asMatchPredicate().negate());
     FACTS.addAll(Shapes.of(EXACT, product));
     product.forEach(type -> FACTS.addAll(Layouts.of(type)));
-    FrozenDigests.byRules().forEach((rules, digest) -> FACTS.add(new Fact("digest of catalogs under " + rules + " " + digest)));
+    FrozenDigests.byRules()
+        .forEach((rules, digest) ->
+            FACTS.add(new Fact("digest of catalogs under " + rules + " " + digest)));
     if (Boolean.getBoolean("freeze")) {
       Files.write(recording(Version.PROTOCOL), Fact.linesOf(FACTS), StandardOpenOption.CREATE_NEW);
     }
@@ -56,15 +66,22 @@ final class FrozenMessagesTest {
 
   @Test
   void everyReleaseThatMayRunBesideThisOneUnderstandsIt() throws IOException {
-    boolean released = Files.readAllLines(Path.of("../CHANGELOG.md")).contains("## " + Version.CURRENT);
+    boolean released =
+        Files.readAllLines(Path.of("../CHANGELOG.md")).contains("## " + Version.CURRENT);
     for (int protocol = Version.OLDEST_PROTOCOL; protocol <= Version.PROTOCOL; protocol++) {
       if (released || protocol < Version.PROTOCOL || Files.exists(recording(protocol))) {
-        assertThat(recording(protocol)).as("A release's messages are recorded with -Dfreeze").exists();
+        assertThat(recording(protocol))
+            .as("A release's messages are recorded with -Dfreeze")
+            .exists();
         var frozen = new TreeSet<>(Files.readAllLines(recording(protocol)));
-        assertThat(Fact.breaks(frozen, protocol, FACTS)).as("See 'Changing the protocol' in CONTRIBUTING.md").isEmpty();
+        assertThat(Fact.breaks(frozen, protocol, FACTS))
+            .as("See 'Changing the protocol' in CONTRIBUTING.md")
+            .isEmpty();
       }
     }
-    assertThat(FACTS).as("Raise Version.PROTOCOL").noneMatch(fact -> fact.since() > Version.PROTOCOL);
+    assertThat(FACTS)
+        .as("Raise Version.PROTOCOL")
+        .noneMatch(fact -> fact.since() > Version.PROTOCOL);
   }
 
   @Test

@@ -24,7 +24,8 @@ import java.util.regex.Pattern;
  * order, and the version of any format. It cannot see that a value has changed its meaning.
  */
 final class Layouts {
-  private static final Pattern PACKING = Pattern.compile(".*/(ByteBuf|Wire|Codec)\\.(read|write|skip)([A-Z].*)?");
+  private static final Pattern PACKING =
+      Pattern.compile(".*/(ByteBuf|Wire|Codec)\\.(read|write|skip)([A-Z].*)?");
 
   private Layouts() {}
 
@@ -34,19 +35,25 @@ final class Layouts {
     List<Fact> facts = new ArrayList<>();
     model.methods().stream()
         .flatMap(method -> method.code().stream())
-        .filter(code -> code.elementStream().anyMatch(step -> step instanceof InvokeInstruction call && packs(call)))
+        .filter(code ->
+            code.elementStream()
+                .anyMatch(step -> step instanceof InvokeInstruction call && packs(call)))
         .forEach(code -> facts.add(new Fact("layout " + name + " " + stepsOf(code))));
     for (FieldModel field : model.fields()) {
       if (field.fieldName().equalsString("VERSION")) {
-        field.findAttribute(Attributes.constantValue())
-            .ifPresent(value -> facts.add(new Fact("format " + name + " " + value.constant().constantValue())));
+        field
+            .findAttribute(Attributes.constantValue())
+            .ifPresent(value ->
+                facts.add(new Fact("format " + name + " " + value.constant().constantValue())));
       }
     }
     return facts;
   }
 
   private static boolean packs(InvokeInstruction call) {
-    return PACKING.matcher(call.owner().asInternalName() + "." + call.name().stringValue()).matches();
+    return PACKING
+        .matcher(call.owner().asInternalName() + "." + call.name().stringValue())
+        .matches();
   }
 
   /** Each step names what it is given, if that is a field, a constant or a call's result. */
@@ -56,13 +63,17 @@ final class Layouts {
     for (CodeElement step : code) {
       given =
           switch (step) {
-            case InvokeInstruction call when packs(call) || call.type().stringValue().matches(".*/ByteBuf;.*\\).*") -> {
+            case InvokeInstruction call
+                when packs(call) || call.type().stringValue().matches(".*/ByteBuf;.*\\).*") -> {
               steps.add(call.name().stringValue() + "(" + given + ")");
               yield "";
             }
             case InvokeInstruction call -> call.name().stringValue();
-            case FieldInstruction field when field.opcode() == Opcode.GETFIELD -> field.name().stringValue();
-            case ConstantInstruction constant when constant.constantValue() instanceof Number number -> number.toString();
+            case FieldInstruction field when field.opcode() == Opcode.GETFIELD ->
+                field.name().stringValue();
+            case ConstantInstruction constant
+                when constant.constantValue() instanceof Number number ->
+                number.toString();
             case Instruction _ -> "";
             default -> given;
           };

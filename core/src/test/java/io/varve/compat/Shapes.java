@@ -46,7 +46,9 @@ final class Shapes {
   }
 
   private void addCall(Field field) {
-    var call = (Method<?, ?>) ReflectionSupport.tryToReadFieldValue(field, null).toOptional().orElseThrow();
+    var call =
+        (Method<?, ?>)
+            ReflectionSupport.tryToReadFieldValue(field, null).toOptional().orElseThrow();
     Type[] types = ((ParameterizedType) field.getGenericType()).getActualTypeArguments();
     String line = "call %s %s -> %s".formatted(call.name(), nameOf(types[0]), nameOf(types[1]));
     facts.add(new Fact(line, CALLS, field, null));
@@ -59,7 +61,10 @@ final class Shapes {
       Stream.of(generic.getActualTypeArguments()).forEach(each -> visit(each, exact));
     } else if (type instanceof Class<?> array && array.isArray()) {
       visit(array.componentType(), exact);
-    } else if (type instanceof Class<?> own && own.getName().startsWith("io.varve.") && !List.class.isAssignableFrom(own) && seen.add(own)) {
+    } else if (type instanceof Class<?> own
+        && own.getName().startsWith("io.varve.")
+        && !List.class.isAssignableFrom(own)
+        && seen.add(own)) {
       add(own, exact);
     }
   }
@@ -71,12 +76,19 @@ final class Shapes {
           .forEach(field -> visit(field.getGenericType(), exact));
       return;
     }
-    String family = Stream.of(type.getInterfaces()).filter(Class::isSealed).map(Shapes::lineOf).findFirst().orElse(null);
+    String family =
+        Stream.of(type.getInterfaces())
+            .filter(Class::isSealed)
+            .map(Shapes::lineOf)
+            .findFirst()
+            .orElse(null);
     facts.add(new Fact(lineOf(type), family, type, null));
     if (type.isEnum()) {
       List<Field> constants = Stream.of(type.getFields()).filter(Field::isEnumConstant).toList();
       for (Field constant : constants) {
-        String line = "constant %s.%s at %d".formatted(nameOf(type), constant.getName(), constants.indexOf(constant));
+        String line =
+            "constant %s.%s at %d"
+                .formatted(nameOf(type), constant.getName(), constants.indexOf(constant));
         facts.add(new Fact(line, lineOf(type), constant, null));
       }
     } else if (type.isRecord()) {
@@ -90,8 +102,16 @@ final class Shapes {
   }
 
   private void addComponent(Class<?> type, RecordComponent component, int place, boolean exact) {
-    boolean byPlace = type.isAnnotationPresent(JsonFormat.class) || type.isAnnotationPresent(JsonSerialize.class);
-    String line = "field %s.%s %s%s%s".formatted(nameOf(type), component.getName(), nameOf(component.getGenericType()), encodingOf(component.getAccessor()), byPlace ? " at " + place : "");
+    boolean byPlace =
+        type.isAnnotationPresent(JsonFormat.class) || type.isAnnotationPresent(JsonSerialize.class);
+    String line =
+        "field %s.%s %s%s%s"
+            .formatted(
+                nameOf(type),
+                component.getName(),
+                nameOf(component.getGenericType()),
+                encodingOf(component.getAccessor()),
+                byPlace ? " at " + place : "");
     if (byPlace) {
       facts.add(new Fact(line, lineOf(type), component, "its record is read by position"));
     } else if (exact) {
@@ -103,9 +123,14 @@ final class Shapes {
   }
 
   private static @Nullable String ifAlwaysWritten(RecordComponent component) {
-    var needed = component.getType().isPrimitive() ? JsonInclude.Include.NON_DEFAULT : JsonInclude.Include.NON_NULL;
+    var needed =
+        component.getType().isPrimitive()
+            ? JsonInclude.Include.NON_DEFAULT
+            : JsonInclude.Include.NON_NULL;
     JsonInclude given = component.getAccessor().getAnnotation(JsonInclude.class);
-    return given != null && given.value() == needed ? null : "it is written even when unset, so it needs @JsonInclude(" + needed + ")";
+    return given != null && given.value() == needed
+        ? null
+        : "it is written even when unset, so it needs @JsonInclude(" + needed + ")";
   }
 
   private static String lineOf(Class<?> type) {
@@ -127,7 +152,9 @@ final class Shapes {
   /** Without its defaults, of which a later Jackson may have more. */
   private static String describe(Annotation annotation) {
     return Stream.of(annotation.annotationType().getDeclaredMethods())
-        .flatMap(option -> Stream.ofNullable(ReflectionSupport.invokeMethod(option, annotation)).filter(value -> !Objects.deepEquals(value, option.getDefaultValue())))
+        .flatMap(option ->
+            Stream.ofNullable(ReflectionSupport.invokeMethod(option, annotation))
+                .filter(value -> !Objects.deepEquals(value, option.getDefaultValue())))
         .map(value -> value instanceof Object[] many ? List.of(many).toString() : value.toString())
         .sorted()
         .collect(joining(",", " @" + annotation.annotationType().getSimpleName() + "(", ")"));

@@ -146,7 +146,8 @@ final class Crowd {
       }
       default ->
           CompletableFuture.completedFuture(
-              new MetaStatus.Replica("meta", true, 0, 1, 0, null, List.of(), Map.of(), null, null, 0, 0));
+              new MetaStatus.Replica(
+                  "meta", true, 0, 1, 0, null, List.of(), Map.of(), null, null, 0, 0));
     };
   }
 

@@ -1,7 +1,7 @@
 package io.varve.meta;
 
-import io.varve.cluster.node.Identity;
 import io.varve.base.VirtualLoop;
+import io.varve.cluster.node.Identity;
 import io.varve.meta.log.Log;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.timeline.command.Command;
@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class FakeLeader implements Log {
   final VirtualLoop loop = new VirtualLoop();
   final Feed feed = new Feed(this, loop);
-  final Proposer proposer = new Proposer(this, feed::imageOfLeader, loop, Proposer.ENTRY_EVERY, new SplittableRandom(1));
+  final Proposer proposer =
+      new Proposer(this, feed::imageOfLeader, loop, Proposer.ENTRY_EVERY, new SplittableRandom(1));
   final List<String> stops = new ArrayList<>();
   final Identity identity = new Identity();
   final CatalogMachine machine =
@@ -30,7 +31,8 @@ final class FakeLeader implements Log {
           feed,
           proposer,
           new Agreement(
-              List.of(), AgreementTest.peers(Map.of()), Duration.ofMinutes(1), loop, stops::add), identity);
+              List.of(), AgreementTest.peers(Map.of()), Duration.ofMinutes(1), loop, stops::add),
+          identity);
   private final Queue<Runnable> unrevealed = new ArrayDeque<>();
 
   @Nullable Reign reign = new Reign(0, 1);

@@ -1,11 +1,11 @@
 package io.varve.meta;
 
-import io.varve.cluster.node.Identity;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
 import io.varve.base.VirtualLoop;
 import io.varve.cluster.metadata.StoredImages;
+import io.varve.cluster.node.Identity;
 import io.varve.meta.log.Archive;
 import io.varve.meta.log.Log;
 import io.varve.meta.log.LogStateMachine.Change;
@@ -55,10 +55,13 @@ final class StoredLeader implements Log {
     feed = new Feed(this, commands);
     Witness witness = new Witness(objects, time);
     long incarnation = witness.read().incarnation();
-    proposer = new Proposer(this, feed::imageOfLeader, commands, Duration.ZERO, new SplittableRandom(seed));
+    proposer =
+        new Proposer(
+            this, feed::imageOfLeader, commands, Duration.ZERO, new SplittableRandom(seed));
     var agreement =
         new Agreement(List.of(), AgreementTest.peers(Map.of()), Duration.ofDays(9), time, _ -> {});
-    machine = new CatalogMachine(new Beginnings(objects), feed, proposer, agreement, new Identity());
+    machine =
+        new CatalogMachine(new Beginnings(objects), feed, proposer, agreement, new Identity());
     Change loaded = disk == null ? Objects.requireNonNull(machine.begin(incarnation)) : load(disk);
     loaded.reveal().run();
     recorder = new Recorder(witness, loaded.commit(), dir.resolve("state"));

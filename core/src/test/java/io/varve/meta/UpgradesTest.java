@@ -80,7 +80,10 @@ final class UpgradesTest {
 
     assertThatThrownBy(() -> replica.run(FINALIZE)).isInstanceOf(IllegalStateException.class);
 
-    assertThat(replica.stops).singleElement().asString().contains("the release that the others run");
+    assertThat(replica.stops)
+        .singleElement()
+        .asString()
+        .contains("the release that the others run");
     assertThat(replica.feed.commit()).isZero();
   }
 
@@ -96,7 +99,8 @@ final class UpgradesTest {
         .forEach((name, novelty) -> {
           Object command = List.of(Map.of("key", novelty));
           new Novelties(5).refuseIn(command);
-          assertThatThrownBy(() -> new Novelties(4).refuseIn(command)).hasMessageContainingAll(name, "finalize-upgrade");
+          assertThatThrownBy(() -> new Novelties(4).refuseIn(command))
+              .hasMessageContainingAll(name, "finalize-upgrade");
         });
   }
 
@@ -107,7 +111,9 @@ final class UpgradesTest {
   }
 
   private Outcome open(String name, int protocol) {
-    return apply(new Command.OpenSession(++requests, name, "store", "h:1", "h:2", null, "r" + protocol, protocol));
+    return apply(
+        new Command.OpenSession(
+            ++requests, name, "store", "h:1", "h:2", null, "r" + protocol, protocol));
   }
 
   private Outcome apply(Command command) {

@@ -55,7 +55,9 @@ final class MixedProtocolsTest {
   void aRecordMayGainComponents() {
     var grown = Method.of("note", GrownNote.class, GrownNote.class);
 
-    var reply = client(new Protocols(4, 5)).call(serve(new Protocols(4, 4)), grown, new GrownNote("a", "b", 7), LONG);
+    var reply =
+        client(new Protocols(4, 5))
+            .call(serve(new Protocols(4, 4)), grown, new GrownNote("a", "b", 7), LONG);
 
     assertThat(reply.join()).isEqualTo(new GrownNote("a", null, 0));
   }
@@ -71,7 +73,8 @@ final class MixedProtocolsTest {
 
     upgraded.raiseTo(5);
 
-    assertThatThrownBy(rpc.call(address, ECHO, "", LONG)::join).hasMessageContaining("Cannot reach");
+    assertThatThrownBy(rpc.call(address, ECHO, "", LONG)::join)
+        .hasMessageContaining("Cannot reach");
     assertThatThrownBy(rpc.call(address, ECHO, "", LONG)::join)
         .hasMessageContaining("it speaks protocols 5 to 5, and this node 4 to 4");
     assertThat(old.metLater()).isTrue();

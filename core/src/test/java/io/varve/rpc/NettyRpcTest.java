@@ -1,6 +1,5 @@
 package io.varve.rpc;
 
-import io.varve.base.Version;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -10,6 +9,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.base.Version;
 import io.varve.cli.admin.SecretsCommand;
 import io.varve.cluster.node.Secrets;
 import io.varve.transport.ClusterKey;
@@ -185,7 +185,9 @@ final class NettyRpcTest {
   void aFrameOfImpossibleLengthEndsOnlyItsConnection() throws IOException {
     try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
       var out = new DataOutputStream(socket.getOutputStream());
-      byte[] greeting = ByteBufUtil.getBytes(new Greeting(false, false, null, 0, Version.PROTOCOL, Version.PROTOCOL).encode());
+      byte[] greeting =
+          ByteBufUtil.getBytes(
+              new Greeting(false, false, null, 0, Version.PROTOCOL, Version.PROTOCOL).encode());
       out.write(greeting);
       assertThat(socket.getInputStream().readNBytes(greeting.length)).isEqualTo(greeting);
       out.writeInt(Frames.MAX_BYTES + 1);

@@ -1,6 +1,5 @@
 package io.varve.rpc;
 
-import io.varve.base.Version;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.base.Version;
 import io.varve.transport.Transport;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -101,7 +101,9 @@ final class UnreadRepliesTest {
 
   private Socket askWithoutReading() throws IOException {
     Socket peer = new Socket(InetAddress.getLoopbackAddress(), server.port());
-    byte[] greeting = ByteBufUtil.getBytes(new Greeting(false, false, null, 0, Version.PROTOCOL, Version.PROTOCOL).encode());
+    byte[] greeting =
+        ByteBufUtil.getBytes(
+            new Greeting(false, false, null, 0, Version.PROTOCOL, Version.PROTOCOL).encode());
     peer.getOutputStream().write(greeting);
     assertThat(peer.getInputStream().readNBytes(greeting.length)).isEqualTo(greeting);
     ask(peer);

@@ -43,7 +43,8 @@ final class Lease implements Session {
             host.name,
             host.name,
             zone,
-            Version.CURRENT, Version.PROTOCOL),
+            Version.CURRENT,
+            Version.PROTOCOL),
         outcome -> {
           become(outcome.expect(Outcome.Done.class).commit());
           heartbeat();

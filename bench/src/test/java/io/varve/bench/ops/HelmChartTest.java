@@ -1,7 +1,7 @@
 package io.varve.bench.ops;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.Mappers;
 import io.varve.bench.rig.LocalCluster;
@@ -47,7 +47,11 @@ class HelmChartTest {
     Files.createDirectories(dir.resolve("objects"));
     Files.writeString(
         Files.createDirectory(dir.resolve("config")).resolve("node.json"),
-        ofKind("ConfigMap", rendered).getFirst().at("/data/node.json").asString().replace("/etc/varve", dir.toString()));
+        ofKind("ConfigMap", rendered)
+            .getFirst()
+            .at("/data/node.json")
+            .asString()
+            .replace("/etc/varve", dir.toString()));
     Files.write(dir.resolve("hosts"), pods.stream().map(HelmChartTest::hostsLine).toList());
     for (Pod pod : pods) {
       start(pod);
@@ -71,8 +75,14 @@ class HelmChartTest {
         .allSatisfy(node ->
             assertThat(node.path("name").asString())
                 .endsWith("-" + node.path("zone").asString() + "-0"));
-    var finalizing = new ProcessBuilder(LocalCluster.launcher().toString(), "finalize-upgrade", "--config=" + dir.resolve("config/node.json"));
-    finalizing.environment().put("JDK_JAVA_OPTIONS", "-Djdk.net.hosts.file=" + dir.resolve("hosts"));
+    var finalizing =
+        new ProcessBuilder(
+            LocalCluster.launcher().toString(),
+            "finalize-upgrade",
+            "--config=" + dir.resolve("config/node.json"));
+    finalizing
+        .environment()
+        .put("JDK_JAVA_OPTIONS", "-Djdk.net.hosts.file=" + dir.resolve("hosts"));
     Processes.run(finalizing, dir.resolve("finalize.log"), PATIENCE);
     router.putTable(
         "t",
@@ -88,15 +98,19 @@ class HelmChartTest {
   @Test
   void anUpgradeRestartsAtMostOneZone() throws IOException {
     assertThat(rolling(render())).isEmpty();
-    assertThat(rolling(render("--set=rollZone=b"))).hasSize(5).allMatch(name -> name.endsWith("-b"));
+    assertThat(rolling(render("--set=rollZone=b")))
+        .hasSize(5)
+        .allMatch(name -> name.endsWith("-b"));
     assertThat(rolling(render("--set=zones=null"))).hasSize(5).contains("ads-meta");
-    assertThatThrownBy(() -> render("--set=rollZone=d")).hasMessageContaining("rollZone must be one of the zones [a b c]");
+    assertThatThrownBy(() -> render("--set=rollZone=d"))
+        .hasMessageContaining("rollZone must be one of the zones [a b c]");
   }
 
   @Test
   void aChangedSettingChangesThePods() throws IOException {
     JsonNode before = ofKind("StatefulSet", render()).getFirst();
-    JsonNode after = ofKind("StatefulSet", render("--set-string=settings.warmUpMillis=1")).getFirst();
+    JsonNode after =
+        ofKind("StatefulSet", render("--set-string=settings.warmUpMillis=1")).getFirst();
 
     assertThat(after.at("/spec/template")).isNotEqualTo(before.at("/spec/template"));
   }

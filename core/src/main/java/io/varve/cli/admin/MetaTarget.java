@@ -1,9 +1,8 @@
 package io.varve.cli.admin;
 
+import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
-import io.varve.cluster.node.UpgradeMarks;
-import io.varve.base.Clock;
 import io.varve.cli.launch.ClusterFile;
 import io.varve.cli.launch.ClusterFolder;
 import io.varve.cli.node.NodeFile;
@@ -11,6 +10,7 @@ import io.varve.cluster.link.MetaAdmin;
 import io.varve.cluster.node.Identity;
 import io.varve.cluster.node.NodeConfig;
 import io.varve.cluster.node.Role;
+import io.varve.cluster.node.UpgradeMarks;
 import io.varve.meta.log.Witness;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStores;
@@ -46,7 +46,8 @@ final class MetaTarget {
     NodeConfig node = file.toConfig();
     ObjectStore objects = ObjectStores.openExisting(node.objects());
     UUID cluster = Identity.readableIn(objects);
-    String objection = cluster == null ? null : UpgradeMarks.objectionTo(new UpgradeMarks(objects).latest());
+    String objection =
+        cluster == null ? null : UpgradeMarks.objectionTo(new UpgradeMarks(objects).latest());
     if (objection != null) {
       throw new VarveException(ErrorCode.CONFLICT, objection);
     }

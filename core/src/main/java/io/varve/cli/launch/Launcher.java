@@ -1,11 +1,11 @@
 package io.varve.cli.launch;
 
-import io.varve.cli.node.SessionShare;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cli.launch.ClusterFile.Member;
 import io.varve.cli.launch.HealthProbe.Stage;
 import io.varve.cli.node.NodeFile;
+import io.varve.cli.node.SessionShare;
 import io.varve.cluster.node.Role;
 import java.nio.file.Path;
 import java.time.Duration;

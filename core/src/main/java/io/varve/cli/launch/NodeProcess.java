@@ -1,6 +1,5 @@
 package io.varve.cli.launch;
 
-import io.varve.cli.node.SessionShare;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
@@ -10,6 +9,7 @@ import io.varve.cli.launch.ClusterFile.Member;
 import io.varve.cli.node.LogRotation;
 import io.varve.cli.node.NodeFile;
 import io.varve.cli.node.NodeMain;
+import io.varve.cli.node.SessionShare;
 import io.varve.cluster.node.NodeConfig;
 import java.io.File;
 import java.io.IOException;

@@ -33,7 +33,9 @@ public final class SessionShare {
   }
 
   private static void set(String niceness) {
-    for (int left = Boolean.getBoolean(OWN) && Files.isWritable(NICENESS) ? TRIES : 0; left > 0; left--) {
+    for (int left = Boolean.getBoolean(OWN) && Files.isWritable(NICENESS) ? TRIES : 0;
+        left > 0;
+        left--) {
       try {
         Files.writeString(NICENESS, niceness, StandardOpenOption.WRITE);
         return;

@@ -69,7 +69,8 @@ final class LeasedSession implements Session {
             node.httpAddress(),
             node.rpcAddress(),
             node.zone(),
-            Version.CURRENT, Version.PROTOCOL));
+            Version.CURRENT,
+            Version.PROTOCOL));
   }
 
   private void open(Command command) {

@@ -1,9 +1,9 @@
 package io.varve.cluster.link;
 
-import io.varve.base.Version;
 import io.varve.base.ErrorCode;
 import io.varve.base.ThreadLoop;
 import io.varve.base.VarveException;
+import io.varve.base.Version;
 import io.varve.cluster.metadata.MetaApi;
 import io.varve.cluster.metadata.MetaStatus;
 import io.varve.cluster.metadata.StoredImages;

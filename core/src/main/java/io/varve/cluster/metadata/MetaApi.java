@@ -100,10 +100,11 @@ public final class MetaApi {
   public static final Method<Empty, Long> BACKUP = new Method<>("meta.backup", Empty.CODEC, LONG);
 
   /**
-   * Finalizes the upgrade to the caller's protocol, or to a later one that some node knows. It gives
-   * that protocol, or {@code CONFLICT}.
+   * Finalizes the upgrade to the caller's protocol, or to a later one that some node knows. It
+   * gives that protocol, or {@code CONFLICT}.
    */
-  public static final Method<Integer, Integer> FINALIZE = Method.of("meta.finalize", Integer.class, Integer.class);
+  public static final Method<Integer, Integer> FINALIZE =
+      Method.of("meta.finalize", Integer.class, Integer.class);
 
   /** Any replica answers. */
   public static final Method<Empty, MetaStatus.Replica> STATUS =

@@ -1,12 +1,12 @@
 package io.varve.cluster.metadata;
 
-import java.util.stream.IntStream;
 import io.varve.timeline.Node;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The metadata replicas as one node finds them, in the order of their names. */
@@ -32,7 +32,9 @@ public record MetaStatus(List<Replica> replicas) {
       List<Node> lost,
       Map<Long, String> reports,
       @Nullable String zone,
-      @Nullable String version, int protocol, int finalized) {
+      @Nullable String version,
+      int protocol,
+      int finalized) {
     public static final Comparator<Replica> BY_REIGN =
         Comparator.comparingLong(Replica::incarnation).thenComparingLong(Replica::term);
 
@@ -80,7 +82,10 @@ public record MetaStatus(List<Replica> replicas) {
 
   /** The newest protocol that a replica or one of these nodes knows. */
   public int newestProtocol(List<Node> nodes) {
-    return IntStream.concat(replicas.stream().mapToInt(Replica::protocol), nodes.stream().mapToInt(Node::protocol)).max().orElse(0);
+    return IntStream.concat(
+            replicas.stream().mapToInt(Replica::protocol), nodes.stream().mapToInt(Node::protocol))
+        .max()
+        .orElse(0);
   }
 
   /** The protocol that the cluster writes, or 0 if no replica answers. */

@@ -1,11 +1,11 @@
 package io.varve.cluster.node;
 
-import io.varve.transport.Protocols;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.objects.ObjectStore;
+import io.varve.transport.Protocols;
 import java.nio.file.Files;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;

@@ -112,7 +112,11 @@ public final class NodeServer implements AutoCloseable {
     var memory = new MemoryLedger(config, MemoryLimits.ofThisProcess());
     var zone = new ZoneMeter(config.zone());
     var transport =
-        own(new Transport((int) config.setting("io.threads", defaultIoThreads()), zone, identity.protocols()));
+        own(
+            new Transport(
+                (int) config.setting("io.threads", defaultIoThreads()),
+                zone,
+                identity.protocols()));
     var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     var routes = new HttpRoutes();
     routes.add("GET", "/health", Access.OPEN, _ -> completedFuture(health()));

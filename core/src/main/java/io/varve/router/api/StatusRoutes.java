@@ -102,7 +102,7 @@ record StatusRoutes(Supplier<CompletableFuture<MetaStatus>> replicas, TimelineFe
             meta.leader(),
             timeline.commit(),
             timeline.pendingSegments(),
- meta.quorum() ? meta.finalized() >= meta.newestProtocol(timeline.nodes()) : null,
+            meta.quorum() ? meta.finalized() >= meta.newestProtocol(timeline.nodes()) : null,
             List.copyOf(nodes.values()),
             meta.stopped().stream()
                 .filter(node -> !nodes.containsKey(node.name()))

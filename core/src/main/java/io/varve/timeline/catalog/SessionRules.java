@@ -35,7 +35,9 @@ final class SessionRules {
     }
     if (state.rules.since(Rules.V4)) {
       if (command.protocol() > Math.max(state.rules.number(), state.finalized) + 1) {
-        throw Refusal.conflict("Release %s is two upgrades ahead of the cluster. Finalize the one between first.".formatted(command.version()));
+        throw Refusal.conflict(
+            "Release %s is two upgrades ahead of the cluster. Finalize the one between first."
+                .formatted(command.version()));
       }
       new HandOverRules(state, tasks).sessionOpens(command);
     }
@@ -51,7 +53,8 @@ final class SessionRules {
                 command.rpc(),
                 false,
                 command.zone(),
-                command.version(), command.protocol()));
+                command.version(),
+                command.protocol()));
     tasks.balance();
     return state.done();
   }

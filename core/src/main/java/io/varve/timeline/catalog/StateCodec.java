@@ -49,7 +49,8 @@ final class StateCodec {
   }
 
   static void write(State state, OutputStream out) throws IOException {
-    Envelope.write(out, MAGIC, state.protocol(), generator -> transfer(state, new Writing(generator)));
+    Envelope.write(
+        out, MAGIC, state.protocol(), generator -> transfer(state, new Writing(generator)));
   }
 
   static State read(InputStream in) throws IOException {

@@ -17,7 +17,8 @@ public final class FrozenDigests {
     Map<Rules, Long> sums = new EnumMap<>(Rules.class);
     for (Rules rules : Rules.values()) {
       if (Files.exists(FrozenRulesTest.recording(rules))) {
-        for (List<FrozenRules.Step> log : FrozenRules.read(FrozenRulesTest.recording(rules)).logs()) {
+        for (List<FrozenRules.Step> log :
+            FrozenRules.read(FrozenRulesTest.recording(rules)).logs()) {
           for (FrozenRules.Step step : log) {
             if (step.snapshot() != null) {
               sums.merge(rules, World.image(step.snapshot()).digest(), Long::sum);
