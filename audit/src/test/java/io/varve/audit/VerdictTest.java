@@ -264,7 +264,14 @@ class VerdictTest {
       }
       case EDITS_ARE_EXACT, JOBS_TELL_THE_TRUTH, SNAPSHOTS_STAND_STILL, TENANTS_SEE_THEIR_OWN ->
           throw new AssertionError("LedgerChecksTest has these");
+      case ROLLS_ARE_SMOOTH -> {
+        draft.history.spans.add(new Span(Trouble.BEFORE_ROLL, "calm", 2000, 10_010));
+        draft.history.spans.add(new Span(Trouble.ROLL, "roll", 10_011, 20_000));
+        draft.answer();
+        draft.call = new Call("r", 0, 10_020, 10_041, 0);
+      }
       case UNDO_BRINGS_ALL_BACK,
+          UPGRADES_WAIT_FOR_ALL,
           EXPORTS_LOSE_NOTHING,
           COMMITS_RESUME,
           CUTS_STAY,
