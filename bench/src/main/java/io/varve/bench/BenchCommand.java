@@ -1,5 +1,6 @@
 package io.varve.bench;
 
+import io.varve.bench.meta.YearsCommand;
 import static java.util.Objects.requireNonNullElse;
 
 import io.varve.base.Mappers;
@@ -49,7 +50,7 @@ import picocli.CommandLine.Spec;
     name = "bench",
     subcommands = {
       DuckDbCommand.class,
-      MetadataCommand.class,
+      MetadataCommand.class, YearsCommand.class,
       IdleCommand.class,
       HourCommand.class
     },

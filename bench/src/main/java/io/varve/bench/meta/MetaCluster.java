@@ -1,5 +1,7 @@
 package io.varve.bench.meta;
 
+import java.nio.charset.StandardCharsets;
+import java.util.function.Consumer;
 import io.varve.base.Mappers;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
@@ -170,8 +172,8 @@ final class MetaCluster implements AutoCloseable {
     return names().stream().filter(other -> !other.equals(name)).toList();
   }
 
-  /** Starts a real router, and kills it once it serves a table from a current timeline. */
-  void startRouterUntilItServes(String table) {
+  /** Starts a real router, gives its name once it serves a table from a current timeline, and kills it. */
+  void startRouterUntilItServes(String table, Consumer<String> serving) {
     Member router = member("restarted", Role.ROUTER, Processes.freePorts(PORTS_A_NODE));
     write(Stream.concat(processes.file().nodes().stream(), Stream.of(router)).toList());
     VarveClient client = new VarveClient(URI.create(router.http()));
@@ -184,8 +186,22 @@ final class MetaCluster implements AutoCloseable {
             VarveClient.Reply reply = client.send("GET", "/v1/tables/" + table, "");
             return reply.ok() && !reply.stale() && client.send("GET", "/health", "").ok();
           });
+      serving.accept(router.name());
     } finally {
       kill(router.name());
+      write(processes.file().nodes().stream().filter(node -> !node.name().equals(router.name())).toList());
+    }
+  }
+
+  /** The last line of a class histogram is "Total OBJECTS BYTES", taken after a full collection. */
+  long liveHeapBytes(String name) {
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    try {
+      Process process = new ProcessBuilder(jcmd, "" + pidOf(name), "GC.class_histogram").start();
+      String text = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
+      return Long.parseLong(text.substring(text.lastIndexOf(' ') + 1));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -14,9 +14,6 @@ import io.varve.timeline.Task;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -104,7 +101,7 @@ final class MetadataBench {
     return router.meta().latest().join();
   }
 
-  void run() throws IOException {
+  void run() {
     appends.run(size.rate(), size.phase().dividedBy(2)); // Warms the JVMs.
     print(QUIET_RATE + " commits/s, no history", appends.run(QUIET_RATE, size.phase()));
     long heapBefore = liveHeapBytes();
@@ -207,7 +204,7 @@ final class MetadataBench {
           cluster.start(follower);
           cluster.awaitCommit(follower, commit);
         });
-    double router = secondsOf(() -> cluster.startRouterUntilItServes(TABLE));
+    double router = secondsOf(() -> cluster.startRouterUntilItServes(TABLE, _ -> {}));
     System.out.printf("A replica restarts in %.1f s, and a router in %.1f s%n", replica, router);
   }
 
@@ -267,26 +264,19 @@ final class MetadataBench {
     Processes.await(what, MetaCluster.PATIENCE, condition);
   }
 
-  /** The last line of a class histogram is "Total OBJECTS BYTES", taken after a full collection. */
-  private long liveHeapBytes() throws IOException {
+  private long liveHeapBytes() {
     String follower = cluster.othersThan(cluster.awaitLeader()).getFirst();
     cluster.awaitCommit(follower, latest().commit());
-    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-    Process process =
-        new ProcessBuilder(jcmd, "" + cluster.pidOf(follower), "GC.class_histogram").start();
-    String text =
-        new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
-    cluster.awaitCommit(follower, latest().commit());
-    return Long.parseLong(text.substring(text.lastIndexOf(' ') + 1));
+    return cluster.liveHeapBytes(follower);
   }
 
-  private static double secondsOf(Runnable action) {
+  static double secondsOf(Runnable action) {
     long start = System.nanoTime();
     action.run();
     return (System.nanoTime() - start) / 1e9;
   }
 
-  private static void print(String what, Histogram micros) {
+  static void print(String what, Histogram micros) {
     System.out.printf(
         "%-36s %,8d times  p50 %6.1f  p99 %6.1f  max %7.1f ms%n",
         what,
