@@ -118,7 +118,8 @@ final class MergePolicy {
       return false;
     }
     List<Run> runs = Run.of(entries);
-    return runs.size() <= 1 && runs.stream().noneMatch(this::needsRewriting);
+    boolean mergeable = runs.size() > 1 && runs.get(0).rows() + runs.get(1).rows() <= MAX_TIER_ROWS;
+    return !mergeable && runs.stream().noneMatch(this::needsRewriting);
   }
 
   private boolean needsRewriting(Run run) {

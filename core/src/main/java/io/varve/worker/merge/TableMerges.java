@@ -124,7 +124,7 @@ final class TableMerges {
     List<Unmerged> unmerged = new ArrayList<>();
     for (long start : restless.keySet()) {
       Bucket bucket = table.bucket(start);
-      if (bucket != null) {
+      if (bucket != null && bucket.committed().stream().anyMatch(Entry::fresh)) {
         List<List<Entry>> sides = sidesOf(bucket);
         unmerged.add(
             new Unmerged(

@@ -37,6 +37,14 @@ class MergePolicyTest {
   private long nextId = 1;
   private long written;
 
+  @Test
+  void aBucketWhoseRunsAreTooLargeToMergeIsAtRest() {
+    Entry full = entry(Entry.Source.MERGE, 200_000_000);
+
+    assertThat(policy.isAtRest(List.of(full, entry(Entry.Source.MERGE, 60_000_000)))).isTrue();
+    assertThat(policy.isAtRest(List.of(full, entry(Entry.Source.MERGE, 50_000_000)))).isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource({"300000, 10, 7", "3000, 10, 11", "4, 4, 200"})
   void anHourOfAppendsKeepsFewRunsAtABoundedCost(int rowsASecond, int maxRuns, int maxRewrites) {
