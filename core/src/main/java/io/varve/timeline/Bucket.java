@@ -1,5 +1,10 @@
 package io.varve.timeline;
 
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
+import io.varve.timeline.index.PackedCodec;
+import java.util.function.LongUnaryOperator;
+import io.varve.schema.Slots;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.varve.timeline.index.Index;
 import io.varve.timeline.index.Order;
@@ -26,7 +31,7 @@ public record Bucket(
     long start,
     long version,
     long parentVersion,
-    List<Entry> committed,
+    @JsonSerialize(using = PackedCodec.Writer.class) @JsonDeserialize(using = Packing.EntriesReader.class) List<Entry> committed,
     List<Entry> pending,
     long undoCut) {
   public static final Order<Long, Bucket> ORDER = Order.byLong(Bucket::start);
@@ -82,6 +87,36 @@ public record Bucket(
     return Stream.of(committedThrough(undoCut), committedAfter(undoCut))
         .filter(side -> !side.isEmpty())
         .toList();
+  }
+
+  /** Adds up a function of the origins of all its entries, without unpacking them. */
+  public long sumOverOrigins(LongUnaryOperator function) {
+    long sum = 0;
+    for (List<Entry> part : committedIndex().parts()) {
+      for (int row = 0; row < part.size(); row++) {
+        sum += function.applyAsLong(EntryPacker.originIn(part, row));
+      }
+    }
+    for (Entry entry : pending) {
+      sum += function.applyAsLong(entry.origin());
+    }
+    return sum;
+  }
+
+  /** This bucket without the committed entries that have no rows in some slots of a key column. */
+  public Bucket inSlots(int keyColumn, long slots) {
+    if (keyColumn < 0 || slots == Slots.ALL) {
+      return this;
+    }
+    List<Entry> kept = new ArrayList<>();
+    for (List<Entry> part : committedIndex().parts()) {
+      for (int row = 0; row < part.size(); row++) {
+        if ((EntryPacker.slotsIn(part, row, keyColumn) & slots) != 0) {
+          kept.add(part.get(row));
+        }
+      }
+    }
+    return withEntries(kept, pending);
   }
 
   public static List<Entry> committedOf(List<Bucket> buckets) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How a bucket differs from its earlier self. If a replace committed in between, both ends first
- * work out that switch from the lock, so no output or carried entry is sent again.
+ * work out that switch from the lock, so no output or carried entry is sent again. Both ends also {@link Index#pack pack} what has changed.
  *
  * @param pendingAnew whether {@code pending} starts from nothing, which is shorter once most of the
  *     pending entries have gone
@@ -31,11 +31,13 @@ record BucketPatch(
         (older, newer) -> {
           Bucket from = startingPoint(older, newer.start(), newer.version(), base);
           boolean anew = 2 * newer.pending().size() < from.pending().size();
+          var committed = Patch.between(from.committedIndex(), newer.committedIndex());
+          newer.committedIndex().pack();
           return new BucketPatch(
               newer.start(),
               newer.version(),
               newer.parentVersion(),
-              Patch.between(from.committedIndex(), newer.committedIndex()),
+              committed,
               anew,
               Patch.between(anew ? NO_ENTRIES : from.pendingIndex(), newer.pendingIndex()),
               newer.undoCut());
@@ -53,7 +55,7 @@ record BucketPatch(
         start,
         version,
         parentVersion,
-        committed.applyTo(from.committedIndex()),
+        committed.applyTo(from.committedIndex()).pack(),
         pendingAnew
             ? pending.applyTo(NO_ENTRIES, entry -> shared(entry, from))
             : pending.applyTo(from.pendingIndex()),

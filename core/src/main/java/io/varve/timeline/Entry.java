@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.annotation.JsonDeserialize;
 
 /**
- * One origin's place in a bucket. An upgrade keeps this very object: the bucket that holds it gives
+ * One origin's place in a bucket. An upgrade leaves it as it is: the bucket that holds it gives
  * it its id and parent ({@link Bucket#idOf}, {@link Bucket#parentOf}).
  *
  * @param origin the identity of these rows, for life
@@ -37,7 +37,7 @@ public record Entry(
           (entry, key) ->
               entry.lastCommit != key.lastCommit
                   ? Long.compare(entry.lastCommit, key.lastCommit)
-                  : Long.compare(entry.origin, key.origin));
+                  : Long.compare(entry.origin, key.origin), EntryPacker.INSTANCE);
 
   /** What made an origin. */
   @JsonFormat(shape = JsonFormat.Shape.NUMBER)

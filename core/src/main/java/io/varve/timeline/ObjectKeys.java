@@ -1,5 +1,8 @@
 package io.varve.timeline;
 
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,14 @@ public final class ObjectKeys {
    * requests for each range of names. Releases up to 0.3.0 counted from 1, and had none.
    */
   public static final long FIRST_NUMBER = 1_000_000_000_000L;
+
+  /** Every upload's name starts with exactly one of these. */
+  public static final List<String> SLICES =
+      Stream.concat(
+              IntStream.range(0, 256).mapToObj(hash -> HexFormat.of().toHexDigits((byte) hash)),
+              IntStream.range(0, 10).mapToObj(session -> session + "-"))
+          .map(PREFIX::concat)
+          .toList();
 
   private ObjectKeys() {}
 

@@ -1,5 +1,7 @@
 package io.varve.timeline;
 
+import io.varve.timeline.index.Index;
+import io.varve.timeline.index.PackedCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.varve.base.Mappers;
@@ -23,12 +25,11 @@ public final class Packing {
   private static final int TYPICAL_SEGMENT_BYTES = 192;
   private static final List<Entry.Source> SOURCES = List.of(Entry.Source.values());
 
-  private static final String WITHOUT_TOTALS = "withoutTotals";
   private static final byte[] NO_BYTES = {};
 
   /** Leaves out segments' column totals, which only the catalog reads. */
   static final ObjectWriter FOR_READERS =
-      Mappers.BINARY.writer().withAttribute(WITHOUT_TOTALS, true);
+      Mappers.BINARY.writer().withAttribute(PackedCodec.Omit.EXTRAS, true);
 
   private Packing() {}
 
@@ -49,7 +50,7 @@ public final class Packing {
       Wire.writeSignedVarLong(out, summary.maxTime());
       Wire.writeSignedVarLong(out, summary.keyColumn());
       out.writeLong(summary.slots()).writeInt(summary.layout());
-      boolean forReaders = context.getAttribute(WITHOUT_TOTALS) != null;
+      boolean forReaders = context.getAttribute(PackedCodec.Omit.EXTRAS) != null;
       Wire.writeBytes(out, forReaders ? NO_BYTES : summary.packedTotals());
       boolean ranged = summary.tailBytes() > 0;
       if (ranged || segment.file().checksum() != FileRef.NO_CHECKSUM) {
@@ -106,6 +107,21 @@ public final class Packing {
               nextLong(from));
       endArray(from, context);
       return entry;
+    }
+  }
+
+  static final class EntriesReader extends ValueDeserializer<List<Entry>> {
+    @Override
+    public List<Entry> deserialize(JsonParser from, DeserializationContext context) {
+      return Index.ofParts(Entry.ORDER, PackedCodec.read(from, context, EntryPacker.INSTANCE, Entry.class));
+    }
+  }
+
+  static final class SegmentsReader extends ValueDeserializer<List<StoredSegment>> {
+    @Override
+    public List<StoredSegment> deserialize(JsonParser from, DeserializationContext context) {
+      var parts = PackedCodec.read(from, context, SegmentPacker.INSTANCE, StoredSegment.class);
+      return parts.size() == 1 ? parts.getFirst() : parts.stream().flatMap(List::stream).toList();
     }
   }
 

@@ -1,5 +1,9 @@
 package io.varve.timeline;
 
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
+import io.varve.timeline.index.PackedCodec;
+import io.varve.timeline.index.PackedList;
 import io.varve.base.Interval;
 import io.varve.segment.rollup.RollupShape;
 import java.util.HashMap;
@@ -53,9 +57,13 @@ public record StoredRollup(
    * whose readers read it: those of its keys, or any one slot if the shape lacks the key. If the
    * shape has a key of its own, the summary names that column, and the slots of its values.
    */
-  public record Layer(Shape shape, List<StoredSegment> files) {
+  public record Layer(Shape shape, @JsonSerialize(using = PackedCodec.Writer.class) @JsonDeserialize(using = Packing.SegmentsReader.class) List<StoredSegment> files) {
+    public Layer {
+      files = PackedList.of(SegmentPacker.INSTANCE, files);
+    }
+
     public long rows() {
-      return files.stream().mapToLong(file -> file.summary().rows()).sum();
+      return SegmentPacker.rowsIn(files);
     }
   }
 

@@ -61,14 +61,7 @@ public sealed interface ScanReply {
 
   /** The coverage that a reply must show for a bucket. */
   static long coverageOf(Bucket bucket) {
-    long coverage = 0;
-    for (Entry entry : bucket.committed()) {
-      coverage += coverageOf(entry.origin());
-    }
-    for (Entry entry : bucket.pending()) {
-      coverage += coverageOf(entry.origin());
-    }
-    return coverage;
+    return bucket.sumOverOrigins(ScanReply::coverageOf);
   }
 
   static void write(ScanReply reply, ByteBuf out) {

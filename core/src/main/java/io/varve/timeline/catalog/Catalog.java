@@ -248,6 +248,7 @@ public final class Catalog {
     files.dropEndedPins();
     more |= files.sweep(FILES_SWEPT_A_TICK);
     more |= files.forgetDeleted(FILES_SWEPT_A_TICK);
+    state.files.references.pack();
     return new Outcome.Ticked(more);
   }
 

@@ -314,6 +314,11 @@ public final class CatalogImage {
     return upload != null && !state.files.references.has(upload);
   }
 
+  /** How many objects are referred to, or were lately. */
+  public int objects() {
+    return state.files.references.size();
+  }
+
   /** The commits of the backups whose files are kept, oldest first. */
   public List<Long> backups() {
     return state.files.backups.stream().map(FileBook.Hold::commit).toList();

@@ -1,5 +1,10 @@
 package io.varve.timeline.catalog;
 
+import tools.jackson.databind.annotation.JsonSerialize;
+import io.varve.timeline.index.PackedCodec;
+import io.varve.timeline.index.Packer;
+import it.unimi.dsi.fastutil.HashCommon;
+import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.Packing;
@@ -30,7 +35,7 @@ final class FileBook {
           (file, key) ->
               file.session() != key.session()
                   ? Long.compare(file.session(), key.session())
-                  : Long.compare(file.number(), key.number()));
+                  : Long.compare(file.number(), key.number()), ReferencesPacker.INSTANCE);
   private static final Order<Place, Hidden> HIDDEN =
       new Order<>(
           Hidden::place,
@@ -45,6 +50,44 @@ final class FileBook {
   record References(long session, long number, int count) {
     ObjectKeys.Upload upload() {
       return new ObjectKeys.Upload(session, number);
+    }
+  }
+
+  private enum ReferencesPacker implements Packer<References> {
+    INSTANCE;
+
+    @Override
+    public boolean settled(References file) {
+      return true;
+    }
+
+    @Override
+    public long[] numbersOf(References file) {
+      return new long[] {file.session(), file.number(), file.count()};
+    }
+
+    @Override
+    public References valueOf(long[] numbers, byte[] extra) {
+      return new References(numbers[0], numbers[1], (int) numbers[2]);
+    }
+
+    @Override
+    public long fingerprintOf(References file) {
+      long upload = HashCommon.murmurHash3(HashCommon.murmurHash3(file.session()) + file.number());
+      return HashCommon.murmurHash3(upload + file.count());
+    }
+  }
+
+  /** All the references, as a snapshot holds them. */
+  @JsonDeserialize(using = AllReferencesReader.class)
+  record AllReferences(
+      @JsonValue @JsonSerialize(using = PackedCodec.RepackingWriter.class) Index<ObjectKeys.Upload, References> index) {}
+
+  static final class AllReferencesReader extends ValueDeserializer<AllReferences> {
+    @Override
+    public AllReferences deserialize(JsonParser from, DeserializationContext context) {
+      return new AllReferences(
+          Index.ofParts(REFERENCES, PackedCodec.read(from, context, ReferencesPacker.INSTANCE, References.class)));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.index.PackedCodec;
 import io.varve.base.Mappers;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Delta;
@@ -67,6 +68,7 @@ final class StateCodec {
     try (JsonGenerator generator =
         Mappers.BINARY
             .writer(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+            .withAttribute(PackedCodec.Omit.VALUES, true)
             .createGenerator(new CheckedOutputStream(OutputStream.nullOutputStream(), checksum))) {
       generator.writeStartArray();
       transfer(state, new Writing(generator));
@@ -154,7 +156,7 @@ final class StateCodec {
   }
 
   private static void transferFiles(FileBook files, Channel channel) {
-    files.references = channel.index(files.references, FileBook.References.class);
+    files.references = channel.value(new FileBook.AllReferences(files.references), FileBook.AllReferences.class).index();
     files.hidden = channel.index(files.hidden, FileBook.Hidden.class);
     files.condemned = channel.index(files.condemned, FileBook.Doomed.class);
     files.floors = channel.index(files.floors, FileBook.Floor.class);

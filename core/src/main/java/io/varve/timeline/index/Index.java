@@ -1,5 +1,7 @@
 package io.varve.timeline.index;
 
+import java.util.ArrayList;
+import java.util.function.Predicate;
 import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>All metadata lives in these. So a snapshot is a reference, a refused command is undone by
  * dropping its copies, and a delta is found by skipping what two versions share.
+ *
+ * <p>If its order has a {@link Packer}, leaves of settled elements are kept as bytes. Such an
+ * element is a new object each time that it is read.
  */
 @SuppressWarnings("ReferenceEquality") // Sharing is told by identity.
 public final class Index<K, V> extends AbstractList<V> implements RandomAccess {
@@ -46,7 +51,53 @@ public final class Index<K, V> extends AbstractList<V> implements RandomAccess {
     }
     Object[] elements = values.toArray();
     Arrays.sort(elements, (a, b) -> order.compare((V) a, order.keyOf((V) b)));
-    return new Index<>(order, IndexNode.over(elements));
+    return new Index<>(order, IndexNode.over(IndexNode.leavesOf(elements, settledIn(order)))).pack();
+  }
+
+  /** The elements of some lists, which are sorted already. Packed ones are shared. */
+  public static <K, V> Index<K, V> ofParts(Order<K, V> order, List<List<V>> parts) {
+    List<IndexNode> leaves = new ArrayList<>();
+    for (List<V> part : parts) {
+      if (part instanceof PackedList<V> packed) {
+        leaves.add(new IndexNode(packed));
+      } else {
+        leaves.addAll(IndexNode.leavesOf(part.toArray(), settledIn(order)));
+      }
+    }
+    return new Index<>(order, IndexNode.over(leaves)).pack();
+  }
+
+  /** Its elements as they are kept, in lists of which some may be {@link PackedList packed}. */
+  @SuppressWarnings("unchecked") // Leaves hold nothing else.
+  public List<List<V>> parts() {
+    List<List<V>> parts = new ArrayList<>();
+    root.forEachLeaf(leaf -> parts.add((List<V>) leaf.itemList()));
+    return parts;
+  }
+
+  /**
+   * Packs in place the leaves that changes have left unpacked, in time proportional to those. Call
+   * it after a batch of changes.
+   */
+  public Index<K, V> pack() {
+    if (order.packer() != null) {
+      root.pack(packerOf(order));
+    }
+    return this;
+  }
+
+  /** The sum of its elements' fingerprints, in time proportional to those that are new. */
+  long fingerprint() {
+    return root.fingerprint(packerOf(order));
+  }
+
+  @SuppressWarnings("unchecked") // It is given only elements.
+  private static Packer<Object> packerOf(Order<?, ?> order) {
+    return (Packer<Object>) Objects.requireNonNull(order.packer());
+  }
+
+  private static Predicate<Object> settledIn(Order<?, ?> order) {
+    return order.packer() == null ? _ -> false : packerOf(order)::settled;
   }
 
   /**
@@ -56,9 +107,10 @@ public final class Index<K, V> extends AbstractList<V> implements RandomAccess {
     if (later.isEmpty()) {
       return this;
     }
-    Object[] elements = Arrays.copyOf(toArray(), size() + later.size());
-    System.arraycopy(later.toArray(), 0, elements, size(), later.size());
-    return new Index<>(order, IndexNode.over(elements));
+    List<IndexNode> leaves = new ArrayList<>();
+    root.forEachLeaf(leaves::add);
+    leaves.addAll(IndexNode.leavesOf(later.toArray(), settledIn(order)));
+    return new Index<>(order, IndexNode.over(leaves));
   }
 
   @Override
@@ -93,7 +145,7 @@ public final class Index<K, V> extends AbstractList<V> implements RandomAccess {
       node = node.child(childFor(node, key));
     }
     int at = search(node, key);
-    return at < 0 ? null : element(node.items[at]);
+    return at < 0 ? null : element(node.item(at));
   }
 
   public boolean has(K key) {
@@ -121,44 +173,55 @@ public final class Index<K, V> extends AbstractList<V> implements RandomAccess {
 
   /** A copy that holds this element, in place of any other with its key. */
   public Index<K, V> with(V value) {
-    return new Index<>(order, change(root, order.keyOf(value), value).asRoot());
+    return new Index<>(order, change(root, order.keyOf(value), value).asRoot(settledIn(order)));
   }
 
   public Index<K, V> without(K key) {
     IndexNode changed = change(root, key, null);
-    return changed == root ? this : new Index<>(order, changed.asRoot());
+    return changed == root ? this : new Index<>(order, changed.asRoot(settledIn(order)));
   }
 
   public Order<K, V> order() {
     return order;
   }
 
-  /** Reports, in key order, the elements that are not the same object in both versions. */
+  /** Reports, in key order, the elements that are not the same object in both versions. Where elements may be packed, equal ones count as the same. */
   public void compareWith(Index<K, V> after, Differences<V> differences) {
     if (root == after.root) {
       return;
     }
-    Deque<Object> olds = new ArrayDeque<>(List.of(root));
-    Deque<Object> news = new ArrayDeque<>(List.of(after.root));
+    Deque<Object> olds = new ArrayDeque<>(isEmpty() ? List.of() : List.of(root));
+    Deque<Object> news = new ArrayDeque<>(after.isEmpty() ? List.of() : List.of(after.root));
     while (!olds.isEmpty() || !news.isEmpty()) {
       Object older = olds.peek();
       Object newer = news.peek();
       if (older == newer) {
         olds.pop();
         news.pop();
-      } else if (older instanceof IndexNode || newer instanceof IndexNode) {
-        Deque<Object> larger = sizeOf(older) >= sizeOf(newer) ? olds : news;
-        Object[] items = ((IndexNode) larger.pop()).items;
+        continue;
+      }
+      // What starts first is opened first, since the other may yet prove to be shared.
+      int side = older == null ? 1 : newer == null ? -1 : compareFirsts(older, newer);
+      Deque<Object> next = side < 0 || (side == 0 && sizeOf(older) >= sizeOf(newer)) ? olds : news;
+      if (next.peek() instanceof IndexNode) {
+        Object[] items = ((IndexNode) next.pop()).items();
         for (int i = items.length - 1; i >= 0; i--) {
-          larger.push(items[i]);
+          next.push(items[i]);
         }
       } else {
-        int side =
-            older == null ? 1 : newer == null ? -1 : compare(older, order.keyOf(element(newer)));
-        differences.accept(
-            side <= 0 ? element(olds.pop()) : null, side >= 0 ? element(news.pop()) : null);
+        V lost = side <= 0 ? element(olds.pop()) : null;
+        V gained = side >= 0 ? element(news.pop()) : null;
+        if (order.packer() == null || !Objects.equals(lost, gained)) {
+          differences.accept(lost, gained);
+        }
       }
     }
+  }
+
+  private int compareFirsts(Object one, Object other) {
+    Object first = IndexNode.firstOf(one);
+    Object second = IndexNode.firstOf(other);
+    return first == second ? 0 : compare(first, order.keyOf(element(second)));
   }
 
   private static int sizeOf(@Nullable Object item) {
@@ -169,11 +232,15 @@ public final class Index<K, V> extends AbstractList<V> implements RandomAccess {
     if (!node.leaf) {
       int at = childFor(node, key);
       IndexNode child = change(node.child(at), key, value);
-      return child == node.child(at) ? node : node.withChild(at, child);
+      return child == node.child(at) ? node : node.withChild(at, child, settledIn(order));
     }
     int at = search(node, key);
     if (value == null) {
       return at < 0 ? node : node.splice(at, 1);
+    }
+    if (-at - 1 == node.size && node.isPacked() && !settledIn(order).test(value)) {
+      // What comes and goes gets a leaf of its own, so that the packed one can stay as it is.
+      return IndexNode.over(List.of(node, new IndexNode(new Object[] {value}, true)));
     }
     return at < 0 ? node.splice(-at - 1, 0, value) : node.splice(at, 1, value);
   }
@@ -186,10 +253,10 @@ public final class Index<K, V> extends AbstractList<V> implements RandomAccess {
   /** Searches a node's items by their lowest keys, and answers as {@code Arrays.binarySearch}. */
   private int search(IndexNode node, K key) {
     int low = 0;
-    int high = node.items.length - 1;
+    int high = node.width() - 1;
     while (low <= high) {
       int middle = (low + high) >>> 1;
-      Object item = node.items[middle];
+      Object item = node.item(middle);
       int side = compare(node.leaf ? item : IndexNode.firstOf(item), key);
       if (side == 0) {
         return middle;
@@ -215,7 +282,7 @@ public final class Index<K, V> extends AbstractList<V> implements RandomAccess {
   private final class Cursor implements Iterator<V> {
     private final int end;
     private int rank;
-    private Object[] leaf = IndexNode.EMPTY.items;
+    private IndexNode leaf = IndexNode.EMPTY;
     private int inLeaf;
 
     Cursor(int rank, int end) {
@@ -233,7 +300,7 @@ public final class Index<K, V> extends AbstractList<V> implements RandomAccess {
       if (rank >= end) {
         throw new NoSuchElementException();
       }
-      if (inLeaf == leaf.length) {
+      if (inLeaf == leaf.size) {
         IndexNode node = root;
         inLeaf = rank;
         while (!node.leaf) {
@@ -241,10 +308,10 @@ public final class Index<K, V> extends AbstractList<V> implements RandomAccess {
           inLeaf -= node.elementsBefore(child);
           node = node.child(child);
         }
-        leaf = node.items;
+        leaf = node;
       }
       rank++;
-      return element(leaf[inLeaf++]);
+      return element(leaf.item(inLeaf++));
     }
   }
 
