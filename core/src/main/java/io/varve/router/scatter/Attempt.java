@@ -1,5 +1,7 @@
 package io.varve.router.scatter;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.varve.base.ErrorCode;
@@ -38,6 +40,9 @@ final class Attempt implements Round.Requests {
 
   /** Settled at the start: a store that gives a slot up meanwhile should say so, not scan files. */
   private final List<Leg> adHoc;
+
+  /** For each of those, the coverage of what its view left out. */
+  private final Map<Leg, Long> unsent = new ConcurrentHashMap<>(0);
 
   private final Limits limits;
   private final long firstSentAtNanos;
@@ -92,7 +97,10 @@ final class Attempt implements Round.Requests {
 
   @Override
   public CompletableFuture<ScanReply> send(Leg leg, Consumer<StoreLink> whenSilent) {
-    ScanRequest.View view = adHoc.contains(leg) ? plan.view() : null;
+    ScanRequest.View view = adHoc.contains(leg) ? plan.view(leg) : null;
+    if (view != null) {
+      unsent.put(leg, plan.coverageOutside(view));
+    }
     var request = new ScanRequest(plan.query(), plan.shardsOf(leg), want, view);
     return leg.store()
         .scan(request, plan.flow(), firstSentAtNanos, plan.deadlineNanos(), whenSilent);
@@ -109,7 +117,7 @@ final class Attempt implements Round.Requests {
     if (!(reply instanceof Scanned scan)) {
       return new Setback.Unheld(store);
     }
-    if (scan.coverage() != plan.coverage(scan.partial())) {
+    if (scan.coverage() + unsent.getOrDefault(leg, 0L) != plan.coverage(scan.partial())) {
       return new Setback.Failed(store, wrongCoverage(store));
     }
     if (scan.partial() && hasWholeCopy(leg)) {
