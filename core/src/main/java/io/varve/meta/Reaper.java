@@ -8,7 +8,6 @@ import io.varve.meta.log.Log;
 import io.varve.objects.ObjectStore;
 import io.varve.objects.ObjectStore.ObjectInfo;
 import io.varve.timeline.Job;
-import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command;
 import java.time.Duration;
@@ -47,7 +46,9 @@ final class Reaper {
   private final Loop loop;
   private final Deletions deletions;
   private final UnfinishedUploads unfinished;
+  private final Unaccounted unaccounted;
   private @Nullable Sweep sweep;
+  private long turn;
   private long listAfterNanos;
   private boolean warnedOfUploads;
 
@@ -57,7 +58,10 @@ final class Reaper {
     this.loop = loop;
     this.deletions = new Deletions(leader, objects);
     this.unfinished = new UnfinishedUploads(objects, loop);
+    this.unaccounted = new Unaccounted(objects, leader::image);
     this.listAfterNanos = loop.nanos();
+    // Replicas that often restart must not always begin with the same names.
+    this.turn = loop.wallMillis() / LIST_EVERY.toMillis();
   }
 
   void start() {
@@ -75,7 +79,7 @@ final class Reaper {
   private void reap() {
     if (loop.nanos() - listAfterNanos >= 0) {
       listAfterNanos = loop.nanos() + LIST_EVERY.toNanos();
-      condemnOrphans(ORPHAN_AGE);
+      condemnOrphans(unaccounted.inTurn(turn++), ORPHAN_AGE);
       abortAbandonedUploads();
     }
     deletions.run();
@@ -122,7 +126,7 @@ final class Reaper {
         return false;
       }
       if (orphans == null) {
-        orphans = condemnOrphans(PATIENCE_OF_ERASURE);
+        orphans = condemnOrphans(unaccounted.all(), PATIENCE_OF_ERASURE);
         listedNanos = loop.nanos();
       }
       orphans = orphans.stream().filter(leader.image()::unaccounted).toList();
@@ -172,16 +176,12 @@ final class Reaper {
   }
 
   /** Returns the keys of those that are younger. */
-  private List<String> condemnOrphans(Duration age) {
+  private List<String> condemnOrphans(List<ObjectInfo> uploads, Duration age) {
     Instant horizon = Instant.ofEpochMilli(loop.wallMillis()).minus(age);
-    List<ObjectInfo> uploads = objects.list(ObjectKeys.PREFIX);
-    CatalogImage image = leader.image();
     List<String> old = new ArrayList<>();
     List<String> young = new ArrayList<>();
     for (ObjectInfo upload : uploads) {
-      if (image.unaccounted(upload.key())) {
-        (upload.modified().isBefore(horizon) ? old : young).add(upload.key());
-      }
+      (upload.modified().isBefore(horizon) ? old : young).add(upload.key());
     }
     condemn(old);
     Probes.deleteBefore(objects, horizon);

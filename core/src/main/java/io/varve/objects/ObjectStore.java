@@ -91,6 +91,11 @@ public interface ObjectStore {
   /** Every object whose key starts with {@code prefix}, in key order. */
   List<ObjectInfo> list(String prefix);
 
+  /** Whether {@link #list} takes a prefix that ends inside a name, and costs only what it finds. */
+  default boolean listsPartsOfFolders() {
+    return false;
+  }
+
   /** At least those whose keys start with {@code prefix}. */
   default List<Unfinished> unfinished(String prefix) {
     return List.of();

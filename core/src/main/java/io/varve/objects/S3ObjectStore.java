@@ -208,6 +208,12 @@ final class S3ObjectStore implements ObjectStore {
     }
   }
 
+  /** S3 Express does not. */
+  @Override
+  public boolean listsPartsOfFolders() {
+    return !bucket.endsWith("--x-s3");
+  }
+
   @Override
   public void delete(String key) {
     call(

@@ -120,6 +120,11 @@ public final class MeteredObjects implements ObjectStore {
   }
 
   @Override
+  public boolean listsPartsOfFolders() {
+    return objects.listsPartsOfFolders();
+  }
+
+  @Override
   public void delete(String key) {
     run(deletes, () -> objects.delete(key));
   }
