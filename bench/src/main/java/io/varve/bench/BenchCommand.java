@@ -1,6 +1,5 @@
 package io.varve.bench;
 
-import io.varve.bench.meta.YearsCommand;
 import static java.util.Objects.requireNonNullElse;
 
 import io.varve.base.Mappers;
@@ -11,6 +10,7 @@ import io.varve.bench.load.Sender;
 import io.varve.bench.load.Target;
 import io.varve.bench.load.VarveTarget;
 import io.varve.bench.meta.MetadataCommand;
+import io.varve.bench.meta.YearsCommand;
 import io.varve.bench.month.RepeatedHour;
 import io.varve.bench.report.Report;
 import io.varve.bench.report.ReportText;
@@ -50,7 +50,8 @@ import picocli.CommandLine.Spec;
     name = "bench",
     subcommands = {
       DuckDbCommand.class,
-      MetadataCommand.class, YearsCommand.class,
+      MetadataCommand.class,
+      YearsCommand.class,
       IdleCommand.class,
       HourCommand.class
     },

@@ -10,7 +10,9 @@ import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Finds the uploads that the catalog does not know of, without holding a list of all the others. */
+/**
+ * Finds the uploads that the catalog does not know of, without holding a list of all the others.
+ */
 record Unaccounted(ObjectStore objects, Supplier<CatalogImage> catalog) {
   /** About how many objects a turn lists, unless one slice has more. */
   private static final int OBJECTS_A_TURN = 20_000;
@@ -27,9 +29,11 @@ record Unaccounted(ObjectStore objects, Supplier<CatalogImage> catalog) {
       return all();
     }
     int slices = ObjectKeys.SLICES.size();
-    long each = Math.ceilDiv(slices * OBJECTS_A_TURN, Math.max(OBJECTS_A_TURN, catalog.get().objects()));
+    long each =
+        Math.ceilDiv(slices * OBJECTS_A_TURN, Math.max(OBJECTS_A_TURN, catalog.get().objects()));
     return underEach(
-        LongStream.range(turn * each, (turn + 1) * each).mapToObj(n -> ObjectKeys.SLICES.get(Math.floorMod(n, slices))));
+        LongStream.range(turn * each, (turn + 1) * each)
+            .mapToObj(n -> ObjectKeys.SLICES.get(Math.floorMod(n, slices))));
   }
 
   private boolean listsAllAtOnce() {
@@ -37,7 +41,10 @@ record Unaccounted(ObjectStore objects, Supplier<CatalogImage> catalog) {
   }
 
   private List<ObjectInfo> underEach(Stream<String> prefixes) {
-    return prefixes.gather(Gatherers.mapConcurrent(PARALLEL_LISTINGS, this::under)).flatMap(List::stream).toList();
+    return prefixes
+        .gather(Gatherers.mapConcurrent(PARALLEL_LISTINGS, this::under))
+        .flatMap(List::stream)
+        .toList();
   }
 
   private List<ObjectInfo> under(String prefix) {

@@ -14,6 +14,7 @@ import io.varve.timeline.FileRef;
 import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.catalog.NeededFile;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
@@ -22,8 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * @param readContents whether to download each file, or only compare sizes with a listing
  */
 public record Verify(ObjectStore objects, boolean readContents) {
-  private static final int PARALLEL_READS = 8;
-
   /** A file that can't be read as metadata describes it. */
   public record Fault(NeededFile needed, String cause) {
     public FileRef file() {
@@ -61,8 +60,19 @@ public record Verify(ObjectStore objects, boolean readContents) {
    * @param later says what is needed then
    */
   public Report run(List<NeededFile> needed, Supplier<List<NeededFile>> later) {
+    return run(needed, later, 0, 1);
+  }
+
+  /** Checks one of so many parts, counted from 0. An object is in the same part in every run. */
+  public Report run(
+      List<NeededFile> needed, Supplier<List<NeededFile>> later, int part, int parts) {
     Map<String, Long> sizes = sizes();
-    List<Fault> faults = faultsOf(needed, Set.of(), sizes);
+    List<NeededFile> own =
+        needed.stream()
+            .filter(each ->
+                Math.floorMod(HashCommon.murmurHash3(each.file().key().hashCode()), parts) == part)
+            .toList();
+    List<Fault> faults = faultsOf(own, Set.of(), sizes);
     if (!faults.isEmpty()) {
       Set<FileRef> named = later.get().stream().map(NeededFile::file).collect(toSet());
       faults = faults.stream().filter(fault -> named.contains(fault.file())).toList();
@@ -86,9 +96,11 @@ public record Verify(ObjectStore objects, boolean readContents) {
   private List<Fault> faultsOf(
       List<NeededFile> needed, Set<String> condemned, Map<String, Long> sizes) {
     Set<FileRef> seen = new HashSet<>();
-    return needed.stream()
-        .filter(each -> seen.add(each.file()))
-        .gather(Gatherers.mapConcurrent(PARALLEL_READS, each -> check(each, condemned, sizes)))
+    List<NeededFile> files = needed.stream().filter(each -> seen.add(each.file())).toList();
+    Function<NeededFile, Optional<Fault>> check = each -> check(each, condemned, sizes);
+    return (readContents
+            ? ManyFiles.onEach("Read", files, check).stream()
+            : files.stream().map(check))
         .flatMap(Optional::stream)
         .toList();
   }

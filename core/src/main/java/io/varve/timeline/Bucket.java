@@ -1,21 +1,21 @@
 package io.varve.timeline;
 
-import tools.jackson.databind.annotation.JsonDeserialize;
-import tools.jackson.databind.annotation.JsonSerialize;
-import io.varve.timeline.index.PackedCodec;
-import java.util.function.LongUnaryOperator;
-import io.varve.schema.Slots;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.varve.schema.Slots;
 import io.varve.timeline.index.Index;
 import io.varve.timeline.index.Order;
+import io.varve.timeline.index.PackedCodec;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /**
  * The visible version of one {@code segmentGranularity} interval.
@@ -31,7 +31,9 @@ public record Bucket(
     long start,
     long version,
     long parentVersion,
-    @JsonSerialize(using = PackedCodec.Writer.class) @JsonDeserialize(using = Packing.EntriesReader.class) List<Entry> committed,
+    @JsonSerialize(using = PackedCodec.Writer.class)
+        @JsonDeserialize(using = Packing.EntriesReader.class)
+        List<Entry> committed,
     List<Entry> pending,
     long undoCut) {
   public static final Order<Long, Bucket> ORDER = Order.byLong(Bucket::start);

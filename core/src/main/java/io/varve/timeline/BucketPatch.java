@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How a bucket differs from its earlier self. If a replace committed in between, both ends first
- * work out that switch from the lock, so no output or carried entry is sent again. Both ends also {@link Index#pack pack} what has changed.
+ * work out that switch from the lock, so no output or carried entry is sent again. Both ends also
+ * {@link Index#pack pack} what has changed.
  *
  * @param pendingAnew whether {@code pending} starts from nothing, which is shorter once most of the
  *     pending entries have gone

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.annotation.JsonDeserialize;
 
 /**
- * One origin's place in a bucket. An upgrade leaves it as it is: the bucket that holds it gives
- * it its id and parent ({@link Bucket#idOf}, {@link Bucket#parentOf}).
+ * One origin's place in a bucket. An upgrade leaves it as it is: the bucket that holds it gives it
+ * its id and parent ({@link Bucket#idOf}, {@link Bucket#parentOf}).
  *
  * @param origin the identity of these rows, for life
  * @param firstVersion the bucket's version when the origin entered it
@@ -37,7 +37,8 @@ public record Entry(
           (entry, key) ->
               entry.lastCommit != key.lastCommit
                   ? Long.compare(entry.lastCommit, key.lastCommit)
-                  : Long.compare(entry.origin, key.origin), EntryPacker.INSTANCE);
+                  : Long.compare(entry.origin, key.origin),
+          EntryPacker.INSTANCE);
 
   /** What made an origin. */
   @JsonFormat(shape = JsonFormat.Shape.NUMBER)

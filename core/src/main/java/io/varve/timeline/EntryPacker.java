@@ -8,15 +8,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Packs committed entries: their own numbers, and then those of {@link SegmentPacker}. */
-enum EntryPacker implements Packer<Entry> {
-  INSTANCE;
+final class EntryPacker implements Packer<Entry> {
+  static final EntryPacker INSTANCE = new EntryPacker();
 
   private static final int OWN = 6;
   private static final List<Entry.Source> SOURCES = List.of(Entry.Source.values());
 
   /** An entry's origin, without unpacking it. */
   static long originIn(List<Entry> part, int row) {
-    return part instanceof PackedList<Entry> packed ? packed.number(row, 0) : part.get(row).origin();
+    return part instanceof PackedList<Entry> packed
+        ? packed.number(row, 0)
+        : part.get(row).origin();
   }
 
   /** The slots of a key column in which an entry may have rows, without unpacking it. */
@@ -25,7 +27,8 @@ enum EntryPacker implements Packer<Entry> {
       return part.get(row).stored().summary().slotsBy(keyColumn);
     }
     return keyColumn >= 0 && packed.number(row, OWN + SegmentPacker.KEY_COLUMN) == keyColumn
-        ? packed.number(row, OWN + SegmentPacker.SLOTS_FROM_FIRST) << packed.number(row, OWN + SegmentPacker.FIRST_SLOT)
+        ? packed.number(row, OWN + SegmentPacker.SLOTS_FROM_FIRST)
+            << packed.number(row, OWN + SegmentPacker.FIRST_SLOT)
         : Slots.ALL;
   }
 
@@ -50,7 +53,12 @@ enum EntryPacker implements Packer<Entry> {
 
   private static long[] ownOf(Entry entry) {
     return new long[] {
-      entry.origin(), entry.firstVersion(), SOURCES.indexOf(entry.source()), entry.owner(), entry.firstCommit(), entry.lastCommit()
+      entry.origin(),
+      entry.firstVersion(),
+      SOURCES.indexOf(entry.source()),
+      entry.owner(),
+      entry.firstCommit(),
+      entry.lastCommit()
     };
   }
 
@@ -61,13 +69,15 @@ enum EntryPacker implements Packer<Entry> {
 
   @Override
   public Entry valueOf(long[] n, byte[] totals) {
-    StoredSegment data = SegmentPacker.INSTANCE.valueOf(Arrays.copyOfRange(n, OWN, n.length), totals);
+    StoredSegment data =
+        SegmentPacker.INSTANCE.valueOf(Arrays.copyOfRange(n, OWN, n.length), totals);
     return new Entry(n[0], n[1], SOURCES.get((int) n[2]), n[3], data, n[4], n[5]);
   }
 
   @Override
   public long fingerprintOf(Entry entry) {
     StoredSegment data = entry.data();
-    return SegmentPacker.mix(data == null ? 0 : SegmentPacker.INSTANCE.fingerprintOf(data), ownOf(entry));
+    return SegmentPacker.mix(
+        data == null ? 0 : SegmentPacker.INSTANCE.fingerprintOf(data), ownOf(entry));
   }
 }

@@ -1,10 +1,10 @@
 package io.varve.timeline;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**

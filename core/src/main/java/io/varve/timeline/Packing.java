@@ -1,12 +1,12 @@
 package io.varve.timeline;
 
-import io.varve.timeline.index.Index;
-import io.varve.timeline.index.PackedCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.varve.base.Mappers;
 import io.varve.rpc.Wire;
 import io.varve.segment.SegmentSummary;
+import io.varve.timeline.index.Index;
+import io.varve.timeline.index.PackedCodec;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -113,7 +113,8 @@ public final class Packing {
   static final class EntriesReader extends ValueDeserializer<List<Entry>> {
     @Override
     public List<Entry> deserialize(JsonParser from, DeserializationContext context) {
-      return Index.ofParts(Entry.ORDER, PackedCodec.read(from, context, EntryPacker.INSTANCE, Entry.class));
+      return Index.ofParts(
+          Entry.ORDER, PackedCodec.read(from, context, EntryPacker.INSTANCE, Entry.class));
     }
   }
 

@@ -1,15 +1,18 @@
 package io.varve.timeline;
 
-import java.util.List;
-import java.util.stream.IntStream;
-import io.varve.timeline.index.PackedList;
 import io.varve.segment.SegmentSummary;
+import io.varve.timeline.index.PackedList;
 import io.varve.timeline.index.Packer;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Packs segments. Snapshots store these numbers, so new ones go at the end, and must be allowed to be missing. */
+/**
+ * Packs segments. Snapshots store these numbers, so new ones go at the end, and must be allowed to
+ * be missing.
+ */
 enum SegmentPacker implements Packer<StoredSegment> {
   INSTANCE;
 
@@ -69,12 +72,21 @@ enum SegmentPacker implements Packer<StoredSegment> {
     return new StoredSegment(
         new FileRef(ObjectKeys.of(n[3], n[4]), n[5], n[6], (int) n[7]),
         new SegmentSummary(
-            n[ROWS], n[9], n[10], (int) n[KEY_COLUMN], slots, (int) n[11], totals, (int) n[12], (int) n[13]));
+            n[ROWS],
+            n[9],
+            n[10],
+            (int) n[KEY_COLUMN],
+            slots,
+            (int) n[11],
+            totals,
+            (int) n[12],
+            (int) n[13]));
   }
 
   @Override
   public long fingerprintOf(StoredSegment segment) {
-    return mix(0, numbersOf(segment, segment.file().key().hashCode(), Arrays.hashCode(extraOf(segment))));
+    return mix(
+        0, numbersOf(segment, segment.file().key().hashCode(), Arrays.hashCode(extraOf(segment))));
   }
 
   static long mix(long seed, long[] numbers) {

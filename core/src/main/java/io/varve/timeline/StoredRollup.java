@@ -1,15 +1,15 @@
 package io.varve.timeline;
 
-import tools.jackson.databind.annotation.JsonDeserialize;
-import tools.jackson.databind.annotation.JsonSerialize;
-import io.varve.timeline.index.PackedCodec;
-import io.varve.timeline.index.PackedList;
 import io.varve.base.Interval;
 import io.varve.segment.rollup.RollupShape;
+import io.varve.timeline.index.PackedCodec;
+import io.varve.timeline.index.PackedList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /**
  * Pre-aggregates of all the rows that a span of buckets had at one commit, in files of their own.
@@ -57,7 +57,11 @@ public record StoredRollup(
    * whose readers read it: those of its keys, or any one slot if the shape lacks the key. If the
    * shape has a key of its own, the summary names that column, and the slots of its values.
    */
-  public record Layer(Shape shape, @JsonSerialize(using = PackedCodec.Writer.class) @JsonDeserialize(using = Packing.SegmentsReader.class) List<StoredSegment> files) {
+  public record Layer(
+      Shape shape,
+      @JsonSerialize(using = PackedCodec.Writer.class)
+          @JsonDeserialize(using = Packing.SegmentsReader.class)
+          List<StoredSegment> files) {
     public Layer {
       files = PackedList.of(SegmentPacker.INSTANCE, files);
     }

@@ -51,11 +51,13 @@ final class UnaccountedTest {
     }
 
     assertThat(found).isEqualTo(orphans);
-    assertThat(unaccounted.all().stream().map(ObjectInfo::key).sorted().toList()).isEqualTo(orphans.stream().sorted().toList());
+    assertThat(unaccounted.all().stream().map(ObjectInfo::key).sorted().toList())
+        .isEqualTo(orphans.stream().sorted().toList());
   }
 
   private List<String> upload(long session, long first, int count) {
-    List<String> keys = LongStream.range(first, first + count).mapToObj(n -> ObjectKeys.of(session, n)).toList();
+    List<String> keys =
+        LongStream.range(first, first + count).mapToObj(n -> ObjectKeys.of(session, n)).toList();
     keys.forEach(key -> objects.put(key, new byte[0]));
     return keys;
   }

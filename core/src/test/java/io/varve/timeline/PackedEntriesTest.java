@@ -17,7 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class PackedEntriesTest {
-  private static final Comparator<Entry> BY_KEY = Comparator.comparingLong(Entry::lastCommit).thenComparingLong(Entry::origin);
+  private static final Comparator<Entry> BY_KEY =
+      Comparator.comparingLong(Entry::lastCommit).thenComparingLong(Entry::origin);
 
   private final Random random = new Random(1);
   private long nextOrigin = 1;
@@ -39,11 +40,19 @@ final class PackedEntriesTest {
             random.nextInt(1, 1 << 16));
     String key = ObjectKeys.of(random.nextInt(1, 4), ObjectKeys.FIRST_NUMBER + nextOrigin);
     var file = new FileRef(key, random.nextInt(9), random.nextInt(1 << 24), random.nextInt());
-    return new Entry(nextOrigin++, 3, Entry.Source.MERGE, 4, new StoredSegment(file, summary), commit - 1, commit);
+    return new Entry(
+        nextOrigin++,
+        3,
+        Entry.Source.MERGE,
+        4,
+        new StoredSegment(file, summary),
+        commit - 1,
+        commit);
   }
 
   private Bucket settled(int entries) {
-    return new Bucket(0, 0, 0, LongStream.range(0, entries).mapToObj(_ -> entry(2, true)).toList(), List.of());
+    return new Bucket(
+        0, 0, 0, LongStream.range(0, entries).mapToObj(_ -> entry(2, true)).toList(), List.of());
   }
 
   @Test
@@ -68,7 +77,9 @@ final class PackedEntriesTest {
       bucket = bucket.with(entry(commit, false));
     }
 
-    assertThat(bucket.committedIndex().parts().get(1)).isSameAs(packed.get(1)).isInstanceOf(PackedList.class);
+    assertThat(bucket.committedIndex().parts().get(1))
+        .isSameAs(packed.get(1))
+        .isInstanceOf(PackedList.class);
   }
 
   @Test
@@ -81,7 +92,9 @@ final class PackedEntriesTest {
       int removed = random.nextInt(Math.min(model.size(), 200) + 1);
       int from = random.nextInt(model.size() - removed + 1);
       for (int i = 0; i < removed; i++) {
-        bucket = bucket.without(model.remove(commit % 3 == 0 ? random.nextInt(model.size()) : from).key());
+        bucket =
+            bucket.without(
+                model.remove(commit % 3 == 0 ? random.nextInt(model.size()) : from).key());
       }
       int added = random.nextInt(220);
       long place = random.nextBoolean() ? commit : random.nextLong(2, commit);
@@ -91,22 +104,34 @@ final class PackedEntriesTest {
         bucket = bucket.with(model.getLast());
       }
       model.sort(BY_KEY);
-      Index<Entry.Key, Entry> index = random.nextBoolean() ? bucket.committedIndex().pack() : bucket.committedIndex();
+      Index<Entry.Key, Entry> index =
+          random.nextBoolean() ? bucket.committedIndex().pack() : bucket.committedIndex();
       var patch = Patch.between(before.committedIndex(), index);
       follower = patch.applyTo(follower).pack();
-      Bucket read = Mappers.BINARY.readValue(Mappers.BINARY.writeValueAsBytes(bucket), Bucket.class);
+      Bucket read =
+          Mappers.BINARY.readValue(Mappers.BINARY.writeValueAsBytes(bucket), Bucket.class);
 
       assertThat(patch.removed()).hasSize(removed);
       assertThat(patch.put()).hasSize(added);
       assertThat(List.of(index, follower, read.committed())).allMatch(model::equals);
-      assertThat(digestOf(bucket.withEntries(follower, List.of()))).isEqualTo(digestOf(bucket)).isEqualTo(digestOf(read)).isNotEqualTo(digestOf(before));
-      assertThat(bucket.sumOverOrigins(origin -> origin)).isEqualTo(model.stream().mapToLong(Entry::origin).sum());
+      assertThat(digestOf(bucket.withEntries(follower, List.of())))
+          .isEqualTo(digestOf(bucket))
+          .isEqualTo(digestOf(read))
+          .isNotEqualTo(digestOf(before));
+      assertThat(bucket.sumOverOrigins(origin -> origin))
+          .isEqualTo(model.stream().mapToLong(Entry::origin).sum());
       assertThat(bucket.inSlots(2, 0xF0).committed())
-          .isEqualTo(model.stream().filter(each -> (each.stored().summary().slotsBy(2) & 0xF0) != 0).toList());
+          .isEqualTo(
+              model.stream()
+                  .filter(each -> (each.stored().summary().slotsBy(2) & 0xF0) != 0)
+                  .toList());
     }
   }
 
   private static byte[] digestOf(Bucket bucket) {
-    return Mappers.BINARY.writer().withAttribute(PackedCodec.Omit.VALUES, true).writeValueAsBytes(bucket);
+    return Mappers.BINARY
+        .writer()
+        .withAttribute(PackedCodec.Omit.VALUES, true)
+        .writeValueAsBytes(bucket);
   }
 }

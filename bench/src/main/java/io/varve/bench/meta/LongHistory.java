@@ -1,10 +1,5 @@
 package io.varve.bench.meta;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import org.jspecify.annotations.Nullable;
 import static io.varve.bench.meta.MetaUser.HOUR;
 import static io.varve.bench.meta.MetaUser.SCHEMA;
 import static io.varve.bench.meta.MetaUser.TABLE;
@@ -12,20 +7,25 @@ import static io.varve.bench.meta.MetaUser.request;
 
 import io.varve.base.Interval;
 import io.varve.schema.Slots;
+import io.varve.segment.RollupFile;
 import io.varve.segment.SegmentSummary;
 import io.varve.segment.rollup.Rollup;
-import io.varve.segment.RollupFile;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits days of about 1.08 billion rows an hour, with their rollups. Each segment has an object
@@ -39,7 +39,9 @@ final class LongHistory {
   private static final int SEGMENTS_A_RUN = 4 * Slots.COUNT;
   private static final int DAYS_AT_ONCE = 16;
   private static final List<StoredRollup.Shape> SHAPES =
-      IntStream.of(2, 3, 4).mapToObj(column -> new StoredRollup.Shape(HOUR, List.of(1, 0, column), List.of())).toList();
+      IntStream.of(2, 3, 4)
+          .mapToObj(column -> new StoredRollup.Shape(HOUR, List.of(1, 0, column), List.of()))
+          .toList();
 
   private final MetaUser user;
   private final long table;
@@ -55,7 +57,10 @@ final class LongHistory {
   }
 
   void load(int days) {
-    IntStream.range(0, days).boxed().gather(Gatherers.mapConcurrent(DAYS_AT_ONCE, this::loadDay)).forEach(_ -> {});
+    IntStream.range(0, days)
+        .boxed()
+        .gather(Gatherers.mapConcurrent(DAYS_AT_ONCE, this::loadDay))
+        .forEach(_ -> {});
   }
 
   private long loadDay(int day) {
@@ -71,10 +76,21 @@ final class LongHistory {
     for (int run = 0; run < RUNS_AN_HOUR; run++) {
       List<StoredSegment> all =
           IntStream.range(0, SEGMENTS_A_RUN)
-              .mapToObj(i -> segment(span, i * Slots.COUNT / SEGMENTS_A_RUN, ThreadLocalRandom.current().nextLong(1, 1_700_000), 0))
+              .mapToObj(i ->
+                  segment(
+                      span,
+                      i * Slots.COUNT / SEGMENTS_A_RUN,
+                      ThreadLocalRandom.current().nextLong(1, 1_700_000),
+                      0))
               .toList();
-      var push = new Command.Push(request(), TABLE, table, List.of(new Command.Batch(null, 0, 0, all)));
-      user.meta().submit(push, Outcome.Each.class).join().outcomes().getFirst().expect(Outcome.Pushed.class);
+      var push =
+          new Command.Push(request(), TABLE, table, List.of(new Command.Batch(null, 0, 0, all)));
+      user.meta()
+          .submit(push, Outcome.Each.class)
+          .join()
+          .outcomes()
+          .getFirst()
+          .expect(Outcome.Pushed.class);
       rows += all.stream().mapToLong(each -> each.summary().rows()).sum();
       segments.add(all.size());
     }
@@ -84,7 +100,8 @@ final class LongHistory {
 
   private void rollUp(Interval span, long rows) {
     long cut = user.run(new Command.BeginRollup(request(), TABLE, user.awaitSession(), span, 0));
-    List<StoredRollup.Layer> layers = SHAPES.stream().map(shape -> layer(shape, span, rows)).toList();
+    List<StoredRollup.Layer> layers =
+        SHAPES.stream().map(shape -> layer(shape, span, rows)).toList();
     user.run(new Command.StageRollup(request(), cut, layers));
     user.run(new Command.CommitRollup(request(), TABLE, cut, SHAPES));
     rollupFiles.add((long) SHAPES.size() * Slots.COUNT);
@@ -94,7 +111,9 @@ final class LongHistory {
     int counts = RollupFile.columnOf(shape.inSlots(Slots.ALL), Rollup.ROW_COUNT);
     return new StoredRollup.Layer(
         shape,
-        IntStream.range(0, Slots.COUNT).mapToObj(slot -> segment(span, slot, (rows + slot) / Slots.COUNT, counts)).toList());
+        IntStream.range(0, Slots.COUNT)
+            .mapToObj(slot -> segment(span, slot, (rows + slot) / Slots.COUNT, counts))
+            .toList());
   }
 
   /** The column {@code counts} adds up to its rows. */
@@ -115,15 +134,17 @@ final class LongHistory {
             LongStream.generate(() -> rows).limit(width).toArray(),
             sums);
     return new StoredSegment(
-        file(),
-        summary.withRanges(random.nextInt(), random.nextInt(1, 1 << 17)));
+        file(), summary.withRanges(random.nextInt(), random.nextInt(1, 1 << 17)));
   }
 
   private FileRef file() {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     String key = user.meta().session().nextObjectKey();
     try {
-      long length = objects == null ? random.nextLong(1, 1 << 25) : Files.size(Files.createFile(objects.resolve(key)));
+      long length =
+          objects == null
+              ? random.nextLong(1, 1 << 25)
+              : Files.size(Files.createFile(objects.resolve(key)));
       return new FileRef(key, 0, length, random.nextInt());
     } catch (IOException e) {
       throw new UncheckedIOException(e);

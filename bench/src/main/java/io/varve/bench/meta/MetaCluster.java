@@ -1,7 +1,5 @@
 package io.varve.bench.meta;
 
-import java.nio.charset.StandardCharsets;
-import java.util.function.Consumer;
 import io.varve.base.Mappers;
 import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
@@ -19,6 +17,7 @@ import io.varve.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -172,7 +172,10 @@ final class MetaCluster implements AutoCloseable {
     return names().stream().filter(other -> !other.equals(name)).toList();
   }
 
-  /** Starts a real router, gives its name once it serves a table from a current timeline, and kills it. */
+  /**
+   * Starts a real router, gives its name once it serves a table from a current timeline, and kills
+   * it.
+   */
   void startRouterUntilItServes(String table, Consumer<String> serving) {
     Member router = member("restarted", Role.ROUTER, Processes.freePorts(PORTS_A_NODE));
     write(Stream.concat(processes.file().nodes().stream(), Stream.of(router)).toList());
@@ -189,7 +192,10 @@ final class MetaCluster implements AutoCloseable {
       serving.accept(router.name());
     } finally {
       kill(router.name());
-      write(processes.file().nodes().stream().filter(node -> !node.name().equals(router.name())).toList());
+      write(
+          processes.file().nodes().stream()
+              .filter(node -> !node.name().equals(router.name()))
+              .toList());
     }
   }
 
@@ -198,7 +204,8 @@ final class MetaCluster implements AutoCloseable {
     String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
     try {
       Process process = new ProcessBuilder(jcmd, "" + pidOf(name), "GC.class_histogram").start();
-      String text = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
+      String text =
+          new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
       return Long.parseLong(text.substring(text.lastIndexOf(' ') + 1));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

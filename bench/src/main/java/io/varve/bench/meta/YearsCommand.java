@@ -1,6 +1,5 @@
 package io.varve.bench.meta;
 
-import io.varve.timeline.ObjectKeys;
 import static io.varve.bench.meta.MetaUser.TABLE;
 import static io.varve.bench.meta.MetaUser.request;
 import static io.varve.bench.meta.MetadataBench.print;
@@ -9,6 +8,7 @@ import static io.varve.bench.meta.MetadataBench.secondsOf;
 import io.varve.base.VarveException;
 import io.varve.bench.rig.Processes;
 import io.varve.cluster.node.Role;
+import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
@@ -44,7 +44,9 @@ public final class YearsCommand implements Callable<Integer> {
   @Option(names = "--seconds", description = "The length of each phase of commits.")
   int seconds = 10;
 
-  @Option(names = "--drill", description = "Make an empty object for each file, and time verify --quick and restore --to.")
+  @Option(
+      names = "--drill",
+      description = "Make an empty object for each file, and time verify --quick and restore --to.")
   boolean drill;
 
   @Option(names = "--in", description = "Where to make the run's folder, which a success deletes.")
@@ -85,10 +87,15 @@ public final class YearsCommand implements Callable<Integer> {
   private Appends appendsOf(MetaUser writer) {
     for (int i = 0; i < TASKS; i++) {
       String name = "stream" + i;
-      var spec = new StreamSpec(name, Map.of("bootstrap.servers", "unused"), "json", 1, StreamSpec.StartAt.EARLIEST);
+      var spec =
+          new StreamSpec(
+              name, Map.of("bootstrap.servers", "unused"), "json", 1, StreamSpec.StartAt.EARLIEST);
       long commit = writer.run(new Command.PutStream(request(), TABLE, name, spec));
       Task task = writer.awaitCommit(commit).requireTable(TABLE).tasksOf(name).getFirst();
-      writer.meta().submit(new Command.StartTask(task.id(), name, List.of(new Command.OffsetRange(0, 0)))).join();
+      writer
+          .meta()
+          .submit(new Command.StartTask(task.id(), name, List.of(new Command.OffsetRange(0, 0))))
+          .join();
     }
     return new Appends(
         writer.meta().latest().join().requireTable(TABLE).tasks().stream()
@@ -100,13 +107,22 @@ public final class YearsCommand implements Callable<Integer> {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     long start = System.nanoTime();
     Process process =
-        new ProcessBuilder(java, DRILL_HEAP, "-cp", System.getProperty("java.class.path"), "io.varve.cli.Main", command, option, "--dir=" + dir)
+        new ProcessBuilder(
+                java,
+                DRILL_HEAP,
+                "-cp",
+                System.getProperty("java.class.path"),
+                "io.varve.cli.Main",
+                command,
+                option,
+                "--dir=" + dir)
             .inheritIO()
             .start();
     if (process.onExit().join().exitValue() != 0) {
       throw new IllegalStateException(command + " failed");
     }
-    System.out.printf("%s takes %.0f s with %s%n", command, (System.nanoTime() - start) / 1e9, DRILL_HEAP);
+    System.out.printf(
+        "%s takes %.0f s with %s%n", command, (System.nanoTime() - start) / 1e9, DRILL_HEAP);
   }
 
   private void timeCommits(String history, Appends appends) {
@@ -126,13 +142,15 @@ public final class YearsCommand implements Callable<Integer> {
                   (System.nanoTime() - start) / 1e9, cluster.liveHeapBytes(router) >> 20));
     }
     String replica = cluster.awaitLeader();
-    System.out.printf("The leader has a live heap of %,d MiB%n", cluster.liveHeapBytes(replica) >> 20);
+    System.out.printf(
+        "The leader has a live heap of %,d MiB%n", cluster.liveHeapBytes(replica) >> 20);
     cluster.kill(replica);
     double restart =
         secondsOf(() -> {
           cluster.start(replica);
           cluster.awaitCommit(replica, commit);
         });
-    System.out.printf("It restarts in %.1f s, with %,d MiB%n", restart, cluster.liveHeapBytes(replica) >> 20);
+    System.out.printf(
+        "It restarts in %.1f s, with %,d MiB%n", restart, cluster.liveHeapBytes(replica) >> 20);
   }
 }

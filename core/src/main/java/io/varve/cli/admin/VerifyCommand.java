@@ -1,5 +1,6 @@
 package io.varve.cli.admin;
 
+import io.varve.base.VarveException;
 import io.varve.cluster.metadata.StoredImages;
 import io.varve.meta.Verify;
 import io.varve.meta.recovery.Inspection;
@@ -19,8 +20,17 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(names = "--quick", description = "Compare sizes only, and read no segment.")
   boolean quick;
 
+  @Option(names = "--parts", description = "Divide the files into so many parts, and check one.")
+  int parts = 1;
+
+  @Option(names = "--part", description = "The part to check, counted from 1.")
+  int part = 1;
+
   @Override
   public Integer call() {
+    if (part < 1 || part > parts) {
+      throw VarveException.badInput("--part must be from 1 to --parts");
+    }
     return target.connect((_, objects, metadata) -> {
       if (!metadata.status().quorum() && !metadata.patientStatus().quorum()) {
         System.out.println("No metadata quorum: checking the newest timeline that can be had.");
@@ -28,8 +38,15 @@ public final class VerifyCommand implements Callable<Integer> {
       Inspection found = Inspection.of(objects, metadata.timeline());
       Verify.Report report =
           new Verify(objects, !quick)
-              .run(found.files(), () -> Inspection.of(objects, metadata.timeline()).files());
+              .run(
+                  found.files(),
+                  () -> Inspection.of(objects, metadata.timeline()).files(),
+                  part - 1,
+                  parts);
       describe(found, report);
+      if (parts > 1) {
+        System.out.printf("Only part %d of %d of the files was checked%n", part, parts);
+      }
       found.problems().forEach(problem -> System.out.println("FAULT " + problem));
       report.faults().forEach(fault -> System.out.println("FAULT " + fault));
       int faults = found.problems().size() + report.faults().size();

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.varve.query.exec.ScanStats;
 import io.varve.rpc.Wire;
 import io.varve.timeline.Bucket;
-import io.varve.timeline.Entry;
 import io.varve.timeline.TaskCut;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;

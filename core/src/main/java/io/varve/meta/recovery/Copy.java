@@ -9,6 +9,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.StoredImages;
 import io.varve.cluster.node.Identity;
+import io.varve.meta.ManyFiles;
 import io.varve.meta.Verify;
 import io.varve.meta.log.Mark;
 import io.varve.meta.log.Witness;
@@ -25,15 +26,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Gatherers;
 
 /**
  * Makes a new cluster from a state and its files. The target holds no cluster until the last step,
  * and a second run goes on where the first one stopped.
  */
 record Copy(ObjectStore source, ObjectStore target) {
-  private static final int PARALLEL_COPIES = 8;
-
   /** Says whose files an unfinished copy has, since clusters name theirs alike. */
   private static final String ORIGIN = "meta/copy-of";
 
@@ -95,11 +93,12 @@ record Copy(ObjectStore source, ObjectStore target) {
   private void copyFiles(Set<String> keys) {
     Map<String, Long> copied =
         target.list(ObjectKeys.PREFIX).stream().collect(toMap(ObjectInfo::key, ObjectInfo::size));
-    source.list(ObjectKeys.PREFIX).stream()
-        .filter(each -> keys.contains(each.key()))
-        .filter(each -> copied.getOrDefault(each.key(), -1L) != each.size())
-        .gather(Gatherers.mapConcurrent(PARALLEL_COPIES, this::copy))
-        .forEach(_ -> {});
+    List<ObjectInfo> lacking =
+        source.list(ObjectKeys.PREFIX).stream()
+            .filter(each -> keys.contains(each.key()))
+            .filter(each -> copied.getOrDefault(each.key(), -1L) != each.size())
+            .toList();
+    ManyFiles.onEach("Copied", lacking, this::copy);
   }
 
   /** False if the object is gone. */

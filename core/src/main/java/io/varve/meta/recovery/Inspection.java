@@ -8,13 +8,16 @@ import io.varve.cluster.node.Identity;
 import io.varve.meta.Beginnings;
 import io.varve.meta.log.Mark;
 import io.varve.objects.ObjectStore;
+import io.varve.timeline.FileRef;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.NeededFile;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /**
  * Everything that a query, an undo, a snapshot, a replay or a restore may read.
@@ -26,7 +29,15 @@ public record Inspection(
 
   /** Reads the history and each of its backups. */
   public static Inspection of(ObjectStore objects, Timeline timeline) {
-    List<NeededFile> files = new ArrayList<>(NeededFile.in(timeline));
+    List<NeededFile> files = new ArrayList<>();
+    Set<FileRef> seen = new HashSet<>();
+    Consumer<NeededFile> add =
+        each -> {
+          if (seen.add(each.file())) {
+            files.add(each);
+          }
+        };
+    NeededFile.in(timeline).forEach(add);
     List<Stored> backups = new ArrayList<>();
     Set<String> problems = new LinkedHashSet<>();
     note(
@@ -41,8 +52,8 @@ public record Inspection(
                 "meta/witness/ ends at commit %d, but the cluster has acknowledged %d"
                     .formatted(history.last().commit(), timeline.commit()));
           }
-          files.addAll(NeededFile.in(history.latest()));
-          files.addAll(NeededFile.byLocksIn(history.latest()));
+          NeededFile.in(history.latest()).forEach(add);
+          NeededFile.byLocksIn(history.latest()).forEach(add);
           backups.addAll(history.backups());
           UUID cluster = history.latest().cluster();
           if (cluster != null && !cluster.equals(Identity.readableIn(objects))) {
@@ -57,7 +68,7 @@ public record Inspection(
           () ->
               NeededFile.in(History.readBackup(objects, backup).image())
                   .forEach(
-                      file -> files.add(file.within("the backup of commit " + backup.number()))));
+                      file -> add.accept(file.within("the backup of commit " + backup.number()))));
       if (!own.isEmpty() && StoredImages.backups(objects).has(backup.number())) {
         problems.addAll(own);
       }

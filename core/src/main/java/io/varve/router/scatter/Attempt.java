@@ -1,7 +1,5 @@
 package io.varve.router.scatter;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.varve.base.ErrorCode;
@@ -16,7 +14,9 @@ import io.varve.query.exec.ScanStats;
 import io.varve.segment.column.RowBatch;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

@@ -1,13 +1,13 @@
 package io.varve.router.scatter;
 
-import io.varve.cluster.api.ScanReply;
-import java.util.List;
-import io.varve.timeline.Bucket;
 import io.varve.base.Interval;
+import io.varve.cluster.api.ScanReply;
 import io.varve.cluster.api.ScanRequest;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.schema.ShardRange;
+import io.varve.timeline.Bucket;
 import io.varve.timeline.TableView;
+import java.util.List;
 
 /**
  * One table scan on one snapshot.
@@ -56,13 +56,17 @@ record ScanPlan(
 
   /** The coverage of the entries that a view leaves out. */
   long coverageOutside(ScanRequest.View view) {
-    return snapshot().coverage(table, range) - view.table().buckets().stream().mapToLong(ScanReply::coverageOf).sum();
+    return snapshot().coverage(table, range)
+        - view.table().buckets().stream().mapToLong(ScanReply::coverageOf).sum();
   }
 
   /** What a store needs of the table to answer a leg: none of the other slots' entries. */
   ScanRequest.View view(Leg leg) {
     long read = shardsOf(leg).slots();
-    List<Bucket> buckets = table.buckets(range).stream().map(bucket -> bucket.inSlots(table.schema().keyColumn(), read)).toList();
+    List<Bucket> buckets =
+        table.buckets(range).stream()
+            .map(bucket -> bucket.inSlots(table.schema().keyColumn(), read))
+            .toList();
     // A stream's settings may hold secrets, and a scan has no use for them.
     TableView touched =
         new TableView(table.id(), table.name(), table.schema(), buckets)

@@ -1,20 +1,20 @@
 package io.varve.timeline.catalog;
 
-import tools.jackson.databind.annotation.JsonSerialize;
-import io.varve.timeline.index.PackedCodec;
-import io.varve.timeline.index.Packer;
-import it.unimi.dsi.fastutil.HashCommon;
-import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonValue;
 import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.Packing;
 import io.varve.timeline.index.Index;
 import io.varve.timeline.index.Order;
+import io.varve.timeline.index.PackedCodec;
+import io.varve.timeline.index.Packer;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /**
  * The part of the {@link State} that says which objects are still needed. See {@link FileRules}.
@@ -35,7 +35,8 @@ final class FileBook {
           (file, key) ->
               file.session() != key.session()
                   ? Long.compare(file.session(), key.session())
-                  : Long.compare(file.number(), key.number()), ReferencesPacker.INSTANCE);
+                  : Long.compare(file.number(), key.number()),
+          ReferencesPacker.INSTANCE);
   private static final Order<Place, Hidden> HIDDEN =
       new Order<>(
           Hidden::place,
@@ -81,13 +82,16 @@ final class FileBook {
   /** All the references, as a snapshot holds them. */
   @JsonDeserialize(using = AllReferencesReader.class)
   record AllReferences(
-      @JsonValue @JsonSerialize(using = PackedCodec.RepackingWriter.class) Index<ObjectKeys.Upload, References> index) {}
+      @JsonValue @JsonSerialize(using = PackedCodec.RepackingWriter.class)
+          Index<ObjectKeys.Upload, References> index) {}
 
   static final class AllReferencesReader extends ValueDeserializer<AllReferences> {
     @Override
     public AllReferences deserialize(JsonParser from, DeserializationContext context) {
       return new AllReferences(
-          Index.ofParts(REFERENCES, PackedCodec.read(from, context, ReferencesPacker.INSTANCE, References.class)));
+          Index.ofParts(
+              REFERENCES,
+              PackedCodec.read(from, context, ReferencesPacker.INSTANCE, References.class)));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.varve.timeline.catalog;
 
-import io.varve.timeline.index.PackedCodec;
 import io.varve.base.Mappers;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Delta;
@@ -13,6 +12,7 @@ import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.index.Index;
+import io.varve.timeline.index.PackedCodec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -156,7 +156,10 @@ final class StateCodec {
   }
 
   private static void transferFiles(FileBook files, Channel channel) {
-    files.references = channel.value(new FileBook.AllReferences(files.references), FileBook.AllReferences.class).index();
+    files.references =
+        channel
+            .value(new FileBook.AllReferences(files.references), FileBook.AllReferences.class)
+            .index();
     files.hidden = channel.index(files.hidden, FileBook.Hidden.class);
     files.condemned = channel.index(files.condemned, FileBook.Doomed.class);
     files.floors = channel.index(files.floors, FileBook.Floor.class);

@@ -1,9 +1,8 @@
 package io.varve.timeline.index;
 
-import java.util.ArrayList;
-import java.util.function.Predicate;
 import java.util.AbstractList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
@@ -13,6 +12,7 @@ import java.util.Objects;
 import java.util.RandomAccess;
 import java.util.Spliterator;
 import java.util.Spliterators;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,8 @@ public final class Index<K, V> extends AbstractList<V> implements RandomAccess {
     }
     Object[] elements = values.toArray();
     Arrays.sort(elements, (a, b) -> order.compare((V) a, order.keyOf((V) b)));
-    return new Index<>(order, IndexNode.over(IndexNode.leavesOf(elements, settledIn(order)))).pack();
+    return new Index<>(order, IndexNode.over(IndexNode.leavesOf(elements, settledIn(order))))
+        .pack();
   }
 
   /** The elements of some lists, which are sorted already. Packed ones are shared. */
@@ -185,7 +186,10 @@ public final class Index<K, V> extends AbstractList<V> implements RandomAccess {
     return order;
   }
 
-  /** Reports, in key order, the elements that are not the same object in both versions. Where elements may be packed, equal ones count as the same. */
+  /**
+   * Reports, in key order, the elements that are not the same object in both versions. Where
+   * elements may be packed, equal ones count as the same.
+   */
   public void compareWith(Index<K, V> after, Differences<V> differences) {
     if (root == after.root) {
       return;

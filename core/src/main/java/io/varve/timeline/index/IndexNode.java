@@ -1,10 +1,10 @@
 package io.varve.timeline.index;
 
-import java.util.List;
 import java.util.ArrayList;
-import java.util.function.Predicate;
-import java.util.function.Consumer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * A node of an {@link Index}'s B+ tree. Only the root may be empty. Its elements never change, but
@@ -101,7 +101,9 @@ final class IndexNode {
   }
 
   private static int widthFor(Object[] elements, Predicate<Object> settled) {
-    return elements.length > 0 && settled.test(elements[elements.length / 2]) ? MAX_SETTLED_WIDTH : MAX_WIDTH;
+    return elements.length > 0 && settled.test(elements[elements.length / 2])
+        ? MAX_SETTLED_WIDTH
+        : MAX_WIDTH;
   }
 
   /** The lowest element of an item, which is a node or itself an element. */

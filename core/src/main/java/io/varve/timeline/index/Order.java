@@ -1,12 +1,16 @@
 package io.varve.timeline.index;
 
-import org.jspecify.annotations.Nullable;
 import java.util.function.Function;
 import java.util.function.ToIntBiFunction;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
-/** How an {@link Index} finds an element's key, and sorts by it. With a packer, it packs its settled elements. */
-public record Order<K, V>(Function<V, K> key, ToIntBiFunction<V, K> comparison, @Nullable Packer<V> packer) {
+/**
+ * How an {@link Index} finds an element's key, and sorts by it. With a packer, it packs its settled
+ * elements.
+ */
+public record Order<K, V>(
+    Function<V, K> key, ToIntBiFunction<V, K> comparison, @Nullable Packer<V> packer) {
   public Order(Function<V, K> key, ToIntBiFunction<V, K> comparison) {
     this(key, comparison, null);
   }

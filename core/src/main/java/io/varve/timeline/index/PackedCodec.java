@@ -1,9 +1,9 @@
 package io.varve.timeline.index;
 
-import java.util.Objects;
-import java.util.stream.Gatherers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Gatherers;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -58,14 +58,18 @@ public final class PackedCodec {
     @Override
     <V> List<List<V>> partsOf(Index<?, V> index) {
       Packer<V> packer = Objects.requireNonNull(index.order().packer());
-      return index.stream().gather(Gatherers.windowFixed(IndexNode.MAX_SETTLED_WIDTH)).map(part -> PackedList.of(packer, part)).toList();
+      return index.stream()
+          .gather(Gatherers.windowFixed(IndexNode.MAX_SETTLED_WIDTH))
+          .map(part -> PackedList.of(packer, part))
+          .toList();
     }
   }
 
   /** Reads the parts of a list, none of which is empty. */
   public static <V> List<List<V>> read(
       JsonParser from, DeserializationContext context, Packer<V> packer, Class<V> type) {
-    ValueDeserializer<Object> values = context.findRootValueDeserializer(context.constructType(type));
+    ValueDeserializer<Object> values =
+        context.findRootValueDeserializer(context.constructType(type));
     List<List<V>> parts = new ArrayList<>();
     while (from.nextToken() != JsonToken.END_ARRAY) {
       if (from.isExpectedStartObjectToken()) {

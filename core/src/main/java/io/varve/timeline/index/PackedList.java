@@ -80,7 +80,8 @@ public final class PackedList<V> extends AbstractList<V> implements RandomAccess
       }
     }
     int[] widths = new int[least.length];
-    Arrays.setAll(widths, i -> Long.BYTES - Long.numberOfLeadingZeros(most[i] - least[i]) / Byte.SIZE);
+    Arrays.setAll(
+        widths, i -> Long.BYTES - Long.numberOfLeadingZeros(most[i] - least[i]) / Byte.SIZE);
     int extraBytes = extras.stream().mapToInt(extra -> extra.length).sum();
     int size =
         HEADER_BYTES
@@ -162,7 +163,9 @@ public final class PackedList<V> extends AbstractList<V> implements RandomAccess
   }
 
   private int offsetOf(int column) {
-    return column == 0 ? 0 : (short) SHORT.get(bytes, HEADER_BYTES + column * COLUMN_BYTES - Short.BYTES);
+    return column == 0
+        ? 0
+        : (short) SHORT.get(bytes, HEADER_BYTES + column * COLUMN_BYTES - Short.BYTES);
   }
 
   private int startOfRow(int row) {
