@@ -1,5 +1,6 @@
 package io.varve.sim;
 
+import io.varve.timeline.Entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.cluster.api.LiveApi;
@@ -169,6 +170,16 @@ final class SlotMovesTest {
     polls.open();
     script.commitLiveRows();
     script.watch(6_000, 110);
+  }
+
+  @Test
+  void mergesDoNotWaitLongForAStoreThatHangs() {
+    script.host("store-4").pause();
+    script.commitLiveRows();
+
+    script.world.run(1_200);
+
+    assertThat(script.bucket().committed()).noneMatch(Entry::fresh);
   }
 
   private void changeWidthTo(int groups) {

@@ -1,5 +1,10 @@
 package io.varve.cluster.api;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.varve.base.Futures;
+import io.varve.schema.Slots;
 import io.netty.buffer.ByteBuf;
 import io.varve.rpc.Codec;
 import io.varve.rpc.Empty;
@@ -56,6 +61,9 @@ public final class StoreApi {
       new Method<>("store.layouts", LONG, Codec.of(LayoutUses.class));
 
   private static final Duration WARM_WAIT = Duration.ofSeconds(20);
+
+  /** A store that is only loading still gives its status at once. */
+  private static final Duration HUNG_AFTER = Duration.ofMillis(400);
 
   /** What keeps a store from its next epoch. */
   public enum Progress {
@@ -277,17 +285,44 @@ public final class StoreApi {
    * the future never fails: a store that missed this loads them afterwards.
    */
   public static CompletableFuture<Void> warm(Rpc rpc, Timeline timeline, Warm warm) {
-    return CompletableFuture.allOf(
-        stores(timeline).stream()
-            .filter(store -> mayWant(timeline, store, warm))
-            .map(store -> rpc.call(store.rpc(), WARM, warm, WARM_WAIT))
-            .map(reply -> reply.exceptionally(_ -> Empty.INSTANCE))
-            .toArray(CompletableFuture<?>[]::new));
+    Map<Node, CompletableFuture<Empty>> replies = new LinkedHashMap<>();
+    for (Node store : stores(timeline)) {
+      if (mayWant(timeline, store, warm)) {
+        replies.put(store, rpc.call(store.rpc(), WARM, warm, WARM_WAIT).exceptionally(_ -> Empty.INSTANCE));
+      }
+    }
+    AtomicInteger awaited = new AtomicInteger(replies.size());
+    for (CompletableFuture<Empty> reply : replies.values()) {
+      var _ = reply.thenRun(() -> {
+        if (awaited.decrementAndGet() == replies.size() / 2 && warm.urgent()) {
+          replies.forEach((store, late) -> giveUpIfHung(rpc, store, late));
+        }
+      });
+    }
+    return Futures.allOf(List.copyOf(replies.values()));
+  }
+
+  private static void giveUpIfHung(Rpc rpc, Node store, CompletableFuture<Empty> reply) {
+    if (!reply.isDone()) {
+      var _ = rpc.call(store.rpc(), STATUS, Watch.AT_ONCE, HUNG_AFTER).whenComplete((_, failure) -> {
+        if (failure != null) {
+          reply.complete(Empty.INSTANCE);
+        }
+      });
+    }
   }
 
   private static boolean mayWant(Timeline timeline, Node store, Warm warm) {
     Assignment place = timeline.assignment(store.name());
     TableView table = timeline.table(warm.table());
-    return place != null && table != null && !table.width().shareOf(place.followed()).isEmpty();
+    if (place == null || table == null) {
+      return false;
+    }
+    long slots =
+        warm.segments().stream()
+            .map(StoredSegment::summary)
+            .mapToLong(summary -> summary.keyColumn() >= 0 && summary.keyColumn() == table.schema().keyColumn() ? summary.slots() : Slots.ALL)
+            .reduce(0, (some, more) -> some | more);
+    return table.width().shareOf(place.followed()).ranges().stream().anyMatch(range -> (range.slots() & slots) != 0);
   }
 }
