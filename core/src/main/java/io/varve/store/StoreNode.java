@@ -90,7 +90,7 @@ public final class StoreNode implements RoleNode {
             cores,
             lanes,
             LivePace.of(config),
-            new SlotMeter(ManagementFactory.getThreadMXBean()::getThreadCpuTime),
+            new SlotMeter(Pools.CORES, ManagementFactory.getThreadMXBean()::getThreadCpuTime),
             bounds(node, lanes));
     store = new Store(config.name(), env, layouts(memory, cores), node.rpcServer());
     store.export(node.metrics());

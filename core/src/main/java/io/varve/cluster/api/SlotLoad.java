@@ -23,6 +23,7 @@ public record SlotLoad(ShardRanges loaded, List<Work> work, Map<Long, Integer> p
    *
    * @param freshRows by slot, the rows that the store took in from writers
    * @param scanNanos by slot, the processor time of its scans
+   * @param cores how many those could have used
    */
-  public record Work(long table, long[] freshRows, long[] scanNanos) {}
+  public record Work(long table, long[] freshRows, long[] scanNanos, int cores) {}
 }

@@ -6,8 +6,8 @@ import java.util.Collection;
 
 /** How many groups each of a cluster's tables calls for. See journal/table-widths.md. */
 final class GroupCounts {
-  /** A group may cost each of its stores this much. Even a store of one core can exceed it. */
-  private static final double GROUP_SCAN_CORES = 0.5;
+  /** A group's scans may take this share of each of its stores' cores. */
+  private static final double GROUP_SCAN_SHARE = 0.35;
 
   private static final double GROUP_ROWS_A_SECOND = 150_000;
 
@@ -17,15 +17,15 @@ final class GroupCounts {
   /**
    * A table is spread by its size until it is on every store, so that all can share a long scan.
    */
-  private static final double GROUP_BYTES = 1L << 30;
+  private static final double GROUP_BYTES = 2L << 30;
 
   /** Beyond that, more groups only even out the disks. */
   private static final double LARGE_GROUP_BYTES = 16L << 30;
 
-  /** However quiet they are, the tables share so many groups, to be ready for a sudden load. */
+  /** However quiet it is, a cluster's main table keeps so many, to be ready for a sudden load. */
   private static final int READY_GROUPS = 4;
 
-  /** They share them by their sizes, to each of which this is added. */
+  /** It is added to each size, so that one of several new tables is not taken for the main one. */
   private static final double EMPTY_TABLE_BYTES = 1 << 20;
 
   private final int stores;
@@ -38,10 +38,9 @@ final class GroupCounts {
     allBytes = tables.stream().mapToDouble(load -> load.bytes() + EMPTY_TABLE_BYTES).sum();
   }
 
-  /** The groups that a table should have without any load, at some multiple of its share. */
-  int ready(TableLoad load, double times) {
-    double share = (load.bytes() + EMPTY_TABLE_BYTES) / allBytes;
-    return atLeast(Math.rint(READY_GROUPS * times * share));
+  /** The groups that a table keeps without any load, if a main one has this share of all bytes. */
+  int ready(TableLoad load, double mainShare) {
+    return load.bytes() + EMPTY_TABLE_BYTES > mainShare * allBytes ? READY_GROUPS : 1;
   }
 
   /** The groups that its size alone calls for. */
@@ -54,7 +53,7 @@ final class GroupCounts {
   int forWork(TableLoad load, double times) {
     return Math.max(
         fewestWithin(load.recent.freshRows, GROUP_ROWS_A_SECOND / times),
-        fewestWithin(load.recent.scanCores, GROUP_SCAN_CORES / times));
+        fewestWithin(load.sustained.scanCores, GROUP_SCAN_SHARE * load.storeCores / times));
   }
 
   private int fewestWithin(double[] bySlot, double limit) {

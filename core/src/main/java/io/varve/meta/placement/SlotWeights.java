@@ -68,7 +68,11 @@ final class SlotWeights {
   /** Every copy takes all the rows, but copies share the scans. */
   private void add(SlotLoad.Work work, double[] copies) {
     TableLoad load = tables.get(work.table());
-    for (int slot = 0; load != null && slot < Slots.COUNT; slot++) {
+    if (load == null) {
+      return;
+    }
+    load.storeCores = work.cores();
+    for (int slot = 0; slot < Slots.COUNT; slot++) {
       load.add(
           slot,
           (double) work.freshRows()[slot] / Math.max(1, copies[anchorOf(load, slot)]),

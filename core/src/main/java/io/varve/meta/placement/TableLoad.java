@@ -43,6 +43,12 @@ final class TableLoad {
   /** For giving the table more stores, which cannot. */
   final Rates recent = new Rates(Duration.ofSeconds(3));
 
+  /** The same for scans, since one long query is no reason to. */
+  final Rates sustained = new Rates(Duration.ofSeconds(10));
+
+  /** The cores of the store that last reported on it. */
+  int storeCores = 1;
+
   /** Each segment's bytes are shared equally among its slots. */
   final double[] storedBytes = new double[Slots.COUNT];
 
@@ -63,11 +69,13 @@ final class TableLoad {
   void pass(Duration elapsed) {
     steady.pass(elapsed);
     recent.pass(elapsed);
+    sustained.pass(elapsed);
   }
 
   void add(int slot, double rows, double scanNanos) {
     steady.add(slot, rows, scanNanos);
     recent.add(slot, rows, scanNanos);
+    sustained.add(slot, rows, scanNanos);
   }
 
   /** Takes a later view, at a cost that follows the entries that changed. */

@@ -34,10 +34,10 @@ final class Widths {
    */
   private static final Duration CALM = Duration.ofMinutes(2);
 
-  /**
-   * A table keeps its groups until its share of the cluster is so many times too small for them.
-   */
-  private static final double SHARE_SLACK = 1.1;
+  /** A table becomes the cluster's main one with this share of its bytes. */
+  private static final double BECOMES_MAIN = 0.7;
+
+  private static final double STAYS_MAIN = 0.55;
 
   /**
    * What is known of a table's present width.
@@ -75,17 +75,18 @@ final class Widths {
       TableView table = load.table();
       Width width = table.width();
       int sized = counts.forSize(load);
+      int ready = narrows ? counts.ready(load, BECOMES_MAIN) : 1;
       int loaded = Math.max(sized, counts.forWork(load, 2));
       int least =
-          Math.max(Math.max(sized, counts.forWork(load, 1)), narrows ? counts.ready(load, 1) : 1);
-      int ample = Math.max(loaded, narrows ? counts.ready(load, SHARE_SLACK) : 1);
+          Math.max(Math.max(sized, counts.forWork(load, 1)), ready);
+      int ample = Math.max(loaded, narrows ? counts.ready(load, STAYS_MAIN) : 1);
       Held own = heldNow(table, loaded > 1 && loaded >= width.next(), now);
       stillHeld.put(table.id(), own);
       boolean calm = narrows && !width.changing() && now - own.neededAtNanos >= CALM.toNanos();
       int next = calm || least > width.next() ? ample : width.next();
       boolean lasts = now - own.sinceNanos >= CALM.toNanos();
       int stored =
-          Math.max(Math.max(width.stored(), sized), lasts ? Math.min(ample, width.groups()) : 1);
+          Math.max(Math.max(width.stored(), sized), lasts ? Math.min(ample, width.groups()) : ready);
       boolean unanchored = width.groups() == Slots.COUNT && !width.changing();
       Width wanted =
           new Width(

@@ -27,9 +27,12 @@ import org.junit.jupiter.api.Test;
 
 /** The leader gives a new table its width, against made-up stores in virtual time. */
 final class WidthsTest implements Rpc {
+  private static final int CORES = 8;
+
   private final VirtualLoop loop = new VirtualLoop();
   private final Catalog catalog = new Catalog();
   private final long[] rowsASecond = new long[Slots.COUNT];
+  private double scanCores;
   private boolean storesPrepare = true;
 
   private void start(int stores) {
@@ -93,7 +96,7 @@ final class WidthsTest implements Rpc {
     start(16);
     Arrays.fill(rowsASecond, 12_000);
     loop.run(60_000);
-    assertThat(catalog.timeline().requireTable("t").width().stored()).isOne();
+    assertThat(catalog.timeline().requireTable("t").width().stored()).isEqualTo(4);
 
     loop.run(90_000);
     Arrays.fill(rowsASecond, 0);
@@ -117,6 +120,23 @@ final class WidthsTest implements Rpc {
           .filteredOn(table -> !table.width().shareOf(store.followed()).isEmpty())
           .hasSizeLessThanOrEqualTo(1);
     }
+  }
+
+  @Test
+  void scansWidenATableOnlyIfTheyKeepItsStoresBusy() {
+    start(32);
+    scanCores = 8;
+    loop.run(60_000);
+    scanCores = 32;
+    loop.run(1_000);
+    scanCores = 0;
+    loop.run(10_000);
+    assertThat(groups()).isEqualTo(4);
+
+    scanCores = 32;
+    loop.run(7_000);
+
+    assertThat(groups()).isGreaterThan(4);
   }
 
   @Test
@@ -165,7 +185,9 @@ final class WidthsTest implements Rpc {
     long[] rows = new long[Slots.COUNT];
     Arrays.setAll(
         rows, slot -> rowsASecond[slot] * Integer.bitCount(share.stripesOf(slot)) / Shards.STRIPES);
-    var work = new SlotLoad.Work(table.id(), rows, new long[Slots.COUNT]);
+    long[] scans = new long[Slots.COUNT];
+    Arrays.setAll(scans, slot -> (long) (scanCores * 1e9 * Integer.bitCount(share.stripesOf(slot)) / Shards.ALL.size()));
+    var work = new SlotLoad.Work(table.id(), rows, scans, CORES);
     Map<Long, Integer> prepared =
         catalog.timeline().tables().stream()
             .filter(_ -> storesPrepare)

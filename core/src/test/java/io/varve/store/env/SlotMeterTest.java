@@ -12,7 +12,7 @@ final class SlotMeterTest {
   @CsvSource({"400, 100, 300", "9000, 1000, 3000"})
   void scansCountForNoMoreThanTheirThreadsUsed(long used, long first, long second) {
     AtomicLong cpuNanos = new AtomicLong(77);
-    SlotMeter meter = new SlotMeter(_ -> cpuNanos.get());
+    SlotMeter meter = new SlotMeter(1, _ -> cpuNanos.get());
     meter.addScan(1, Slots.only(0), 1_000);
     meter.addScan(1, Slots.only(1), 3_000);
     cpuNanos.addAndGet(used);
