@@ -1,6 +1,5 @@
 package io.varve.sim;
 
-import io.varve.timeline.Entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.cluster.api.LiveApi;
@@ -10,6 +9,7 @@ import io.varve.schema.Shards;
 import io.varve.schema.Slots;
 import io.varve.store.Store;
 import io.varve.timeline.Assignment;
+import io.varve.timeline.Entry;
 import io.varve.timeline.Width;
 import io.varve.timeline.command.Command;
 import java.util.List;

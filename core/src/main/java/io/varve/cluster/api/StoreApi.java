@@ -1,11 +1,7 @@
 package io.varve.cluster.api;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.varve.base.Futures;
-import io.varve.schema.Slots;
 import io.netty.buffer.ByteBuf;
+import io.varve.base.Futures;
 import io.varve.rpc.Codec;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Method;
@@ -13,6 +9,7 @@ import io.varve.rpc.Rpc;
 import io.varve.rpc.Wire;
 import io.varve.schema.ShardRange;
 import io.varve.schema.ShardRanges;
+import io.varve.schema.Slots;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Node;
 import io.varve.timeline.StoredSegment;
@@ -20,8 +17,11 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** What other nodes ask of a store. */
@@ -288,27 +288,31 @@ public final class StoreApi {
     Map<Node, CompletableFuture<Empty>> replies = new LinkedHashMap<>();
     for (Node store : stores(timeline)) {
       if (mayWant(timeline, store, warm)) {
-        replies.put(store, rpc.call(store.rpc(), WARM, warm, WARM_WAIT).exceptionally(_ -> Empty.INSTANCE));
+        replies.put(
+            store, rpc.call(store.rpc(), WARM, warm, WARM_WAIT).exceptionally(_ -> Empty.INSTANCE));
       }
     }
     AtomicInteger awaited = new AtomicInteger(replies.size());
     for (CompletableFuture<Empty> reply : replies.values()) {
-      var _ = reply.thenRun(() -> {
-        if (awaited.decrementAndGet() == replies.size() / 2 && warm.urgent()) {
-          replies.forEach((store, late) -> giveUpIfHung(rpc, store, late));
-        }
-      });
+      var _ =
+          reply.thenRun(() -> {
+            if (awaited.decrementAndGet() == replies.size() / 2 && warm.urgent()) {
+              replies.forEach((store, late) -> giveUpIfHung(rpc, store, late));
+            }
+          });
     }
     return Futures.allOf(List.copyOf(replies.values()));
   }
 
   private static void giveUpIfHung(Rpc rpc, Node store, CompletableFuture<Empty> reply) {
     if (!reply.isDone()) {
-      var _ = rpc.call(store.rpc(), STATUS, Watch.AT_ONCE, HUNG_AFTER).whenComplete((_, failure) -> {
-        if (failure != null) {
-          reply.complete(Empty.INSTANCE);
-        }
-      });
+      var _ =
+          rpc.call(store.rpc(), STATUS, Watch.AT_ONCE, HUNG_AFTER)
+              .whenComplete((_, failure) -> {
+                if (failure != null) {
+                  reply.complete(Empty.INSTANCE);
+                }
+              });
     }
   }
 
@@ -321,8 +325,12 @@ public final class StoreApi {
     long slots =
         warm.segments().stream()
             .map(StoredSegment::summary)
-            .mapToLong(summary -> summary.keyColumn() >= 0 && summary.keyColumn() == table.schema().keyColumn() ? summary.slots() : Slots.ALL)
+            .mapToLong(summary ->
+                summary.keyColumn() >= 0 && summary.keyColumn() == table.schema().keyColumn()
+                    ? summary.slots()
+                    : Slots.ALL)
             .reduce(0, (some, more) -> some | more);
-    return table.width().shareOf(place.followed()).ranges().stream().anyMatch(range -> (range.slots() & slots) != 0);
+    return table.width().shareOf(place.followed()).ranges().stream()
+        .anyMatch(range -> (range.slots() & slots) != 0);
   }
 }

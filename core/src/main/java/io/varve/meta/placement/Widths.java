@@ -77,8 +77,7 @@ final class Widths {
       int sized = counts.forSize(load);
       int ready = narrows ? counts.ready(load, BECOMES_MAIN) : 1;
       int loaded = Math.max(sized, counts.forWork(load, 2));
-      int least =
-          Math.max(Math.max(sized, counts.forWork(load, 1)), ready);
+      int least = Math.max(Math.max(sized, counts.forWork(load, 1)), ready);
       int ample = Math.max(loaded, narrows ? counts.ready(load, STAYS_MAIN) : 1);
       Held own = heldNow(table, loaded > 1 && loaded >= width.next(), now);
       stillHeld.put(table.id(), own);
@@ -86,7 +85,8 @@ final class Widths {
       int next = calm || least > width.next() ? ample : width.next();
       boolean lasts = now - own.sinceNanos >= CALM.toNanos();
       int stored =
-          Math.max(Math.max(width.stored(), sized), lasts ? Math.min(ample, width.groups()) : ready);
+          Math.max(
+              Math.max(width.stored(), sized), lasts ? Math.min(ample, width.groups()) : ready);
       boolean unanchored = width.groups() == Slots.COUNT && !width.changing();
       Width wanted =
           new Width(

@@ -71,7 +71,8 @@ public final class SlotMeter {
   public synchronized List<SlotLoad.Work> take() {
     List<SlotLoad.Work> all = new ArrayList<>();
     tables.forEach((table, counters) -> {
-      var work = new SlotLoad.Work(table, take(counters.freshRows), take(counters.scanNanos), cores);
+      var work =
+          new SlotLoad.Work(table, take(counters.freshRows), take(counters.scanNanos), cores);
       boolean scanned = Arrays.stream(work.scanNanos()).sum() > 0;
       boolean worked = scanned || Arrays.stream(work.freshRows()).sum() > 0;
       counters.sinceScan = scanned ? 0 : Math.min(LATELY, counters.sinceScan + 1);

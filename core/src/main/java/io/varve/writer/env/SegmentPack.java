@@ -6,7 +6,12 @@ import io.varve.segment.EncodedSegment;
 import io.varve.segment.SegmentWriter;
 import io.varve.segment.bytes.HeapBudget;
 import io.varve.segment.column.Block;
+import io.varve.segment.column.BlockView;
+import io.varve.segment.column.RowBatch;
+import io.varve.timeline.Entry;
 import io.varve.timeline.StoredSegment;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
 import io.varve.writer.live.BucketedRows;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -20,6 +25,11 @@ public final class SegmentPack {
   /** Each is copied into the object. */
   private static final int COPIES_OF_SEGMENTS = 2;
 
+  /** With fewer, most stores would want most groups. */
+  private static final int MIN_STORES_FOR_GROUPS = 6;
+
+  private static final int MIN_GROUPS = 4;
+
   private SegmentPack() {}
 
   /**
@@ -27,18 +37,50 @@ public final class SegmentPack {
    */
   public static List<EncodedSegment> encode(
       TableSchema schema, BucketedRows rows, HeapBudget budget) {
+    return encode(schema, rows, 1, budget);
+  }
+
+  /** The same, but a bucket with many rows gets a segment for each of up to so many groups. */
+  public static List<EncodedSegment> encode(
+      TableSchema schema, BucketedRows rows, int groups, HeapBudget budget) {
+    boolean divides =
+        groups > 1 && schema.keyColumn() >= 0 && rows.rows().rows() > Entry.MAX_FRESH_ROWS;
+    byte[] slots = divides ? rows.rows().slots(schema.keyColumn()) : new byte[0];
     List<EncodedSegment> segments = new ArrayList<>();
     for (int run = 0; run < rows.buckets().length; run++) {
-      try (HeapBudget writing = budget.scope()) {
-        segments.add(encode(schema, rows.run(run), writing));
+      int size = rows.size(run);
+      int end = rows.ends()[run];
+      List<int[]> parts =
+          (divides && size > Entry.MAX_FRESH_ROWS)
+              ? GroupParts.of(slots, end - size, end, groups)
+              : List.of();
+      if (parts.isEmpty()) {
+        segments.add(write(schema, rows.run(run), 0, size >= MIN_ROWS_FOR_ROLLUPS, budget));
       }
-      budget.take((long) COPIES_OF_SEGMENTS * segments.getLast().bytes().length);
+      for (int[] part : parts) {
+        RowBatch copy = rows.rows().take(part);
+        segments.add(write(schema, BlockView.of(copy), copy.heapBytes(), true, budget));
+      }
     }
     return segments;
   }
 
-  private static EncodedSegment encode(TableSchema schema, Block run, HeapBudget budget) {
-    return SegmentWriter.write(schema, List.of(run), run.rows() >= MIN_ROWS_FOR_ROLLUPS, budget);
+  /** The groups for a push. A table that may have to widen is divided before it must be. */
+  public static int groupsFor(TableView table, Timeline timeline) {
+    return timeline.placement().size() < MIN_STORES_FOR_GROUPS
+        ? 1
+        : Math.max(MIN_GROUPS, table.width().stored());
+  }
+
+  private static EncodedSegment write(
+      TableSchema schema, Block rows, long copiedBytes, boolean withRollups, HeapBudget budget) {
+    EncodedSegment segment;
+    try (HeapBudget writing = budget.scope()) {
+      writing.take(copiedBytes);
+      segment = SegmentWriter.write(schema, List.of(rows), withRollups, writing);
+    }
+    budget.take((long) COPIES_OF_SEGMENTS * segment.bytes().length);
+    return segment;
   }
 
   /** The least heap that it takes to encode and upload rows in so many buckets. */

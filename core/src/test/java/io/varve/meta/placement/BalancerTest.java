@@ -137,7 +137,8 @@ final class BalancerTest implements Rpc {
         slot ->
             rowsASecond[slot] * Integer.bitCount(held.shards().stripesOf(slot)) / Shards.STRIPES);
     var work =
-        new SlotLoad.Work(catalog.timeline().requireTable("t").id(), rows, new long[Slots.COUNT], 1);
+        new SlotLoad.Work(
+            catalog.timeline().requireTable("t").id(), rows, new long[Slots.COUNT], 1);
     return CompletableFuture.completedFuture((R) new SlotLoad(held, List.of(work), Map.of()));
   }
 

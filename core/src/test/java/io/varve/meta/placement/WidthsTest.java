@@ -186,7 +186,10 @@ final class WidthsTest implements Rpc {
     Arrays.setAll(
         rows, slot -> rowsASecond[slot] * Integer.bitCount(share.stripesOf(slot)) / Shards.STRIPES);
     long[] scans = new long[Slots.COUNT];
-    Arrays.setAll(scans, slot -> (long) (scanCores * 1e9 * Integer.bitCount(share.stripesOf(slot)) / Shards.ALL.size()));
+    Arrays.setAll(
+        scans,
+        slot ->
+            (long) (scanCores * 1e9 * Integer.bitCount(share.stripesOf(slot)) / Shards.ALL.size()));
     var work = new SlotLoad.Work(table.id(), rows, scans, CORES);
     Map<Long, Integer> prepared =
         catalog.timeline().tables().stream()
