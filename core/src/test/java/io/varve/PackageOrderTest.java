@@ -21,10 +21,11 @@ final class PackageOrderTest {
       List.of(
           Set.of("base"),
           Set.of("schema", "transport"),
-          Set.of("objects", "rpc", "http"),
+          Set.of("objects", "rpc", "http", "values"),
           Set.of("segment"),
-          Set.of("timeline", "input"),
+          Set.of("timeline"),
           Set.of("query"),
+          Set.of("input"),
           Set.of("cluster", "output"),
           Set.of("meta", "writer", "store", "router", "worker", "client"),
           Set.of("cli"));

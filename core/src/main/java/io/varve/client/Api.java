@@ -10,6 +10,7 @@ import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
 import io.varve.schema.Granularity;
 import io.varve.schema.InputField;
+import io.varve.schema.Nested;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import java.io.EOFException;
@@ -93,12 +94,8 @@ public final class Api {
                 + (snapshot == null ? "" : "?snapshot=" + URLEncoder.encode(snapshot, UTF_8)));
     List<Column> columns = new ArrayList<>(List.of(Column.TIME));
     for (Json column : shown.get("columns").list()) {
-      Decimal decimal = Decimal.parse(column.get("type").text());
       columns.add(
-          new Column(
-                  column.get("name").text(),
-                  decimal != null ? ColumnType.LONG : column.get("type").constant(ColumnType.class),
-                  decimal)
+          typed(column.get("name").text(), column.get("type"))
               .readFrom(
                   new InputField(
                       column.get("path").textOrNull(),
@@ -116,6 +113,15 @@ public final class Api {
         shown.get("clusterBy").list().stream().map(Json::text).toList(),
         List.of(),
         retention.value() == null ? null : Duration.parse(retention.text()));
+  }
+
+  private static Column typed(String name, Json type) {
+    Nested nested = Nested.parse(type.text());
+    Decimal decimal = Decimal.parse(type.text());
+    return nested != null
+        ? Column.of(name, nested)
+        : new Column(
+            name, decimal != null ? ColumnType.LONG : type.constant(ColumnType.class), decimal);
   }
 
   /** Takes no stale answer, which could lack a column or a commit. */

@@ -12,6 +12,7 @@ import io.varve.schema.FieldPaths;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import io.varve.segment.column.RowBatch;
+import io.varve.values.NestedText;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import tools.jackson.core.io.JsonStringEncoder;
 
 /** Writes rows as an append takes them: with the table's time field, in its time format. */
 final class TextRows {
@@ -76,7 +76,7 @@ final class TextRows {
       for (Map.Entry<String, FieldPaths> member : place.members().entrySet()) {
         layOut(
             member.getValue(),
-            text.append(before).append(jsonString(member.getKey())).append(':'),
+            text.append(before).append(NestedText.quoted(member.getKey())).append(':'),
             cells);
         before = ',';
       }
@@ -153,15 +153,13 @@ final class TextRows {
     byte[][] spelled = spelledStrings[column];
     if (spelled[code] == null) {
       String text = rows.dictionary(column).get(code);
-      spelled[code] = bytes(json ? jsonString(text) : csvCell(text));
+      spelled[code] =
+          bytes(
+              !json
+                  ? csvCell(text)
+                  : columns.get(column).nested() == null ? NestedText.quoted(text) : text);
     }
     return spelled[code];
-  }
-
-  private static String jsonString(String text) {
-    StringBuilder quoted = new StringBuilder().append('"');
-    JsonStringEncoder.getInstance().quoteAsString(text, quoted);
-    return quoted.append('"').toString();
   }
 
   /** The empty string is quoted, since an empty cell is null. */

@@ -3,6 +3,9 @@ package io.varve.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.schema.FieldPaths;
+import io.varve.values.BadValue;
+import io.varve.values.NestedWriter;
+import io.varve.values.Numbers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AvroRecord {
   private static final int MAX_DEPTH = 200;
+  private static final Schema KEY = Schema.create(Schema.Type.STRING);
 
   private final byte[] record;
   private final BinaryDecoder in;
@@ -60,8 +64,10 @@ final class AvroRecord {
 
   /** With no place, the value is passed over. */
   private void read(Schema schema, @Nullable FieldPaths place, int depth) throws IOException {
-    if (depth > MAX_DEPTH || valuesLeft-- == 0) {
-      throw new BadValue("it is nested too deeply, or holds too many values");
+    count(depth);
+    if (place != null && row.takesWhole(place)) {
+      readCell(schema, place.column());
+      return;
     }
     switch (schema.getType()) {
       case NULL -> {}
@@ -89,6 +95,12 @@ final class AvroRecord {
           readCell(schema, place.column());
         }
       }
+    }
+  }
+
+  private void count(int depth) {
+    if (depth > MAX_DEPTH || valuesLeft-- == 0) {
+      throw new BadValue("it is nested too deeply, or holds too many values");
     }
   }
 
@@ -141,25 +153,68 @@ final class AvroRecord {
   private void readCell(Schema schema, int column) throws IOException {
     try {
       row.claim(column);
-      switch (schema.getType()) {
-        case BOOLEAN -> row.setText(column, Boolean.toString(in.readBoolean()));
-        case INT -> setInt(column, in.readInt(), logicalType(schema));
-        case LONG -> setInteger(column, in.readLong(), logicalType(schema));
-        case FLOAT -> row.setFloat(column, in.readFloat());
-        case DOUBLE -> row.setDouble(column, in.readDouble());
-        case ENUM -> row.setText(column, schema.getEnumSymbols().get(in.readEnum()));
-        case FIXED -> readBytes(column, schema.getFixedSize(), logicalType(schema));
-        case STRING -> {
-          int length = in.readInt();
-          row.setUtf8(column, record, take(length), length);
-        }
-        default -> readBytes(column, in.readInt(), logicalType(schema));
+      if (row.nested(column) == null) {
+        readScalar(schema, column);
+      } else {
+        readWhole(schema, column, row.open(column));
+        row.close(column);
       }
     } catch (BadValue bad) {
       throw bad.inColumn(row.fieldNames().get(column));
     } catch (DateTimeException | ArithmeticException | NumberFormatException _) {
       throw new BadValue("the value is not one of its Avro type")
           .inColumn(row.fieldNames().get(column));
+    }
+  }
+
+  private void readWhole(Schema schema, int column, NestedWriter out) throws IOException {
+    switch (schema.getType()) {
+      case NULL -> out.addNull();
+      case UNION -> readWhole(schema.getTypes().get(in.readIndex()), column, out);
+      case RECORD -> {
+        out.start('{');
+        for (Schema.Field field : schema.getFields()) {
+          out.addName(field.name());
+          readWhole(field.schema(), column, out);
+        }
+        out.end('}');
+      }
+      case MAP -> {
+        out.start('{');
+        for (long left = in.readMapStart(); left > 0; left = left > 1 ? left - 1 : in.mapNext()) {
+          out.expectName();
+          readScalar(KEY, column);
+          readWhole(schema.getValueType(), column, out);
+        }
+        out.end('}');
+      }
+      case ARRAY -> {
+        out.start('[');
+        for (long left = in.readArrayStart();
+            left > 0;
+            left = left > 1 ? left - 1 : in.arrayNext()) {
+          readWhole(schema.getElementType(), column, out);
+        }
+        out.end(']');
+      }
+      default -> readScalar(schema, column);
+    }
+  }
+
+  private void readScalar(Schema schema, int column) throws IOException {
+    switch (schema.getType()) {
+      case BOOLEAN -> row.setLiteral(column, Boolean.toString(in.readBoolean()));
+      case INT -> setInt(column, in.readInt(), logicalType(schema));
+      case LONG -> setInteger(column, in.readLong(), logicalType(schema));
+      case FLOAT -> row.setFloat(column, in.readFloat());
+      case DOUBLE -> row.setDouble(column, in.readDouble());
+      case ENUM -> row.setText(column, schema.getEnumSymbols().get(in.readEnum()));
+      case FIXED -> readBytes(column, schema.getFixedSize(), logicalType(schema));
+      case STRING -> {
+        int length = in.readInt();
+        row.setUtf8(column, record, take(length), length);
+      }
+      default -> readBytes(column, in.readInt(), logicalType(schema));
     }
   }
 

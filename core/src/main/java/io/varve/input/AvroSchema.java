@@ -1,6 +1,7 @@
 package io.varve.input;
 
 import io.varve.base.VarveException;
+import io.varve.values.BadValue;
 import java.util.List;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;

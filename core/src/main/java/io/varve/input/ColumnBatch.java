@@ -11,12 +11,16 @@ import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
 import io.varve.schema.InputField;
+import io.varve.schema.Nested;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import io.varve.segment.column.Dictionary;
 import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.Vector;
+import io.varve.values.BadValue;
+import io.varve.values.NestedWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,7 +43,7 @@ import java.util.function.Supplier;
  *
  * <p>The names are those of the table's first columns, beginning with {@code __time}, whose width
  * is at least 1. A scale is 0 but for a decimal. Reading trusts none of it: it applies the rules
- * that text is held to.
+ * that text is held to. JSON and arrays are strings, as a {@link NestedWriter} spells them.
  */
 public final class ColumnBatch {
   public static final String CONTENT_TYPE = "application/x-varve-columns";
@@ -161,6 +165,8 @@ public final class ColumnBatch {
     long tooLarge = decimal == null ? 0 : Math.powExact(10L, decimal.precision());
     long[] values = vector.values();
     int strings = requireDistinct(vector.dictionary());
+    Nested nested = schema.columns().get(column).nested();
+    BitSet checked = new BitSet();
     int row = 0;
     try {
       for (; row < values.length; row++) {
@@ -177,7 +183,11 @@ public final class ColumnBatch {
               case TIMESTAMP -> times.fromNumber(value) == value;
               case DOUBLE -> Double.isFinite(Double.longBitsToDouble(value));
               case BOOLEAN -> value == 0 || value == 1;
-              case STRING -> value >= 0 && value < strings;
+              case STRING ->
+                  value >= 0
+                      && value < strings
+                      && (nested == null
+                          || isSpelledOut(nested, vector.dictionary(), (int) value, checked));
             };
         if (!valid) {
           throw new BadValue("the value is not one of the column's type");
@@ -187,6 +197,14 @@ public final class ColumnBatch {
       throw BatchReader.badRow(
           row + 1L, bad.inColumn(schema.fieldNames().get(column)).getMessage());
     }
+  }
+
+  private static boolean isSpelledOut(Nested type, Dictionary strings, int code, BitSet checked) {
+    if (!checked.get(code)) {
+      String text = strings.get(code);
+      checked.set(code, text.equals(NestedWriter.parse(type, text)));
+    }
+    return checked.get(code);
   }
 
   /** Equal strings under two codes would be grouped apart. */

@@ -1,5 +1,6 @@
 package io.varve.input;
 
+import io.varve.values.BadValue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;

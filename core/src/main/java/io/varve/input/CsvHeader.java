@@ -6,6 +6,7 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import io.varve.values.BadValue;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.BufferedInputStream;
 import java.io.IOException;

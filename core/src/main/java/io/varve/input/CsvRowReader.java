@@ -4,6 +4,7 @@ import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import io.varve.base.VarveException;
+import io.varve.values.BadValue;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;

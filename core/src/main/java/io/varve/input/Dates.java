@@ -1,5 +1,7 @@
 package io.varve.input;
 
+import io.varve.values.BadValue;
+import io.varve.values.Numbers;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalTime;

@@ -3,6 +3,8 @@ package io.varve.input;
 import io.varve.base.Interval;
 import io.varve.schema.TimeRange;
 import io.varve.schema.TimeSpec;
+import io.varve.values.BadValue;
+import io.varve.values.Numbers;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;

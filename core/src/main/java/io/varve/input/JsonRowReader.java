@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.schema.ColumnType;
 import io.varve.schema.FieldPaths;
+import io.varve.values.BadValue;
+import io.varve.values.Numbers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -147,11 +149,16 @@ final class JsonRowReader {
   private void readField(JsonParser parser, JsonToken token, int column) {
     try {
       row.claim(column);
+      if (row.nested(column) != null) {
+        row.open(column).copy(parser);
+        row.close(column);
+        return;
+      }
       switch (token) {
         case VALUE_NULL -> {}
         case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> readNumber(parser, token, column);
         case VALUE_STRING, VALUE_TRUE, VALUE_FALSE -> readText(parser, column);
-        default -> throw new BadValue("an object or an array does not fit in a column");
+        default -> throw new BadValue(RowAssembler.NEEDS_NESTED);
       }
     } catch (BadValue bad) {
       throw bad.inColumn(row.fieldNames().get(column));

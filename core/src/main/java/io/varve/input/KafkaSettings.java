@@ -1,6 +1,7 @@
 package io.varve.input;
 
 import io.varve.base.VarveException;
+import io.varve.values.BadValue;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

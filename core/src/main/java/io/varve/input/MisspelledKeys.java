@@ -1,6 +1,7 @@
 package io.varve.input;
 
 import io.varve.schema.FieldPaths;
+import io.varve.values.BadValue;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;

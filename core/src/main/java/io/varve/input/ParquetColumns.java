@@ -5,6 +5,7 @@ import io.varve.base.VarveException;
 import io.varve.schema.Column;
 import io.varve.schema.FieldPaths;
 import io.varve.schema.TableSchema;
+import io.varve.values.BadValue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -156,11 +157,11 @@ final class ParquetColumns {
     if (place.column() != FieldPaths.NO_COLUMN) {
       byPath.put(place.column(), node);
     } else if (node instanceof SchemaNode.GroupNode group) {
-      if (group.isList() || group.isMap()) {
+      if (group.isList() || group.isMap() || group.maxRepetitionLevel() > 0) {
         throw VarveException.badInput(
             "a column's path leads into "
                 + BadValue.quote(place.path())
-                + ", and Parquet's lists and maps can't be read");
+                + ", and Parquet's lists and maps can't be read in part: take it whole, as json or an array");
       }
       for (SchemaNode child : group.children()) {
         FieldPaths member = place.member(child.name());

@@ -69,7 +69,7 @@ final class ParquetLayout {
         || length < 0
         || length > file.size() - chunk.chunkStartOffset()
         || group.numRows() < 0
-        || chunk.metaData().numValues() != group.numRows()) {
+        || (column.maxRepetitionLevel() == 0 && chunk.metaData().numValues() != group.numRows())) {
       throw ParquetPages.damaged(column);
     }
   }

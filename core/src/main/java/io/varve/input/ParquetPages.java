@@ -13,6 +13,7 @@ import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.schema.ColumnSchema;
 import io.varve.base.VarveException;
+import io.varve.values.BadValue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -73,6 +74,10 @@ final class ParquetPages {
     decoder = new PageDecoder(chunk, column, CODECS.decompressorFactory());
     valuesLeft = chunk.numValues();
     bytesLeft = chunk.totalCompressedSize();
+  }
+
+  boolean hasNext() {
+    return valuesLeft > 0;
   }
 
   /** The chunk's dictionary of binary values, if it has one. */

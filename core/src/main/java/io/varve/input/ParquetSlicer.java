@@ -8,6 +8,7 @@ import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
 import io.varve.base.VarveException;
 import io.varve.schema.TableSchema;
+import io.varve.values.BadValue;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
@@ -15,13 +16,11 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -50,8 +49,16 @@ final class ParquetSlicer {
     }
   }
 
+  /** What fills one of the table's columns. */
+  private record Field(int column, SchemaNode node, List<ColumnSchema> leaves) {}
+
+  private interface Values {
+    ParquetValues next() throws IOException;
+  }
+
   private final ByteSource file;
-  private final List<Integer> columns;
+  private final TableSchema table;
+  private final List<Field> fields;
   private final List<ColumnSchema> leaves;
   private final int sliceRows;
   private final RowFile.Decoders slices;
@@ -63,13 +70,15 @@ final class ParquetSlicer {
 
   private ParquetSlicer(
       ByteSource file,
-      Map<Integer, ColumnSchema> found,
+      TableSchema table,
+      List<Field> fields,
       int sliceRows,
       RowFile.Decoders slices,
       RowFile.Memory memory) {
     this.file = file;
-    columns = List.copyOf(found.keySet());
-    leaves = List.copyOf(found.values());
+    this.table = table;
+    this.fields = fields;
+    leaves = fields.stream().flatMap(field -> field.leaves().stream()).toList();
     this.sliceRows = sliceRows;
     this.slices = slices;
     this.memory = memory;
@@ -90,7 +99,7 @@ final class ParquetSlicer {
       FileMetaData footer = ParquetLayout.footerOf(part.file());
       var slicer =
           new ParquetSlicer(
-              part.file(), leavesOf(footer, schema, given), sliceRows, slices, memory);
+              part.file(), schema, fieldsOf(footer, schema, given), sliceRows, slices, memory);
       List<Group> groups = slicer.groupsOf(footer, part);
       long total = footer.numRows();
       footer = null; // A large file's takes much of the heap.
@@ -106,21 +115,22 @@ final class ParquetSlicer {
     }
   }
 
-  private static Map<Integer, ColumnSchema> leavesOf(
-      FileMetaData footer, TableSchema schema, Set<Integer> given) {
+  private static List<Field> fieldsOf(FileMetaData footer, TableSchema schema, Set<Integer> given) {
     FileSchema columns = FileSchema.fromSchemaElements(footer.schema());
     boolean exported = String.valueOf(footer.createdBy()).startsWith(RowFile.EXPORTED_BY);
-    Map<Integer, ColumnSchema> leaves = new TreeMap<>();
+    List<Field> fields = new ArrayList<>();
     ParquetColumns.find(columns.getRootNode(), schema, exported, given)
         .forEach((column, node) -> {
-          if (!(node instanceof SchemaNode.PrimitiveNode leaf) || leaf.maxRepetitionLevel() > 0) {
+          if (ParquetNest.isNested(node) && schema.columns().get(column).nested() == null) {
             throw ParquetColumns.refusal(
-                "a list, a map or a struct does not fit in a column",
+                "a list, a map or a struct does not fit in a column of this type: use json, string[] or long[]",
                 schema.fieldNames().get(column));
           }
-          leaves.put(column, columns.getColumn(leaf.columnIndex()));
+          fields.add(
+              new Field(
+                  column, node, ParquetNest.leavesOf(node).mapToObj(columns::getColumn).toList()));
         });
-    return leaves;
+    return fields;
   }
 
   private List<Group> groupsOf(FileMetaData footer, RowFile.Part part) {
@@ -208,23 +218,15 @@ final class ParquetSlicer {
   private void slice(Group group, long total, Function<ColumnChunk, InputStream> bytes)
       throws IOException {
     heldBytes = 0;
-    ParquetPages[] readers = new ParquetPages[leaves.size()];
-    Arrays.setAll(
-        readers,
-        i ->
-            new ParquetPages(
-                leaves.get(i),
-                group.chunks().get(i).metaData(),
-                bytes.apply(group.chunks().get(i)),
-                this::hold));
-    ParquetValues[] pages = new ParquetValues[readers.length];
-    int[] starts = new int[readers.length];
+    List<Values> readers = readersOf(group, bytes);
+    ParquetValues[] pages = new ParquetValues[readers.size()];
+    int[] starts = new int[readers.size()];
     int step = Math.min(STEP_ROWS, sliceRows);
     for (long done = 0; done < group.rows(); ) {
       int count = (int) Math.min(step - rows % step, group.rows() - done);
       for (int i = 0; i < pages.length; i++) {
         if (done == 0 || starts[i] == pages[i].size()) {
-          pages[i] = ParquetValues.of(columns.get(i), leaves.get(i), readers[i]);
+          pages[i] = readers.get(i).next();
           starts[i] = 0;
         }
         count = Math.min(count, pages[i].size() - starts[i]);
@@ -240,6 +242,33 @@ final class ParquetSlicer {
         endSlice(total);
       }
     }
+  }
+
+  private List<Values> readersOf(Group group, Function<ColumnChunk, InputStream> bytes)
+      throws IOException {
+    Iterator<ColumnChunk> chunks = group.chunks().iterator();
+    List<Values> readers = new ArrayList<>();
+    for (Field field : fields) {
+      List<ParquetPages> pages = new ArrayList<>();
+      for (ColumnSchema leaf : field.leaves()) {
+        ColumnChunk chunk = chunks.next();
+        pages.add(new ParquetPages(leaf, chunk.metaData(), bytes.apply(chunk), this::hold));
+      }
+      readers.add(
+          ParquetNest.isNested(field.node())
+              ? new ParquetNest(
+                      field.column(),
+                      field.node(),
+                      field.leaves(),
+                      pages,
+                      new RowAssembler(table, TimeWindow.ANY),
+                      group.firstRow(),
+                      group.rows())
+                  ::next
+              : () ->
+                  ParquetValues.of(field.column(), field.leaves().getFirst(), pages.getFirst()));
+    }
+    return readers;
   }
 
   private void hold(long moreBytes) {

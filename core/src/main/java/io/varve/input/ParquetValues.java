@@ -5,17 +5,22 @@ import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
 import io.varve.segment.column.RowBatchBuilder;
+import io.varve.values.BadValue;
+import io.varve.values.NestedWriter;
+import io.varve.values.Numbers;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +69,7 @@ record ParquetValues(
         switch (leaf.type()) {
           case BOOLEAN -> {
             boolean[] values = ((Page.BooleanPage) page).values();
-            yield (index, row) -> row.setText(column, Boolean.toString(values[index]));
+            yield (index, row) -> row.setLiteral(column, Boolean.toString(values[index]));
           }
           case INT32 -> {
             long mask =
@@ -109,6 +114,35 @@ record ParquetValues(
             && (type == null
                 || (type instanceof LogicalType.IntType integer && integer.isSigned())),
         cells);
+  }
+
+  /** A page of what a {@link NestedWriter} wrote. */
+  static ParquetValues ofNested(int column, List<@Nullable String> texts) {
+    byte[][] bytes =
+        texts.stream()
+            .map(text -> text == null ? null : text.getBytes(StandardCharsets.UTF_8))
+            .toArray(byte[][]::new);
+    int[] levels = texts.stream().mapToInt(text -> text == null ? 0 : 1).toArray();
+    return new ParquetValues(
+        column,
+        new Page.ByteArrayPage(bytes, levels, null, 1, bytes.length),
+        0,
+        null,
+        false,
+        (index, row) -> row.setNested(column, new String(bytes[index], StandardCharsets.UTF_8)));
+  }
+
+  /** Puts one value that is not null. */
+  void putOne(int index, RowAssembler row) {
+    try {
+      cells.put(words == null ? index : ((Page.IntPage) page).get(index), row);
+    } catch (DateTimeException | NumberFormatException | BufferUnderflowException _) {
+      throw notOfItsType();
+    }
+  }
+
+  private static BadValue notOfItsType() {
+    return new BadValue("the value is not one of its Parquet type");
   }
 
   int size() {
@@ -171,8 +205,7 @@ record ParquetValues(
     } catch (BadValue bad) {
       throw bad.inColumn(row.fieldNames().get(column));
     } catch (DateTimeException | NumberFormatException | BufferUnderflowException _) {
-      throw new BadValue("the value is not one of its Parquet type")
-          .inColumn(row.fieldNames().get(column));
+      throw notOfItsType().inColumn(row.fieldNames().get(column));
     }
   }
 
@@ -206,7 +239,7 @@ record ParquetValues(
       case LogicalType.IntType integer when !integer.isSigned() ->
           (index, row) -> {
             if (values[index] < 0) {
-              row.setText(column, Long.toUnsignedString(values[index]));
+              row.setLiteral(column, Long.toUnsignedString(values[index]));
             } else {
               row.setInteger(column, values[index]);
             }

@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.schema.ColumnType;
 import io.varve.schema.FieldPaths;
+import io.varve.schema.Nested;
+import io.varve.values.BadValue;
+import io.varve.values.NestedWriter;
+import io.varve.values.Numbers;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -156,6 +160,10 @@ final class PlainJsonReader {
 
   private int readValue(int from, int column) {
     row.claim(column);
+    Nested nested = row.nested(column);
+    if (nested != null) {
+      return readNested(from, column, nested);
+    }
     int first = byteAt(from);
     if (first == '-' || isDigit(first)) {
       return readNumber(from, column);
@@ -172,6 +180,14 @@ final class PlainJsonReader {
         };
     if (at != GIVE_UP) {
       row.setText(column, text, 0, textLength);
+    }
+    return at;
+  }
+
+  private int readNested(int from, int column, Nested type) {
+    int at = skipValue(from, 1);
+    if (at != GIVE_UP) {
+      row.setNested(column, NestedWriter.ofValid(type, bytes, from, at));
     }
     return at;
   }

@@ -7,6 +7,8 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.WrappersProto;
 import io.varve.schema.ColumnType;
 import io.varve.schema.FieldPaths;
+import io.varve.values.BadValue;
+import io.varve.values.Numbers;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -23,6 +25,10 @@ final class ProtobufRecord {
 
   /** It waits for its message's end, since a later entry with its key takes its place. */
   private record MapValue(FieldDescriptor field, Object value, FieldPaths place) {}
+
+  private interface Filler {
+    void run() throws IOException;
+  }
 
   private final RowAssembler row;
 
@@ -52,7 +58,9 @@ final class ProtobufRecord {
     }
     for (FieldDescriptor field : type.getFields()) {
       FieldPaths place = object.member(field.getName());
-      if (place != null && field.isRepeated()) {
+      if (place != null && field.isRepeated() && row.takesWhole(place)) {
+        fill(place.column(), () -> nest(place.column()).writeAll(field, bytes));
+      } else if (place != null && field.isRepeated()) {
         if (!(field.isMapField() ? place.isObject() : place.isArray())) {
           throw row.misplaced(place);
         }
@@ -88,7 +96,7 @@ final class ProtobufRecord {
     }
   }
 
-  private static String spelled(FieldDescriptor field, Object key) {
+  static String spelled(FieldDescriptor field, Object key) {
     return switch (field.getType()) {
       case UINT32, FIXED32 -> Integer.toUnsignedString((Integer) key);
       case UINT64, FIXED64 -> Long.toUnsignedString((Long) key);
@@ -106,13 +114,34 @@ final class ProtobufRecord {
       readMessage(field.getMessageType(), (ByteString) value, place);
     } else if (place.column() == FieldPaths.NO_COLUMN) {
       throw row.misplaced(place);
+    } else if (row.takesWhole(place)) {
+      fill(place.column(), () -> nest(place.column()).write(field, value));
     } else {
-      try {
-        row.claim(place.column());
-        setCell(field, value, place.column());
-      } catch (BadValue bad) {
-        throw bad.inColumn(row.fieldNames().get(place.column()));
+      fill(place.column(), () -> setCell(field, value, place.column()));
+    }
+  }
+
+  private ProtobufNest nest(int column) {
+    return new ProtobufNest(this, column, row.open(column));
+  }
+
+  private void fill(int column, Filler filler) throws IOException {
+    try {
+      row.claim(column);
+      filler.run();
+      if (row.nested(column) != null) {
+        row.close(column);
       }
+    } catch (BadValue bad) {
+      throw bad.inColumn(row.fieldNames().get(column));
+    }
+  }
+
+  static void requireDefined(Descriptor type, String path) {
+    if (type.getFile().getName().endsWith(MADE_UP_FILE)) {
+      throw BadValue.about(
+          path,
+          "is a " + type.getFullName() + ", which the schema's references in the registry lack");
     }
   }
 
@@ -121,11 +150,7 @@ final class ProtobufRecord {
    * hide a value that is there.
    */
   private static void requireReadable(Descriptor type, FieldPaths object) {
-    if (type.getFile().getName().endsWith(MADE_UP_FILE)) {
-      throw BadValue.about(
-          object.path(),
-          "is a " + type.getFullName() + ", which the schema's references in the registry lack");
-    }
+    requireDefined(type, object.path());
     if (WellKnownTypes.include(type.getFile())) {
       object
           .members()
@@ -139,7 +164,7 @@ final class ProtobufRecord {
     }
   }
 
-  private void setCell(FieldDescriptor field, Object value, int column) throws IOException {
+  void setCell(FieldDescriptor field, Object value, int column) throws IOException {
     switch (field.getType()) {
       case INT64, SINT64, SFIXED64 -> row.setInteger(column, (Long) value);
       case INT32, SINT32, SFIXED32 -> row.setNarrowInteger(column, (Integer) value);
@@ -147,7 +172,7 @@ final class ProtobufRecord {
       case UINT64, FIXED64 -> setUnsigned((Long) value, column);
       case DOUBLE -> row.setDouble(column, (Double) value);
       case FLOAT -> row.setFloat(column, (Float) value);
-      case BOOL -> row.setText(column, value.toString());
+      case BOOL -> row.setLiteral(column, value.toString());
       case STRING -> {
         byte[] text = ((ByteString) value).toByteArray();
         row.setUtf8(column, text, 0, text.length);
@@ -157,13 +182,17 @@ final class ProtobufRecord {
         row.setBytes(column, bytes, 0, bytes.length);
       }
       case ENUM -> setEnum(field, (Integer) value, column);
-      case MESSAGE, GROUP -> setWellKnown(field.getMessageType(), (ByteString) value, column);
+      case MESSAGE, GROUP -> {
+        if (!setWellKnown(field.getMessageType(), (ByteString) value, column)) {
+          throw new BadValue("a message does not fit in a column of this type: use json");
+        }
+      }
     }
   }
 
   private void setUnsigned(long number, int column) {
     if (number < 0) {
-      row.setText(column, Long.toUnsignedString(number));
+      row.setLiteral(column, Long.toUnsignedString(number));
     } else {
       row.setInteger(column, number);
     }
@@ -171,14 +200,15 @@ final class ProtobufRecord {
 
   private void setEnum(FieldDescriptor field, int number, int column) {
     EnumValueDescriptor choice = field.getEnumType().findValueByNumber(number);
-    if (choice != null && row.type(column) == ColumnType.STRING) {
+    if (choice != null && row.takesNames(column)) {
       row.setText(column, choice.getName());
     } else {
       row.setInteger(column, number);
     }
   }
 
-  private void setWellKnown(Descriptor type, ByteString bytes, int column) throws IOException {
+  /** Says whether the message is one that stands for a single value. */
+  boolean setWellKnown(Descriptor type, ByteString bytes, int column) throws IOException {
     List<FieldDescriptor> fields = type.getFields();
     ProtobufFields message = ProtobufFields.of(type, bytes);
     if (type.getFile().getName().equals(WrappersProto.getDescriptor().getName())
@@ -203,8 +233,9 @@ final class ProtobufRecord {
       byte[] digits = unscaled.isEmpty() ? new byte[1] : unscaled.toByteArray();
       row.setExact(column, Numbers.unscaled(digits, 0, digits.length, scale));
     } else {
-      throw new BadValue("a message does not fit in a column");
+      return false;
     }
+    return true;
   }
 
   /** A registry may hold other files under Google's names. */

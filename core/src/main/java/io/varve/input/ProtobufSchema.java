@@ -7,6 +7,7 @@ import com.google.protobuf.Descriptors.DescriptorValidationException;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.UnsafeByteOperations;
 import io.varve.base.VarveException;
+import io.varve.values.BadValue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.varve.input;
 
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;
+import io.varve.values.BadValue;
 import org.jspecify.annotations.Nullable;
 
 /** Collects rows from a stream's records, one at a time. It belongs to one thread. */

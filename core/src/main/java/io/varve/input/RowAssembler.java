@@ -7,10 +7,14 @@ import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
 import io.varve.schema.FieldPaths;
 import io.varve.schema.InputField;
+import io.varve.schema.Nested;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.RowBatchBuilder;
+import io.varve.values.BadValue;
+import io.varve.values.NestedWriter;
+import io.varve.values.Numbers;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -20,7 +24,10 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -37,12 +44,16 @@ final class RowAssembler {
   /** A piece also ends at this much text, which bounds one of long strings. */
   private static final int PIECE_CHARS = 4 << 20;
 
+  static final String NEEDS_NESTED =
+      "an object or an array does not fit in a column of this type: use json, string[] or long[]";
+
   private final List<String> fieldNames;
   private final FieldPaths paths;
   private final MisspelledKeys recordKeys = MisspelledKeys.ofRecords();
   private int[] required;
   private final ColumnType[] types;
   private final @Nullable Decimal[] decimals;
+  private final @Nullable Nested[] nested;
   private final TimeSpec.Format timeFormat;
   private EventTimes eventTimes;
   private EventTimes otherTimes;
@@ -53,6 +64,7 @@ final class RowAssembler {
   /** The last attempt at a row that named each column, which saves clearing flags for each row. */
   private final long[] claimedBy;
 
+  private @Nullable NestedWriter open;
   private long attempt = 1;
 
   private long chars;
@@ -83,6 +95,7 @@ final class RowAssembler {
             .toArray();
     types = schema.types().toArray(ColumnType[]::new);
     decimals = schema.columns().stream().map(Column::decimal).toArray(Decimal[]::new);
+    nested = schema.columns().stream().map(Column::nested).toArray(Nested[]::new);
     timeFormat = schema.time().format();
     eventTimes = new EventTimes(schema.time().format(), window);
     otherTimes = EventTimes.ofAnyYear(timeFormat, window.checksUnit());
@@ -135,8 +148,7 @@ final class RowAssembler {
   /** The complaint about a value whose shape is not the one that the table has in its place. */
   BadValue misplaced(FieldPaths place) {
     return place.column() != FieldPaths.NO_COLUMN
-        ? new BadValue("an object or an array does not fit in a column")
-            .inColumn(fieldNames.get(place.column()))
+        ? new BadValue(NEEDS_NESTED).inColumn(fieldNames.get(place.column()))
         : BadValue.about(
             place.path(),
             "must be an "
@@ -146,6 +158,64 @@ final class RowAssembler {
 
   ColumnType type(int column) {
     return types[column];
+  }
+
+  @Nullable Nested nested(int column) {
+    return nested[column];
+  }
+
+  /** Whether a column takes whatever lies in a place whole. */
+  boolean takesWhole(@Nullable FieldPaths place) {
+    return place != null
+        && place.column() != FieldPaths.NO_COLUMN
+        && nested[place.column()] != null;
+  }
+
+  /**
+   * Starts a JSON value or an array. Until {@link #close}, what is set in its column becomes a part
+   * of it. At other times, that is read as the JSON text of a whole value.
+   */
+  NestedWriter open(int column) {
+    open = new NestedWriter(Objects.requireNonNull(nested[column]));
+    return open;
+  }
+
+  void close(int column) {
+    setNested(column, Objects.requireNonNull(open).finish());
+    open = null;
+  }
+
+  /** For text that is as a {@link NestedWriter} spells it. */
+  void setNested(int column, @Nullable String text) {
+    if (text != null) {
+      builder.putString(column, text);
+      chars += text.length();
+    }
+  }
+
+  private boolean inJson() {
+    return open != null && open.isJson();
+  }
+
+  /** Whether an enum is better given by its name than by its number. */
+  boolean takesNames(int column) {
+    return types[column] == ColumnType.STRING && (open == null || !open.holdsLongs());
+  }
+
+  private void putString(int column, String text) {
+    Nested type = nested[column];
+    if (type == null) {
+      builder.putString(column, text);
+    } else if (open != null) {
+      open.addString(text);
+    } else {
+      setNested(column, NestedWriter.parse(type, text));
+    }
+  }
+
+  /** True, false, or a number that no long holds. */
+  void setLiteral(int column, String literal) {
+    parse(column, literal);
   }
 
   /** For a format that cannot give a column twice. */
@@ -208,8 +278,10 @@ final class RowAssembler {
 
   /** A string is kept exactly. In other columns, spaces don't count and empty text is null. */
   void setText(int column, char[] text, int offset, int length) {
-    if (types[column] == ColumnType.STRING) {
-      requireUnicode(text, offset, length);
+    if (nested[column] != null) {
+      putString(column, new String(text, offset, length));
+    } else if (types[column] == ColumnType.STRING) {
+      BadValue.requireUnicode(text, offset, length);
       builder.putString(column, text, offset, length);
       chars += length;
     } else if (Numbers.isSmallInteger(text, offset, length)) {
@@ -257,7 +329,7 @@ final class RowAssembler {
     if (types[column] == ColumnType.STRING && bytes.length < BatchReader.MAX_ROW_BYTES) {
       String text = new String(bytes, UTF_8);
       if (text.indexOf('\uFFFD') < 0) {
-        builder.putString(column, text);
+        putString(column, text);
         chars += text.length();
         return;
       }
@@ -267,6 +339,12 @@ final class RowAssembler {
 
   /** Bytes of no declared meaning may be a binary number that happens to spell another. */
   void setBytes(int column, byte[] bytes, int offset, int length) {
+    if (inJson()) {
+      putString(
+          column,
+          Base64.getEncoder().encodeToString(Arrays.copyOfRange(bytes, offset, offset + length)));
+      return;
+    }
     if (length > 0 && types[column] != ColumnType.STRING) {
       throw new BadValue("plain bytes fit only a string column");
     }
@@ -283,7 +361,13 @@ final class RowAssembler {
       case TIMESTAMP -> builder.putLong(column, times(column).fromText(text));
       case DOUBLE -> builder.putDouble(column, Numbers.toDouble(text));
       case BOOLEAN -> builder.putBoolean(column, Numbers.toBoolean(text));
-      case STRING -> builder.putString(column, text);
+      case STRING -> {
+        if (open != null) {
+          open.addLiteral(text);
+        } else {
+          putString(column, text);
+        }
+      }
     }
   }
 
@@ -293,7 +377,7 @@ final class RowAssembler {
 
   void setDate(int column, LocalDate date) {
     if (types[column] == ColumnType.STRING) {
-      builder.putString(column, date.toString());
+      putString(column, date.toString());
     } else {
       setInstant(column, date.atStartOfDay().toInstant(ZoneOffset.UTC));
     }
@@ -302,7 +386,7 @@ final class RowAssembler {
   /** A time with no zone is in UTC, but a string column does not claim so. */
   void setLocalTime(int column, Instant inUtc) {
     if (types[column] == ColumnType.STRING) {
-      builder.putString(
+      putString(
           column, DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(inUtc.atOffset(ZoneOffset.UTC)));
     } else {
       setInstant(column, inUtc);
@@ -313,12 +397,16 @@ final class RowAssembler {
   void setInstant(int column, Instant value) {
     switch (types[column]) {
       case TIMESTAMP -> builder.putLong(column, times(column).fromInstant(value));
-      case STRING -> builder.putString(column, value.toString());
+      case STRING -> putString(column, value.toString());
       default -> throw BadValue.about(value.toString(), "is a time, and the column's type is not");
     }
   }
 
   void setDouble(int column, double value) {
+    if (inJson()) {
+      setLiteral(column, Double.toString(value));
+      return;
+    }
     if (!Double.isFinite(value)) {
       throw Numbers.notFinite(Double.toString(value));
     }
@@ -341,6 +429,7 @@ final class RowAssembler {
   /** From {@code firstRounded} on, the value's type does not hold every whole number. */
   void setFloat(int column, float value, float firstRounded) {
     if (types[column] != ColumnType.DOUBLE
+        && !inJson()
         && Float.isFinite(value)
         && Math.abs(value) >= firstRounded) {
       throw BadValue.about(
@@ -386,17 +475,6 @@ final class RowAssembler {
     return column == TIME ? eventTimes : otherTimes;
   }
 
-  /** JSON can escape half of a surrogate pair, which UTF-8 would store as a question mark. */
-  private static void requireUnicode(char[] text, int offset, int length) {
-    int end = offset + length;
-    for (int i = offset; i < end; i++) {
-      if (Character.isSurrogate(text[i])
-          && !(++i < end && Character.isSurrogatePair(text[i - 1], text[i]))) {
-        throw new BadValue("the string holds half of a Unicode surrogate pair");
-      }
-    }
-  }
-
   /** For a reader that fills rows column by column, and then ends them with {@link #endRows}. */
   RowBatchBuilder builder() {
     return builder;
@@ -440,6 +518,7 @@ final class RowAssembler {
   }
 
   void discard() {
+    open = null;
     builder.rollbackRow();
     startRow();
   }

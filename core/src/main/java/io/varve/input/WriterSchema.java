@@ -1,5 +1,6 @@
 package io.varve.input;
 
+import io.varve.values.BadValue;
 import java.nio.ByteBuffer;
 
 /** The schema that a producer wrote a record with, as a schema registry knows it. */

@@ -11,18 +11,22 @@ import io.varve.rpc.Wire;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
+import io.varve.schema.Nested;
 import io.varve.segment.bytes.Bits;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.Dictionary;
 import io.varve.segment.column.Recoder;
 import io.varve.segment.column.Utf8List;
 import io.varve.segment.column.Vector;
+import io.varve.values.NestedText;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
@@ -46,6 +50,10 @@ final class ParquetChunk {
 
   private final Column column;
   private final int rows;
+
+  /** One for each row, and for each element of a list after its first. */
+  private int places;
+
   private int nulls;
   private Vector.@Nullable Bounds bounds;
   private long dictionaryBytes;
@@ -55,6 +63,7 @@ final class ParquetChunk {
   private ParquetChunk(Column column, int rows) {
     this.column = column;
     this.rows = rows;
+    places = rows;
   }
 
   /** Whether it is a decimal that a long may not hold. */
@@ -64,10 +73,14 @@ final class ParquetChunk {
             || column.decimal().precision() > Decimal.MAX_PRECISION);
   }
 
+  static boolean isList(Column column) {
+    return column.nested() != null && column.nested().isArray();
+  }
+
   static int physicalType(Column column) {
     return isWide(column)
         ? 7
-        : switch (column.type()) {
+        : switch (column.nested() == null ? column.type() : column.nested().elementType()) {
           case BOOLEAN -> 0;
           case LONG, TIMESTAMP -> 2;
           case DOUBLE -> 5;
@@ -80,10 +93,12 @@ final class ParquetChunk {
     ByteBuf page =
         Unpooled.buffer(
             block.rows() * (column.type() == ColumnType.STRING ? 3 : Long.BYTES + 1) + WIDE_BYTES);
-    long[] values = chunk.writePresence(block, index, page);
-    if (isWide(column)) {
-      chunk.writeWide(values, block.dictionary(index), page);
+    if (isList(column)) {
+      chunk.writeLists(block, index, page);
+    } else if (isWide(column)) {
+      chunk.writeWide(chunk.writePresence(block, index, page), block.dictionary(index), page);
     } else {
+      long[] values = chunk.writePresence(block, index, page);
       switch (column.type()) {
         case BOOLEAN -> writeBits(values.length, 1, i -> (int) values[i], page);
         case STRING -> chunk.writeStrings(values, block.dictionary(index), page, file);
@@ -96,7 +111,7 @@ final class ParquetChunk {
         page,
         header ->
             header.struct(
-                5, data -> data.i32(1, chunk.rows).i32(2, encoding).i32(3, RLE).i32(4, RLE)),
+                5, data -> data.i32(1, chunk.places).i32(2, encoding).i32(3, RLE).i32(4, RLE)),
         file);
     return chunk;
   }
@@ -120,6 +135,46 @@ final class ParquetChunk {
     }
     page.setIntLE(0, page.readableBytes() - Integer.BYTES);
     return nulls == 0 ? values : Arrays.copyOf(values, rows - nulls);
+  }
+
+  /** Levels 0 to 3 are a null list, an empty one, a null element and a value. */
+  private void writeLists(Block block, int index, ByteBuf page) {
+    IntArrayList repeats = new IntArrayList();
+    IntArrayList levels = new IntArrayList();
+    ByteBuf values = Unpooled.buffer();
+    for (int row = 0; row < block.rows(); row++) {
+      boolean missing = block.isNull(index, row);
+      List<@Nullable String> elements =
+          missing
+              ? List.of()
+              : NestedText.elements(block.dictionary(index).get((int) block.get(index, row)));
+      if (elements.isEmpty()) {
+        repeats.add(0);
+        levels.add(missing ? 0 : 1);
+      }
+      for (int i = 0; i < elements.size(); i++) {
+        String element = elements.get(i);
+        repeats.add(Math.min(i, 1));
+        levels.add(element == null ? 2 : 3);
+        if (element != null && column.nested() == Nested.LONGS) {
+          values.writeLongLE(Long.parseLong(element));
+        } else if (element != null) {
+          byte[] text = element.getBytes(StandardCharsets.UTF_8);
+          values.writeIntLE(text.length).writeBytes(text);
+        }
+      }
+    }
+    places = levels.size();
+    nulls = (int) levels.intStream().filter(level -> level < 3).count();
+    writeLevels(repeats, 1, page);
+    writeLevels(levels, 2, page);
+    page.writeBytes(values);
+  }
+
+  private static void writeLevels(IntArrayList levels, int width, ByteBuf page) {
+    int start = page.writeIntLE(0).writerIndex();
+    writeRun(levels.size(), width, levels::getInt, page);
+    page.setIntLE(start - Integer.BYTES, page.writerIndex() - start);
   }
 
   private void writeNumbers(long[] values, ByteBuf page) {
@@ -259,9 +314,9 @@ final class ParquetChunk {
             meta -> {
               meta.i32(1, physicalType(column))
                   .i32s(2, dictionaryBytes == 0 ? PLAIN : PLAIN_DICTIONARY, RLE)
-                  .oneString(3, name)
+                  .strings(3, isList(column) ? List.of(name, "list", "element") : List.of(name))
                   .i32(4, ZSTD)
-                  .i64(5, rows)
+                  .i64(5, places)
                   .i64(6, plainBytes)
                   .i64(7, storedBytes)
                   .i64(9, offset + dictionaryBytes);

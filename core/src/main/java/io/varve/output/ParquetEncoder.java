@@ -10,6 +10,7 @@ import io.varve.input.RowFile;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
+import io.varve.schema.Nested;
 import io.varve.segment.column.Block;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -23,9 +24,12 @@ import java.util.stream.IntStream;
  */
 public final class ParquetEncoder {
   private static final int OPTIONAL = 1;
+  private static final int REPEATED = 2;
   private static final int CONVERTED_UTF8 = 0;
+  private static final int CONVERTED_LIST = 3;
   private static final int CONVERTED_DECIMAL = 5;
   private static final int CONVERTED_TIMESTAMP_MILLIS = 9;
+  private static final int CONVERTED_JSON = 19;
 
   /** What the footer must say of some encoded rows. */
   public static final class RowGroup {
@@ -68,11 +72,12 @@ public final class ParquetEncoder {
 
   public byte[] footer() {
     ByteBuf out = Unpooled.buffer();
+    List<Consumer<Thrift>> schema = schema();
     Thrift.write(
         out,
         file ->
             file.i32(1, 1)
-                .structs(2, names.size() + 1, this::schemaElement)
+                .structs(2, schema.size(), (element, index) -> schema.get(index).accept(element))
                 .i64(3, groups.stream().mapToLong(group -> group.rows).sum())
                 .structs(4, groups.size(), (each, index) -> rowGroup(each, groups.get(index)))
                 .string(6, RowFile.EXPORTED_BY + Version.CURRENT)
@@ -81,19 +86,38 @@ public final class ParquetEncoder {
     return ByteBufUtil.getBytes(out.writeIntLE(out.readableBytes()).writeBytes(magic()));
   }
 
-  private void schemaElement(Thrift element, int index) {
-    if (index == 0) {
-      element.string(4, "rows").i32(5, names.size());
-      return;
+  private List<Consumer<Thrift>> schema() {
+    List<Consumer<Thrift>> elements = new ArrayList<>();
+    elements.add(root -> root.string(4, "rows").i32(5, names.size()));
+    for (int index = 0; index < names.size(); index++) {
+      Column column = columns.get(index);
+      String name = names.get(index);
+      boolean isList = ParquetChunk.isList(column);
+      if (isList) {
+        elements.add(list ->
+            list.i32(3, OPTIONAL)
+                .string(4, name)
+                .i32(5, 1)
+                .i32(6, CONVERTED_LIST)
+                .struct(10, logical -> logical.struct(3, _ -> {})));
+        elements.add(entries -> entries.i32(3, REPEATED).string(4, "list").i32(5, 1));
+      }
+      elements.add(leaf -> describeLeaf(leaf, isList ? "element" : name, column));
     }
-    ColumnType type = columns.get(index - 1).type();
-    Decimal decimal = columns.get(index - 1).decimal();
-    element.i32(1, ParquetChunk.physicalType(columns.get(index - 1)));
-    if (ParquetChunk.isWide(columns.get(index - 1))) {
+    return elements;
+  }
+
+  private static void describeLeaf(Thrift element, String name, Column column) {
+    ColumnType type = column.nested() == null ? column.type() : column.nested().elementType();
+    Decimal decimal = column.decimal();
+    element.i32(1, ParquetChunk.physicalType(column));
+    if (ParquetChunk.isWide(column)) {
       element.i32(2, ParquetChunk.WIDE_BYTES);
     }
-    element.i32(3, OPTIONAL).string(4, names.get(index - 1));
-    if (type == ColumnType.STRING && decimal == null) {
+    element.i32(3, OPTIONAL).string(4, name);
+    if (column.nested() == Nested.JSON) {
+      element.i32(6, CONVERTED_JSON).struct(10, logical -> logical.struct(12, _ -> {}));
+    } else if (type == ColumnType.STRING && decimal == null) {
       element.i32(6, CONVERTED_UTF8).struct(10, logical -> logical.struct(1, _ -> {}));
     } else if (decimal != null) {
       Consumer<Thrift> digits = both -> both.i32(1, decimal.scale()).i32(2, decimal.precision());

@@ -3,6 +3,7 @@ package io.varve.output;
 import io.netty.buffer.ByteBuf;
 import io.varve.rpc.Wire;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
@@ -66,9 +67,9 @@ final class Thrift {
     return this;
   }
 
-  Thrift oneString(int field, String value) {
-    list(field, BINARY, 1);
-    Wire.writeString(out, value);
+  Thrift strings(int field, List<String> values) {
+    list(field, BINARY, values.size());
+    values.forEach(value -> Wire.writeString(out, value));
     return this;
   }
 

@@ -9,6 +9,7 @@ import io.varve.schema.Decimal;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
+import io.varve.values.BadValue;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;

@@ -25,6 +25,7 @@ public final class Functions {
               TimeFunctions.all(),
               StringFunctions.all(),
               Regexes.all(),
+              NestedFunctions.all(),
               NumberFunctions.all(),
               ExactNumbers.all(),
               Formula.all(),
@@ -37,7 +38,8 @@ public final class Functions {
           .collect(groupingBy(Overload::name));
 
   private static final Set<String> ON_TEXT =
-      Stream.concat(StringFunctions.all().stream(), Regexes.all().stream())
+      Stream.of(StringFunctions.all(), Regexes.all(), NestedFunctions.all())
+          .flatMap(List::stream)
           .map(Overload::name)
           .collect(Collectors.toSet());
 
@@ -46,6 +48,11 @@ public final class Functions {
   /** Whether a function builds or searches text, which may take far longer than reading it. */
   public static boolean worksOnText(String name) {
     return ON_TEXT.contains(name);
+  }
+
+  /** Whether no values can make a function raise an error. */
+  public static boolean neverFails(String name) {
+    return NestedFunctions.INFALLIBLE.contains(name);
   }
 
   /** A name's signatures, the narrowest first; none if there is no such function. */

@@ -10,6 +10,7 @@ import io.varve.schema.Decimal;
 import io.varve.schema.FieldPaths;
 import io.varve.schema.Granularity;
 import io.varve.schema.InputField;
+import io.varve.schema.Nested;
 import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table as users write and read it. Whatever a GET shows can be PUT back. */
@@ -45,8 +47,8 @@ public record TableDefinition(
       @Nullable Boolean required) {
     static Field of(Column column) {
       InputField input = requireNonNullElse(column.input(), InputField.PLAIN);
-      String type = column.decimal() == null ? label(column.type()) : column.decimal().toString();
-      return new Field(column.name(), type, input.path(), input.required() ? true : null);
+      return new Field(
+          column.name(), column.spelledType(), input.path(), input.required() ? true : null);
     }
   }
 
@@ -120,10 +122,22 @@ public record TableDefinition(
       if (decimal == null && type.toLowerCase(Locale.ROOT).startsWith("decimal")) {
         throw badInput("'" + where + ".type' needs a precision and a scale, as in decimal(18,2)");
       }
+      Nested nested = Nested.parse(type);
       Column column =
-          decimal != null
-              ? new Column(name, ColumnType.LONG, decimal)
-              : new Column(name, choice(ColumnType.values(), field.type(), where + ".type"));
+          nested != null
+              ? Column.of(name, nested)
+              : decimal != null
+                  ? new Column(name, ColumnType.LONG, decimal)
+                  : new Column(
+                      name,
+                      choice(
+                          ColumnType.values(),
+                          field.type(),
+                          where + ".type",
+                          "decimal(p,s)",
+                          "json",
+                          "string[]",
+                          "long[]"));
       all.add(
           column.readFrom(new InputField(field.path(), Objects.equals(field.required(), true))));
     }
@@ -138,7 +152,7 @@ public record TableDefinition(
       if (!numeric && measures.contains(column.name())) {
         throw badInput(
             "'%s.measures' takes long and double columns, and %s is a %s"
-                .formatted(where, column.name(), label(column.type())));
+                .formatted(where, column.name(), column.spelledType()));
       }
     }
     return new Projection(
@@ -189,12 +203,18 @@ public record TableDefinition(
     return name;
   }
 
-  private static <E extends Enum<E>> E choice(E[] options, @Nullable String given, String where) {
+  private static <E extends Enum<E>> E choice(
+      E[] options, @Nullable String given, String where, String... others) {
     List<String> labels = Arrays.stream(options).map(TableDefinition::label).toList();
     int index = given == null ? -1 : labels.indexOf(given.toLowerCase(Locale.ROOT));
     if (index < 0) {
       String instead = given == null ? "" : ", not '" + given + "'";
-      throw badInput("'" + where + "' must be one of " + String.join(", ", labels) + instead);
+      throw badInput(
+          "'"
+              + where
+              + "' must be one of "
+              + String.join(", ", Stream.concat(labels.stream(), Stream.of(others)).toList())
+              + instead);
     }
     return options[index];
   }

@@ -9,8 +9,6 @@ import io.varve.objects.LakeFolder;
 import io.varve.schema.Column;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
 
@@ -111,13 +109,7 @@ public final class ExportFolder {
             commit,
             request.query().sql(),
             all.stream().mapToLong(WorkerApi.ExportedFile::rows).sum(),
-            columns.stream()
-                .map(column ->
-                    new Field(
-                        column.name(),
-                        Objects.toString(
-                            column.decimal(), column.type().name().toLowerCase(Locale.ROOT))))
-                .toList(),
+            columns.stream().map(column -> new Field(column.name(), column.spelledType())).toList(),
             all.stream()
                 .map(file -> new Listed(file.draft().name(), file.rows(), file.bytes()))
                 .sorted(Comparator.comparing(Listed::path))

@@ -22,6 +22,7 @@ import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
 import io.varve.schema.Granularity;
+import io.varve.schema.Nested;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.RowBatchBuilder;
@@ -72,9 +73,11 @@ final class SmallTables implements Schemas, PlanRunner {
       String[] words = column.split(" ", -1);
       Decimal decimal = words[1].equals("cents") ? new Decimal(18, 2) : Decimal.parse(words[1]);
       all.add(
-          decimal != null
-              ? new Column(words[0], ColumnType.LONG, decimal)
-              : new Column(words[0], ColumnType.valueOf(words[1].toUpperCase(Locale.ROOT))));
+          Nested.parse(words[1]) instanceof Nested nested
+              ? Column.of(words[0], nested)
+              : decimal != null
+                  ? new Column(words[0], ColumnType.LONG, decimal)
+                  : new Column(words[0], ColumnType.valueOf(words[1].toUpperCase(Locale.ROOT))));
     }
     RowBatchBuilder batch = new RowBatchBuilder(all.stream().map(Column::type).toList());
     for (String row : rows.split("; ", -1)) {

@@ -278,7 +278,7 @@ final class LakeJobsTest {
             SCHEMA.time(),
             List.of(
                 Column.TIME,
-                new Column("ts", ColumnType.LONG, null, new InputField("$.sent.ts", false))),
+                new Column("ts", ColumnType.LONG).readFrom(new InputField("$.sent.ts", false))),
             SCHEMA.segmentGranularity(),
             List.of(),
             List.of(),

@@ -3,12 +3,15 @@ package io.varve.query.exec.kernel;
 import io.varve.query.plan.Expr;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The input columns of some kernels, and the filter that rows pass before they reach them. */
 public final class Batch {
   private final Cells[] byIndex;
   private final List<Cells> columns = new ArrayList<>();
+  private final Workspace workspace;
+  private final List<Expr> positions;
   private final Kernels kernels;
   private final @Nullable Kernel filter;
   private final int[] selected;
@@ -21,6 +24,12 @@ public final class Batch {
       columns.add(byIndex[index]);
     }
     kernels = new Kernels(workspace, byIndex);
+    this.workspace = workspace;
+    positions = filter == null ? List.of() : List.copyOf(Repeater.positionsIn(filter));
+    for (Expr position : positions) {
+      columns.add(workspace.scratch().cells());
+      kernels.supply(position, columns.getLast());
+    }
     this.filter = filter == null ? null : kernels.buildFilter(filter);
     selected = workspace.scratch().ints();
   }
@@ -32,6 +41,32 @@ public final class Batch {
   /** Builds kernels that read this batch. */
   public Kernels kernels() {
     return kernels;
+  }
+
+  /**
+   * What takes so many rows of this batch, and hands on those that pass. If it repeats rows, it
+   * runs {@code between} after each batch of copies.
+   */
+  public IntConsumer passingTo(IntConsumer consumer, Runnable between) {
+    IntConsumer next =
+        rows -> {
+          int passed = filter(rows);
+          if (passed > 0) {
+            consumer.accept(passed);
+          }
+        };
+    int width = columns.size();
+    for (Expr position : positions.reversed()) {
+      width--;
+      next =
+          new Repeater(
+              kernels.build(position.children().getFirst()),
+              columns.get(width),
+              columns.subList(0, width),
+              workspace.scratch(),
+              next.andThen(_ -> between.run()));
+    }
+    return next;
   }
 
   /** Moves the rows that pass the filter to the front, and returns how many there are. */

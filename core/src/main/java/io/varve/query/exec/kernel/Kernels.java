@@ -8,7 +8,10 @@ import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongUnaryOperator;
 
 /** Builds the kernels of expressions over one set of input vectors, folding what is constant. */
@@ -19,6 +22,7 @@ public final class Kernels {
   private final Scratch scratch;
   private final Runnable checkIn;
   private final Cells[] inputs;
+  private final Map<Expr, Cells> positions = new HashMap<>();
 
   /** {@code inputs} holds a vector at the index of each column that the expressions read. */
   public Kernels(Workspace workspace, Cells[] inputs) {
@@ -30,10 +34,17 @@ public final class Kernels {
     this.inputs = inputs;
   }
 
+  /** Says where the values of a {@link Repeater#POSITION} are. */
+  void supply(Expr position, Cells values) {
+    positions.put(position.children().getLast(), values);
+  }
+
   public Kernel build(Expr expr) {
     return switch (expr) {
       case Expr.ColumnRef column -> input(inputs[column.index()]);
       case Expr.Literal _, Expr.Param _ -> constant(bindings.valueOf(expr));
+      case Expr.Call call when call.name().equals(Repeater.POSITION) ->
+          input(Objects.requireNonNull(positions.get(call.arguments().getLast())));
       case Expr.Case choice -> {
         List<Kernel> operands =
             new ArrayList<>(choice.conditions().stream().map(this::buildFilter).toList());

@@ -37,7 +37,7 @@ final class Gatherer {
 
   Gatherer(Reading reading, Workspace workspace, RowSink sink) {
     batch = new Batch(workspace, reading.indexes(), reading.residual());
-    consumer = sink.feed(reading, batch);
+    consumer = batch.passingTo(sink.feed(reading, batch), sink::checkLimits);
     inputs = new Input[reading.indexes().length];
     for (int i = 0; i < inputs.length; i++) {
       Cells cells = batch.column(reading.indexes()[i]);
@@ -152,11 +152,9 @@ final class Gatherer {
     if (size == 0) {
       return;
     }
-    int passed = batch.filter(size);
+    int rows = size;
     size = 0;
-    if (passed > 0) {
-      consumer.accept(passed);
-    }
+    consumer.accept(rows);
     for (Input input : inputs) {
       input.cells.nulls = null;
     }

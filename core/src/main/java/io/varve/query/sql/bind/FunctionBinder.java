@@ -54,6 +54,9 @@ record FunctionBinder(ExprBinder exprs) {
   Expr bind(String name, List<SqlNode> operands) {
     Expr special =
         operands.isEmpty() ? exprs.niladic(name) : new TimeBinder(exprs).bind(name, operands);
+    if (special == null) {
+      special = new NestedBinder(exprs).bind(name, operands);
+    }
     if (special != null) {
       return special;
     }

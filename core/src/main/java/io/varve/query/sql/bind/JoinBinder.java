@@ -18,6 +18,7 @@ import io.varve.query.sql.relation.JoinSource;
 import io.varve.query.sql.relation.Shortcut;
 import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.relation.UnionSource;
+import io.varve.query.sql.relation.UnnestSource;
 import io.varve.schema.ColumnType;
 import io.varve.segment.column.RowBatch;
 import java.util.ArrayList;
@@ -86,6 +87,7 @@ final class JoinBinder {
     }
     return switch (side.source()) {
       case UnionSource union -> union.branches().stream().mapToLong(this::size).max().orElse(0);
+      case UnnestSource repeated -> size(repeated.rows());
       case JoinSource joined -> size(joined.large());
       default -> queries.schemas().approximateRows(side.source());
     };

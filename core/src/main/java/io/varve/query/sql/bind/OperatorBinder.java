@@ -17,6 +17,7 @@ import io.varve.query.sql.parse.Lexer;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
+import io.varve.schema.Nested;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -70,6 +71,8 @@ record OperatorBinder(ExprBinder exprs) {
       case LIKE -> like(call);
       case CASE -> choice((SqlCase) call);
       case CAST -> cast(call);
+      case ARRAY_VALUE_CONSTRUCTOR ->
+          new NestedBinder(exprs).array(exprs.bindAll(call.getOperandList()));
       case PLUS -> sum(Arithmetic.Op.ADD, call);
       case MINUS -> sum(Arithmetic.Op.SUBTRACT, call);
       case TIMES -> arithmetic(Arithmetic.Op.MULTIPLY, call);
@@ -179,9 +182,14 @@ record OperatorBinder(ExprBinder exprs) {
     if (escape != null && escape.length() != 1) {
       throw SqlErrors.invalid("ESCAPE takes one character, not '" + escape + "'");
     }
+    Expr text = operand(call, 0);
+    if (Labels.nestedOf(text) != null) {
+      throw SqlErrors.invalid(
+          "LIKE needs text: use JSON_VALUE or ARRAY_CONTAINS, or CAST to VARCHAR");
+    }
     Expr match =
         new Expr.Like(
-            exprs.bind(call.operand(0), STRING), exprs.bind(call.operand(1), STRING), escape);
+            exprs.coercion().cast(text, STRING), exprs.bind(call.operand(1), STRING), escape);
     return operator.isNegated() ? new Expr.Not(match) : match;
   }
 
@@ -205,14 +213,29 @@ record OperatorBinder(ExprBinder exprs) {
   }
 
   private Expr cast(SqlCall call) {
-    if (call.operandCount() != 2
-        || !(call.operand(1) instanceof SqlDataTypeSpec spec)
-        || spec.getTypeNameSpec() instanceof SqlCollectionTypeNameSpec) {
+    if (call.operandCount() != 2 || !(call.operand(1) instanceof SqlDataTypeSpec spec)) {
       throw SqlErrors.unsupported("This form of CAST");
+    }
+    return cast(operand(call, 0), spec);
+  }
+
+  private static Expr castToArray(Expr given, SqlCollectionTypeNameSpec array) {
+    ColumnType elements =
+        SqlTypes.named(String.join(".", array.getElementTypeName().getTypeName().names));
+    if (!Labels.isText(given)
+        || !array.getTypeName().names.contains("ARRAY")
+        || (elements != STRING && elements != ColumnType.LONG)) {
+      throw SqlErrors.unsupported("This form of CAST");
+    }
+    return Labels.asNested(given, elements == STRING ? Nested.STRINGS : Nested.LONGS);
+  }
+
+  Expr cast(Expr given, SqlDataTypeSpec spec) {
+    if (spec.getTypeNameSpec() instanceof SqlCollectionTypeNameSpec array) {
+      return castToArray(given, array);
     }
     String name = String.join(".", spec.getTypeName().names).toUpperCase(Locale.ROOT);
     ColumnType type = SqlTypes.named(name);
-    Expr given = operand(call, 0);
     if (name.equals("DECIMAL") && spec.getTypeNameSpec() instanceof SqlBasicTypeNameSpec digits) {
       Coercion coercion = exprs.coercion();
       if (digits.getPrecision() >= 0) {

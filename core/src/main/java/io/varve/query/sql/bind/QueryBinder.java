@@ -14,7 +14,9 @@ import io.varve.query.sql.relation.BoundQuery.Relation;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.relation.UnionSource;
+import io.varve.query.sql.relation.UnnestSource;
 import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOrderBy;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlSetOperator;
+import org.apache.calcite.sql.SqlUnnestOperator;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
 import org.jspecify.annotations.Nullable;
@@ -155,9 +158,35 @@ public record QueryBinder(
     requireOneMeaning(join);
     binding.size().enter();
     Relation joined =
-        new JoinBinder(this, join, from(join.getLeft()), from(join.getRight())).bind();
+        withoutAlias(join.getRight()) instanceof SqlCall call && call.getKind() == SqlKind.UNNEST
+            ? unnest(join, call)
+            : new JoinBinder(this, join, from(join.getLeft()), from(join.getRight())).bind();
     binding.size().leave();
     return joined;
+  }
+
+  private static SqlNode withoutAlias(SqlNode table) {
+    return table.getKind() == SqlKind.AS ? ((SqlCall) table).operand(0) : table;
+  }
+
+  private Relation unnest(SqlJoin join, SqlCall call) {
+    List<SqlNode> alias = ((SqlCall) join.getRight()).getOperandList();
+    if ((join.getJoinType() != JoinType.CROSS && join.getJoinType() != JoinType.COMMA)
+        || join.isNatural()
+        || join.getCondition() != null
+        || ((SqlUnnestOperator) call.getOperator()).withOrdinality
+        || call.operandCount() != 1
+        || alias.size() != 3) {
+      throw SqlErrors.invalid("Expected CROSS JOIN UNNEST(array) AS name(column)");
+    }
+    Relation rows = from(join.getLeft());
+    List<Expr> columns = rows.scope().reachable();
+    Expr array =
+        ExprBinder.ofRows(this, "UNNEST", rows.scope().with(Exprs.references(columns)))
+            .bind(call.operand(0));
+    ColumnType type = NestedBinder.typeOf(array, "UNNEST").elementType();
+    return new UnnestSource(rows, Labels.bare(array), type)
+        .named(((SqlIdentifier) alias.get(1)).names, ((SqlIdentifier) alias.getLast()).getSimple());
   }
 
   /** Refuses what the parser reads otherwise than other databases do. */

@@ -20,6 +20,9 @@ public final class AssignmentCast {
     if (Exprs.isNull(value)) {
       return coercion.cast(value, to);
     }
+    if (column.nested() != null && Labels.isText(value)) {
+      return Labels.asNested(value, column.nested());
+    }
     if (decimal != null) {
       if (Labels.typeOf(value) != ColumnType.LONG || Decimals.scaleOf(value) > decimal.scale()) {
         throw needsCast(value, column);
@@ -57,7 +60,9 @@ public final class AssignmentCast {
         "Column %s is a %s, but the query gives a %s%s: add a CAST"
             .formatted(
                 column.name(),
-                column.decimal() == null ? SqlTypes.name(column) : column.decimal(),
+                column.decimal() == null && column.nested() == null
+                    ? SqlTypes.name(column)
+                    : column.spelledType(),
                 Labels.typeName(value),
                 scale));
   }

@@ -11,6 +11,7 @@ import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.ColumnType;
+import io.varve.schema.Nested;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -113,6 +114,11 @@ public record Coercion(String zone, Literals literals, boolean writes) {
   public List<Expr> alternatives(List<Expr> given) {
     if (given.stream().allMatch(Labels::isUntyped)) {
       return given;
+    }
+    for (Nested type : Nested.values()) {
+      if (all(given, value -> Labels.nestedOf(value) == type)) {
+        return Exprs.map(given, value -> Labels.nested(cast(value, STRING), type));
+      }
     }
     Set<ColumnType> types = typesOf(given);
     if (all(given, Labels::isQuoted)) {

@@ -12,6 +12,7 @@ import io.varve.query.plan.Expr.Compare.Op;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.Decimal;
+import io.varve.schema.Nested;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,6 +32,7 @@ public record Comparisons(Coercion coercion) {
   public static final String TIME_LITERAL = "$TIME_LITERAL";
 
   Expr compare(Op op, Expr left, Expr right) {
+    requireComparable(op, left, right);
     if (firmness(left) < firmness(right)) {
       return compare(op.mirrored(), /* left= */ right, /* right= */ left);
     }
@@ -60,6 +62,17 @@ public record Comparisons(Coercion coercion) {
     return new Compare(op, sign, Exprs.of(0));
   }
 
+  /** Compared as text, an array or a JSON string would silently differ from what it holds. */
+  private static void requireComparable(Op op, Expr one, Expr other) {
+    Nested first = Labels.nestedOf(one);
+    Nested second = Labels.nestedOf(other);
+    boolean alike = first == second && (first == null || op == Op.EQ || op == Op.NE);
+    if (!alike && !Exprs.isNull(one) && !Exprs.isNull(other)) {
+      throw SqlErrors.invalid(
+          "JSON and arrays take only = and <>, with their own type: use JSON_VALUE or ARRAY_CONTAINS, or CAST to VARCHAR");
+    }
+  }
+
   /** Candidates that no value of the operand's type equals are left out. */
   public Expr in(Expr given, List<Expr> candidates) {
     Expr operand = Decimals.shown(given);
@@ -67,6 +80,7 @@ public record Comparisons(Coercion coercion) {
     Map<Expr, List<Expr>> lists = new LinkedHashMap<>();
     List<Expr> terms = new ArrayList<>();
     for (Expr candidate : Exprs.map(candidates, Decimals::shown)) {
+      requireComparable(Op.EQ, operand, candidate);
       if (firmness < firmness(candidate)) {
         terms.add(compare(Op.EQ, operand, candidate));
         continue;
@@ -89,6 +103,7 @@ public record Comparisons(Coercion coercion) {
    * are equal, or is null.
    */
   public Expr asKeyFor(Expr value, Expr firm) {
+    requireComparable(Op.EQ, value, firm);
     Expr shown = Decimals.shown(value);
     return shown.type() == DOUBLE && mayRoundAsDouble(firm) ? shown : inFormOf(shown, firm);
   }

@@ -1,5 +1,6 @@
 package io.varve.query.sql.expr;
 
+import io.varve.query.function.Functions;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
@@ -137,7 +138,10 @@ public final class Exprs {
         part ->
             switch (part) {
               case Expr.Call _, Expr.Arithmetic _ ->
-                  !Labels.isLabelled(part) && !Lookup.isCall(part) && !isConstant(part);
+                  !Labels.isLabelled(part)
+                      && !Lookup.isCall(part)
+                      && !(part instanceof Expr.Call call && Functions.neverFails(call.name()))
+                      && !isConstant(part);
               case Expr.Like like -> !isConstant(like.pattern());
               case Expr.Cast(Expr operand, _) ->
                   (operand.type() == ColumnType.STRING || operand.type() == ColumnType.DOUBLE)

@@ -5,21 +5,23 @@ import io.varve.query.plan.Value;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
+import io.varve.schema.Nested;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The SQL types that the engine lacks. A DECIMAL or a quotient is {@link Decimals a long or a
- * string}, a DATE is a timestamp, and a NULL of no type is a null string, each wrapped in a call
- * that only the binder sees. So is text that can only be a quoted constant or null, to take the
- * type beside it. A label counts only at the top of an expression.
+ * string}, a DATE is a timestamp, JSON and arrays are strings, and a NULL of no type is a null
+ * string, each wrapped in a call that only the binder sees. So is text that can only be a quoted
+ * constant or null, to take the type beside it. A label counts only at the top of an expression.
  */
 public final class Labels {
   private static final String DECIMAL = "$DECIMAL";
   private static final String DATE = "$DATE";
   private static final String QUOTIENT = "$QUOTIENT";
   private static final String QUOTED = "$QUOTED";
+  private static final String NESTED = "$NESTED";
   static final String UNTYPED = "$UNTYPED";
 
   private Labels() {}
@@ -31,6 +33,29 @@ public final class Labels {
 
   public static Expr date(Expr midnight) {
     return Exprs.call(DATE, ColumnType.TIMESTAMP, bare(midnight));
+  }
+
+  /** Labels text that is known to be a value's only spelling. */
+  public static Expr nested(Expr text, Nested type) {
+    return Exprs.call(NESTED, ColumnType.STRING, bare(text), Exprs.of(type.name()));
+  }
+
+  /** Any text as a JSON value or an array. It fails for a row in which it is none. */
+  public static Expr asNested(Expr text, Nested type) {
+    Nested given = nestedOf(text);
+    return nested(
+        given == type || (given != null && type == Nested.JSON)
+            ? text
+            : Exprs.call("$NESTED_OF", ColumnType.STRING, bare(text), Exprs.of(type.name())),
+        type);
+  }
+
+  public static @Nullable Nested nestedOf(Expr expr) {
+    return expr instanceof Expr.Call(String name, List<Expr> parts, _)
+            && name.equals(NESTED)
+            && parts.getLast() instanceof Expr.Literal(Value type)
+        ? Nested.valueOf(type.text())
+        : null;
   }
 
   /** Text that is one of some quoted constants, or null. */
@@ -99,7 +124,12 @@ public final class Labels {
   }
 
   public static boolean isLabelled(Expr expr) {
-    return isDecimal(expr) || isDate(expr) || isUntyped(expr) || isQuoted(expr) || isQuotient(expr);
+    return isDecimal(expr)
+        || isDate(expr)
+        || isUntyped(expr)
+        || isQuoted(expr)
+        || isQuotient(expr)
+        || nestedOf(expr) != null;
   }
 
   public static Expr bare(Expr expr) {
@@ -116,6 +146,10 @@ public final class Labels {
     }
     if (isQuotient(model)) {
       return quotient(value);
+    }
+    Nested nested = nestedOf(model);
+    if (nested != null) {
+      return nested(value, nested);
     }
     Decimal decimal = decimalOf(model);
     return decimal != null ? decimal(value, decimal) : isDate(model) ? date(value) : value;
@@ -134,15 +168,22 @@ public final class Labels {
 
   static Expr reference(int index, Column column) {
     Expr reference = new Expr.ColumnRef(index, column.type());
+    if (column.nested() != null) {
+      return nested(reference, column.nested());
+    }
     Decimal decimal = column.decimal();
     return decimal == null ? reference : decimal(reference, decimal);
   }
 
   public static Column column(String name, Expr output) {
-    return new Column(name, output.type(), decimalOf(output));
+    return new Column(name, output.type(), decimalOf(output), null, nestedOf(output));
   }
 
   public static String typeName(Expr expr) {
+    Nested nested = nestedOf(expr);
+    if (nested != null) {
+      return nested.spelling();
+    }
     return isDate(expr) ? "DATE" : SqlTypes.name(column("", Decimals.shown(expr)));
   }
 }

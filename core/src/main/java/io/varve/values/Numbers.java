@@ -1,4 +1,4 @@
-package io.varve.input;
+package io.varve.values;
 
 import io.varve.schema.Decimal;
 import java.math.BigDecimal;
@@ -8,9 +8,9 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Reads numbers and booleans from text, and refuses any spelling with two possible meanings. */
-final class Numbers {
+public final class Numbers {
   private static final int MAX_CHARS = 1_000;
-  static final int DIGITS_THAT_ALWAYS_FIT = 18;
+  public static final int DIGITS_THAT_ALWAYS_FIT = 18;
   private static final int DIGITS_OF_FIRST_ROUNDED = 16;
   private static final double[] POWERS_OF_TEN =
       IntStream.rangeClosed(0, Decimal.MAX_PRECISION).mapToDouble(n -> Math.pow(10, n)).toArray();
@@ -22,7 +22,7 @@ final class Numbers {
   private Numbers() {}
 
   /** Whether the text is digits alone, perhaps after a minus, and too few to overflow. */
-  static boolean isSmallInteger(char[] text, int offset, int length) {
+  public static boolean isSmallInteger(char[] text, int offset, int length) {
     int end = offset + length;
     int start = length > 0 && text[offset] == '-' ? offset + 1 : offset;
     for (int i = start; i < end; i++) {
@@ -34,7 +34,7 @@ final class Numbers {
   }
 
   /** The value of text that {@link #isSmallInteger} accepts. */
-  static long smallInteger(char[] text, int offset, int length) {
+  public static long smallInteger(char[] text, int offset, int length) {
     boolean negative = text[offset] == '-';
     long value = 0;
     for (int i = negative ? offset + 1 : offset; i < offset + length; i++) {
@@ -43,7 +43,7 @@ final class Numbers {
     return negative ? -value : value;
   }
 
-  static long toLong(String text) {
+  public static long toLong(String text) {
     Matcher whole = WHOLE.matcher(text);
     if (!whole.matches()) {
       BigDecimal value = toDecimal(text);
@@ -58,7 +58,7 @@ final class Numbers {
   }
 
   /** As {@link #units}, for text, which is held to a long's rules where it may mean another sum. */
-  static long toUnits(String text, Decimal type) {
+  public static long toUnits(String text, Decimal type) {
     BigDecimal value = toDecimal(text);
     long units = units(value, type);
     if (value.scale() < type.scale() && hasExponent(text) && units != 0 && !isTiny(text)) {
@@ -71,7 +71,7 @@ final class Numbers {
   }
 
   /** A program writes a double with an exponent, and past 2^53 its last digits are made up. */
-  static BigDecimal ofJson(String number) {
+  public static BigDecimal ofJson(String number) {
     BigDecimal value = toDecimal(number);
     if ((long) value.precision() - value.scale() >= DIGITS_OF_FIRST_ROUNDED
         && (long) value.precision() - value.scale() <= DIGITS_THAT_ALWAYS_FIT + 1
@@ -99,11 +99,11 @@ final class Numbers {
         text, "may have a thousands separator: leave it out, or else the zeros at the end");
   }
 
-  static double powerOfTen(int scale) {
+  public static double powerOfTen(int scale) {
     return POWERS_OF_TEN[scale];
   }
 
-  static long exactLong(BigDecimal value) {
+  public static long exactLong(BigDecimal value) {
     try {
       return value.longValueExact();
     } catch (ArithmeticException _) {
@@ -114,7 +114,7 @@ final class Numbers {
   }
 
   /** The long that a decimal column stores. Money is not rounded unasked. */
-  static long units(BigDecimal value, Decimal type) {
+  public static long units(BigDecimal value, Decimal type) {
     if (value.signum() != 0
         && (long) value.precision() - value.scale() > type.precision() - type.scale()) {
       throw BadValue.about(value.toString(), "does not fit in a " + type);
@@ -128,7 +128,7 @@ final class Numbers {
   }
 
   /** Past 2^53 a double no longer holds every whole number, as when pandas widens a column. */
-  static BigDecimal unrounded(double value) {
+  public static BigDecimal unrounded(double value) {
     if (Math.abs(value) >= 0x1p53) {
       throw BadValue.about(
           Double.toString(value), "may have lost digits as a double: save it as an integer");
@@ -137,24 +137,24 @@ final class Numbers {
   }
 
   /** A decimal as Parquet and Avro hold it: a scale, and an integer with its high byte first. */
-  static BigDecimal unscaled(byte[] bytes, int offset, int length, int scale) {
+  public static BigDecimal unscaled(byte[] bytes, int offset, int length, int scale) {
     if (length > MAX_CHARS || Math.abs((long) scale) > MAX_CHARS) {
       throw new BadValue("the decimal has too many digits");
     }
     return new BigDecimal(new BigInteger(bytes, offset, length), scale);
   }
 
-  static BadValue notFinite(String text) {
+  public static BadValue notFinite(String text) {
     return BadValue.about(text, "is not a finite number: make it null");
   }
 
-  static double toDouble(String text) {
+  public static double toDouble(String text) {
     requireDecimal(text);
     return finite(text);
   }
 
   /** The value of text that is known to be a decimal. */
-  static double finite(String text) {
+  public static double finite(String text) {
     double value = Double.parseDouble(text);
     if (Double.isInfinite(value)) {
       throw BadValue.about(text, "does not fit in a double");
@@ -162,12 +162,12 @@ final class Numbers {
     return value;
   }
 
-  static BigDecimal toDecimal(String text) {
+  public static BigDecimal toDecimal(String text) {
     requireDecimal(text);
     return new BigDecimal(text);
   }
 
-  static boolean isDecimal(String text) {
+  public static boolean isDecimal(String text) {
     return text.length() <= MAX_CHARS && DECIMAL.matcher(text).matches();
   }
 
@@ -180,7 +180,7 @@ final class Numbers {
     }
   }
 
-  static boolean toBoolean(String text) {
+  public static boolean toBoolean(String text) {
     if (text.equalsIgnoreCase("true") || text.equals("1")) {
       return true;
     }

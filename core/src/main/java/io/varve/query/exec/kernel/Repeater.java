@@ -1,0 +1,99 @@
+package io.varve.query.exec.kernel;
+
+import io.varve.query.plan.Expr;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+
+/** Refills a batch with copies of its rows, for UNNEST. */
+public final class Repeater implements IntConsumer {
+  /**
+   * A call of this anywhere in a stage's filter repeats each input row as often as its first
+   * argument says. Its value numbers the copies from 0. Calls with the same second argument are the
+   * same.
+   */
+  public static final String POSITION = "$POSITION";
+
+  private final Kernel times;
+  private final Cells position;
+  private final List<Cells> columns;
+  private final List<Cells> originals;
+  private final int[] counts;
+  private final int[] sources;
+  private final IntConsumer next;
+
+  Repeater(Kernel times, Cells position, List<Cells> columns, Scratch scratch, IntConsumer next) {
+    this.times = times;
+    this.position = position;
+    this.columns = columns;
+    this.next = next;
+    originals = columns.stream().map(_ -> scratch.cells()).toList();
+    counts = scratch.ints();
+    sources = scratch.ints();
+  }
+
+  /** Each comes after those that it depends on. */
+  static Collection<Expr> positionsIn(Expr expr) {
+    Map<Expr, Expr> found = new LinkedHashMap<>();
+    collect(expr, found);
+    return found.values();
+  }
+
+  private static void collect(Expr expr, Map<Expr, Expr> found) {
+    for (Expr child : expr.children()) {
+      collect(child, found);
+    }
+    if (expr instanceof Expr.Call call && call.name().equals(POSITION)) {
+      found.putIfAbsent(call.arguments().getLast(), call);
+    }
+  }
+
+  @Override
+  public void accept(int rows) {
+    Cells wanted = times.evaluate(rows, null);
+    for (int row = 0; row < rows; row++) {
+      counts[row] = wanted.isNull(row) ? 0 : (int) wanted.values[row];
+      sources[row] = row;
+    }
+    copy(columns, originals, rows);
+    int filled = 0;
+    for (int row = 0; row < rows; row++) {
+      for (int nth = 0; nth < counts[row]; nth++) {
+        sources[filled] = row;
+        position.values[filled++] = nth;
+        if (filled == Cells.CAPACITY) {
+          pass(filled);
+          filled = 0;
+        }
+      }
+    }
+    if (filled > 0) {
+      pass(filled);
+    }
+  }
+
+  private void pass(int rows) {
+    copy(originals, columns, rows);
+    position.nulls = null;
+    next.accept(rows);
+  }
+
+  private void copy(List<Cells> from, List<Cells> to, int rows) {
+    for (int column = 0; column < from.size(); column++) {
+      Cells source = from.get(column);
+      Cells target = to.get(column);
+      for (int row = 0; row < rows; row++) {
+        target.values[row] = source.values[sources[row]];
+      }
+      target.nulls = null;
+      if (source.nulls != null) {
+        boolean[] nulls = target.writableNulls(0);
+        for (int row = 0; row < rows; row++) {
+          nulls[row] = source.isNull(sources[row]);
+        }
+      }
+    }
+  }
+}

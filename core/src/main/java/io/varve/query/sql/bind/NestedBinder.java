@@ -1,0 +1,168 @@
+package io.varve.query.sql.bind;
+
+import static io.varve.schema.ColumnType.BOOLEAN;
+import static io.varve.schema.ColumnType.LONG;
+import static io.varve.schema.ColumnType.STRING;
+
+import io.varve.query.function.JsonPath;
+import io.varve.query.plan.Expr;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Labels;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.schema.Nested;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.calcite.sql.SqlDataTypeSpec;
+import org.apache.calcite.sql.SqlJsonQueryEmptyOrErrorBehavior;
+import org.apache.calcite.sql.SqlJsonQueryWrapperBehavior;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the functions of JSON values and arrays. */
+record NestedBinder(ExprBinder exprs) {
+  /** Null if the name is another function's. */
+  @Nullable Expr bind(String name, List<SqlNode> operands) {
+    return switch (name) {
+      case "JSON_VALUE" -> value(operands);
+      case "JSON_QUERY" -> query(operands);
+      case "PARSE_JSON" -> json(arguments(name, operands, 1).getFirst(), name);
+      case "TRY_PARSE_JSON" ->
+          Labels.nested(
+              Exprs.call(
+                  "$NESTED_OR_NULL",
+                  STRING,
+                  text(arguments(name, operands, 1).getFirst(), name),
+                  Exprs.of(Nested.JSON.name())),
+              Nested.JSON);
+      case "ARRAY_LENGTH" -> lengthOf(arguments(name, operands, 1).getFirst(), name);
+      case "ARRAY_OFFSET" -> element(name, arguments(name, operands, 2), 0);
+      case "ARRAY_ORDINAL" -> element(name, arguments(name, operands, 2), 1);
+      case "ARRAY_CONTAINS" -> search(name, "$HAS_ALL", arguments(name, operands, 2));
+      case "ARRAY_OVERLAP" -> search(name, "$HAS_ANY", arguments(name, operands, 2));
+      default -> null;
+    };
+  }
+
+  private List<Expr> arguments(String name, List<SqlNode> operands, int count) {
+    FunctionBinder.checkArity(name, operands, count, count);
+    return exprs.bindAll(operands);
+  }
+
+  private Expr value(List<SqlNode> operands) {
+    if (operands.size() == 2) {
+      return atPath("JSON_VALUE", operands);
+    }
+    if (operands.size() == 4 && operands.getLast() instanceof SqlDataTypeSpec type) {
+      return new OperatorBinder(exprs).cast(atPath("JSON_VALUE", operands), type);
+    }
+    throw SqlErrors.invalid("Expected JSON_VALUE(json, path [RETURNING type])");
+  }
+
+  /** The parser fills in the standard's clauses that were left out. */
+  private Expr query(List<SqlNode> operands) {
+    if (operands.size() < 2 || !operands.stream().skip(2).allMatch(NestedBinder::isDefault)) {
+      throw SqlErrors.invalid("Expected JSON_QUERY(json, path)");
+    }
+    return Labels.nested(atPath("JSON_QUERY", operands), Nested.JSON);
+  }
+
+  private static boolean isDefault(@Nullable SqlNode clause) {
+    return clause == null
+        || (clause instanceof SqlLiteral word
+            && (word.getValue() == SqlJsonQueryWrapperBehavior.WITHOUT_ARRAY
+                || word.getValue() == SqlJsonQueryEmptyOrErrorBehavior.NULL));
+  }
+
+  private Expr atPath(String function, List<SqlNode> operands) {
+    String path = exprs.constantText(operands.get(1), "A JSON path");
+    var _ = new JsonPath(path);
+    return Exprs.call(
+        "$" + function,
+        STRING,
+        Labels.bare(json(exprs.bind(operands.getFirst()), function)),
+        Exprs.of(path));
+  }
+
+  private Expr json(Expr given, String function) {
+    return Labels.asNested(
+        Labels.nestedOf(given) == null ? text(given, function) : given, Nested.JSON);
+  }
+
+  private Expr text(Expr given, String function) {
+    if (!Labels.isText(given)) {
+      throw SqlErrors.invalid(
+          function + " needs JSON or its text, not a " + Labels.typeName(given));
+    }
+    return exprs.coercion().cast(given, STRING);
+  }
+
+  /** {@code ARRAY[...]}. */
+  Expr array(List<Expr> elements) {
+    List<Nested> types =
+        elements.stream()
+            .filter(each -> !Labels.isUntyped(each))
+            .map(NestedBinder::arrayFor)
+            .distinct()
+            .toList();
+    if (types.size() > 1) {
+      throw SqlErrors.invalid("An array cannot hold both text and numbers: CAST them to one type");
+    }
+    return array(elements, types.isEmpty() ? Nested.STRINGS : types.getFirst());
+  }
+
+  private Expr array(List<Expr> elements, Nested type) {
+    List<Expr> arguments = new ArrayList<>(List.of(Exprs.of(type.name())));
+    elements.forEach(each -> arguments.add(exprs.coercion().cast(each, STRING)));
+    return Labels.nested(new Expr.Call("$ARRAY", List.copyOf(arguments), STRING), type);
+  }
+
+  private static Nested arrayFor(Expr element) {
+    if (Labels.isText(element) && Labels.nestedOf(element) == null) {
+      return Nested.STRINGS;
+    }
+    if (element.type() != LONG || Labels.isDecimal(element)) {
+      throw SqlErrors.invalid(
+          "An array holds VARCHARs or BIGINTs, not a " + Labels.typeName(element));
+    }
+    return Nested.LONGS;
+  }
+
+  static Nested typeOf(Expr array, String use) {
+    Nested type = Labels.nestedOf(array);
+    if (type == null || !type.isArray()) {
+      throw SqlErrors.invalid(use + " needs an array, not a " + Labels.typeName(array));
+    }
+    return type;
+  }
+
+  private static Expr lengthOf(Expr array, String use) {
+    var _ = typeOf(array, use);
+    return Exprs.call("$ARRAY_LENGTH", LONG, Labels.bare(array));
+  }
+
+  private Expr element(String name, List<Expr> arguments, int first) {
+    Expr array = arguments.getFirst();
+    Expr index = exprs.coercion().cast(exprs.coercion().number(arguments.getLast(), name), LONG);
+    return Exprs.call(
+        "$ELEMENT",
+        typeOf(array, name).elementType(),
+        Labels.bare(array),
+        new Expr.Arithmetic(Expr.Arithmetic.Op.SUBTRACT, index, Exprs.of(first), LONG));
+  }
+
+  private Expr search(String name, String function, List<Expr> arguments) {
+    Nested type = typeOf(arguments.getFirst(), name);
+    Expr given = arguments.getLast();
+    Expr sought =
+        Labels.isUntyped(given)
+            ? array(List.of(given), type)
+            : Labels.nestedOf(given) == null ? array(List.of(given)) : given;
+    if (Labels.nestedOf(sought) != type) {
+      throw SqlErrors.invalid(
+          "%s cannot look for a %s in a %s: add a CAST"
+              .formatted(name, Labels.typeName(given), type.spelling()));
+    }
+    return Exprs.call(function, BOOLEAN, Labels.bare(arguments.getFirst()), Labels.bare(sought));
+  }
+}
