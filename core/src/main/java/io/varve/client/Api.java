@@ -13,6 +13,7 @@ import io.varve.schema.InputField;
 import io.varve.schema.Nested;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
+import io.varve.schema.Transform;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -93,8 +94,14 @@ public final class Api {
             tablePath(table)
                 + (snapshot == null ? "" : "?snapshot=" + URLEncoder.encode(snapshot, UTF_8)));
     List<Column> columns = new ArrayList<>(List.of(Column.TIME));
+    List<Column> unstored = new ArrayList<>();
+    List<Transform.Derived> derived = new ArrayList<>();
     for (Json column : shown.get("columns").list()) {
-      columns.add(
+      if (column.get("expr").value() != null) {
+        derived.add(new Transform.Derived(column.get("name").text(), column.get("expr").text()));
+      }
+      List<Column> list = "false".equals(column.get("stored").textOrNull()) ? unstored : columns;
+      list.add(
           typed(column.get("name").text(), column.get("type"))
               .readFrom(
                   new InputField(
@@ -104,15 +111,16 @@ public final class Api {
     Json time = shown.get("time");
     Json retention = shown.get("retention");
     return new TableSchema(
-        new TimeSpec(
-            time.get("field").text(),
-            time.get("format").constant(TimeSpec.Format.class),
-            time.get("path").textOrNull()),
-        columns,
-        shown.get("segmentGranularity").constant(Granularity.class),
-        shown.get("clusterBy").list().stream().map(Json::text).toList(),
-        List.of(),
-        retention.value() == null ? null : Duration.parse(retention.text()));
+            new TimeSpec(
+                time.get("field").text(),
+                time.get("format").constant(TimeSpec.Format.class),
+                time.get("path").textOrNull()),
+            columns,
+            shown.get("segmentGranularity").constant(Granularity.class),
+            shown.get("clusterBy").list().stream().map(Json::text).toList(),
+            List.of(),
+            retention.value() == null ? null : Duration.parse(retention.text()))
+        .transformedBy(Transform.of(unstored, derived, shown.get("where").textOrNull()));
   }
 
   private static Column typed(String name, Json type) {

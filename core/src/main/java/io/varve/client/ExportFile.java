@@ -7,14 +7,21 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.output.ParquetEncoder;
+import io.varve.query.rows.Batches;
+import io.varve.schema.ColumnType;
 import io.varve.schema.TableSchema;
+import io.varve.schema.Transform;
 import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.Vector;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +45,10 @@ final class ExportFile implements AutoCloseable {
   private final ParquetEncoder parquet;
   private final FileChannel file;
 
-  ExportFile(Path path, TableSchema schema) {
+  ExportFile(Path path, TableSchema table) {
     this.path = path;
     this.draft = Path.of(path + ".part");
-    this.schema = schema;
+    this.schema = Transform.asExported(table);
     String name = path.toString().toLowerCase(Locale.ROOT);
     this.zipped = name.endsWith(".gz");
     this.format = formatOf(name.replaceFirst("\\.gz$", ""));
@@ -71,7 +78,19 @@ final class ExportFile implements AutoCloseable {
     };
   }
 
-  Encoded encode(RowBatch rows) {
+  private RowBatch marked(RowBatch rows) {
+    if (rows.width() == schema.columns().size()) {
+      return rows;
+    }
+    long[] marks = new long[rows.rows()];
+    Arrays.fill(marks, 1);
+    List<Vector> columns = new ArrayList<>(Batches.columns(rows, 0, rows.width()));
+    columns.add(Vector.of(ColumnType.BOOLEAN, marks));
+    return RowBatch.of(rows.rows(), columns);
+  }
+
+  Encoded encode(RowBatch stored) {
+    RowBatch rows = marked(stored);
     return switch (format) {
       case NDJSON -> new Encoded(rows.rows(), packed(TextRows.ndjson(schema, rows)), null);
       case CSV -> new Encoded(rows.rows(), packed(TextRows.csv(schema, rows)), null);

@@ -23,7 +23,11 @@ record Filter(String sql, List<Map<String, Object>> parameters) {
 
   /** The value is as a {@link io.varve.segment.column.RowBatch} gives it. */
   Filter andEquals(Column column, Object value) {
-    String equals = TableQueries.quoted(column.name()) + " =";
+    String equals =
+        (column.nested() == null
+                ? TableQueries.quoted(column.name())
+                : TableQueries.selected(column))
+            + " =";
     Decimal decimal = column.decimal();
     return switch (value) {
       case Long units when decimal != null ->

@@ -89,7 +89,7 @@ record Pager(TableQueries queries, List<Column> columns, long pageRows, Consumer
             || column.type() == ColumnType.TIMESTAMP;
     // As text, NaN equals itself and the two zeros differ.
     String key =
-        whole || (column.type() == ColumnType.STRING && column.nested() == null)
+        whole || column.type() == ColumnType.STRING
             ? TableQueries.selected(column)
             : "CAST(" + TableQueries.selected(column) + " AS VARCHAR)";
     split(part(page, page.filter().and(key + " IS NULL"), 1));

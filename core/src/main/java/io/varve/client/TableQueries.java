@@ -27,9 +27,12 @@ record TableQueries(Api api, String table, Map<String, Object> context, LongCons
     return '"' + name.replace("\"", "\"\"") + '"';
   }
 
-  /** The column, with a time as its milliseconds. */
+  /** The column, with a time as its milliseconds, and JSON or an array as its text. */
   static String selected(Column column) {
     String name = quoted(column.name());
+    if (column.nested() != null) {
+      return "CAST(" + name + " AS VARCHAR)";
+    }
     return column.type() == ColumnType.TIMESTAMP ? "TIMESTAMP_TO_MILLIS(" + name + ")" : name;
   }
 

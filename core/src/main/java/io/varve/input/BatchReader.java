@@ -24,8 +24,9 @@ public final class BatchReader {
    * A batch's rows.
    *
    * @param digest the same for the same text, however it was compressed
+   * @param filtered how many records the table's filter dropped
    */
-  public record Batch(RowBatch rows, long digest) {}
+  public record Batch(RowBatch rows, long digest, long filtered) {}
 
   private BatchReader() {}
 
@@ -45,26 +46,25 @@ public final class BatchReader {
   }
 
   /**
-   * Hands the rows over a few thousand at a time, so some may come before a bad row is met. Gives
-   * the {@link Batch#digest}.
+   * Hands the rows over a few thousand at a time, so some may come before a bad row is met. The
+   * batch that it gives has none.
    */
-  public static long stream(
+  public static Batch stream(
       byte[] body,
       InputFormat format,
       TableSchema schema,
       TimeWindow window,
       Consumer<RowBatch> sink) {
     return read(
-            body,
-            format,
-            schema,
-            window,
-            _ -> {},
-            piece -> {
-              sink.accept(piece);
-              return false;
-            })
-        .digest();
+        body,
+        format,
+        schema,
+        window,
+        _ -> {},
+        piece -> {
+          sink.accept(piece);
+          return false;
+        });
   }
 
   /** The {@link Batch#digest}, whatever the text holds. */
@@ -103,7 +103,7 @@ public final class BatchReader {
     try (BatchStream text = new BatchStream(body)) {
       if (format == InputFormat.COLUMNS) {
         RowBatch rows = ColumnBatch.read(text.readAllBytes(), schema, window, onGrowth);
-        return new Batch(keep.test(rows) ? rows : RowBatch.empty(schema.types()), text.digest());
+        return new Batch(keep.test(rows) ? rows : RowBatch.empty(schema.types()), text.digest(), 0);
       }
       RowAssembler row =
           new RowAssembler(
@@ -118,7 +118,7 @@ public final class BatchReader {
       } else {
         CsvRowReader.read(text, row);
       }
-      return new Batch(row.finish(), text.digest());
+      return new Batch(row.finish(), text.digest(), row.takeFiltered());
     } catch (IOException failure) {
       throw damaged(failure);
     }

@@ -34,9 +34,7 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
     this.firstLine = firstLine;
     this.row = row;
     this.header = header;
-    IntStream.of(header.columns())
-        .filter(column -> column != CsvHeader.UNKNOWN)
-        .forEach(row::claim);
+    IntStream.of(header.columns()).filter(column -> column != CsvHeader.UNKNOWN).forEach(row::name);
   }
 
   static void read(InputStream input, RowAssembler row) throws IOException {

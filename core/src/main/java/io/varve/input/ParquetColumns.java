@@ -5,6 +5,7 @@ import io.varve.base.VarveException;
 import io.varve.schema.Column;
 import io.varve.schema.FieldPaths;
 import io.varve.schema.TableSchema;
+import io.varve.schema.Transform;
 import io.varve.values.BadValue;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,6 +62,7 @@ final class ParquetColumns {
     if (hasNamesake) {
       columns.byPath.values().remove(columns.byName.get(namesake));
     }
+    columns.settleDerived(schema, exported || isExport(root, schema));
     columns.settleRivals(exported);
 
     SortedMap<Integer, SchemaNode> found = new TreeMap<>(columns.byName);
@@ -168,6 +170,25 @@ final class ParquetColumns {
         if (member != null) {
           followPaths(child, member);
         }
+      }
+    }
+  }
+
+  /** Whether a file's rows come from a table, even if another program has written them since. */
+  static boolean isExport(SchemaNode.GroupNode root, TableSchema schema) {
+    return root.children().stream()
+        .map(SchemaNode::name)
+        .anyMatch(name ->
+            name.equals(Transform.EXPORT_MARK.name())
+                || (name.equals(Column.TIME.name()) && !name.equals(schema.time().field())));
+  }
+
+  /** Where a derived column has the name of a field that another reads, only an export means it. */
+  private void settleDerived(TableSchema schema, boolean export) {
+    for (int column = 0; column < schema.columns().size(); column++) {
+      SchemaNode node = byName.get(column);
+      if (Transform.isDerived(schema.columns().get(column)) && byPath.containsValue(node)) {
+        (export ? byPath : byName).values().remove(node);
       }
     }
   }

@@ -8,6 +8,7 @@ import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
 import io.varve.base.VarveException;
 import io.varve.schema.TableSchema;
+import io.varve.schema.Transform;
 import io.varve.values.BadValue;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
@@ -99,7 +100,12 @@ final class ParquetSlicer {
       FileMetaData footer = ParquetLayout.footerOf(part.file());
       var slicer =
           new ParquetSlicer(
-              part.file(), schema, fieldsOf(footer, schema, given), sliceRows, slices, memory);
+              part.file(),
+              schema,
+              fieldsOf(footer, schema, given),
+              sliceRows,
+              marked(slices, footer, schema),
+              memory);
       List<Group> groups = slicer.groupsOf(footer, part);
       long total = footer.numRows();
       footer = null; // A large file's takes much of the heap.
@@ -115,11 +121,34 @@ final class ParquetSlicer {
     }
   }
 
+  private static boolean isOwn(FileMetaData footer) {
+    return String.valueOf(footer.createdBy()).startsWith(RowFile.EXPORTED_BY);
+  }
+
+  /** The export of a query has no column to mark it. */
+  private static RowFile.Decoders marked(
+      RowFile.Decoders slices, FileMetaData footer, TableSchema schema) {
+    int mark = schema.indexOf(Transform.EXPORT_MARK.name());
+    if (mark < 0
+        || !(isOwn(footer)
+            || ParquetColumns.isExport(
+                FileSchema.fromSchemaElements(footer.schema()).getRootNode(), schema))) {
+      return slices;
+    }
+    return (decoder, rows, share) ->
+        slices.accept(
+            row -> {
+              row.name(mark);
+              decoder.decode(row);
+            },
+            rows,
+            share);
+  }
+
   private static List<Field> fieldsOf(FileMetaData footer, TableSchema schema, Set<Integer> given) {
     FileSchema columns = FileSchema.fromSchemaElements(footer.schema());
-    boolean exported = String.valueOf(footer.createdBy()).startsWith(RowFile.EXPORTED_BY);
     List<Field> fields = new ArrayList<>();
-    ParquetColumns.find(columns.getRootNode(), schema, exported, given)
+    ParquetColumns.find(columns.getRootNode(), schema, isOwn(footer), given)
         .forEach((column, node) -> {
           if (ParquetNest.isNested(node) && schema.columns().get(column).nested() == null) {
             throw ParquetColumns.refusal(

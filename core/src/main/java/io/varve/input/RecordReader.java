@@ -15,6 +15,7 @@ public final class RecordReader {
   private RowAssembler row;
   private JsonRowReader json;
   private int longest;
+  private long filtered;
 
   public RecordReader(TableSchema schema) {
     table = schema;
@@ -51,9 +52,15 @@ public final class RecordReader {
     row.setWindow(window);
   }
 
+  /** How many records the table's filter left out of the last {@link #finish}. */
+  public long filtered() {
+    return filtered;
+  }
+
   /** The rows since the last call. */
   public RowBatch finish() {
     RowBatch rows = row.finish();
+    filtered = row.takeFiltered();
     if (longest > LONG_RECORD_BYTES) {
       longest = 0;
       row = new RowAssembler(table, window);

@@ -10,8 +10,10 @@ import io.varve.schema.InputField;
 import io.varve.schema.Nested;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
+import io.varve.schema.Transform;
 import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.RowBatchBuilder;
+import io.varve.segment.column.Vector;
 import io.varve.values.BadValue;
 import io.varve.values.NestedWriter;
 import io.varve.values.Numbers;
@@ -26,6 +28,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -64,6 +67,14 @@ final class RowAssembler {
   /** The last attempt at a row that named each column, which saves clearing flags for each row. */
   private final long[] claimedBy;
 
+  private final boolean[] namedAlways;
+  private final int storedWidth;
+  private final @Nullable RowTransformer transformer;
+
+  /** The piece's rows that the table's filter has dropped. */
+  private final BitSet dropped = new BitSet();
+
+  private long filtered;
   private @Nullable NestedWriter open;
   private long attempt = 1;
 
@@ -86,7 +97,9 @@ final class RowAssembler {
   }
 
   private RowAssembler(
-      TableSchema schema, TimeWindow window, @Nullable Predicate<RowBatch> keep, int rows) {
+      TableSchema table, TimeWindow window, @Nullable Predicate<RowBatch> keep, int rows) {
+    TableSchema schema = Transform.asInput(table);
+    storedWidth = table.columns().size();
     fieldNames = schema.fieldNames();
     paths = FieldPaths.of(schema);
     required =
@@ -101,7 +114,12 @@ final class RowAssembler {
     otherTimes = EventTimes.ofAnyYear(timeFormat, window.checksUnit());
     builder = new RowBatchBuilder(schema.types(), rows);
     claimedBy = new long[types.length];
+    namedAlways = new boolean[types.length];
     this.keep = keep;
+    transformer =
+        table.transform() == null
+            ? null
+            : new RowTransformer(table, fieldNames, builder, this::isNamed);
   }
 
   void setWindow(TimeWindow window) {
@@ -218,8 +236,13 @@ final class RowAssembler {
     parse(column, literal);
   }
 
-  /** For a format that cannot give a column twice. */
+  private boolean isNamed(int column) {
+    return namedAlways[column] || claimedBy[column] == attempt;
+  }
+
+  /** For a format in which every row has the same columns. */
   void name(int column) {
+    namedAlways[column] = true;
     claimedBy[column] = attempt;
   }
 
@@ -464,10 +487,16 @@ final class RowAssembler {
 
   /** The columns that any row or header so far has named, if only for a null. */
   Set<Integer> namedColumns() {
-    return IntStream.range(0, claimedBy.length)
-        .filter(column -> claimedBy[column] != 0)
+    return IntStream.range(0, storedWidth)
+        .filter(column ->
+            wasNamed(column)
+                || (transformer != null && transformer.derives(column, this::wasNamed)))
         .boxed()
         .collect(Collectors.toSet());
+  }
+
+  private boolean wasNamed(int column) {
+    return claimedBy[column] != 0;
   }
 
   /** Retention and a replace's interval restrict the row's own time alone. */
@@ -498,11 +527,16 @@ final class RowAssembler {
     if (!partitions.isEmpty()) {
       putPartitions();
     }
+    if (transformer != null && !transformer.apply()) {
+      dropped.set(builder.rows());
+      return;
+    }
     if (!builder.isPut(TIME)) {
       throw new BadValue("the time is missing").inColumn(fieldNames.get(TIME));
     }
     for (int column : required) {
-      if (!builder.isPut(column)) {
+      if (!builder.isPut(column)
+          && (column < storedWidth || transformer == null || !transformer.isExported())) {
         throw BadValue.missing().inColumn(fieldNames.get(column));
       }
     }
@@ -528,12 +562,33 @@ final class RowAssembler {
   }
 
   private void endPiece() {
-    RowBatch piece = builder.build();
+    RowBatch piece = transformer == null ? builder.build() : stored(builder.build());
     builder.clear();
     chars = 0;
     if (keep == null || keep.test(piece)) {
       pieces.add(piece);
     }
+  }
+
+  private RowBatch stored(RowBatch all) {
+    int[] kept = IntStream.range(0, all.rows()).filter(row -> !dropped.get(row)).toArray();
+    List<Vector> columns =
+        IntStream.range(0, storedWidth)
+            .mapToObj(all::column)
+            .map(column -> dropped.isEmpty() ? column : column.take(kept).compacted())
+            .toList();
+    filtered += all.rows() - kept.length;
+    dropped.clear();
+    return RowBatch.of(kept.length, columns);
+  }
+
+  /**
+   * How many rows the table's filter had dropped at the last {@link #finish}, since the last call.
+   */
+  long takeFiltered() {
+    long count = filtered;
+    filtered = 0;
+    return count;
   }
 
   RowBatch finish() {

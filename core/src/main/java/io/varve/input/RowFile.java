@@ -2,6 +2,7 @@ package io.varve.input;
 
 import io.varve.base.VarveException;
 import io.varve.schema.TableSchema;
+import io.varve.schema.Transform;
 import io.varve.segment.column.RowBatch;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
@@ -96,7 +97,8 @@ public final class RowFile {
 
   private final Part part;
   private final String file;
-  private final TableSchema schema;
+  private final TableSchema table;
+  private final TableSchema input;
   private final TimeWindow window;
   private final Memory memory;
   private final Slices slices;
@@ -107,12 +109,13 @@ public final class RowFile {
       Part part, TableSchema schema, TimeWindow window, int width, Memory memory, Slices slices) {
     this.part = part;
     file = part.file().name();
-    this.schema = schema;
+    table = schema;
+    input = Transform.asInput(schema);
     this.window = window;
     this.memory = memory;
     this.slices = slices;
     sliceRows = SLICE_CELLS / width;
-    partitions = part.partitions().of(schema);
+    partitions = part.partitions().of(input);
   }
 
   /** Goes through the whole file. Its errors, and those of its slices, start with its name. */
@@ -163,9 +166,9 @@ public final class RowFile {
     slices.accept(
         () -> {
           try {
-            RowAssembler row = new RowAssembler(schema, window, rows);
+            RowAssembler row = new RowAssembler(table, window, rows);
             row.setPartitions(partitions);
-            row.require(part.required().stream().mapToInt(schema::indexOf));
+            row.require(part.required().stream().mapToInt(table::indexOf));
             decoder.decode(row);
             return new Rows(row.finish(), row.namedColumns());
           } catch (IOException | VarveException e) {
@@ -205,7 +208,7 @@ public final class RowFile {
     } else if (JSON.matcher(start).lookingAt()) {
       readText(bytes, null, whole);
     } else {
-      CsvHeader header = CsvHeader.peek(bytes, schema.fieldNames());
+      CsvHeader header = CsvHeader.peek(bytes, input.fieldNames());
       if (header != null) {
         readText(bytes, header, whole);
       }
@@ -243,7 +246,7 @@ public final class RowFile {
   private void readParquet(Part plain) throws IOException {
     Set<Integer> given =
         partitions.stream().map(Partitions.Value::column).collect(Collectors.toSet());
-    ParquetSlicer.slice(plain, schema, given, sliceRows, this::offer, memory);
+    ParquetSlicer.slice(plain, input, given, sliceRows, this::offer, memory);
   }
 
   private static String peek(InputStream bytes) throws IOException {

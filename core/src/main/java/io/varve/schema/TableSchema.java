@@ -25,7 +25,8 @@ public record TableSchema(
     List<Projection> projections,
     @Nullable Duration retention,
     Duration undoFor,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unique) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unique,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Transform transform) {
   public static final Duration DEFAULT_UNDO_FOR = Duration.ofDays(1);
 
   /** Release 0.1.0 stored no {@code undoFor}. */
@@ -42,7 +43,16 @@ public record TableSchema(
       List<Projection> projections,
       @Nullable Duration retention,
       Duration undoFor) {
-    this(time, columns, segmentGranularity, clusterBy, projections, retention, undoFor, List.of());
+    this(
+        time,
+        columns,
+        segmentGranularity,
+        clusterBy,
+        projections,
+        retention,
+        undoFor,
+        List.of(),
+        null);
   }
 
   public TableSchema(
@@ -57,12 +67,45 @@ public record TableSchema(
 
   public TableSchema undoableFor(Duration other) {
     return new TableSchema(
-        time, columns, segmentGranularity, clusterBy, projections, retention, other, unique);
+        time,
+        columns,
+        segmentGranularity,
+        clusterBy,
+        projections,
+        retention,
+        other,
+        unique,
+        transform);
   }
 
   public TableSchema uniqueBy(List<String> names) {
     return new TableSchema(
-        time, columns, segmentGranularity, clusterBy, projections, retention, undoFor, names);
+        time,
+        columns,
+        segmentGranularity,
+        clusterBy,
+        projections,
+        retention,
+        undoFor,
+        names,
+        transform);
+  }
+
+  public TableSchema transformedBy(@Nullable Transform other) {
+    return new TableSchema(
+        time,
+        columns,
+        segmentGranularity,
+        clusterBy,
+        projections,
+        retention,
+        undoFor,
+        unique,
+        other);
+  }
+
+  public boolean hasFilter() {
+    return transform != null && transform.where() != null;
   }
 
   /** Whether it holds each identity once. */
@@ -121,6 +164,9 @@ public record TableSchema(
 
   /** Whether a record that gave a row under an earlier definition gives the same values now. */
   public boolean keepsValuesOf(TableSchema earlier) {
+    if (!Objects.equals(transform, earlier.transform)) {
+      return false;
+    }
     for (int column = 0; column < columns.size(); column++) {
       InputField now = InputField.of(this, column);
       int index = earlier.indexOf(columns.get(column).name());

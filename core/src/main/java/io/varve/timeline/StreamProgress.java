@@ -14,5 +14,6 @@ import java.util.Map;
 public record StreamProgress(
     Map<Integer, Long> committed,
     long rejected,
+    long filtered,
     List<RejectFile> rejectedFiles,
     List<Refill> refills) {}

@@ -34,8 +34,11 @@ public final class NestedText {
         }
       } else if (next == '{' || next == '[') {
         depth++;
-      } else if (next == '}' || next == ']' ? depth-- == 0 : next == ',' && depth == 0) {
-        break;
+      } else if (next == '}' || next == ']' || next == ',') {
+        if (depth == 0) {
+          break;
+        }
+        depth -= next == ',' ? 0 : 1;
       }
     }
     return at;

@@ -60,7 +60,8 @@ final class Appends {
           null,
           List.of(hour * MetaUser.HOUR),
           0,
-          number);
+          number,
+          0);
     }
 
     private CompletableFuture<Long> originOf(Command command) {

@@ -85,6 +85,35 @@ class KafkaStreamTest extends OnStreams {
   }
 
   @Test
+  void aChangedFilterAndExpressionApplyToLaterRecordsAlone() {
+    String table =
+        """
+        {"time": {"field": "ts", "format": "millis"}, "where": "%s", "columns": [
+          {"name": "id", "type": "long"}, {"name": "pair", "type": "long[]", "expr": "ARRAY[%s]"}]}
+        """;
+    startStream();
+    produce(0, 10);
+    awaitExactRows();
+    varve.putTable(name, table.formatted("id % 2 = 0", "1, 2"));
+    produce(1, 10);
+    expected.removeIf(id -> id >= 10 && id % 2 == 1);
+    Processes.await("live rows", PATIENCE, () -> ids().equals(expected));
+    varve.putTable(name, table.formatted("FALSE", "9"));
+    produce(0, 10);
+    expected.removeIf(id -> id >= 20);
+
+    await("15 filtered records", status -> status.path("filtered").asLong() == 15);
+    awaitExactRows();
+    assertThat(
+            varve
+                .rows("SELECT SUM(n) AS n FROM " + name + " CROSS JOIN UNNEST(pair) u(n)")
+                .get(0)
+                .path("n")
+                .asLong())
+        .isEqualTo(15);
+  }
+
+  @Test
   void expiredOffsetsAreReportedAndOnlyThatPartitionIsReset() throws Exception {
     startStream();
     produce(0, 1_000);

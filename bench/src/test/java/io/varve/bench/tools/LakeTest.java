@@ -2,8 +2,14 @@ package io.varve.bench.tools;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.bench.rig.VarveClient;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -57,6 +63,49 @@ final class LakeTest extends OnToolsCluster {
 
     assertThat(row(TOTALS + "trip")).isEqualTo(totalsOf(6_001));
     assertThat(row("SELECT COUNT(*) FROM trip WHERE price = 2")).isEqualTo("6000");
+  }
+
+  @Test
+  void jsonArraysAndDerivedValuesSurviveCorrectionsAndExports() throws Exception {
+    client.putTable(
+        "events",
+        """
+        {"time": {"field": "ts", "format": "millis"}, "where": "kind = 'click'", "columns": [
+          {"name": "kind", "type": "string", "stored": false},
+          {"name": "id", "type": "long", "expr": "JSON_VALUE(props, '$.id' RETURNING BIGINT)"},
+          {"name": "props", "type": "json"}, {"name": "tags", "type": "string[]"}]}
+        """);
+    client.putTable("twin", client.get("/v1/tables/events").toString());
+    byte[] events =
+        """
+        {"ts": %d, "kind": "click", "props": {"id": 7, "bid": 1.50}, "tags": ["a", null, "é"]}
+        {"ts": %1$d, "kind": "view"}
+        """
+            .formatted(HOUR)
+            .getBytes(StandardCharsets.UTF_8);
+    JsonNode appended =
+        client.append("events", "p", 0, VarveClient.NDJSON, events).orThrow().json();
+    assertThat(appended.path("rows") + " " + appended.path("filtered")).isEqualTo("1 1");
+    job("/v1/sql/task", "{'query': 'UPDATE events SET id = 8 WHERE ARRAY_LENGTH(tags) = 3'}");
+    JsonNode mistake = job("/v1/sql/task", "{'query': 'DELETE FROM events WHERE id = 8'}");
+    job("/v1/tables/events/undo", "{'commit': " + mistake.get("commit") + "}");
+
+    varve("export", "events", "events.ndjson", "--interval=" + INTERVAL).succeeded();
+    varve("load", "twin", "events.ndjson").succeeded();
+    job("/v1/exports", "{'query': 'SELECT * FROM events', 'uri': '%s'}".formatted(uri("events")));
+    job("/v1/tables/twin/backfills", "{'uri': '%s'}".formatted(uri("events")));
+
+    assertThat(duck("SELECT tags[3] || typeof(props) FROM '@lake/events/*.parquet'"))
+        .isEqualTo("éJSON");
+    try (Connection jdbc = DriverManager.getConnection("jdbc:varve:" + client.base());
+        ResultSet rows =
+            jdbc.createStatement()
+                .executeQuery("SELECT id, props, tags, COUNT(*) FROM twin GROUP BY 1, 2, 3")) {
+      assertThat(rows.next()).isTrue();
+      assertThat(
+              List.of(rows.getObject(1), rows.getObject(2), rows.getObject(3), rows.getObject(4)))
+          .containsExactly(8L, "{\"id\":7,\"bid\":1.50}", "[\"a\",null,\"é\"]", 2L);
+    }
   }
 
   private static void write(String folder, String options) throws Exception {

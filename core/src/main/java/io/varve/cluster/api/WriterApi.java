@@ -1,5 +1,6 @@
 package io.varve.cluster.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.netty.buffer.ByteBuf;
 import io.varve.base.VarveException;
 import io.varve.cluster.metadata.MetaApi;
@@ -129,7 +130,15 @@ public final class WriterApi {
   public record TopicEnds(String topicId, Map<Integer, Long> offsets) {}
 
   /** The acknowledgement, exactly as the client gets it. */
-  public record Appended(long rows, long commit, boolean duplicate) {}
+  public record Appended(
+      long rows,
+      long commit,
+      boolean duplicate,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long filtered) {
+    public Appended(long rows, long commit, boolean duplicate) {
+      this(rows, commit, duplicate, null);
+    }
+  }
 
   /** By partition: the offset below which rows are visible, and the end of the log. */
   public record TaskProgress(Map<Integer, Long> read, Map<Integer, Long> ends) {

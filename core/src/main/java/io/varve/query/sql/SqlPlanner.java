@@ -8,11 +8,13 @@ import io.varve.base.VarveException;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.function.Times;
+import io.varve.query.plan.TransformStep;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.bind.Binding;
 import io.varve.query.sql.bind.EditBinder;
 import io.varve.query.sql.bind.QueryBinder;
 import io.varve.query.sql.bind.ReplaceBinder;
+import io.varve.query.sql.bind.TransformBinder;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.Parser;
 import io.varve.query.sql.parse.SqlErrors;
@@ -170,6 +172,11 @@ public final class SqlPlanner {
       SqlQuery query, Timeline timeline, @Nullable PlanRunner runner) {
     TimelineTables tables = new TimelineTables(timeline, _ -> null);
     return planReplace(query, tables::schema, tables, runner, QueryMemory.UNCOUNTED);
+  }
+
+  /** See {@link TransformBinder#stepsOf}. */
+  public static List<TransformStep> planTransform(TableSchema table) {
+    return TransformBinder.stepsOf(table);
   }
 
   /** A query that workers run. If it is compound, it is right only if its parts were run. */

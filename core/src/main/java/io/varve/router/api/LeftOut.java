@@ -2,10 +2,14 @@ package io.varve.router.api;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.schema.Column;
 import io.varve.schema.InputField;
 import io.varve.schema.TableSchema;
+import io.varve.schema.Transform;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -23,10 +27,24 @@ final class LeftOut {
     if (current.time().path() != null && !body.path("time").has("path")) {
       lost.add("the time's 'path' " + current.time().path());
     }
+    Transform transform = Objects.requireNonNullElse(current.transform(), Transform.NONE);
+    if (transform.where() != null && !body.has("where")) {
+      lost.add("the 'where'");
+    }
     for (JsonNode column : body.path("columns")) {
       String name = column.path("name").asString();
-      int index = current.indexOf(name);
-      InputField input = index < 0 ? InputField.PLAIN : InputField.of(current, index);
+      Column known =
+          Stream.concat(current.columns().stream(), transform.unstored().stream())
+              .filter(each -> each.name().equals(name))
+              .findFirst()
+              .orElse(Column.TIME);
+      InputField input = Objects.requireNonNullElse(known.input(), InputField.PLAIN);
+      if (transform.sqlOf(name) != null && !column.has("expr")) {
+        lost.add("the 'expr' of " + name);
+      }
+      if (transform.unstored().contains(known) && !column.has("stored")) {
+        lost.add("'stored' of " + name);
+      }
       if (input.path() != null && !column.has("path")) {
         lost.add("the 'path' %s of %s".formatted(input.path(), name));
       }

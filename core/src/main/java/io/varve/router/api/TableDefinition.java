@@ -4,6 +4,7 @@ import static io.varve.base.VarveException.badInput;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.varve.query.sql.SqlPlanner;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
@@ -14,6 +15,7 @@ import io.varve.schema.Nested;
 import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
+import io.varve.schema.Transform;
 import java.time.Duration;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
@@ -29,12 +31,14 @@ import org.jspecify.annotations.Nullable;
 public record TableDefinition(
     @Nullable Time time,
     @Nullable List<Field> columns,
+    @Nullable String where,
     @Nullable String segmentGranularity,
     @Nullable List<String> clusterBy,
     @Nullable List<Rollup> projections,
     @Nullable String retention,
     @Nullable String undoFor) {
   private static final int MAX_NAME_LENGTH = 255;
+  private static final int MAX_UNSTORED = 100;
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Time(@Nullable String field, @Nullable String format, @Nullable String path) {}
@@ -44,11 +48,18 @@ public record TableDefinition(
       @Nullable String name,
       @Nullable String type,
       @Nullable String path,
-      @Nullable Boolean required) {
-    static Field of(Column column) {
+      @Nullable Boolean required,
+      @Nullable String expr,
+      @Nullable Boolean stored) {
+    static Field of(Column column, Transform transform) {
       InputField input = requireNonNullElse(column.input(), InputField.PLAIN);
       return new Field(
-          column.name(), column.spelledType(), input.path(), input.required() ? true : null);
+          column.name(),
+          column.spelledType(),
+          input.path(),
+          input.required() ? true : null,
+          transform.sqlOf(column.name()),
+          transform.unstored().contains(column) ? false : null);
     }
   }
 
@@ -60,9 +71,13 @@ public record TableDefinition(
       @Nullable List<String> clusterBy) {}
 
   public static TableDefinition of(TableSchema schema) {
+    Transform transform = requireNonNullElse(schema.transform(), Transform.NONE);
     return new TableDefinition(
         new Time(schema.time().field(), label(schema.time().format()), schema.time().path()),
-        schema.columns().stream().skip(1).map(Field::of).toList(),
+        Stream.concat(schema.columns().stream().skip(1), transform.unstored().stream())
+            .map(column -> Field.of(column, transform))
+            .toList(),
+        transform.where(),
         label(schema.segmentGranularity()),
         schema.clusterBy(),
         schema.projections().stream()
@@ -81,14 +96,34 @@ public record TableDefinition(
    * The schema, or a 400 that names the field at fault. The catalog checks that it fits together.
    */
   TableSchema toSchema() {
+    List<Column> unstored = columnsOf(false);
+    List<Transform.Derived> derived =
+        required(columns, "columns").stream()
+            .flatMap(field ->
+                Stream.ofNullable(field.expr())
+                    .map(sql -> new Transform.Derived(required(field.name(), "name"), sql)))
+            .toList();
+    TableSchema schema = plainSchema().transformedBy(Transform.of(unstored, derived, where));
+    TableSchema input = Transform.asInput(schema);
+    for (int column = schema.columns().size(); column < input.columns().size(); column++) {
+      String name = input.columns().get(column).name();
+      if (input.indexOf(name) != column) {
+        throw badInput("columns: " + name + " is named twice");
+      }
+    }
+    FieldPaths.check(input);
+    var _ = SqlPlanner.planTransform(schema);
+    return schema;
+  }
+
+  private TableSchema plainSchema() {
     Time clock = required(time, "time");
     var timeSpec =
         new TimeSpec(
             name(clock.field(), "time.field"),
             choice(TimeSpec.Format.values(), clock.format(), "time.format"),
             clock.path());
-    List<Column> all = allColumns();
-    FieldPaths.check(new TableSchema(timeSpec, all, Granularity.HOUR, List.of(), List.of(), null));
+    List<Column> all = Stream.concat(Stream.of(Column.TIME), columnsOf(true).stream()).toList();
     Granularity buckets =
         choice(
             Granularity.values(),
@@ -109,10 +144,11 @@ public record TableDefinition(
         undoFor == null ? TableSchema.DEFAULT_UNDO_FOR : length(undoFor, "undoFor"));
   }
 
-  private List<Column> allColumns() {
-    List<Column> all = new ArrayList<>(List.of(Column.TIME));
+  private List<Column> columnsOf(boolean stored) {
+    List<Column> all = new ArrayList<>();
+    int index = 0;
     for (Field field : required(columns, "columns")) {
-      String where = "columns[" + (all.size() - 1) + "]";
+      String where = "columns[" + index++ + "]";
       String name = name(required(field, where).name(), where + ".name");
       if (name.equalsIgnoreCase(Column.TIME.name())) {
         throw badInput("The column __time comes from 'time.field'; leave it out of 'columns'");
@@ -138,8 +174,16 @@ public record TableDefinition(
                           "json",
                           "string[]",
                           "long[]"));
-      all.add(
-          column.readFrom(new InputField(field.path(), Objects.equals(field.required(), true))));
+      if (field.expr() != null && field.path() != null) {
+        throw badInput("'" + where + "' can have a 'path' or an 'expr', but not both");
+      }
+      if (requireNonNullElse(field.stored(), true) == stored) {
+        all.add(
+            column.readFrom(new InputField(field.path(), Objects.equals(field.required(), true))));
+      }
+    }
+    if (!stored && all.size() > MAX_UNSTORED) {
+      throw badInput("A table has at most " + MAX_UNSTORED + " columns that are not stored");
     }
     return List.copyOf(all);
   }

@@ -26,6 +26,10 @@ final class DictionaryBuilder {
     return -1;
   }
 
+  String get(int code) {
+    return values[code];
+  }
+
   int add(String value) {
     int code = find(value);
     if (code >= 0) {

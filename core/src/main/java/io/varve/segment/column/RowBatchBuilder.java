@@ -73,6 +73,10 @@ public final class RowBatchBuilder {
     return values[column][rows];
   }
 
+  public String stringPut(int column) {
+    return strings[column].get((int) valuePut(column));
+  }
+
   /** Puts values in this row and those after it, which must be among the expected rows. */
   public void putLongs(int column, long[] source, int from, int count) {
     System.arraycopy(source, from, values[column], rows, count);

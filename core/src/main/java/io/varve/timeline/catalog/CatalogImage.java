@@ -189,6 +189,7 @@ public final class CatalogImage {
     return new StreamProgress(
         stream == null ? Map.of() : book.offsets(stream),
         book.rejects(name).count(),
+        book.rejects(name).filtered(),
         kept,
         RejectRules.refills(state, rejects));
   }

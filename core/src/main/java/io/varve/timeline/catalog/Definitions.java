@@ -119,6 +119,7 @@ final class Definitions {
         wanted.projections(),
         wanted.retention(),
         wanted.undoFor(),
-        old.unique());
+        old.unique(),
+        wanted.transform());
   }
 }

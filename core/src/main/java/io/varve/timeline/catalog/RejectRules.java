@@ -195,11 +195,7 @@ final class RejectRules {
     }
     put(book);
     TableBook counts = state.book(table);
-    state.put(
-        counts.withRejects(
-            counts
-                .rejectIndex()
-                .with(new TableBook.Rejects(old.stream(), old.count(), List.of()))));
+    state.put(counts.withRejects(counts.rejectIndex().with(old.withoutFiles())));
   }
 
   private List<RejectBook> booksOf(String table) {

@@ -394,8 +394,8 @@ final class StreamRules {
 
   void committed(String table, String stream, Command.CommitAppend command) {
     boolean keptByAge = state.rules.since(Rules.V2);
-    if (command.rejected() > 0) {
-      countRejected(table, stream, command.rejected(), keptByAge ? null : command.rejectedFile());
+    if (command.rejected() + command.filtered() > 0) {
+      countSkipped(table, stream, command, keptByAge ? null : command.rejectedFile());
     }
     if (keptByAge) {
       rejects.committed(table, stream, command);
@@ -408,7 +408,8 @@ final class StreamRules {
   }
 
   /** Only the first rules list files here. */
-  private void countRejected(String table, String stream, long count, @Nullable FileRef file) {
+  private void countSkipped(
+      String table, String stream, Command.CommitAppend command, @Nullable FileRef file) {
     TableBook book = state.book(table);
     TableBook.Rejects old = book.rejects(stream);
     List<FileRef> kept = new ArrayList<>(old.files());
@@ -421,16 +422,20 @@ final class StreamRules {
     }
     state.put(
         book.withRejects(
-            book.rejectIndex().with(new TableBook.Rejects(stream, old.count() + count, kept))));
+            book.rejectIndex()
+                .with(
+                    new TableBook.Rejects(
+                        stream,
+                        old.count() + command.rejected(),
+                        kept,
+                        old.filtered() + command.filtered()))));
   }
 
   void dropRejectFiles(String table, String stream) {
     TableBook book = state.book(table);
     TableBook.Rejects old = book.rejects(stream);
     old.files().forEach(files::release);
-    state.put(
-        book.withRejects(
-            book.rejectIndex().with(new TableBook.Rejects(stream, old.count(), List.of()))));
+    state.put(book.withRejects(book.rejectIndex().with(old.withoutFiles())));
   }
 
   private void restart(String table, StreamView stream) {

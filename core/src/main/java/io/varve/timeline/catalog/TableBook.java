@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Interval;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.StreamView;
@@ -145,7 +146,15 @@ record TableBook(
     }
   }
 
-  record Rejects(String stream, long count, List<FileRef> files) {}
+  record Rejects(
+      String stream,
+      long count,
+      List<FileRef> files,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long filtered) {
+    Rejects withoutFiles() {
+      return new Rejects(stream, count, List.of(), filtered);
+    }
+  }
 
   TableBook {
     offsets = Index.of(OFFSETS, offsets);
@@ -272,7 +281,7 @@ record TableBook(
 
   Rejects rejects(String stream) {
     return Objects.requireNonNullElse(
-        rejectIndex().find(stream), new Rejects(stream, 0, List.of()));
+        rejectIndex().find(stream), new Rejects(stream, 0, List.of(), 0));
   }
 
   TableBook withRejects(List<Rejects> others) {

@@ -178,6 +178,7 @@ public sealed interface Command {
    * @param successors bucket starts in which to mint new pending origins
    * @param flushed the highest {@link Flush} that the task had seen when it cut these rows, or 0
    * @param lastChunk the segments hold exactly the chunks up to this one that were not committed
+   * @param filtered the number of records that the table's filter dropped within the advances
    */
   record CommitAppend(
       long task,
@@ -189,7 +190,8 @@ public sealed interface Command {
       @Nullable FileRef rejectedFile,
       List<Long> successors,
       long flushed,
-      long lastChunk)
+      long lastChunk,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long filtered)
       implements Command {}
 
   /**

@@ -69,17 +69,19 @@ public final class PartStager {
     AtomicLong parsed = new AtomicLong();
     long hash =
         BatchReader.stream(
-            part.body(),
-            part.format(),
-            schema,
-            TimeWindow.replacing(lock.interval()),
-            rows -> {
-              if (parsed.addAndGet(rows.heapBytes()) > MAX_PARSED_BYTES) {
-                throw new VarveException(
-                    ErrorCode.TOO_LARGE, "The part has too many rows for their width: split it");
-              }
-              result.add(rows);
-            });
+                part.body(),
+                part.format(),
+                schema,
+                TimeWindow.replacing(lock.interval()),
+                rows -> {
+                  if (parsed.addAndGet(rows.heapBytes()) > MAX_PARSED_BYTES) {
+                    throw new VarveException(
+                        ErrorCode.TOO_LARGE,
+                        "The part has too many rows for their width: split it");
+                  }
+                  result.add(rows);
+                })
+            .digest();
     result.flush();
     var staging =
         new Command.StagePart(lock.id(), part.part(), packer.finish(), false, hash, part.sending());

@@ -250,7 +250,11 @@ public final class Appender {
           .counter("varve.append.rows", "table", table.name())
           .increment((double) pushed.rows());
     }
-    return new Appended(pushed.rows(), pushed.commit(), pushed.duplicate());
+    return new Appended(
+        pushed.rows(),
+        pushed.commit(),
+        pushed.duplicate(),
+        batch.schema().hasFilter() ? batch.filtered() : null);
   }
 
   /** A store's share of a pack that was committed a moment ago. For any thread. */

@@ -44,21 +44,20 @@ final class BatchIntake {
   }
 
   ParsedBatch read(Append append, long commit, TimeWindow window) {
-    long digest;
+    BatchReader.Batch batch;
     if (append.format() == InputFormat.COLUMNS) {
       // These come in one piece, whose size is known before it is made.
-      BatchReader.Batch batch =
-          BatchReader.read(append.body(), append.format(), schema, window, this::charge);
+      batch = BatchReader.read(append.body(), append.format(), schema, window, this::charge);
       pieces.add(batch.rows());
-      digest = batch.digest();
     } else {
-      digest = BatchReader.stream(append.body(), append.format(), schema, window, this::take);
+      batch = BatchReader.stream(append.body(), append.format(), schema, window, this::take);
     }
     return new ParsedBatch(
         append.producer(),
         append.seq(),
         append.sending(),
-        digest,
+        batch.digest(),
+        batch.filtered(),
         commit,
         schema,
         encoded,

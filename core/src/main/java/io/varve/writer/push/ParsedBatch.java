@@ -19,6 +19,7 @@ record ParsedBatch(
     long seq,
     long sending,
     long digest,
+    long filtered,
     long readAt,
     TableSchema schema,
     List<EncodedSegment> encoded,

@@ -20,7 +20,7 @@ final class ChunkDecoder {
   /** A thread takes several milliseconds for so many, which pays for joining the slices. */
   static final int MIN_SLICE_RECORDS = 4_096;
 
-  private record Slice(RowBatch rows, List<RejectedRecord> rejects) {}
+  private record Slice(RowBatch rows, List<RejectedRecord> rejects, long filtered) {}
 
   private final TableSchema schema;
   private final Executor helpers;
@@ -56,7 +56,8 @@ final class ChunkDecoder {
             : RowBatch.concat(slices.stream().map(Slice::rows).toList());
     return new DecodedRecords(
         BucketedRows.of(rows, schema.segmentGranularity()),
-        slices.stream().flatMap(slice -> slice.rejects().stream()).toList());
+        slices.stream().flatMap(slice -> slice.rejects().stream()).toList(),
+        slices.stream().mapToLong(Slice::filtered).sum());
   }
 
   private static Slice parse(List<SourceRecord> records, RecordReader reader) {
@@ -73,7 +74,7 @@ final class ChunkDecoder {
             new RejectedRecord(record.partition(), record.offset(), problem, kept, record.size()));
       }
     }
-    return new Slice(reader.finish(), rejects);
+    return new Slice(reader.finish(), rejects, reader.filtered());
   }
 
   /** Returns null, or why the record is not a row. */

@@ -69,7 +69,8 @@ final class Committer {
             uploaded.rejects(),
             plan.origins().successors(),
             plan.flushed(),
-            plan.lastChunk());
+            plan.lastChunk(),
+            plan.generation().filtered());
     channel.submit(
         command,
         outcome -> {

@@ -4,8 +4,8 @@ import io.varve.cluster.api.RejectedRecord;
 import io.varve.writer.live.BucketedRows;
 import java.util.List;
 
-/** Decoded records: each one is either a row or a reject. */
-record DecodedRecords(BucketedRows rows, List<RejectedRecord> rejects) {
+/** Decoded records: each one is a row, a reject, or dropped by the table's filter. */
+record DecodedRecords(BucketedRows rows, List<RejectedRecord> rejects, long filtered) {
   private static final int REJECT_OVERHEAD_BYTES = 400;
 
   long heapBytes() {

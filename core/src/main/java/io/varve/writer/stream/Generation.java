@@ -29,6 +29,7 @@ final class Generation {
   private final List<RejectedRecord> rejects = new ArrayList<>();
   private long heapBytes;
   private long rows;
+  private long filtered;
 
   /** {@code chunkBytes} is the chunk's own {@link DecodedRecords#heapBytes}. */
   void add(DecodedRecords chunk, long chunkBytes) {
@@ -36,6 +37,7 @@ final class Generation {
       batches.add(chunk.rows());
     }
     rejects.addAll(chunk.rejects());
+    filtered += chunk.filtered();
     heapBytes += chunkBytes;
     rows += chunk.rows().rows().rows();
   }
@@ -46,6 +48,10 @@ final class Generation {
 
   long rows() {
     return rows;
+  }
+
+  long filtered() {
+    return filtered;
   }
 
   int rejected() {

@@ -72,8 +72,9 @@ final class SmallTables implements Schemas, PlanRunner {
     for (String column : columns.split(", ", -1)) {
       String[] words = column.split(" ", -1);
       Decimal decimal = words[1].equals("cents") ? new Decimal(18, 2) : Decimal.parse(words[1]);
+      Nested nested = Nested.parse(words[1]);
       all.add(
-          Nested.parse(words[1]) instanceof Nested nested
+          nested != null
               ? Column.of(words[0], nested)
               : decimal != null
                   ? new Column(words[0], ColumnType.LONG, decimal)

@@ -110,7 +110,8 @@ final class FakeWriter {
         null,
         successors,
         flushed,
-        chunks);
+        chunks,
+        0);
   }
 
   CommitAppend prepare() {

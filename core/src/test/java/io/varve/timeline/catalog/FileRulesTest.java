@@ -124,7 +124,7 @@ final class FileRulesTest extends RaceSetting {
       FileRef file = new FileRef(world.newObject(writer.task.session()), 0, 9);
       CommitAppend commit =
           new CommitAppend(
-              writer.task.id(), seq, List.of(), List.of(), List.of(), 2, file, List.of(), 0, 0);
+              writer.task.id(), seq, List.of(), List.of(), List.of(), 2, file, List.of(), 0, 0, 0);
       writer.send(commit);
       writer.send(commit);
     }
@@ -153,7 +153,17 @@ final class FileRulesTest extends RaceSetting {
         0,
         List.of(
             new CommitAppend(
-                writer.task.id(), 99, List.of(), List.of(), List.of(), 2, file, List.of(), 0, 0)));
+                writer.task.id(),
+                99,
+                List.of(),
+                List.of(),
+                List.of(),
+                2,
+                file,
+                List.of(),
+                0,
+                0,
+                0)));
 
     catalog.apply(0, List.of(new Command.Tick(), new Command.Tick()));
 

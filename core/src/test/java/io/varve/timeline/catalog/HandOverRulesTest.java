@@ -191,6 +191,7 @@ final class HandOverRulesTest {
                   null,
                   List.of(),
                   1,
+                  0,
                   0));
         }
       }

@@ -126,7 +126,7 @@ final class ReplaceRacesTest extends RaceSetting {
     List<Sealed> stolen = List.of(new Sealed(theirs, world.upload(H, World.ids(0, 10))));
     world.refuses(
         new CommitAppend(
-            writer.task.id(), 99, stolen, List.of(), List.of(), 0, null, List.of(), 0, 0),
+            writer.task.id(), 99, stolen, List.of(), List.of(), 0, null, List.of(), 0, 0, 0),
         Reason.CONFLICT);
     other.commit();
     assertThat(world.rows(world.follower, THE_HOUR, false)).isEqualTo(all).hasSize(120);

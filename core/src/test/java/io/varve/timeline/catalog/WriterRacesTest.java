@@ -85,7 +85,7 @@ final class WriterRacesTest extends RaceSetting {
     List<Advance> ahead = List.of(new Advance(0, 10, LogPosition.at(20)));
     world.refuses(
         new CommitAppend(
-            successor.task.id(), 1, List.of(), List.of(), ahead, 0, null, List.of(), 0, 0),
+            successor.task.id(), 1, List.of(), List.of(), ahead, 0, null, List.of(), 0, 0, 0),
         Reason.CONFLICT);
     world.refuses(slow, Reason.FENCED);
     assertThat(world.offsets()).containsEntry(0, 0L);
@@ -123,6 +123,7 @@ final class WriterRacesTest extends RaceSetting {
             0,
             null,
             List.of(H),
+            0,
             0,
             0),
         Reason.INVALID);

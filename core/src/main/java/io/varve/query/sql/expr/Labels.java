@@ -7,6 +7,7 @@ import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
 import io.varve.schema.Nested;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +55,7 @@ public final class Labels {
     return expr instanceof Expr.Call(String name, List<Expr> parts, _)
             && name.equals(NESTED)
             && parts.getLast() instanceof Expr.Literal(Value type)
-        ? Nested.valueOf(type.text())
+        ? Nested.valueOf(Objects.requireNonNull(type.text()))
         : null;
   }
 

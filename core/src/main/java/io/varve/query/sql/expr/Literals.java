@@ -29,6 +29,7 @@ import org.apache.calcite.sql.SqlNumericLiteral;
 public final class Literals {
   private final Lexed lexed;
   private final Computation computation;
+  private boolean readsNow;
   private final Map<Integer, Value> pinned = new TreeMap<>();
   private final Map<Integer, Integer> twins = new LinkedHashMap<>();
   private final Map<Spelling, Integer> firstShared = new HashMap<>();
@@ -103,7 +104,13 @@ public final class Literals {
   }
 
   public Expr now() {
+    readsNow = true;
     return separate(lexed.slots.size() - 1);
+  }
+
+  /** Whether anything bound so far has asked for the current time. */
+  public boolean readsNow() {
+    return readsNow;
   }
 
   /** A slot by itself. Its type, and whether it is null, are part of the shape. */

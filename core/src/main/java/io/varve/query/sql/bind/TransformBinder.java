@@ -1,0 +1,134 @@
+package io.varve.query.sql.bind;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.varve.base.VarveException;
+import io.varve.query.exec.Limits;
+import io.varve.query.plan.Expr;
+import io.varve.query.plan.TransformStep;
+import io.varve.query.sql.expr.AssignmentCast;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Scope;
+import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.parse.Lexed;
+import io.varve.query.sql.parse.Parser;
+import io.varve.query.sql.parse.SqlErrors;
+import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.relation.BoundQuery;
+import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.Source;
+import io.varve.schema.Column;
+import io.varve.schema.TableSchema;
+import io.varve.schema.Transform;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+
+/** Binds a table's {@code expr} and {@code where} to the columns of {@link Transform#asInput}. */
+public final class TransformBinder {
+
+  private static final int MAX_CHARACTERS = 16_384;
+  private static final Duration BINDING_TIME = Duration.ofSeconds(30);
+  private static final Cache<TableSchema, List<TransformStep>> BOUND =
+      Caffeine.newBuilder().maximumSize(128).executor(Runnable::run).build();
+
+  private final Transform transform;
+  private final List<Column> columns;
+  private final List<TransformStep> steps = new ArrayList<>();
+  private final BitSet begun = new BitSet();
+  private final BitSet done = new BitSet();
+
+  private TransformBinder(Transform transform, List<Column> columns) {
+    this.transform = transform;
+    this.columns = columns;
+  }
+
+  /**
+   * Each step follows those that it reads. The filter comes as early as it can, so that the rows
+   * which it drops raise no errors. Throws {@code BAD_INPUT} for SQL that does not fit.
+   */
+  public static List<TransformStep> stepsOf(TableSchema table) {
+    Transform transform = table.transform();
+    return transform == null
+        ? List.of()
+        : BOUND.get(
+            table,
+            _ -> new TransformBinder(transform, Transform.asInput(table).columns()).bindAll());
+  }
+
+  private List<TransformStep> bindAll() {
+    String where = transform.where();
+    if (transform.derived().stream().mapToLong(each -> each.sql().length()).sum()
+            + Objects.toString(where, "").length()
+        > MAX_CHARACTERS) {
+      throw VarveException.badInput(
+          "A table's 'expr' and 'where' may have " + MAX_CHARACTERS + " characters in all");
+    }
+    if (where != null) {
+      add(TransformStep.WHERE, where, "'where'");
+    }
+    for (int column = 0; column < columns.size(); column++) {
+      derive(column);
+    }
+    return List.copyOf(steps);
+  }
+
+  private void derive(int column) {
+    String name = columns.get(column).name();
+    String sql = transform.sqlOf(name);
+    if (sql == null || done.get(column)) {
+      return;
+    }
+    if (begun.get(column)) {
+      throw VarveException.badInput(
+          "The 'expr' of %s depends on %1$s itself. To read a field of that name, add a column with another name, its 'path' and \"stored\": false"
+              .formatted(name));
+    }
+    begun.set(column);
+    add(column, sql, "The 'expr' of " + name);
+    done.set(column);
+  }
+
+  private void add(int column, String sql, String what) {
+    TransformStep step;
+    try {
+      step = bind(column, sql);
+    } catch (VarveException misfit) {
+      throw VarveException.badInput(what + " is not valid. " + misfit.getMessage());
+    }
+    Exprs.columnsOf(step.expr()).stream().forEach(this::derive);
+    steps.add(step);
+  }
+
+  private TransformStep bind(int column, String sql) {
+    Lexed lexed =
+        Lexed.ofJob(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0))
+            .within(Limits.within(BINDING_TIME));
+    Binding binding = Binding.ofWrite(lexed, null);
+    Expr value =
+        ExprBinder.ofRows(binding, "a table's definition", Scope.of(List.of(), columns))
+            .bind(Parser.condition(lexed));
+    if (binding.evaluation().used() || binding.literals().readsNow()) {
+      throw SqlErrors.invalid(
+          "A row must always give the same value, so it can have no subquery and no current time");
+    }
+    Expr fitted =
+        column == TransformStep.WHERE
+            ? Exprs.passes(binding.coercion().condition(value, "It"))
+            : AssignmentCast.of(
+                value, Expr.ColumnRef.class::isInstance, columns.get(column), binding.coercion());
+    binding.literals().requireComputable(fitted);
+    PlannedQuery plan =
+        binding.filled(
+            binding.template(
+                new BoundQuery(
+                    new Source.Nothing(),
+                    columns,
+                    List.of(Stages.project(null, List.of(fitted))),
+                    List.of("")),
+                false));
+    return new TransformStep(column, plan.stages().getFirst().outputs().getFirst(), plan.params());
+  }
+}
