@@ -41,8 +41,11 @@ public final class Layout {
   /** For each row that queries read, so many may be read to derive what would spare it. */
   private static final int CREDIT_PER_ROW = 8;
 
-  /**
-   * Which queries a layout serves.
+  /** By then deriving from a partial file is likely to pay, and finds most of its pages cached. */
+private static final int READS_OF_A_PART = 16;
+
+/**
+ * Which queries a layout serves.
    *
    * @param slots those that its rollups stand for
    * @param stripes name the image that they read, for each has files of its own
@@ -55,7 +58,8 @@ public final class Layout {
   private final Map<Long, List<Summary>> summaries = new ConcurrentHashMap<>();
   private final Map<Long, Integer> minKeyRows = new ConcurrentHashMap<>();
 
-  private final AtomicInteger unreviewed = new AtomicInteger();
+  private final Map<CachedSegment, Long> rowsReadOfParts = new ConcurrentHashMap<>();
+private final AtomicInteger unreviewed = new AtomicInteger();
   private final AtomicReferenceArray<LayoutQuery> samples = new AtomicReferenceArray<>(SAMPLES);
   private final AtomicReference<@Nullable TableImage> image = new AtomicReference<>();
   private final LongAdder rowsRead = new LongAdder();
@@ -103,7 +107,26 @@ public final class Layout {
     rowsRead.add(read.rawRows() + read.projectionRows() + ROWS_PER_FILE * read.segments());
   }
 
-  /** By all its queries. */
+  /** Notes that a query reads many rows of a file that is not whole in the cache. */
+public void observePart(CachedSegment copy, long rows) {
+if (keyed()) {
+rowsReadOfParts.merge(copy, rows, Long::sum);
+}
+}
+
+/** A file's segment, if it is whole or queries keep reading much of it. */
+@Nullable Segment toRollUp(CachedSegment copy) {
+Segment open = copy.opened();
+boolean worthIt = open != null && (copy.segment != null || rowsReadOfParts.getOrDefault(copy, 0L) >= (long) READS_OF_A_PART * open.rows());
+return worthIt ? open : null;
+}
+
+/** The same for a summary. Queries that do not seek have fetched all that it reads. */
+@Nullable Segment toSummarize(CachedSegment copy) {
+return seeks() ? toRollUp(copy) : copy.opened();
+}
+
+/** By all its queries. */
   long rowsRead() {
     return rowsRead.sum();
   }
@@ -112,7 +135,8 @@ public final class Layout {
   record Traffic(int queries, List<LayoutQuery> samples, @Nullable TableImage image) {}
 
   Traffic takeTraffic() {
-    int queries = unreviewed.getAndSet(0);
+    rowsReadOfParts.keySet().removeIf(copy -> copy.opened() == null);
+int queries = unreviewed.getAndSet(0);
     List<LayoutQuery> taken = new ArrayList<>();
     for (int i = 0; i < Math.min(queries, SAMPLES); i++) {
       Optional.ofNullable(samples.getAndSet(i, null)).ifPresent(taken::add);

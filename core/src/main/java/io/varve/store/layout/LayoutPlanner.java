@@ -223,7 +223,7 @@ final class LayoutPlanner {
       long bucket, List<HeldFile> files, Predicate<Segment> fits, List<CachedSegment> out) {
     boolean whole = true;
     for (HeldFile file : files) {
-      Segment segment = file.copy().segment;
+      Segment segment = layout.toRollUp(file.copy());
       if (segment != null && lacks(file.copy(), segment) && fits.test(segment)) {
         out.add(file.copy());
       }

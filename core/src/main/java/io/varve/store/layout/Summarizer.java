@@ -200,7 +200,7 @@ final class Summarizer {
     }
     // A new summary lacks the files that have left the cache, which queries would have to fetch.
     List<HeldFile> loaded =
-        part.files.stream().filter(file -> file.copy().segment != null).toList();
+        part.files.stream().filter(file -> layout.toSummarize(file.copy()) != null).toList();
     return part.files.size() - loaded.size() < unserved.size() && !loaded.isEmpty()
         ? new Part(part.layer, part.span, part.grain, loaded, part.rows)
         : null;
@@ -227,7 +227,7 @@ final class Summarizer {
     // One that came out too large meanwhile says that this would too.
     if (part.rows <= maxInputRows && mayGrow.getAsBoolean()) {
       Summary summary = writer.write(part.span, part.grain, part.files);
-      if (summary == null && part.files.stream().anyMatch(file -> file.copy().segment == null)) {
+      if (summary == null && part.files.stream().anyMatch(file -> layout.toSummarize(file.copy()) == null)) {
         return; // A file went while this waited, which says nothing of the part's size.
       }
       // A query that seeks gains most from the finest grain, so every part gets that first.
@@ -308,7 +308,7 @@ final class Summarizer {
     long cost(List<HeldFile> files) {
       long rows = 0;
       for (HeldFile file : files) {
-        Segment segment = file.copy().segment;
+        Segment segment = layout.toSummarize(file.copy());
         if (segment != null
             && (file.slots() & slots) != 0
             && query.reads(new Interval(file.minTime(), file.maxTime() + 1))) {
@@ -354,7 +354,7 @@ final class Summarizer {
         made.stream()
             .filter(old -> old.summary != null && group.span().encloses(old.part.span))
             .flatMap(old -> old.part.files.stream().map(HeldFile::copy))
-            .filter(copy -> copy.segment == null)
+            .filter(copy -> layout.toSummarize(copy) == null)
             .collect(Collectors.toSet());
     Map<Long, RollupQuery> estimators = new HashMap<>();
     Map<Layer, NavigableMap<Long, Part>> buckets = new EnumMap<>(Layer.class);
@@ -375,7 +375,7 @@ final class Summarizer {
                 List<HeldFile> files = new ArrayList<>();
                 long rows = 0;
                 for (HeldFile file : all) {
-                  Segment segment = file.copy().segment;
+                  Segment segment = layout.toSummarize(file.copy());
                   if (segment != null) {
                     files.add(file);
                     rows += estimator.cost(layout.rowsOf(file.copy(), segment));

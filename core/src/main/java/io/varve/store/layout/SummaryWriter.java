@@ -36,7 +36,7 @@ record SummaryWriter(Layout layout, TableSchema schema, long maxBytes) {
   @Nullable Summary write(Interval span, long finestGrain, List<HeldFile> files) {
     List<RowSet> inputs = new ArrayList<>();
     for (HeldFile file : files) {
-      Segment segment = file.copy().segment;
+      Segment segment = layout.toSummarize(file.copy());
       if (segment == null) {
         return null;
       }
