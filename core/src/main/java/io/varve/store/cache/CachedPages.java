@@ -1,6 +1,5 @@
 package io.varve.store.cache;
 
-import io.varve.base.EvictionOrder;
 import io.varve.segment.bytes.PageSets;
 import io.varve.timeline.StoredSegment;
 import java.util.ArrayList;
@@ -9,23 +8,51 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * What the cache knows of one segment's pages: how often each was used, and which are on their way.
- * It outlasts the pages, so that one which is soon fetched again is known to be in use.
+ * What the cache knows of one segment's pages: what each is worth, where queries have missed some,
+ * and which are on their way. It outlasts the pages, so that one which is soon fetched again is
+ * known to be in use.
+ *
+ * <p>A page's <em>credit</em> is how many of its segment's turns it can still take. Its first use
+ * buys one, and later uses buy more.
  */
 final class CachedPages {
+  /** A page leaves with this credit, and is remembered until that has run out too. */
+  private static final int LEAVING = CacheSpace.LAP_PART;
+
+  private static final int ON_PROBATION = LEAVING + 1;
+
+  static final int MOST_TURNS = 48;
+
+  /**
+   * A miss costs a request however short it is, so the pages of a run share the turns that its use
+   * buys. Each gets at least one, and at most half.
+   */
+  private static final int TURNS_A_RUN = 32;
+
+  /** A region is one longest run. It is fetched whole at this miss, unless they come too seldom. */
+  private static final int MISSES_TO_WIDEN = 3;
+
   private record Coming(BitSet pages, CompletableFuture<?> done) {}
 
   /** Threads race for these, and a lost count does no harm. */
-  private final byte[] uses;
+  private final byte[] credits;
+
+  /** For each region, its recent misses, and the first page of the latest. */
+  private final byte[] misses;
+
+  private final byte[] lastMissed;
 
   private final List<Coming> coming = new ArrayList<>(0);
 
-  // The lock of CacheSpace guards these two.
+  /** The lock of {@link CacheSpace} guards it. */
   long countedBytes;
-  long forgottenAt;
+
+  private long age;
 
   CachedPages(StoredSegment stored) {
-    uses = new byte[PageSets.count(stored.file().length())];
+    credits = new byte[PageSets.count(stored.file().length())];
+    misses = new byte[Math.ceilDiv(credits.length, Loads.LONGEST_RUN)];
+    lastMissed = new byte[misses.length];
   }
 
   /** The pages that a segment is opened by. They are the last to go. */
@@ -34,27 +61,94 @@ final class CachedPages {
   }
 
   void noteUse(BitSet pages) {
-    addUses(pages, 1);
-  }
-
-  void addUses(BitSet pages, int more) {
-    for (int page = pages.nextSetBit(0); page >= 0; page = pages.nextSetBit(page + 1)) {
-      byte now = (byte) Math.clamp((long) uses[page] + more, 0, EvictionOrder.MAX_USES);
-      if (now != uses[page]) {
-        uses[page] = now;
+    for (int first = pages.nextSetBit(0), end; first >= 0; first = pages.nextSetBit(end)) {
+      end = pages.nextClearBit(first);
+      int turns = turnsOf(end - first);
+      for (int page = first; page < end; page++) {
+        int before = credits[page];
+        int after = before == 0 ? ON_PROBATION : Math.max(before, ON_PROBATION) + turns;
+        if (before < ON_PROBATION + MOST_TURNS) {
+          credits[page] = (byte) Math.min(after, ON_PROBATION + MOST_TURNS);
+        }
       }
     }
   }
 
-  /** Those of some pages that have at least so many uses. */
-  BitSet used(BitSet pages, int least) {
-    BitSet used = new BitSet();
+  private static int turnsOf(int runPages) {
+    return Math.clamp(TURNS_A_RUN / runPages, 1, TURNS_A_RUN / 2);
+  }
+
+  /** Spares pages their probation, since a use is likely within so many turns. */
+  void trust(BitSet pages, int turns) {
     for (int page = pages.nextSetBit(0); page >= 0; page = pages.nextSetBit(page + 1)) {
-      if (uses[page] >= least) {
-        used.set(page);
+      credits[page] = (byte) Math.max(credits[page], ON_PROBATION + turns);
+    }
+  }
+
+  /** Forgets pages that have left, by the time that the cache has turned over once. */
+  synchronized void ageTo(long cacheAge) {
+    long passed = cacheAge - age;
+    age = cacheAge;
+    for (int page = 0; passed > 0 && page < credits.length; page++) {
+      if (credits[page] <= LEAVING) {
+        credits[page] = (byte) Math.max(0, credits[page] - passed);
       }
     }
-    return used;
+  }
+
+  /**
+   * Takes the segment's turn, and gives the pages whose credit had run out.
+   *
+   * @param toll what it costs those that are past their probation
+   */
+  synchronized BitSet takeTurn(int toll) {
+    BitSet spent = new BitSet(credits.length);
+    for (int page = 0; page < credits.length; page++) {
+      int credit = credits[page];
+      if (credit <= LEAVING) {
+        spent.set(page);
+      } else {
+        credits[page] =
+            (byte) (credit == ON_PROBATION ? LEAVING : Math.max(LEAVING, credit - toll));
+      }
+    }
+    for (int region = 0; region < misses.length; region++) {
+      misses[region] = (byte) Math.max(0, misses[region] - 1);
+    }
+    return spent;
+  }
+
+  /**
+   * Notes that a scan lacks some pages.
+   *
+   * @param counted the regions in which this scan has missed before. It adds to them.
+   */
+  synchronized void noteMiss(BitSet missing, BitSet counted) {
+    for (int page = missing.nextSetBit(0), region;
+        page >= 0;
+        page = missing.nextSetBit((region + 1) * Loads.LONGEST_RUN)) {
+      region = page / Loads.LONGEST_RUN;
+      if (!counted.get(region) && (misses[region] == 0 || lastMissed[region] != (byte) page)) {
+        misses[region] = (byte) Math.min(MISSES_TO_WIDEN, misses[region] + 1);
+        lastMissed[region] = (byte) page;
+      }
+      counted.set(region);
+    }
+  }
+
+  /**
+   * What to fetch for a run. Where several scans have lately missed, that is all of the region,
+   * since many keys' queries read the same columns.
+   */
+  PageSets.Run widen(PageSets.Run run) {
+    int region = run.first() / Loads.LONGEST_RUN;
+    int end = Math.min(credits.length, (region + 1) * Loads.LONGEST_RUN);
+    if (misses[region] < MISSES_TO_WIDEN || run.end() > end) {
+      return run;
+    }
+    PageSets.Run all = new PageSets.Run(region * Loads.LONGEST_RUN, end);
+    trust(all.pages(), turnsOf(run.end() - run.first()));
+    return all;
   }
 
   /**

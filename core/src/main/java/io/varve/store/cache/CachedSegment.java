@@ -52,13 +52,14 @@ public final class CachedSegment {
 
   long releasedAtNanos;
 
-  volatile boolean preferred;
-
   /** Whether the last try to load all of it failed, so that a query tries that again. */
   volatile boolean owedWhole;
 
   /** Of all of it. */
   final AtomicInteger loadsUnderWay = new AtomicInteger();
+
+  /** Held while pages leave the disk. A new copy waits for that, since it has the same path. */
+  final Object shrinking = new Object();
 
   /** Null while it is absent. */
   private @Nullable CompletableFuture<Segment> opening;
@@ -84,11 +85,6 @@ public final class CachedSegment {
     this.file = stored.file();
     keyColumn = stored.summary().keyColumn();
     cells = stored.summary().cells();
-  }
-
-  /** Keeps its pages in preference to others, while all such take under half of the cache. */
-  public void prefer() {
-    preferred = true;
   }
 
   /** The segment while it is open. Unless it is whole, a read may wait for object storage. */
@@ -187,6 +183,16 @@ public final class CachedSegment {
 
   synchronized void unpin(Pin pin) {
     pins.remove(pin);
+  }
+
+  synchronized boolean isPinned() {
+    return !pins.isEmpty();
+  }
+
+  void awaitShrinking() {
+    synchronized (shrinking) {
+      // An earlier copy has now been deleted.
+    }
   }
 
   synchronized BitSet pinnedPages() {

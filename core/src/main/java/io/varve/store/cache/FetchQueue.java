@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,10 @@ final class FetchQueue {
   /** At S3's usual latency these are about 5,000 requests a second. */
   static final int AT_ONCE = 192;
 
-  private record Waiter(long bytes, Supplier<Loads.Begun> begin, CompletableFuture<Boolean> done) {}
+  private record Waiter(
+      LongSupplier bytes, Supplier<Loads.Begun> begin, CompletableFuture<Boolean> done) {}
+
+  private record Admitted(Waiter waiter, long bytes) {}
 
   private final long maxBytes;
   private final FairQueue<Waiter> waiting = new FairQueue<>(1);
@@ -39,7 +43,7 @@ final class FetchQueue {
   }
 
   /** Calls {@code begin} in its turn. The turn is free if that makes no request of its own. */
-  CompletableFuture<?> add(List<?> share, long bytes, Supplier<Loads.Begun> begin) {
+  CompletableFuture<?> add(List<?> share, LongSupplier bytes, Supplier<Loads.Begun> begin) {
     Waiter waiter = new Waiter(bytes, begin, new CompletableFuture<>());
     synchronized (this) {
       waiting.add(share, waiter);
@@ -51,8 +55,8 @@ final class FetchQueue {
   private void dispatch() {
     if (dispatching.add(Thread.currentThread())) {
       try {
-        for (Waiter next; (next = admit()) != null; ) {
-          run(next);
+        for (Admitted next; (next = admit()) != null; ) {
+          run(next.waiter, next.bytes);
         }
       } finally {
         dispatching.remove(Thread.currentThread());
@@ -60,7 +64,7 @@ final class FetchQueue {
     }
   }
 
-  private synchronized @Nullable Waiter admit() {
+  private synchronized @Nullable Admitted admit() {
     FairQueue.Turn<Waiter> turn =
         running < AT_ONCE && runningBytes < maxBytes ? waiting.poll() : null;
     if (turn == null) {
@@ -68,11 +72,12 @@ final class FetchQueue {
     }
     waiting.charge(turn, 1);
     running++;
-    runningBytes += turn.task().bytes;
-    return turn.task();
+    long bytes = turn.task().bytes.getAsLong();
+    runningBytes += bytes;
+    return new Admitted(turn.task(), bytes);
   }
 
-  private void run(Waiter waiter) {
+  private void run(Waiter waiter, long bytes) {
     Loads.Begun begun;
     try {
       begun = waiter.begin.get();
@@ -85,7 +90,7 @@ final class FetchQueue {
     // The place is handed on first, since the scan goes on from here and may take a while.
     var _ =
         ended
-            .whenComplete((_, _) -> leave(waiter))
+            .whenComplete((_, _) -> leave(bytes))
             .thenCombine(done, (_, _) -> true)
             .whenComplete((_, failure) -> {
               if (failure == null) {
@@ -96,10 +101,10 @@ final class FetchQueue {
             });
   }
 
-  private void leave(Waiter waiter) {
+  private void leave(long bytes) {
     synchronized (this) {
       running--;
-      runningBytes -= waiter.bytes;
+      runningBytes -= bytes;
     }
     dispatch();
   }

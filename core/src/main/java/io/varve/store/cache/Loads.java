@@ -158,11 +158,11 @@ final class Loads {
   boolean worthLoading(CachedSegment entry) {
     return entry.holders > 0
         && entry.segment == null
-        && (entry.loadsUnderWay.get() > 0 || lackingBytes(entry) <= spareBytes(entry));
+        && (entry.loadsUnderWay.get() > 0 || lackingBytes(entry) <= spareBytes());
   }
 
-  long spareBytes(CachedSegment entry) {
-    return space.roomFor(entry) - comingBytes.get();
+  long spareBytes() {
+    return space.room() - comingBytes.get();
   }
 
   long lackingBytes(CachedSegment entry) {
@@ -251,6 +251,7 @@ final class Loads {
 
   /** It blocks. */
   private List<Segment> bring(List<Load> loads, Reason reason, boolean whole) {
+    loads.forEach(load -> load.entry.awaitShrinking());
     CachedSegment first = loads.getFirst().entry;
     List<Segment> segments =
         loads.size() == 1

@@ -126,7 +126,7 @@ public final class SegmentCache {
         bytes
                 <= Math.max(
                     Loads.MIN_BYTES_AT_ONCE, space.capacityBytes() / EvictionOrder.PROBATION_PART)
-            || bytes <= loads.spareBytes(wanted.getFirst());
+            || bytes <= loads.spareBytes();
     return loadAll(fit ? wanted : List.of());
   }
 

@@ -21,6 +21,11 @@ public record Wave(List<@Nullable Segment> segments, Runnable unpin) implements 
      * wave's needs.
      */
     void addPages(Segment segment, WantedPages pages);
+
+    /** Whether the pages are for queries that have yet to come. */
+    default boolean isAhead() {
+      return false;
+    }
   }
 
   @Override

@@ -13,9 +13,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +39,8 @@ final class Waves {
   private final FetchQueue queue;
 
   /** What all waves together bring is no more than newcomers may take of the cache. */
-  private final long sharedBytes;
+  private final WaveRoom room;
 
-  private final AtomicInteger unclosed = new AtomicInteger();
   private final LongAdder requests = new LongAdder();
   private final LongAdder requestedBytes = new LongAdder();
 
@@ -49,14 +48,15 @@ final class Waves {
     this.holds = holds;
     this.loads = loads;
     this.queue = queue;
-    sharedBytes = Math.max(Loads.MIN_BYTES_AT_ONCE, capacityBytes / EvictionOrder.PROBATION_PART);
+    room =
+        new WaveRoom(
+            Math.max(Loads.MIN_BYTES_AT_ONCE, capacityBytes / EvictionOrder.PROBATION_PART));
   }
 
   /** See {@link SegmentCache#fetch}. */
   CompletableFuture<Wave> fetch(
       List<? extends Wave.Need> needs, List<?> share, Runnable checkWanted) {
-    long bytes = Math.min(MAX_WAVE_BYTES, sharedBytes / (unclosed.incrementAndGet() + 1));
-    return new Fetch(share, checkWanted, bytes).run(needs);
+    return new Fetch(share, checkWanted, Math.min(MAX_WAVE_BYTES, room.open())).run(needs);
   }
 
   void export(MeterRegistry metrics) {
@@ -66,35 +66,31 @@ final class Waves {
   }
 
   /** One need of a wave. Only the first may go past the wave's bytes. */
-  private record Part(Wave.Need need, CachedSegment file, CachedSegment.Pin pin, boolean first) {}
+  private record Part(
+      Wave.Need need,
+      CachedSegment file,
+      CachedSegment.Pin pin,
+      boolean first,
+      BitSet missedRegions) {}
 
   /** A wave on its way. */
   private final class Fetch {
     private final List<?> share;
     private final Runnable checkWanted;
-    private final AtomicLong bytesLeft;
+    private final long maxBytes;
+    private final AtomicLong takenBytes = new AtomicLong();
     private final List<Part> parts = new ArrayList<>();
     private volatile @Nullable Throwable failure;
 
-    Fetch(List<?> share, Runnable checkWanted, long bytes) {
+    Fetch(List<?> share, Runnable checkWanted, long maxBytes) {
       this.share = share;
       this.checkWanted = checkWanted;
-      bytesLeft = new AtomicLong(bytes);
+      this.maxBytes = maxBytes;
     }
 
     CompletableFuture<Wave> run(List<? extends Wave.Need> needs) {
-      List<CompletableFuture<@Nullable Segment>> all = new ArrayList<>();
-      for (int i = 0; i < needs.size() && (i == 0 || bytesLeft.get() > 0); i++) {
-        // That of an old image may have been forgotten, and the file given another.
-        CachedSegment file = holds.hold(needs.get(i).file().stored, false);
-        parts.add(new Part(needs.get(i), file, file.pin(), i == 0));
-        all.add(bring(parts.getLast()));
-      }
-      return Futures.allOf(all)
-          .thenApply(_ ->
-              new Wave(
-                  all.stream().<@Nullable Segment>map(CompletableFuture::join).toList(),
-                  this::close))
+      return take(bytesToOpen(needs.getFirst()))
+          .thenCompose(_ -> bringSome(needs))
           .whenComplete((_, failed) -> {
             if (failed != null) {
               close();
@@ -102,19 +98,49 @@ final class Waves {
           });
     }
 
+    private CompletableFuture<Wave> bringSome(List<? extends Wave.Need> needs) {
+      List<CompletableFuture<@Nullable Segment>> all = new ArrayList<>();
+      for (int i = 0; i < needs.size() && (i == 0 || takeSpare(bytesToOpen(needs.get(i)))); i++) {
+        // That of an old image may have been forgotten, and the file given another.
+        CachedSegment file = holds.hold(needs.get(i).file().stored, false);
+        parts.add(new Part(needs.get(i), file, file.pin(), i == 0, new BitSet()));
+        all.add(bring(parts.getLast()));
+      }
+      return Futures.allOf(all)
+          .thenApply(_ ->
+              new Wave(
+                  all.stream().<@Nullable Segment>map(CompletableFuture::join).toList(),
+                  this::close));
+    }
+
+    private long bytesToOpen(Wave.Need need) {
+      return need.file().open == null ? loads.bytesToOpen(need.file()) : 0;
+    }
+
+    private CompletableFuture<?> take(long bytes) {
+      takenBytes.addAndGet(bytes);
+      return room.take(share, bytes);
+    }
+
+    private boolean takeSpare(long bytes) {
+      boolean fits = takenBytes.get() < maxBytes && room.takeSpare(bytes);
+      takenBytes.addAndGet(fits ? bytes : 0);
+      return fits;
+    }
+
     private void close() {
       for (Part part : parts) {
         part.file.unpin(part.pin);
         holds.release(part.file, false);
       }
-      unclosed.decrementAndGet();
+      room.leave(takenBytes.get());
     }
 
     /** A file that is on its way already takes no turn. */
     private CompletableFuture<@Nullable Segment> bring(Part part) {
       CompletableFuture<?> opened = part.file.opening();
       if (opened == null) {
-        opened = inTurn(loads.bytesToOpen(part.file), () -> loads.open(part.file));
+        opened = inTurn(() -> loads.bytesToOpen(part.file), () -> loads.open(part.file));
       }
       return opened
           .<@Nullable Segment>thenCompose(_ -> step(part, MAX_STEPS))
@@ -141,30 +167,48 @@ final class Waves {
       if (missing.isEmpty() || stepsLeft == 0) {
         return ready(part, open, wanted.all());
       }
-      if (!part.first && bytesLeft.get() <= 0) {
+      long bytes = PageSets.bytes(missing, file.file.length());
+      if (!part.first && !takeSpare(bytes)) {
         return CompletableFuture.<@Nullable Segment>completedFuture(null);
       }
+      CompletableFuture<?> hasRoom = part.first ? take(bytes) : CompletableFuture.allOf();
+      return hasRoom
+          .thenCompose(_ -> fetchPages(part, copy, missing))
+          .<@Nullable Segment>thenCompose(_ -> step(part, stepsLeft - 1));
+    }
 
+    private CompletableFuture<?> fetchPages(Part part, PagedCopy copy, BitSet missing) {
+      CachedSegment file = part.file;
+      CachedPages pages = file.pages();
+      pages.noteMiss(missing, part.missedRegions);
       List<CompletableFuture<?>> runs = new ArrayList<>();
       for (PageSets.Run run : PageSets.runs(missing, BRIDGED_GAP, Loads.LONGEST_RUN)) {
         runs.add(
             inTurn(
-                run.bytes(file.file.length()),
-                () -> loads.fetch(file, copy, run, CacheSpace.Reason.QUERY)));
+                () -> pages.widen(run).bytes(file.file.length()),
+                () -> loads.fetch(file, copy, pages.widen(run), CacheSpace.Reason.QUERY)));
       }
-      return Futures.allOf(runs).<@Nullable Segment>thenCompose(_ -> step(part, stepsLeft - 1));
+      return Futures.allOf(runs);
     }
 
     private CompletableFuture<@Nullable Segment> ready(
         Part part, CachedSegment.Open open, BitSet used) {
-      part.file.pages().noteUse(used);
+      if (part.need.isAhead()) {
+        part.file.pages().trust(used, CachedPages.MOST_TURNS);
+      } else {
+        part.file.pages().noteUse(used);
+      }
       return CompletableFuture.<@Nullable Segment>completedFuture(open.segment());
     }
 
-    private CompletableFuture<?> inTurn(long bytes, Supplier<Loads.Begun> request) {
-      bytesLeft.addAndGet(-bytes);
+    /**
+     * A request's size is settled in its turn, so that it can serve those that have queued since.
+     */
+    private CompletableFuture<?> inTurn(LongSupplier bytes, Supplier<Loads.Begun> request) {
+
       // A whole file that is larger than a run goes straight to the disk.
-      long heapBytes = Math.min(bytes, (long) Loads.LONGEST_RUN * Presence.PAGE_BYTES);
+      LongSupplier heapBytes =
+          () -> Math.min(bytes.getAsLong(), (long) Loads.LONGEST_RUN * Presence.PAGE_BYTES);
       return queue.add(
           share,
           heapBytes,
@@ -177,7 +221,7 @@ final class Waves {
             Loads.Begun begun = request.get();
             if (begun.request() != null) {
               requests.increment();
-              requestedBytes.add(bytes);
+              requestedBytes.add(bytes.getAsLong());
             }
             return begun;
           });

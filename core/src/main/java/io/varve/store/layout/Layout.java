@@ -42,10 +42,10 @@ public final class Layout {
   private static final int CREDIT_PER_ROW = 8;
 
   /** By then deriving from a partial file is likely to pay, and finds most of its pages cached. */
-private static final int READS_OF_A_PART = 16;
+  private static final int READS_OF_A_PART = 16;
 
-/**
- * Which queries a layout serves.
+  /**
+   * Which queries a layout serves.
    *
    * @param slots those that its rollups stand for
    * @param stripes name the image that they read, for each has files of its own
@@ -59,7 +59,7 @@ private static final int READS_OF_A_PART = 16;
   private final Map<Long, Integer> minKeyRows = new ConcurrentHashMap<>();
 
   private final Map<CachedSegment, Long> rowsReadOfParts = new ConcurrentHashMap<>();
-private final AtomicInteger unreviewed = new AtomicInteger();
+  private final AtomicInteger unreviewed = new AtomicInteger();
   private final AtomicReferenceArray<LayoutQuery> samples = new AtomicReferenceArray<>(SAMPLES);
   private final AtomicReference<@Nullable TableImage> image = new AtomicReference<>();
   private final LongAdder rowsRead = new LongAdder();
@@ -108,25 +108,28 @@ private final AtomicInteger unreviewed = new AtomicInteger();
   }
 
   /** Notes that a query reads many rows of a file that is not whole in the cache. */
-public void observePart(CachedSegment copy, long rows) {
-if (keyed()) {
-rowsReadOfParts.merge(copy, rows, Long::sum);
-}
-}
+  public void observePart(CachedSegment copy, long rows) {
+    if (keyed()) {
+      rowsReadOfParts.merge(copy, rows, Long::sum);
+    }
+  }
 
-/** A file's segment, if it is whole or queries keep reading much of it. */
-@Nullable Segment toRollUp(CachedSegment copy) {
-Segment open = copy.opened();
-boolean worthIt = open != null && (copy.segment != null || rowsReadOfParts.getOrDefault(copy, 0L) >= (long) READS_OF_A_PART * open.rows());
-return worthIt ? open : null;
-}
+  /** A file's segment, if it is whole or queries keep reading much of it. */
+  @Nullable Segment toRollUp(CachedSegment copy) {
+    Segment open = copy.opened();
+    boolean worthIt =
+        open != null
+            && (copy.segment != null
+                || rowsReadOfParts.getOrDefault(copy, 0L) >= (long) READS_OF_A_PART * open.rows());
+    return worthIt ? open : null;
+  }
 
-/** The same for a summary. Queries that do not seek have fetched all that it reads. */
-@Nullable Segment toSummarize(CachedSegment copy) {
-return seeks() ? toRollUp(copy) : copy.opened();
-}
+  /** The same for a summary. Queries that do not seek have fetched all that it reads. */
+  @Nullable Segment toSummarize(CachedSegment copy) {
+    return seeks() ? toRollUp(copy) : copy.opened();
+  }
 
-/** By all its queries. */
+  /** By all its queries. */
   long rowsRead() {
     return rowsRead.sum();
   }
@@ -136,7 +139,7 @@ return seeks() ? toRollUp(copy) : copy.opened();
 
   Traffic takeTraffic() {
     rowsReadOfParts.keySet().removeIf(copy -> copy.opened() == null);
-int queries = unreviewed.getAndSet(0);
+    int queries = unreviewed.getAndSet(0);
     List<LayoutQuery> taken = new ArrayList<>();
     for (int i = 0; i < Math.min(queries, SAMPLES); i++) {
       Optional.ofNullable(samples.getAndSet(i, null)).ifPresent(taken::add);

@@ -228,7 +228,8 @@ public final class Layouts {
 
   /** One pass over a file's pages serves all the layouts. */
   private void derive(List<LayoutPlanner> wanting, CachedSegment copy) {
-    Segment segment = copy.opened(); if (segment == null || wanting.stream().noneMatch(planner -> planner.lacks(copy, segment))) {
+    Segment segment = copy.opened();
+    if (segment == null || wanting.stream().noneMatch(planner -> planner.lacks(copy, segment))) {
       return;
     }
     segment.readOnce(own -> {

@@ -227,7 +227,8 @@ final class Summarizer {
     // One that came out too large meanwhile says that this would too.
     if (part.rows <= maxInputRows && mayGrow.getAsBoolean()) {
       Summary summary = writer.write(part.span, part.grain, part.files);
-      if (summary == null && part.files.stream().anyMatch(file -> layout.toSummarize(file.copy()) == null)) {
+      if (summary == null
+          && part.files.stream().anyMatch(file -> layout.toSummarize(file.copy()) == null)) {
         return; // A file went while this waited, which says nothing of the part's size.
       }
       // A query that seeks gains most from the finest grain, so every part gets that first.

@@ -109,7 +109,7 @@ final class RollupHolds {
 
   private HeldFile hold(StoredRollup rollup, StoredSegment file) {
     CachedSegment copy = cache.hold(file);
-    copy.prefer();
+
     Interval span = rollup.span();
     return new HeldFile(
         rollup.origin(),

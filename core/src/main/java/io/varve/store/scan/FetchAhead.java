@@ -210,5 +210,10 @@ final class FetchAhead {
       spans.forEach(times -> scan.wantForAnyValues(segment, times, pages));
       bytes.set(PageSets.bytes(pages.all(), segment.sizeBytes()));
     }
+
+    @Override
+    public boolean isAhead() {
+      return true;
+    }
   }
 }

@@ -96,10 +96,12 @@ final class Pieces {
     /** Prefetching would touch pages that the read does not. */
     void addPieces(Segment segment) {
       long before = knownRows;
-prefetches = false; use.accept(viewOf(segment)); prefetches = true;
-if (layout != null && knownRows > before) {
-layout.observePart(copy, knownRows - before);
-}
+      prefetches = false;
+      use.accept(viewOf(segment));
+      prefetches = true;
+      if (layout != null && knownRows > before) {
+        layout.observePart(copy, knownRows - before);
+      }
     }
 
     @SuppressWarnings("ReferenceEquality") // A file that was opened again is another object.

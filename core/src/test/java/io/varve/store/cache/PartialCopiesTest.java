@@ -12,6 +12,8 @@ import io.varve.segment.Segment;
 import io.varve.segment.SegmentVersionsTest;
 import io.varve.segment.SegmentWriter;
 import io.varve.segment.bytes.PagePool;
+import io.varve.segment.bytes.PageSets;
+import io.varve.segment.bytes.Presence;
 import io.varve.segment.bytes.WantedPages;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -76,15 +78,33 @@ final class PartialCopiesTest {
   }
 
   @Test
-  void preferredSegmentsGetRoomAndKeepIt() {
-    holdMany(20).forEach(entry -> cache.load(entry).join());
-    List<CachedSegment> preferred = holdMany(12);
-    preferred.forEach(CachedSegment::prefer);
+  void theThirdScanToMissInARegionBringsAllOfIt() {
+    CachedSegment entry = hold(FILE);
 
-    preferred.forEach(cache::preload);
-    holdMany(40).forEach(entry -> cache.load(entry).join());
+    read(entry, 0, 1);
+    read(entry, 2, 3);
+    assertThat(entry.heldPages().get(6)).isFalse();
+    read(entry, 4, 5);
 
-    assertThat(preferred).filteredOn(entry -> entry.segment != null).hasSize(8);
+    assertThat(entry.segment).isNotNull();
+  }
+
+  @Test
+  void pagesThatAreReadSinglyOutlastLongRunsThatAreReadAsOften() {
+    CachedSegment single = hold(FILE);
+    CachedSegment run = hold(FILE);
+    for (int use = 0; use < 2; use++) {
+      read(single, 3, 4);
+      read(run, 0, PageSets.count(LENGTH));
+    }
+
+    for (CachedSegment other : holdMany(24)) {
+      read(other, 0, PageSets.count(LENGTH));
+      read(other, 0, PageSets.count(LENGTH));
+    }
+
+    assertThat(single.heldPages().get(3)).isTrue();
+    assertThat(run.opened()).isNull();
   }
 
   @Test
@@ -100,11 +120,20 @@ final class PartialCopiesTest {
   }
 
   private Segment open(CachedSegment entry) {
-    record NoRows(CachedSegment file) implements Wave.Need {
+    return read(entry, 0, 0);
+  }
+
+  private Segment read(CachedSegment entry, int firstPage, int endPage) {
+    record Pages(CachedSegment file, int first, int end) implements Wave.Need {
       @Override
-      public void addPages(Segment segment, WantedPages pages) {}
+      public void addPages(Segment segment, WantedPages pages) {
+        for (long page = first; page < end; page++) {
+          pages.add(page * Presence.PAGE_BYTES, page * Presence.PAGE_BYTES);
+        }
+      }
     }
-    try (Wave wave = cache.fetch(List.of(new NoRows(entry)), "", 1, () -> {}).join()) {
+    try (Wave wave =
+        cache.fetch(List.of(new Pages(entry, firstPage, endPage)), "", 1, () -> {}).join()) {
       return Objects.requireNonNull(wave.segments().getFirst());
     }
   }

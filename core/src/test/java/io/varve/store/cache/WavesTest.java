@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.base.VirtualLoop;
-import io.varve.known.KnownBug;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.segment.EncodedSegment;
 import io.varve.segment.SampleRows;
@@ -97,7 +96,6 @@ final class WavesTest {
   }
 
   @Test
-  @KnownBug(id = "N762", failsWith = "the files that waves pin")
   void theWavesOfManyScansTogetherPinNoMore() {
     for (int scan = 0; scan < 100; scan++) {
       var _ = fetch(files(scan + "-", 100));

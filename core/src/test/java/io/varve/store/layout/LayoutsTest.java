@@ -1,21 +1,20 @@
 package io.varve.store.layout;
-import io.varve.objects.MemoryObjectStore;
-import io.varve.segment.bytes.PagePool;
-import io.varve.store.cache.DiskCopies;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 
 import static io.varve.segment.SampleRows.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.cluster.api.StoreApi.LayoutUse;
+import io.varve.objects.MemoryObjectStore;
 import io.varve.query.exec.ScanStats;
 import io.varve.schema.Granularity;
 import io.varve.schema.Slots;
 import io.varve.segment.SampleRows;
+import io.varve.segment.bytes.PagePool;
 import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.RowBatchBuilder;
 import io.varve.store.StoreRig;
+import io.varve.store.cache.DiskCopies;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -164,43 +164,45 @@ final class LayoutsTest {
   }
 
   @Test
-void aFileThatIsPartlyCachedIsRolledUpOnceQueriesKeepReadingIt(@TempDir Path folder) {
-StoreRig store = onEmptyDisk(folder);
-RowBatch rows = SampleRows.random(random, LARGE, START);
-Arrays.setAll(rows.column(1).values(), row -> rows.isNull(1, row) ? 0 : 7);
-store.append(START, rows);
-String sql = "SELECT flag, SUM(amount) FROM t WHERE \"key\" = 7 AND unset IS NULL GROUP BY 1";
+  void aFileThatIsPartlyCachedIsRolledUpOnceQueriesKeepReadingIt(@TempDir Path folder) {
+    StoreRig store = onEmptyDisk(folder);
+    RowBatch rows = SampleRows.random(random, LARGE, START);
+    Arrays.setAll(rows.column(1).values(), row -> rows.isNull(1, row) ? 0 : 7);
+    store.append(START, rows);
+    String sql = "SELECT flag, SUM(amount) FROM t WHERE \"key\" = 7 AND unset IS NULL GROUP BY 1";
 
-IntStream.range(0, LayoutPlanner.MIN_QUERIES).forEach(_ -> store.readBy(sql));
-store.pass(REVIEW);
-assertThat(store.readBy(sql).rawRows()).isPositive();
-IntStream.range(0, 3).forEach(_ -> choose(store, sql));
+    IntStream.range(0, LayoutPlanner.MIN_QUERIES).forEach(_ -> store.readBy(sql));
+    store.pass(REVIEW);
+    assertThat(store.readBy(sql).rawRows()).isPositive();
+    IntStream.range(0, 3).forEach(_ -> choose(store, sql));
 
-assertThat(store.readBy(sql).rawRows()).isZero();
-assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(store.truth(sql, Slots.ALL));
-}
+    assertThat(store.readBy(sql).rawRows()).isZero();
+    assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(store.truth(sql, Slots.ALL));
+  }
 
-@Test
-void queriesOnAllKeysGetASummaryOfFilesThatArePartlyCached(@TempDir Path folder) {
-StoreRig store = onEmptyDisk(folder);
-IntStream.range(0, 5).forEach(_ -> store.append(START, 30_000));
-String sql = "SELECT text, SUM(amount) FROM t GROUP BY 1";
+  @Test
+  void queriesOnAllKeysGetASummaryOfFilesThatArePartlyCached(@TempDir Path folder) {
+    StoreRig store = onEmptyDisk(folder);
+    IntStream.range(0, 5).forEach(_ -> store.append(START, 30_000));
+    String sql = "SELECT text, SUM(amount) FROM t GROUP BY 1";
 
-choose(store, sql);
+    choose(store, sql);
 
-assertThat(store.readBy(sql).segments()).isEqualTo(1);
-assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(store.truth(sql, Slots.ALL));
-}
+    assertThat(store.readBy(sql).segments()).isEqualTo(1);
+    assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(store.truth(sql, Slots.ALL));
+  }
 
-private StoreRig onEmptyDisk(Path folder) {
-var objects = new MemoryObjectStore();
-var copies = new DiskCopies(objects, folder, new PagePool(ROOMY), 0);
-StoreRig store = new StoreRig(random, 0, ROOMY, new StoreRig.Storage(objects, copies, ROOMY, Runnable::run));
-store.loadNothing();
-return store;
-}
+  private StoreRig onEmptyDisk(Path folder) {
+    var objects = new MemoryObjectStore();
+    var copies = new DiskCopies(objects, folder, new PagePool(ROOMY), 0);
+    StoreRig store =
+        new StoreRig(random, 0, ROOMY, new StoreRig.Storage(objects, copies, ROOMY, Runnable::run));
+    store.loadNothing();
+    return store;
+  }
 
-@Test void aWindowThatSlidesOverAllKeysReadsNoFile() {
+  @Test
+  void aWindowThatSlidesOverAllKeysReadsNoFile() {
     StoreRig store = new StoreRig(random, 0, ROOMY);
     for (int file = 0; file < 5; file++) {
       RowBatch rows = SampleRows.random(random, LARGE, START);
