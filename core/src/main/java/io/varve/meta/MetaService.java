@@ -21,6 +21,7 @@ import io.varve.rpc.RpcServer;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Node;
 import io.varve.timeline.Positions;
+import io.varve.timeline.Receipt;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.catalog.NeededFile;
@@ -35,6 +36,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -46,6 +48,7 @@ final class MetaService {
   private static final Duration SETTLE_WAIT = Duration.ofSeconds(1);
 
   private static final ObjectReader COMMANDS = Mappers.exactly(Command.class);
+  private static final Duration RECEIPT_CHECK = Duration.ofMillis(5);
 
   private final NodeContext node;
   private final Founding founding;
@@ -109,11 +112,23 @@ final class MetaService {
     serveRead(MetaApi.POSITIONS, CatalogImage::positions);
     serveRead(MetaApi.POSITIONS_AT, MetaService::positionsAt);
     serveRead(MetaApi.PROGRESS, (image, name) -> image.progress(name.table(), name.stream()));
+    serveRead(MetaApi.RECEIPT, (_, request) -> awaitReceipt(request));
     serveRead(MetaApi.HISTORY, CatalogImage::history);
     serveRead(MetaApi.RETAINED_FROM, CatalogImage::retainedFrom);
     serveRead(MetaApi.UNDO_FILES, MetaService::undoFiles);
     serveRead(MetaApi.NAMED_SNAPSHOTS, (image, _) -> image.snapshots());
     serveRead(MetaApi.INPUT, (image, lock) -> transfers.offer(image.input(lock)));
+  }
+
+  /** It blocks. */
+  private Receipt awaitReceipt(Receipt.Request request) {
+    long deadline = Clock.SYSTEM.nanos() + MetaApi.POLL_HOLD.toNanos();
+    Receipt receipt = feed.image().receipt(request);
+    while (receipt.equals(Receipt.WAITING) && Clock.SYSTEM.nanos() - deadline < 0) {
+      LockSupport.parkNanos(RECEIPT_CHECK.toNanos());
+      receipt = feed.image().receipt(request);
+    }
+    return receipt;
   }
 
   private static Positions positionsAt(CatalogImage image, long lock) {

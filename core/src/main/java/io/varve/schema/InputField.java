@@ -13,8 +13,10 @@ public record InputField(@Nullable String path, boolean required) {
   public static final InputField PLAIN = new InputField(null, false);
 
   public static InputField of(TableSchema schema, int column) {
-    return column == 0
-        ? new InputField(schema.time().path(), true)
-        : Objects.requireNonNullElse(schema.columns().get(column).input(), PLAIN);
+    if (column == 0) {
+      return new InputField(schema.time().path(), true);
+    }
+    InputField given = Objects.requireNonNullElse(schema.columns().get(column).input(), PLAIN);
+    return schema.isInIdentity(column) ? new InputField(given.path(), true) : given;
   }
 }

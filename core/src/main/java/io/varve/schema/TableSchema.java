@@ -124,7 +124,7 @@ public record TableSchema(
   }
 
   public boolean isInIdentity(int column) {
-    return IntStream.of(identityColumns()).anyMatch(each -> each == column);
+    return hasIdentity() && IntStream.of(identityColumns()).anyMatch(each -> each == column);
   }
 
   /** The column's index, or -1. */

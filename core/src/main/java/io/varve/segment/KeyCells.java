@@ -2,6 +2,7 @@ package io.varve.segment;
 
 import io.varve.schema.Slots;
 import io.varve.segment.bytes.Bits;
+import io.varve.segment.column.Identities;
 import java.util.BitSet;
 
 /**
@@ -30,13 +31,28 @@ public final class KeyCells {
     return of(key.hashCode());
   }
 
+  public static int of(Identities rows, int row) {
+    return rows.isText(Identities.KEY)
+        ? of(rows.text(Identities.KEY, row))
+        : of(rows.value(Identities.KEY, row));
+  }
+
   /** Packs a range, which includes both ends. */
   public static int range(int first, int last) {
     return first << Short.SIZE | (COUNT - 1 - last);
   }
 
+  static int firstOf(int range) {
+    return range >>> Short.SIZE;
+  }
+
+  /** The cell after a range's last. */
+  static int endOf(int range) {
+    return COUNT - (range & LAST_MASK);
+  }
+
   public static boolean overlap(int range, BitSet cells) {
-    int next = cells.nextSetBit(range >>> Short.SIZE);
-    return next >= 0 && next < COUNT - (range & LAST_MASK);
+    int next = cells.nextSetBit(firstOf(range));
+    return next >= 0 && next < endOf(range);
   }
 }

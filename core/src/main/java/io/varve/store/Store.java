@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.base.Futures;
 import io.varve.base.Loop;
 import io.varve.cluster.api.Braking;
+import io.varve.cluster.api.Probe;
 import io.varve.cluster.api.SlotLoad;
 import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.metadata.CommandSink;
@@ -50,6 +51,7 @@ public final class Store {
   private final Publisher publisher;
 
   private final ScanService scans;
+  private final ProbeService probes;
   private final Layouts layouts;
   private volatile @Nullable Timeline latest;
 
@@ -68,6 +70,8 @@ public final class Store {
 
     server.serve(StoreApi.SCAN, scans::scan);
     server.serve(StoreApi.CANCEL, this::cancel);
+    probes = new ProbeService(env, cache);
+    server.serve(Probe.METHOD, probes::answer);
     server.serve(
         SlotLoad.TAKE,
         _ ->
@@ -126,6 +130,7 @@ public final class Store {
     gauge(metrics, "varve.store.cached.segments", cache::loadedSegments);
     cache.export(metrics);
     scans.export(metrics);
+    probes.export(metrics);
     layouts.export(metrics);
   }
 

@@ -25,6 +25,11 @@ public record Cuts(NavigableSet<Long> positions, long frozenThrough) {
       positions.add(lock.cut());
       frozenThrough = freezesInput(timeline, lock) ? lock.cut() : 0;
     }
+    for (Carry carry : table.inbox().carries()) {
+      if (carry.covers(bucket.start())) {
+        frozenThrough = Math.max(frozenThrough, carry.through());
+      }
+    }
     return new Cuts(positions, frozenThrough);
   }
 

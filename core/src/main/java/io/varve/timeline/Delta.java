@@ -82,7 +82,7 @@ public record Delta(
         placement.applyTo(base.placementIndex()));
   }
 
-  /** The schema, the width and the rollups are null if they are unchanged. */
+  /** The schema, the width, the rollups and the inbox are null if they are unchanged. */
   record TablePatch(
       long id,
       String name,
@@ -93,7 +93,8 @@ public record Delta(
       Patch<Long, Flush> flushes,
       Patch<Long, TaskCut> cuts,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Width width,
-      @JsonInclude(JsonInclude.Include.NON_NULL) Rollups.@Nullable Changes rollups) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) Rollups.@Nullable Changes rollups,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Inbox.@Nullable Changes inbox) {
     /** Snapshots before format 4 hold deltas without cuts. */
     TablePatch {
       cuts = Objects.requireNonNullElseGet(cuts, () -> new Patch<>(List.of(), List.of()));
@@ -113,13 +114,15 @@ public record Delta(
               Patch.between(from.flushIndex(), newer.flushIndex()),
               Patch.between(from.cutIndex(), newer.cutIndex()),
               from.width().equals(newer.width()) ? null : newer.width(),
-              Rollups.Changes.between(from.rollups(), newer.rollups()));
+              Rollups.Changes.between(from.rollups(), newer.rollups()),
+              Inbox.Changes.between(from.inbox(), newer.inbox()));
       return patch.changesNothing() ? null : patch;
     }
 
     private boolean changesNothing() {
       return schema == null
           && rollups == null
+          && inbox == null
           && buckets.changesNothing()
           && streams.changesNothing()
           && tasks.changesNothing()
@@ -141,7 +144,8 @@ public record Delta(
           flushes.applyTo(from.flushIndex()),
           cuts.applyTo(from.cutIndex()),
           Objects.requireNonNullElse(width, from.width()),
-          rollups == null ? from.rollups() : rollups.applyTo(from.rollups()));
+          rollups == null ? from.rollups() : rollups.applyTo(from.rollups()),
+          inbox == null ? from.inbox() : inbox.applyTo(from.inbox()));
     }
 
     private static TableView startingPoint(

@@ -46,7 +46,8 @@ public record Entry(
     STREAM,
     PUSH,
     MERGE,
-    REPLACE
+    REPLACE,
+    SEAL
   }
 
   /** Finds an entry in its bucket, whatever the version. */
@@ -62,9 +63,9 @@ public record Entry(
     return origin;
   }
 
-  /** Whether it is as a writer made it. */
+  /** Whether it is as a writer made it, or stands for a few such rows of a unique table. */
   public boolean appended() {
-    return source == Source.STREAM || source == Source.PUSH;
+    return source == Source.STREAM || source == Source.PUSH || fresh();
   }
 
   /**
@@ -73,7 +74,8 @@ public record Entry(
    */
   public boolean fresh() {
     return source == Source.STREAM
-        || (source == Source.PUSH && stored().summary().rows() <= MAX_FRESH_ROWS);
+        || ((source == Source.PUSH || source == Source.SEAL)
+            && stored().summary().rows() <= MAX_FRESH_ROWS);
   }
 
   /** A new origin in this one's place among the commits, and in its run. No writer knows of it. */

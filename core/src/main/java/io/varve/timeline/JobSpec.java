@@ -49,7 +49,10 @@ public record JobSpec(
     /** Appends the rows of files. */
     LOAD,
     /** Writes a query's rows as files. */
-    EXPORT;
+    EXPORT,
+
+    /** Commits a unique table's replace from outside. */
+    COMMIT;
 
     /** Whether the segments that it does not change stay. */
     public boolean edits() {
@@ -152,7 +155,7 @@ public record JobSpec(
 
   /** Whether all its attempts must read the same commit. */
   public boolean keepsCut() {
-    return locksHours() ? changesRows() : kind == Kind.EXPORT;
+    return locksHours() ? changesRows() && kind != Kind.UNDO : kind == Kind.EXPORT;
   }
 
   /** Of a job that locks hours. */

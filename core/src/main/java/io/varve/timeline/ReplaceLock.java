@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.index.Index;
@@ -16,6 +17,7 @@ import java.util.List;
  * @param job the job that it is an attempt of, or 0 for a replace from outside
  * @param staged the output so far, which no query sees
  * @param idle whether its attempt has ended, and it only keeps the cut for its job's next one
+ * @param keepsUnmatched whether the input's rows stay, unless the output has their identities
  */
 public record ReplaceLock(
     long id,
@@ -25,11 +27,24 @@ public record ReplaceLock(
     long cut,
     long job,
     List<Bucket> staged,
-    boolean idle) {
+    boolean idle,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsUnmatched) {
   public static final Order<Long, ReplaceLock> ORDER = Order.byLong(ReplaceLock::id);
 
   public ReplaceLock {
     staged = Index.of(Bucket.ORDER, staged);
+  }
+
+  public ReplaceLock(
+      long id,
+      String table,
+      TableSchema schema,
+      Interval interval,
+      long cut,
+      long job,
+      List<Bucket> staged,
+      boolean idle) {
+    this(id, table, schema, interval, cut, job, staged, idle, false);
   }
 
   /** The commit whose tables and positions it reads: its own, or that of its job's first lock. */
@@ -53,10 +68,14 @@ public record ReplaceLock(
   }
 
   public ReplaceLock withStaged(List<Bucket> others) {
-    return new ReplaceLock(id, table, schema, interval, cut, job, others, idle);
+    return new ReplaceLock(id, table, schema, interval, cut, job, others, idle, keepsUnmatched);
   }
 
   public ReplaceLock idled() {
-    return new ReplaceLock(id, table, schema, interval, cut, job, List.of(), true);
+    return new ReplaceLock(id, table, schema, interval, cut, job, List.of(), true, keepsUnmatched);
+  }
+
+  public ReplaceLock keepingUnmatched() {
+    return new ReplaceLock(id, table, schema, interval, cut, job, staged, idle, true);
   }
 }

@@ -10,10 +10,12 @@ import java.util.Map;
  * @param rejected how many bad records it has skipped
  * @param rejectedFiles those that are still kept, oldest first
  * @param refills the replaces since, committed or not, that may add some of those
+ * @param repeated how many of its rows lost to others in a unique table
  */
 public record StreamProgress(
     Map<Integer, Long> committed,
     long rejected,
     long filtered,
     List<RejectFile> rejectedFiles,
-    List<Refill> refills) {}
+    List<Refill> refills,
+    long repeated) {}

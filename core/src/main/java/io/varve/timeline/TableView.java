@@ -25,11 +25,13 @@ public record TableView(
     List<Flush> flushes,
     List<TaskCut> cuts,
     Width width,
-    Rollups rollups) {
+    Rollups rollups,
+    Inbox inbox) {
   public static final Order<String, TableView> ORDER = Order.by(TableView::name);
 
   public TableView {
     rollups = Objects.requireNonNullElse(rollups, Rollups.NONE);
+    inbox = Objects.requireNonNullElse(inbox, Inbox.NONE);
     buckets = Index.of(Bucket.ORDER, buckets);
     streams = Index.of(StreamView.ORDER, streams);
     tasks = Index.of(Task.ORDER, tasks);
@@ -48,7 +50,18 @@ public record TableView(
       List<Task> tasks,
       List<Flush> flushes,
       List<TaskCut> cuts) {
-    this(id, name, schema, buckets, streams, tasks, flushes, cuts, Width.FULL, Rollups.NONE);
+    this(
+        id,
+        name,
+        schema,
+        buckets,
+        streams,
+        tasks,
+        flushes,
+        cuts,
+        Width.FULL,
+        Rollups.NONE,
+        Inbox.NONE);
   }
 
   /** A table without streams. */
@@ -99,28 +112,38 @@ public record TableView(
 
   /** Whether a task has pending entries, or has yet to read again what an earlier one showed. */
   public boolean mayHaveLiveRows() {
-    return tasks.stream().anyMatch(Task::inherits)
+    return (!schema.hasIdentity() && tasks.stream().anyMatch(Task::inherits))
         || buckets.stream().anyMatch(bucket -> !bucket.pending().isEmpty());
   }
 
   /** Whether answers that count live rows are partial, even if they have all that the cuts name. */
   public boolean lacksLiveRows() {
+    if (schema.hasIdentity()) {
+      return false;
+    }
     return cuts.stream().anyMatch(cut -> cut.behind() || cut.silent())
         || (cuts.size() < tasks.size() && mayHaveLiveRows());
   }
 
   public TableView withSchema(TableSchema other) {
-    return new TableView(id, name, other, buckets, streams, tasks, flushes, cuts, width, rollups);
+    return new TableView(
+        id, name, other, buckets, streams, tasks, flushes, cuts, width, rollups, inbox);
+  }
+
+  public TableView with(Inbox other) {
+    return new TableView(
+        id, name, schema, buckets, streams, tasks, flushes, cuts, width, rollups, other);
   }
 
   public TableView withRollups(Rollups others) {
-    return new TableView(id, name, schema, buckets, streams, tasks, flushes, cuts, width, others);
+    return new TableView(
+        id, name, schema, buckets, streams, tasks, flushes, cuts, width, others, inbox);
   }
 
   /** Rollups stand for the rows of its own buckets, so it has none. */
   public TableView withBuckets(List<Bucket> others) {
     return new TableView(
-        id, name, schema, others, streams, tasks, flushes, cuts, width, Rollups.NONE);
+        id, name, schema, others, streams, tasks, flushes, cuts, width, Rollups.NONE, inbox);
   }
 
   /** Visits the buckets that differ from an earlier view's, in time proportional to them. */
@@ -134,24 +157,28 @@ public record TableView(
   }
 
   public TableView withStreams(List<StreamView> others) {
-    return new TableView(id, name, schema, buckets, others, tasks, flushes, cuts, width, rollups);
+    return new TableView(
+        id, name, schema, buckets, others, tasks, flushes, cuts, width, rollups, inbox);
   }
 
   public TableView withTasks(List<Task> others) {
-    return new TableView(id, name, schema, buckets, streams, others, flushes, cuts, width, rollups);
+    return new TableView(
+        id, name, schema, buckets, streams, others, flushes, cuts, width, rollups, inbox);
   }
 
   public TableView withFlushes(List<Flush> others) {
-    return new TableView(id, name, schema, buckets, streams, tasks, others, cuts, width, rollups);
+    return new TableView(
+        id, name, schema, buckets, streams, tasks, others, cuts, width, rollups, inbox);
   }
 
   public TableView withWidth(Width other) {
-    return new TableView(id, name, schema, buckets, streams, tasks, flushes, cuts, other, rollups);
+    return new TableView(
+        id, name, schema, buckets, streams, tasks, flushes, cuts, other, rollups, inbox);
   }
 
   public TableView withCuts(List<TaskCut> others) {
     return new TableView(
-        id, name, schema, buckets, streams, tasks, flushes, others, width, rollups);
+        id, name, schema, buckets, streams, tasks, flushes, others, width, rollups, inbox);
   }
 
   public Index<Long, Bucket> bucketIndex() {

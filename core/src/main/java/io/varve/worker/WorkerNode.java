@@ -16,6 +16,7 @@ import io.varve.worker.job.JobScheduler;
 import io.varve.worker.job.PartStager;
 import io.varve.worker.merge.MergeScheduler;
 import io.varve.worker.rollup.RollupScheduler;
+import io.varve.worker.unique.SealScheduler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -47,7 +48,7 @@ public final class WorkerNode implements RoleNode {
     long pages = store.memory().bytes(Budget.STAND_IN_PAGES);
     WorkerResources resources =
         new WorkerResources(store, meta, heap, pages, Math.ceilDiv(Pools.CORES, 4));
-    FallbackMerger standIn = new FallbackMerger(resources.loop, resources::context);
+    FallbackMerger standIn = new FallbackMerger(resources.loop, store.rpc(), resources::context);
     meta.feed().subscribe(timeline -> resources.loop.execute(() -> standIn.onTimeline(timeline)));
     return resources::close;
   }
@@ -59,10 +60,12 @@ public final class WorkerNode implements RoleNode {
             WorkerApi.PART,
             part -> meta.latest().thenCompose(timeline -> parts.stage(part, timeline)));
     MergeScheduler merges = new MergeScheduler(context);
+    SealScheduler seals = new SealScheduler(context, node.rpc());
     JobScheduler jobs =
         new JobScheduler(
             context,
             JobScheduler.Peers.over(node.rpc()),
+            seals.prober(),
             node.config().lake(),
             new UnreadRecords(meta, node.rpc())::awaitAll);
     node.rpcServer().serve(WorkerApi.PIECE, jobs::help);
@@ -79,6 +82,7 @@ public final class WorkerNode implements RoleNode {
     meta.feed()
         .subscribe(timeline ->
             loop.execute(() -> {
+              seals.onTimeline(timeline);
               merges.onTimeline(timeline);
               rollups.onTimeline(timeline);
               jobs.onTimeline(timeline);

@@ -42,7 +42,10 @@ final class AnswerChecks {
     this.log = log;
     this.asked = asked;
     this.answer = answer;
-    question = asked.question;
+    Question put = asked.question;
+    // A unique table has no live rows to show.
+    question =
+        new Question(put.kind(), put.range(), put.key(), put.live() && ledger.repeats == null);
     commit = answer.commit();
     audit = ledger.audit(commit, this::describe);
   }
@@ -63,7 +66,7 @@ final class AnswerChecks {
     } else if (asked.options.replace() == null) {
       checkCommit();
     }
-    if (healthy && (answer.partial() || answer.stale())) {
+    if ((healthy && answer.stale()) || (answer.partial() && (healthy || ledger.repeats != null))) {
       audit.fail(Promise.HEALTHY_ANSWERS_ARE_UNMARKED, "is marked");
     }
     if (question.kind() == Question.Kind.TOP_KEYS) {
@@ -163,6 +166,7 @@ final class AnswerChecks {
     Map<Long, List<Row>> lanes =
         ledger.rows().stream()
             .filter(row -> question.selects(row) && row.revisionAt(commit) != Row.REMOVED)
+            .filter(row -> ledger.repeats == null || row.storedAt(commit))
             .collect(Collectors.groupingBy(Row::lane));
     RowBatch groups = answer.rows();
     for (int group = 0; group < groups.rows(); group++) {

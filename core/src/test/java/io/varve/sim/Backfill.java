@@ -12,6 +12,7 @@ import io.varve.timeline.Positions;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,7 @@ final class Backfill {
   private final World world;
   private final Correction correction;
   private final int parts;
+  private final boolean keepsUnmatched;
   private long lock;
   private int staged;
   private boolean ended;
@@ -53,6 +55,7 @@ final class Backfill {
     this.correction = correction;
     this.parts = parts;
     world = cluster.world;
+    keepsUnmatched = Repeats.areIn(world) && world.chance(0.4);
   }
 
   boolean ended() {
@@ -96,7 +99,8 @@ final class Backfill {
   private void lock(@Nullable Long exportedAt, Runnable then) {
     long request = cluster.ledger.intend(correction);
     cluster.clientMetadata.settle(
-        new Command.LockReplace(request, Table.NAME, correction.interval(), exportedAt, LEASE),
+        new Command.LockReplace(
+            request, Table.NAME, correction.interval(), exportedAt, LEASE, 0, keepsUnmatched),
         outcome -> {
           if (outcome instanceof Outcome.Done granted) {
             lock = granted.commit();
@@ -117,32 +121,48 @@ final class Backfill {
   }
 
   private void load(Positions positions) {
+    if (cluster.ledger.repeats != null) {
+      cluster.ledger.repeats.checkPositions(lock, source -> nextPosition(positions, source));
+      load(
+          cluster.ledger.rows().stream()
+              .filter(row -> correction.interval().contains(row.time) && row.storedAt(lock))
+              .toList(),
+          lock);
+      return;
+    }
     load(
         cluster.ledger.rows().stream()
             .filter(row ->
                 correction.interval().contains(row.time)
                     && (row.source >= Row.FIRST_LOAD
                         ? row.committedAt < lock
-                        : row.position < nextPosition(positions, row)))
+                        : row.position < nextPosition(positions, row.source)))
             .toList(),
         lock);
   }
 
-  private static long nextPosition(Positions positions, Row row) {
-    return row.pushed()
-        ? positions.producers().getOrDefault(Integer.toString(row.source), 0L)
-        : positions.streams().getOrDefault(Table.STREAM, Map.of()).getOrDefault(row.source, 0L);
+  private static long nextPosition(Positions positions, int source) {
+    return source >= Row.FIRST_PRODUCER
+        ? positions.producers().getOrDefault(Integer.toString(source), 0L)
+        : positions.streams().getOrDefault(Table.STREAM, Map.of()).getOrDefault(source, 0L);
   }
 
   private void load(List<Row> rows, long readAt) {
     List<StringBuilder> bodies = Stream.generate(StringBuilder::new).limit(parts).toList();
+    Map<Row, Long> output = new LinkedHashMap<>();
     for (Row row : rows) {
       long old = row.revisionAt(readAt);
       long revision = old == Row.REMOVED ? old : correction.applyTo(row.id, old);
       if (revision != Row.REMOVED) {
-        bodies.get(row.id % parts).append(row.json(revision)).append('\n');
+        output.put(row, revision);
       }
     }
+    if (cluster.ledger.repeats != null) {
+      addOthers(output, bodies);
+      cluster.ledger.repeats.outputsByLock.put(lock, new Repeats.Output(output, keepsUnmatched));
+    }
+    output.forEach(
+        (row, revision) -> bodies.get(row.id % parts).append(row.json(revision)).append('\n'));
     if (LakeUser.isIn(world) && world.chance(0.7)) {
       List<String> files = bodies.stream().map(StringBuilder::toString).toList();
       JobSpec job =
@@ -154,6 +174,22 @@ final class Backfill {
       send(
           new WorkerApi.Part(
               lock, part, lock, InputFormat.NDJSON, bodies.get(part).toString().getBytes(UTF_8)));
+    }
+  }
+
+  /** A unique table is also sent events that came after the lock or have yet to, and some twice. */
+  private void addOthers(Map<Row, Long> output, List<StringBuilder> bodies) {
+    for (int unsent = world.between(0, 3); unsent > 0; unsent--) {
+      cluster.ledger.newRow(Row.FIRST_LOAD, -1, 1);
+    }
+    output.keySet().removeIf(_ -> keepsUnmatched && world.chance(0.7));
+    for (Row row : cluster.ledger.rows()) {
+      if (correction.interval().contains(row.time) && world.chance(keepsUnmatched ? 0.1 : 0.4)) {
+        long revision = output.computeIfAbsent(row, _ -> correction.raise());
+        if (world.chance(0.3)) {
+          world.oneOf(bodies).append(row.json(revision)).append('\n');
+        }
+      }
     }
   }
 
@@ -179,6 +215,12 @@ final class Backfill {
     cluster.clientMetadata.settle(
         new Command.CommitReplace(lock, parts),
         outcome -> {
+          if (Repeats.areIn(world)
+              && outcome instanceof Outcome.Refused refused
+              && refused.reason() == Outcome.Reason.NOT_READY) {
+            cluster.client.afterMillis(3 * RETRY_MILLIS, this::commit);
+            return;
+          }
           ended = true;
           if (outcome instanceof Outcome.Done) {
             world.count("backfills from outside");

@@ -215,6 +215,50 @@ final class BrokenRulesTest {
         "store/scan/ScanWork",
         "read.layer().ownKey()",
         "false"),
+    UNIQUE_A_SEAL_IGNORES_A_LATER_SWITCH(
+        Promise.NO_ROW_COUNTS_TWICE,
+        "timeline/catalog/InboxRules",
+        "command.probedAt() < changedAt",
+        "false"),
+    UNIQUE_A_PROBE_MISSES_A_STRIPE(
+        Promise.NO_ANSWER_MIXES_VERSIONS,
+        "worker/unique/ProbeShare",
+        "Shards.of(used)",
+        "Shards.of(used, 127)"),
+    UNIQUE_A_SEAL_KEEPS_ITS_OWN_REPEATS(
+        Promise.NO_ROW_COUNTS_TWICE,
+        "worker/unique/Sieve",
+        "rows.lose(Identities.of(rows.identities()).repeats());",
+        ""),
+    UNIQUE_NO_SPARES_ARE_KEPT(
+        Promise.ACKNOWLEDGED_ROWS_ARE_KEPT,
+        "timeline/catalog/SpareRules",
+        "if (losers.isEmpty())",
+        "if (losers.size() >= 0)"),
+    UNIQUE_POSITIONS_COUNT_THE_INBOX(
+        Promise.ACKNOWLEDGED_ROWS_ARE_KEPT,
+        "timeline/catalog/LockRules",
+        "InboxRules.sealedBook(state, name)",
+        "state.book(name)"),
+    UNIQUE_ONE_ROUND_IS_ENOUGH(
+        Promise.NO_ROW_COUNTS_TWICE,
+        "timeline/catalog/CarryRules",
+        "requireAllCompared(before, carryOf(lock));",
+        ""),
+    UNIQUE_A_CARRY_FREEZES_NOTHING(
+        Promise.NO_ROW_COUNTS_TWICE, "timeline/Cuts", "carry.covers(bucket.start())", "false"),
+    UNIQUE_A_LOAD_IGNORES_NEW_VERSIONS(
+        Promise.NO_ROW_COUNTS_TWICE,
+        "timeline/catalog/CarryRules",
+        "replaced.commit() > carry.since()",
+        "false"),
+    UNIQUE_UNMATCHED_INPUT_GOES_UNCHECKED(
+        Promise.NO_ANSWER_MIXES_VERSIONS, "timeline/Carry", "keepsUnmatched ? -1 : cut", "cut"),
+    UNIQUE_AN_UNDO_REVIVES_SPARES_FROM_BEFORE_ITS_CUT(
+        Promise.NO_ANSWER_MIXES_VERSIONS,
+        "worker/job/CarryRounds",
+        "between(spares, after,",
+        "between(spares, carry.round() == 1 ? 0 : after,"),
     RULE_10_A_PACK_DIES_WITH_ITS_FIRST_SEGMENT(
         Promise.NEEDED_FILES_ARE_KEPT,
         "timeline/catalog/FileRules",
@@ -231,6 +275,10 @@ final class BrokenRulesTest {
       this.type = type;
       this.original = original;
       this.replacement = replacement;
+    }
+
+    long firstSeed() {
+      return name().startsWith("UNIQUE") ? Simulation.FIRST_UNIQUE_SEED : 0;
     }
 
     long seeds() {
@@ -259,7 +307,8 @@ final class BrokenRulesTest {
       throws IOException, ReflectiveOperationException {
     try (Mutant mutant =
         Mutant.of(new Mutant.Patch(broken.type, broken.original, broken.replacement), folder)) {
-      String violation = mutant.firstViolationOf(broken.promise, broken.seeds());
+      String violation =
+          mutant.firstViolationOf(broken.promise, broken.firstSeed(), broken.seeds());
 
       assertThat(violation)
           .as("a violation of %s within %d seeds", broken.promise, broken.seeds())

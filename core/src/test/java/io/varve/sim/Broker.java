@@ -42,7 +42,7 @@ final class Broker {
   void produce(int partition, int hour, int rows) {
     List<byte[]> log = partitions.get(partition);
     for (int i = 0; i < rows; i++) {
-      log.add(ledger.newRow(partition, log.size(), hour).json(0).getBytes(UTF_8));
+      log.add(ledger.send(partition, log.size(), hour).getBytes(UTF_8));
     }
   }
 

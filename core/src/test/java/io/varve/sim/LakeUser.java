@@ -52,8 +52,8 @@ final class LakeUser {
     int source = Row.FIRST_LOAD + folders++;
     List<String> files =
         Stream.generate(() ->
-                Stream.generate(() ->
-                        cluster.ledger.newRow(source, 0, world.between(0, Table.HOURS - 1)).json(0))
+                Stream.generate(
+                        () -> cluster.ledger.send(source, 0, world.between(0, Table.HOURS - 1)))
                     .limit(world.between(1, 6))
                     .collect(Collectors.joining("\n")))
             .limit(world.between(1, 8))
@@ -80,7 +80,7 @@ final class LakeUser {
             true,
             null,
             new BackfillGuards.Allowed(true, Set.of("k", "tag")),
-            List.of());
+            false);
     return spec(
         replace == 0 ? JobSpec.Kind.LOAD : JobSpec.Kind.BACKFILL, request, interval, replace);
   }

@@ -2,7 +2,9 @@ package io.varve.sim;
 
 import static java.util.Objects.requireNonNull;
 
+import io.varve.cluster.api.WriterApi;
 import io.varve.segment.column.RowBatch;
+import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
@@ -16,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the table should hold at every commit. It is worked out from what users sent and which
@@ -26,11 +29,15 @@ final class Ledger {
 
   final Set<Long> abortedLocks = new HashSet<>();
 
+  /** Null unless the table is unique. */
+  final @Nullable Repeats repeats;
+
   private final World world;
   private final List<Row> rows = new ArrayList<>();
   private final Map<Long, Correction> byRequest = new HashMap<>();
   private final Map<Long, Correction> byJob = new HashMap<>();
   private final Map<Long, Long> firstLocks = new HashMap<>();
+  private final Map<Long, Long> undosByJob = new HashMap<>();
   private final Map<Long, Command.SubmitJob> lakeJobs = new HashMap<>();
   private final Map<Long, Command.SubmitJob> lakeAttempts = new HashMap<>();
   private final Map<Long, Integer> loads = new HashMap<>();
@@ -39,6 +46,7 @@ final class Ledger {
 
   Ledger(World world) {
     this.world = world;
+    repeats = Repeats.areIn(world) ? new Repeats(world, this) : null;
   }
 
   List<Row> rows() {
@@ -54,10 +62,31 @@ final class Ledger {
             source,
             position,
             time,
-            world.between(Row.NO_KEY, Table.KEYS),
+            world.between(repeats == null ? Row.NO_KEY : Row.NO_KEY + 1, Table.KEYS),
             world.now());
     rows.add(row);
     return row;
+  }
+
+  /** The next event of a source, as JSON. */
+  String send(int source, long position, int hour) {
+    return repeats == null
+        ? newRow(source, position, hour).json(0)
+        : repeats.send(source, position, hour);
+  }
+
+  boolean confirms(int source, long seq, WriterApi.Appended ack) {
+    return repeats == null
+        ? rows.stream()
+            .noneMatch(row ->
+                row.source == source && row.position == seq && row.committedAt > ack.commit())
+        : repeats.confirms(source, seq, ack);
+  }
+
+  boolean allCommitted() {
+    return repeats == null
+        ? rows.stream().noneMatch(row -> row.committedAt == Row.NEVER)
+        : repeats.allSealed();
   }
 
   /** The request number under which to submit a job or take a lock for a correction. */
@@ -116,7 +145,20 @@ final class Ledger {
     }
   }
 
+  /** Takes the commit of a job that the catalog itself has queued, for a unique table. */
+  void recordOwnJob(Job job) {
+    if (job.spec().kind() == JobSpec.Kind.COMMIT) {
+      replace(job.commit(), job.spec().replace());
+    } else {
+      undo(job.commit(), requireNonNull(undosByJob.get(job.id())));
+    }
+  }
+
   private void append(long commit, int source, long from, long to) {
+    if (repeats != null) {
+      repeats.append(commit, source, from, to);
+      return;
+    }
     for (Row row : rows) {
       if (row.source == source && row.position >= from && row.position < to) {
         if (row.committedAt != Row.NEVER) {
@@ -137,6 +179,9 @@ final class Ledger {
           commitFromLake(commit, requireNonNull(lakeAttempts.get(done.lock())));
       case Command.SubmitJob submit ->
           byJob.put(commit, requireNonNull(byRequest.get(submit.request())));
+      case Command.Seal seal -> requireNonNull(repeats).seal(commit, seal.through());
+      case Command.Undo undo when repeats != null -> undosByJob.put(commit, undo.commit());
+      case Command.ClaimJob claim when repeats != null && !byJob.containsKey(claim.job()) -> {}
       case Command.ClaimJob claim -> byLock.put(commit, attempt(commit, claim.job()));
       case Command.LockReplace lock ->
           byLock.put(
@@ -144,8 +189,7 @@ final class Ledger {
               new Replace(
                   requireNonNull(byRequest.get(lock.request())),
                   Objects.requireNonNullElse(lock.exportedAt(), commit)));
-      case Command.CommitReplace done ->
-          replace(commit, requireNonNull(byLock.remove(done.lock())));
+      case Command.CommitReplace done -> replace(commit, done.lock());
       case Command.AbortReplace abort -> abortedLocks.add(abort.lock());
       case Command.Undo undo -> undo(commit, undo.commit());
       default -> {}
@@ -158,7 +202,7 @@ final class Ledger {
       append(commit, requireNonNull(loads.get(job.request())), 0, 1);
     } else if (job.spec().kind() == JobSpec.Kind.BACKFILL) {
       world.count("backfills from the lake");
-      replace(commit, requireNonNull(byLock.remove(job.spec().replace())));
+      replace(commit, job.spec().replace());
     }
   }
 
@@ -172,10 +216,15 @@ final class Ledger {
     return new Replace(correction, cut);
   }
 
-  private void replace(long commit, Replace replace) {
+  private void replace(long commit, long lock) {
+    Replace replace = requireNonNull(byLock.remove(lock));
     world.count("replaces");
     if (replace.correction.kind() != JobSpec.Kind.COMPACT) {
       replaceCommits.add(commit);
+    }
+    if (repeats != null) {
+      repeats.replace(commit, lock, replace.correction, replace.cut);
+      return;
     }
     for (Row row : rows) {
       if (replace.correction.interval().contains(row.time)
@@ -194,6 +243,10 @@ final class Ledger {
   private void undo(long commit, long undone) {
     world.count("undos");
     replaceCommits.remove(undone);
+    if (repeats != null) {
+      repeats.undo(commit, undone);
+      return;
+    }
     for (Row row : rows) {
       if (row.revisionAt(undone) != row.revisionAt(undone - 1)) {
         if (row.revisionAt(commit) != row.revisionAt(undone)) {
@@ -228,6 +281,7 @@ final class Ledger {
     }
 
     void add(Row row, long revision) {
+      row.see(commit, revision);
       if (seen.get(row.id)) {
         fail(Promise.NO_ROW_COUNTS_TWICE, "has two of " + row);
       } else if (revision != row.revisionAt(commit)) {

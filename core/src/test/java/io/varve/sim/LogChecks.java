@@ -9,6 +9,7 @@ import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.Rollups;
 import io.varve.timeline.StoredRollup;
@@ -91,6 +92,11 @@ final class LogChecks {
     // An entry of ticks alone may have ended a lock, and those are not followed.
     inputsOfLock.keySet().removeIf(lock -> timelines.lastEntry().getValue().lock(lock) == null);
     boolean read = inputsOfLock.values().stream().anyMatch(input -> input.contains(key));
+    if (latest().tables().stream()
+        .flatMap(table -> table.inbox().entries().stream())
+        .anyMatch(entry -> entry.stored().file().key().equals(key))) {
+      world.broken(Promise.NEEDED_FILES_ARE_KEPT, key + " was deleted while an inbox named it");
+    }
     Long hiddenAt = hiddenAtMillis.get(key);
     boolean recent = hiddenAt != null && elapsedMillis - hiddenAt < GRACE_MILLIS;
     if (files.contains(key) || read || recent) {
@@ -116,7 +122,11 @@ final class LogChecks {
       Outcome outcome = applied.outcomes().get(i);
       long commit = before.commit() + i + 1;
       world.trace(() -> "commit " + commit + " " + command + " -> " + outcome);
-      ledger.record(commit, command, outcome);
+      after.jobs().stream()
+          .filter(job -> job.commit() == commit && command instanceof Command.CommitReplace)
+          .filter(job -> Set.of(JobSpec.Kind.COMMIT, JobSpec.Kind.UNDO).contains(job.spec().kind()))
+          .findAny()
+          .ifPresentOrElse(ledger::recordOwnJob, () -> ledger.record(commit, command, outcome));
       checkOutcome(command, outcome);
       countLockedMerges(before, command, outcome);
       mayChangeRows |= !(command instanceof Command.Tick);
@@ -150,6 +160,8 @@ final class LogChecks {
       }
     } else if (command instanceof Command.Merge) {
       world.count("merges");
+    } else if (command instanceof Command.MergeSpares) {
+      world.count("merges of spares");
     } else if (command instanceof Command.SetWidth set
         && set.to().groups() != set.from().groups()) {
       world.count("changes of width");
@@ -190,6 +202,7 @@ final class LogChecks {
       }
     }
     audit.requireCommitted(_ -> true, false);
+
     for (StoredRollup rollup : table.rollups().built()) {
       rollup.files().forEach(each -> nextFiles.add(each.file().key()));
       count(table, rollup);

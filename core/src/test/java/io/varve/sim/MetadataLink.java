@@ -8,6 +8,7 @@ import io.varve.cluster.metadata.MetaApi;
 import io.varve.cluster.metadata.Metadata;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
+import io.varve.timeline.Receipt;
 import io.varve.timeline.StreamProgress;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.CatalogImage;
@@ -91,6 +92,12 @@ final class MetadataLink implements Metadata {
   @Override
   public CompletableFuture<?> reportCut(Command.CutReport report) {
     return call(MetaApi.REPORT.name(), meta -> meta.report(report));
+  }
+
+  @Override
+  public CompletableFuture<Receipt> receipt(Receipt.Request request) {
+    return call(MetaApi.RECEIPT.name(), meta -> meta.read(image -> image.receipt(request)))
+        .thenApplyAsync(receipt -> receipt, task -> host.afterMillis(RETRY_MILLIS / 2, task));
   }
 
   @Override

@@ -78,11 +78,11 @@ final class Mutant extends URLClassLoader {
     return loaded != null ? loaded : findClass(name);
   }
 
-  @Nullable String firstViolationOf(Promise promise, long seeds)
+  @Nullable String firstViolationOf(Promise promise, long from, long seeds)
       throws ReflectiveOperationException {
     return (String)
         loadClass(Seeds.class.getName())
-            .getMethod("firstViolationOf", String.class, long.class)
-            .invoke(null, promise.name(), seeds);
+            .getMethod("firstViolationOf", String.class, long.class, long.class)
+            .invoke(null, promise.name(), from, seeds);
   }
 }

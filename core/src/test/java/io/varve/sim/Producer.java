@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
-import java.util.stream.Collectors;
 
 /**
  * Pushes numbered batches, one at a time, and sends each again to any writer until it is taken:
@@ -38,9 +37,8 @@ final class Producer {
   /** Sends one row for each listed hour, and hands on the commit that acknowledged them. */
   void push(List<Integer> hours, LongConsumer then) {
     busy = true;
-    List<Row> rows = hours.stream().map(hour -> cluster.ledger.newRow(source, seq, hour)).toList();
-    byte[] body =
-        rows.stream().map(row -> row.json(0)).collect(Collectors.joining("\n")).getBytes(UTF_8);
+    List<String> rows = hours.stream().map(hour -> cluster.ledger.send(source, seq, hour)).toList();
+    byte[] body = String.join("\n", rows).getBytes(UTF_8);
     WriterApi.Append append =
         new WriterApi.Append(
             Table.NAME, Integer.toString(source), seq++, seq % 2 * seq, InputFormat.NDJSON, body);
@@ -62,11 +60,11 @@ final class Producer {
         cluster.weather == Weather.OUTAGE ? REFUSED_WITHIN : TIMEOUT);
   }
 
-  private void send(WriterApi.Append append, List<Row> rows, LongConsumer then) {
+  private void send(WriterApi.Append append, List<String> rows, LongConsumer then) {
     cluster.client.await(
         call(append),
         ack -> {
-          if (ack.rows() != rows.size() || rows.getFirst().committedAt > ack.commit()) {
+          if (ack.rows() != rows.size() || !cluster.ledger.confirms(source, append.seq(), ack)) {
             world.broken(Promise.ACKNOWLEDGED_ROWS_ARE_KEPT, ack + " does not cover " + rows);
           }
           if (ack.duplicate() && append.sending() != 0) {

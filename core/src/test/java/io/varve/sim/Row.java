@@ -41,6 +41,7 @@ final class Row {
   long lastAbsentAt = -1;
 
   private final List<Change> changes = new ArrayList<>(0);
+  private List<Long> undecided = List.of();
 
   Row(int id, int source, long position, long time, int key, long producedAt) {
     this.id = id;
@@ -79,6 +80,21 @@ final class Row {
 
   void revise(long commit, long revision) {
     changes.add(new Change(commit, revision));
+  }
+
+  /** For a change that may give any of some revisions. The first that is seen then counts. */
+  void reviseToOneOf(long commit, List<Long> revisions) {
+    revise(commit, revisions.getFirst());
+    undecided = revisions;
+  }
+
+  void see(long commit, long revision) {
+    if (!undecided.isEmpty() && changes.getLast().commit <= commit) {
+      if (undecided.contains(revision)) {
+        changes.add(new Change(changes.removeLast().commit, revision));
+      }
+      undecided = List.of();
+    }
   }
 
   String json(long revision) {

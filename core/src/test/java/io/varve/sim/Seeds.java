@@ -63,8 +63,8 @@ public final class Seeds {
   }
 
   /** The first seed's violation of one promise, or null. Reached by reflection in a mutant. */
-  public static @Nullable String firstViolationOf(String promise, long seeds) {
-    for (long first = 0; first < seeds; first += SIDE_BY_SIDE) {
+  public static @Nullable String firstViolationOf(String promise, long from, long seeds) {
+    for (long first = from; first < from + seeds; first += SIDE_BY_SIDE) {
       Optional<Violation> found =
           LongStream.range(first, first + SIDE_BY_SIDE)
               .parallel()

@@ -40,7 +40,9 @@ record Shape(
         world.between(1, 2),
         partitions,
         world.between(1, partitions),
-        Table.schemaFor(world, world.oneOf(Table.SORT_ORDERS), world.chance(0.5), false),
+        Repeats.areIn(world)
+            ? Table.unique(world)
+            : Table.schemaFor(world, world.oneOf(Table.SORT_ORDERS), world.chance(0.5), false),
         mayBeCramped && world.chance(0.25),
         world.chance(0.125),
         Math.floorMod(world.seed, 4));

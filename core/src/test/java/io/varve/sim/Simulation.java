@@ -2,6 +2,7 @@ package io.varve.sim;
 
 import io.varve.router.scatter.Answer;
 import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
@@ -21,6 +22,9 @@ final class Simulation {
 
   /** The seeds from this to its double also use the lake. */
   static final long FIRST_LAKE_SEED = 1L << 50;
+
+  /** In the upper half of those, and in their negatives, the table is unique. */
+  static final long FIRST_UNIQUE_SEED = 3L << 49;
 
   private static final int GRACE_TICKS = 31;
 
@@ -77,8 +81,7 @@ final class Simulation {
 
   private static String unfinishedWork(Cluster cluster, Users users) {
     Timeline timeline = cluster.meta.timeline();
-    if (cluster.ledger.rows().stream().anyMatch(row -> row.committedAt == Row.NEVER)
-        || !users.idle()) {
+    if (!cluster.ledger.allCommitted() || !users.idle()) {
       return "some rows are not committed";
     }
     if (!timeline.jobs().stream().allMatch(Job::finished) || !timeline.locks().isEmpty()) {
@@ -114,7 +117,11 @@ final class Simulation {
   private void checkJobs(Cluster cluster) {
     for (Job job : cluster.meta.timeline().jobs()) {
       boolean revoked = cluster.ledger.abortedLocks.contains(job.spec().replace());
-      if (job.state() == Job.State.FAILED && job.attempts() < 10 && !revoked) {
+      // A unique table's undo is a job, and one ahead of it may change the same hours.
+      boolean overtaken =
+          job.spec().kind() == JobSpec.Kind.UNDO
+              && String.valueOf(job.error()).matches("Commit .*|" + Job.ERASED_ERROR);
+      if (job.state() == Job.State.FAILED && job.attempts() < 10 && !revoked && !overtaken) {
         world.broken(Promise.APPENDS_AND_REPLACES_COEXIST, "job failed: " + job);
       }
       if (job.upgraded() > 0) {
@@ -145,6 +152,7 @@ final class Simulation {
     Set<String> left = new TreeSet<>();
     cluster.objects.list(ObjectKeys.PREFIX).forEach(object -> left.add(object.key()));
     left.removeAll(cluster.log.files());
+    cluster.table().inbox().entries().forEach(entry -> left.add(entry.stored().file().key()));
     meta.read(image -> image.progress(Table.NAME, Table.STREAM))
         .resultNow()
         .rejectedFiles()

@@ -87,6 +87,26 @@ final class SimulationTest {
         .containsKeys("loads", "backfills from the lake", "exports", "exports that started again");
   }
 
+  @Test
+  void everyPromiseHoldsInAUniqueTableThatIsSentRepeats() {
+    assumeTrue(SEEDS == USUAL_SEEDS, "other seeds were asked for");
+    Seeds.Report report = Seeds.run(Simulation.FIRST_UNIQUE_SEED, REMOTE_SEEDS);
+    Seeds.Report remote = Seeds.run(-Simulation.FIRST_UNIQUE_SEED - 100, 100);
+    assertThat(report.violations().values()).map(Violation::getMessage).isEmpty();
+    assertThat(remote.violations().values()).map(Violation::getMessage).isEmpty();
+    assertThat(report.tally())
+        .containsKeys(
+            "repeats",
+            "repeats in loads",
+            "carried rows that lost",
+            "rows that a replace matched",
+            "resent rows that lost to an undo",
+            "spares that an undo brought back",
+            "merges of spares",
+            "refusals: Seal CONFLICT",
+            "refusals: CommitReplace NOT_READY");
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {40205754, -68094454, -44099075, 1099521631732L})
   void everyPromiseHoldsUnderSeedsThatOnceFailed(long seed) {

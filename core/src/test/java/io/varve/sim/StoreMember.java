@@ -66,7 +66,7 @@ final class StoreMember extends Member {
     feed.subscribe(store::accept);
     store.requestRollups(metadata);
     feed.subscribe(
-        new FallbackMerger(host, () -> WorkerMember.contextOf(this, cluster))::onTimeline);
+        new FallbackMerger(host, host, () -> WorkerMember.contextOf(this, cluster))::onTimeline);
   }
 
   /** Makes loads wait up to so long for a thread, so that they end in any order. */

@@ -75,6 +75,11 @@ final class Table {
         plain.time(), plain.columns(), Granularity.HOUR, plain.clusterBy(), clustered, null);
   }
 
+  static TableSchema unique(World world) {
+    return schemaFor(world, List.of(world.oneOf(List.of("k", "tag"))), world.chance(0.5), false)
+        .uniqueBy(world.oneOf(List.of(List.of("id"), List.of("tag", "id"))));
+  }
+
   static Interval hours(int from, int to) {
     return new Interval(from * HOUR, to * HOUR);
   }

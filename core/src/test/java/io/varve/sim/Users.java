@@ -41,7 +41,7 @@ final class Users {
     if (world.chance(0.25)) {
       repeat(2_000, this::alterTable);
     }
-    if (world.chance(0.4)) {
+    if (world.chance(Repeats.areIn(world) ? 0.8 : 0.4)) {
       repeat(400, new Auditor(cluster)::act);
     }
     lake = new LakeUser(cluster);
@@ -186,8 +186,11 @@ final class Users {
 
   private void alterTable() {
     widened |= world.chance(0.3);
+    TableSchema first = cluster.shape.schema();
+    List<String> clusterBy =
+        first.hasIdentity() ? first.clusterBy() : world.oneOf(Table.SORT_ORDERS);
     TableSchema schema =
-        Table.schemaFor(world, world.oneOf(Table.SORT_ORDERS), world.chance(0.5), widened);
+        Table.schemaFor(world, clusterBy, world.chance(0.5), widened).uniqueBy(first.unique());
     cluster.clientMetadata.settle(
         new Command.PutTable(world.random.nextLong(), Table.NAME, schema),
         _ -> world.count("tables altered"));

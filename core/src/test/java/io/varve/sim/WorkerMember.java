@@ -13,6 +13,7 @@ import io.varve.worker.job.JobScheduler;
 import io.varve.worker.job.PartStager;
 import io.varve.worker.merge.MergeScheduler;
 import io.varve.worker.rollup.RollupScheduler;
+import io.varve.worker.unique.SealScheduler;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -41,9 +42,14 @@ final class WorkerMember extends Member {
             feed.await(part.lock(), Duration.ofSeconds(5))
                 .thenCompose(timeline -> parts.stage(part, timeline)));
     MergeScheduler merges = new MergeScheduler(context);
+    SealScheduler seals = new SealScheduler(context, host);
     JobScheduler jobs =
         new JobScheduler(
-            context, JobScheduler.Peers.over(host), cluster.lake, JobScheduler.Streams.NONE);
+            context,
+            JobScheduler.Peers.over(host),
+            seals.prober(),
+            cluster.lake,
+            JobScheduler.Streams.NONE);
     host.serve(WorkerApi.PIECE, jobs::help);
     Duration quiet =
         cluster.hastyRollups
@@ -59,6 +65,7 @@ final class WorkerMember extends Member {
     merges.start();
     rollups.start();
     session.subscribe(_ -> jobs.claimWhatIsFree());
+    feed.subscribe(seals::onTimeline);
     feed.subscribe(merges::onTimeline);
     feed.subscribe(rollups::onTimeline);
     feed.subscribe(jobs::onTimeline);

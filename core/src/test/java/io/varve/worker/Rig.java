@@ -15,6 +15,8 @@ import io.varve.objects.MemoryLake;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.objects.ObjectStore;
 import io.varve.query.sql.parse.SqlQuery;
+import io.varve.rpc.Method;
+import io.varve.rpc.Rpc;
 import io.varve.schema.TableSchema;
 import io.varve.segment.SampleRows;
 import io.varve.segment.Segment;
@@ -43,6 +45,7 @@ import io.varve.worker.job.JobScheduler;
 import io.varve.worker.merge.MergeScheduler;
 import io.varve.worker.rewrite.Packer;
 import io.varve.worker.rollup.RollupScheduler;
+import io.varve.worker.unique.Prober;
 import java.io.File;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -310,7 +313,13 @@ public final class Rig {
               CAPACITY.within(Long.MAX_VALUE, Long.MAX_VALUE, queryBytes),
               WorkerMetrics.in(new SimpleMeterRegistry()));
       merges = new MergeScheduler(context);
-      jobs = new JobScheduler(context, Rig.this::askForHelp, lake, JobScheduler.Streams.NONE);
+      jobs =
+          new JobScheduler(
+              context,
+              Rig.this::askForHelp,
+              new Prober(loop, new NoStores()),
+              lake,
+              JobScheduler.Streams.NONE);
       rollups = new RollupScheduler(context, heavy, Duration.ofSeconds(1));
     }
 
@@ -395,6 +404,15 @@ public final class Rig {
     @Override
     public CompletableFuture<?> drain() {
       return submit(new Command.DrainSession(id));
+    }
+  }
+
+  /** The simulation tests unique tables, which need stores. */
+  private static final class NoStores implements Rpc {
+    @Override
+    public <Q, R> CompletableFuture<R> call(
+        String address, Method<Q, R> method, Q request, Duration timeout) {
+      throw new AssertionError(method.name());
     }
   }
 }

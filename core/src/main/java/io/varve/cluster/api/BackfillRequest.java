@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param files fixed when the job was submitted
  * @param millis the router's time then, by which a load judges retention
  * @param rowsBefore how many rows the interval must have, or null for any number
- * @param identity if the rows that the files do not restate are kept, the columns that tell; else
- *     empty
+ * @param keepsUnmatched whether a unique table's rows stay, unless the files restate them
  */
 public record BackfillRequest(
     String uri,
@@ -24,7 +23,7 @@ public record BackfillRequest(
     boolean overwrite,
     @Nullable Long rowsBefore,
     BackfillGuards.Allowed allowed,
-    List<String> identity) {
+    boolean keepsUnmatched) {
   /** Checks what can be known before a file is read. */
   public void requireConsent(TableView table, Interval interval) {
     BackfillGuards guards = guards(table, interval);

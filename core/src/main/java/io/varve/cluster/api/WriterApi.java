@@ -10,6 +10,7 @@ import io.varve.rpc.Codec;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Method;
 import io.varve.rpc.Wire;
+import io.varve.timeline.Receipt;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -134,9 +135,18 @@ public final class WriterApi {
       long rows,
       long commit,
       boolean duplicate,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long filtered) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long filtered,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long repeated) {
+    public Appended(long rows, long commit, boolean duplicate, @Nullable Long filtered) {
+      this(rows, commit, duplicate, filtered, null);
+    }
+
     public Appended(long rows, long commit, boolean duplicate) {
       this(rows, commit, duplicate, null);
+    }
+
+    public Appended sealed(Receipt receipt) {
+      return new Appended(rows, receipt.commit(), duplicate, filtered, receipt.repeated());
     }
   }
 

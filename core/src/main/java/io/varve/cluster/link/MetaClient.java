@@ -23,6 +23,7 @@ import io.varve.timeline.Change;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Node;
 import io.varve.timeline.Positions;
+import io.varve.timeline.Receipt;
 import io.varve.timeline.StreamProgress;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.CatalogImage;
@@ -265,6 +266,11 @@ public final class MetaClient implements Metadata, AutoCloseable {
         .thenApplyAsync(
             back -> new UndoCheck(node.objects()).lossIn(commit, back.files()),
             Thread::startVirtualThread);
+  }
+
+  @Override
+  public CompletableFuture<Receipt> receipt(Receipt.Request request) {
+    return link.call(MetaApi.RECEIPT, request);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.varve.cluster.metadata;
 
+import io.varve.timeline.Receipt;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.util.List;
@@ -23,5 +24,10 @@ public interface CommandSink {
    */
   default CompletableFuture<?> reportCut(Command.CutReport report) {
     return submit(new Command.AdvanceCuts(List.of(report), List.of(), List.of()));
+  }
+
+  /** Waits a moment for the seal of a unique table's batch. A mere log cannot tell of that. */
+  default CompletableFuture<Receipt> receipt(Receipt.Request request) {
+    return CompletableFuture.failedFuture(new UnsupportedOperationException());
   }
 }

@@ -9,6 +9,7 @@ import io.varve.timeline.Change;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Positions;
+import io.varve.timeline.Receipt;
 import io.varve.timeline.StreamProgress;
 import io.varve.timeline.command.Command.CutReport;
 import io.varve.timeline.command.Outcome;
@@ -78,6 +79,10 @@ public final class MetaApi {
 
   public static final Method<StreamName, StreamProgress> PROGRESS =
       Method.of("meta.progress", StreamName.class, StreamProgress.class);
+
+  /** It is held for up to {@link #POLL_HOLD} while the batch waits for its seal. */
+  public static final Method<Receipt.Request, Receipt> RECEIPT =
+      Method.of("meta.receipt", Receipt.Request.class, Receipt.class);
 
   public static final Method<Empty, NamedSnapshot.All> NAMED_SNAPSHOTS =
       new Method<>("meta.namedSnapshots", Empty.CODEC, Codec.of(NamedSnapshot.All.class));

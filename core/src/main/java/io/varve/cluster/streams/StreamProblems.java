@@ -18,6 +18,9 @@ public final class StreamProblems {
   public static List<String> of(Timeline timeline) {
     List<String> problems = new ArrayList<>();
     for (TableView table : timeline.tables()) {
+      if (table.inbox().problem() != null && table.streams().isEmpty()) {
+        problems.add("Table " + table.name() + " has stalled: " + table.inbox().problem());
+      }
       for (StreamView stream : table.streams()) {
         String name = "Stream " + stream.name() + " of table " + table.name();
         String obstacle = obstacle(table, stream);
@@ -50,7 +53,7 @@ public final class StreamProblems {
             .filter(Objects::nonNull)
             .distinct()
             .collect(Collectors.joining(" "));
-    return problems.isEmpty() ? null : problems;
+    return problems.isEmpty() ? table.inbox().problem() : problems;
   }
 
   /** Why waiting will not get all of a stream's rows committed. */

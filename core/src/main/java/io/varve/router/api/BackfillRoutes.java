@@ -20,7 +20,6 @@ import io.varve.input.DataFiles;
 import io.varve.objects.Lake;
 import io.varve.objects.LakeFolder;
 import io.varve.objects.ObjectStore;
-import io.varve.schema.Column;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
@@ -35,7 +34,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts jobs that read files of the lake. */
@@ -47,7 +45,6 @@ record BackfillRoutes(
       @Nullable String interval,
       @Nullable Boolean overwrite,
       @Nullable String keep,
-      @Nullable List<String> matchOn,
       @Nullable Boolean again,
       @Nullable Boolean allowEmpty,
       @Nullable List<String> allowNull,
@@ -60,10 +57,13 @@ record BackfillRoutes(
 
     /**
      * Files that were cut at a lock's positions need no wait. Any others may hold what a stream has
-     * yet to read.
+     * yet to read, which only a unique table would not count twice.
      */
-    boolean awaitsStreams() {
-      return replace == null && !Boolean.FALSE.equals(caughtUp) && !Boolean.TRUE.equals(dryRun);
+    boolean awaitsStreams(TableSchema schema) {
+      return replace == null
+          && !schema.hasIdentity()
+          && !Boolean.FALSE.equals(caughtUp)
+          && !Boolean.TRUE.equals(dryRun);
     }
 
     String checkedUri() {
@@ -81,28 +81,15 @@ record BackfillRoutes(
         throw VarveException.badInput(
             "'keep' must be \"unmatched\", with 'replace' or 'interval' and without 'overwrite'");
       }
-      if ((keep == null) != (matchOn == null || matchOn.isEmpty())) {
-        throw VarveException.badInput(
-            "'keep' and 'matchOn' go together, since the table is not unique: name the columns that identify an event, as in \"matchOn\": [\"event_id\"]");
-      }
       return uri;
     }
 
-    List<String> identity(TableSchema schema) {
-      if (matchOn == null || matchOn.isEmpty()) {
-        return List.of();
+    boolean keepsUnmatched(TableSchema schema) {
+      if (keep != null && !schema.hasIdentity()) {
+        throw VarveException.badInput(
+            "'keep' needs a unique table, whose rows have identities to match");
       }
-      for (String name : matchOn) {
-        if (schema.indexOf(name) < 0) {
-          throw VarveException.badInput(
-              "'matchOn' names " + name + ", which is no column of the table");
-        }
-      }
-      return Stream.of(
-              Stream.of(Column.TIME.name()), schema.clusterBy().stream().limit(1), matchOn.stream())
-          .flatMap(names -> names)
-          .distinct()
-          .toList();
+      return keep != null;
     }
 
     BackfillGuards.Allowed allowed() {
@@ -134,7 +121,7 @@ record BackfillRoutes(
                         timeline ->
                             specOf(asked, timeline, timeline.requireTable(table), http.askedBy()),
                         CatalogLink.SLOW)
-                    .thenCompose(spec -> catchUp(table, asked).thenApply(_ -> spec))
+                    .thenCompose(spec -> catchUp(spec, asked).thenApply(_ -> spec))
                     .thenCompose(spec ->
                         catalog.write(
                             new Command.SubmitJob(
@@ -165,7 +152,7 @@ record BackfillRoutes(
                 ? rowsLeftBy(statement, interval, timeline, table)
                 : null,
             asked.allowed(),
-            asked.identity(table.schema()));
+            asked.keepsUnmatched(table.schema()));
     request.requireConsent(table, interval);
     return new JobSpec(
             table.name(),
@@ -181,7 +168,7 @@ record BackfillRoutes(
             List.of(),
             null,
             Objects.requireNonNullElse(asked.replace(), 0L))
-        .awaitingStreams(asked.awaitsStreams());
+        .awaitingStreams(asked.awaitsStreams(table.schema()));
   }
 
   private static Interval intervalOf(Asked asked, Timeline timeline, TableView table) {
@@ -228,13 +215,13 @@ record BackfillRoutes(
         });
   }
 
-  private CompletableFuture<?> catchUp(String table, Asked asked) {
-    if (!asked.awaitsStreams()) {
+  private CompletableFuture<?> catchUp(JobSpec spec, Asked asked) {
+    if (!spec.awaitsStreams()) {
       return CompletableFuture.completedFuture(true);
     }
     return catalog
         .latest()
-        .thenApply(timeline -> List.of(timeline.requireTable(table)))
+        .thenApply(timeline -> List.of(timeline.requireTable(spec.table())))
         .thenCompose(asked.appends() ? unread::findLagging : unread::awaitAll)
         .thenAccept(found ->
             found.ifPresent(behind -> {

@@ -2,6 +2,7 @@ package io.varve.router.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.varve.base.Clock;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
@@ -11,7 +12,9 @@ import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
 import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.Positions;
+import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.time.Duration;
@@ -25,11 +28,22 @@ import org.jspecify.annotations.Nullable;
 record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread) {
   private static final Duration DEFAULT_LEASE = Duration.ofMinutes(5);
 
+  /** Less than clients and proxies usually wait. They are then told to ask again. */
+  private static final Duration COMMIT_WAIT = Duration.ofSeconds(50);
+
   private record LockRequest(
       @Nullable String interval,
       @Nullable Long exportedAt,
       @Nullable Long leaseSeconds,
-      @Nullable Boolean caughtUp) {
+      @Nullable Boolean caughtUp,
+      @Nullable String keep) {
+    boolean keepsUnmatched() {
+      if (keep != null && !keep.equals("unmatched")) {
+        throw VarveException.badInput("'keep' must be \"unmatched\"");
+      }
+      return keep != null;
+    }
+
     Duration lease() {
       return leaseSeconds == null ? DEFAULT_LEASE : Duration.ofSeconds(leaseSeconds);
     }
@@ -52,6 +66,7 @@ record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread) {
     String table = request.path("table");
     LockRequest asked = request.json(LockRequest.class);
     Interval interval = Intervals.parse(asked.interval());
+    boolean keepsUnmatched = asked.keepsUnmatched();
     // An earlier export's input is fixed already, so no flush could add to it.
     CompletableFuture<Long> flushed =
         asked.exportedAt() == null
@@ -66,7 +81,8 @@ record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread) {
                 interval,
                 asked.exportedAt(),
                 asked.lease(),
-                flush))
+                flush,
+                keepsUnmatched))
         .thenCompose(command -> take(command, request))
         .thenApply(HttpResponse::json);
   }
@@ -141,8 +157,39 @@ record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread) {
     if (parts != null && parts < 0) {
       throw VarveException.badInput("'parts' must not be negative");
     }
+    long deadline = Clock.SYSTEM.nanos() + COMMIT_WAIT.toNanos();
     return asClient(id, new Command.CommitReplace(id, parts))
+        .exceptionallyCompose(thrown -> {
+          VarveException failure = VarveException.of(thrown);
+          return failure.code() == ErrorCode.UNAVAILABLE
+              ? catalog.latest().thenCompose(timeline -> awaitJob(id, timeline, deadline, failure))
+              : CompletableFuture.failedFuture(failure);
+        })
         .thenApply(commit -> HttpResponse.json(new Committed(commit, id)));
+  }
+
+  /** The catalog hands a unique table's commit to a job, and refuses it for the time being. */
+  private CompletableFuture<Long> awaitJob(
+      long lock, Timeline timeline, long deadline, VarveException refusal) {
+    Job job =
+        timeline.jobs().reversed().stream()
+            .filter(
+                each -> each.spec().kind() == JobSpec.Kind.COMMIT && each.spec().replace() == lock)
+            .findFirst()
+            .orElseThrow(() -> refusal);
+    if (job.state() == Job.State.SUCCEEDED) {
+      return catalog.observe(job.commit());
+    }
+    if (job.state() == Job.State.FAILED) {
+      throw new VarveException(
+          ErrorCode.CONFLICT, "Replace %d was not committed: %s".formatted(lock, job.error()));
+    }
+    if (Clock.SYSTEM.nanos() - deadline > 0) {
+      throw refusal;
+    }
+    return catalog
+        .atLeast(timeline.commit() + 1)
+        .thenCompose(next -> awaitJob(lock, next, deadline, refusal));
   }
 
   private CompletableFuture<HttpResponse> renew(HttpRequest request) {

@@ -34,6 +34,7 @@ public record TableDefinition(
     @Nullable String where,
     @Nullable String segmentGranularity,
     @Nullable List<String> clusterBy,
+    @Nullable List<String> unique,
     @Nullable List<Rollup> projections,
     @Nullable String retention,
     @Nullable String undoFor) {
@@ -80,6 +81,7 @@ public record TableDefinition(
         transform.where(),
         label(schema.segmentGranularity()),
         schema.clusterBy(),
+        schema.hasIdentity() ? schema.unique() : null,
         schema.projections().stream()
             .map(p ->
                 new Rollup(
@@ -135,13 +137,22 @@ public record TableDefinition(
       rollups.add(projection(rollup, all, "projections[" + rollups.size() + "]"));
     }
     return new TableSchema(
-        timeSpec,
-        all,
-        buckets,
-        keys,
-        List.copyOf(rollups),
-        retention == null ? null : length(retention, "retention"),
-        undoFor == null ? TableSchema.DEFAULT_UNDO_FOR : length(undoFor, "undoFor"));
+            timeSpec,
+            all,
+            buckets,
+            keys,
+            List.copyOf(rollups),
+            retention == null ? null : length(retention, "retention"),
+            undoFor == null ? TableSchema.DEFAULT_UNDO_FOR : length(undoFor, "undoFor"))
+        .uniqueBy(uniqueColumns());
+  }
+
+  private List<String> uniqueColumns() {
+    if (unique != null && (unique.isEmpty() || unique.contains(Column.TIME.name()))) {
+      throw badInput(
+          "'unique' must name the columns that identify an event beside __time, as in [\"event_id\"]");
+    }
+    return namesOf(unique, "unique");
   }
 
   private List<Column> columnsOf(boolean stored) {

@@ -1,5 +1,6 @@
 package io.varve.router.ingest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.WriterApi;
@@ -42,6 +43,7 @@ final class StreamStatusReader {
       long rejected,
       long rejectedBytes,
       long maxRejectedBytes,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long repeated,
       List<Partition> partitions,
       String topic,
       Map<String, String> consumer,
@@ -118,6 +120,7 @@ final class StreamStatusReader {
   private TaskCut servedCut(String name, Task task) {
     return Optional.ofNullable(serving.get())
         .map(timeline -> timeline.table(name))
+        .filter(table -> !table.schema().hasIdentity())
         .map(table -> table.cut(task.id()))
         .orElseGet(() -> TaskCut.startOf(task));
   }
@@ -162,6 +165,7 @@ final class StreamStatusReader {
         progress.rejected(),
         progress.rejectedFiles().stream().mapToLong(each -> each.file().length()).sum(),
         spec.rejectedBytesBound(),
+        table.schema().hasIdentity() ? progress.repeated() : null,
         partitions,
         spec.topic(),
         KafkaSettings.masked(spec.consumer()),

@@ -133,7 +133,9 @@ public final class TableReplica {
 
   /** Starts to copy the live rows of an epoch's tasks, perhaps {@link Mirrors#follow in turn}. */
   void followWriters(TableView table, Timeline epoch, boolean inTurn) {
-    mirrors.follow(table, epoch::node, inTurn);
+    if (!table.schema().hasIdentity()) {
+      mirrors.follow(table, epoch::node, inTurn);
+    }
   }
 
   /** See {@link Mirrors#lacksBacklog}. */

@@ -73,6 +73,9 @@ final class AppendRules {
     command.advances().forEach(advance -> advance(book.table(), task, advance));
     Outcome outcome =
         new Edit(book).apply(command.successors(), command.segments(), command.unused());
+    if (state.table(book.table()).schema().hasIdentity()) {
+      new InboxRules(state, files).addRead(book.table(), task, command);
+    }
     streams.committed(book.table(), task.stream(), command);
     boolean flushed = command.flushed() > 0;
     boolean owes =
@@ -111,11 +114,16 @@ final class AppendRules {
   private final class Edit {
     private final TaskBook book;
     private final BucketEditor buckets;
+
+    /** Such a table has no live rows, and so no pending entries. */
+    private final boolean unique;
+
     private Index<Long, Allocation> allocations;
 
     Edit(TaskBook book) {
       this.book = book;
       buckets = new BucketEditor(state, book.table());
+      unique = state.table(book.table()).schema().hasIdentity();
       allocations = book.allocationIndex();
     }
 
@@ -137,15 +145,20 @@ final class AppendRules {
     private void mint(long start) {
       Bucket bucket = buckets.open(start);
       long origin = state.nextId++;
-      buckets.put(
-          bucket.with(
-              new Entry(origin, bucket.version(), Entry.Source.STREAM, book.id(), null, 0, 0)));
+      if (!unique) {
+        buckets.put(
+            bucket.with(
+                new Entry(origin, bucket.version(), Entry.Source.STREAM, book.id(), null, 0, 0)));
+      }
       allocations = allocations.with(new Allocation(origin, start));
     }
 
     private void seal(Command.Sealed sealed) {
       Allocation allocation = take(sealed.origin());
       buckets.requireIn(allocation.bucket(), sealed.data());
+      if (unique) {
+        return;
+      }
       files.refer(sealed.data().file());
       Bucket bucket = buckets.open(allocation.bucket());
       Entry pending = Objects.requireNonNull(bucket.findPending(sealed.origin()));

@@ -123,16 +123,26 @@ final class BucketEditor {
 
   /** Makes a new version of a bucket, with other entries for some of its own. */
   void edit(long start, long version, List<Entry> inputs, List<Entry> output) {
-    Bucket bucket = open(start).renamed(version);
+    putVersion(swapped(open(start).renamed(version), inputs, output));
+  }
+
+  /** The same within the version that this commit has made already. */
+  void swap(long start, List<Entry> inputs, List<Entry> output) {
+    put(swapped(open(start), inputs, output));
+  }
+
+  private Bucket swapped(Bucket before, List<Entry> inputs, List<Entry> output) {
+    long start = before.start();
+    Bucket bucket = before;
     for (Entry input : inputs) {
       bucket = bucket.without(input.key());
     }
     for (Entry entry : output) {
       bucket = bucket.with(entry);
     }
-    putVersion(bucket);
     List<Entry> changed = Stream.concat(inputs.stream(), output.stream()).toList();
     changes.add(rollups -> rollups.bucketEdited(table.name(), start, changed));
+    return bucket;
   }
 
   private void putVersion(Bucket bucket) {
@@ -149,6 +159,9 @@ final class BucketEditor {
     if (!changes.isEmpty()) {
       RollupRules rollups = new RollupRules(state, new FileRules(state));
       changes.forEach(change -> change.accept(rollups));
+      if (table.schema().hasIdentity()) {
+        state.put(state.table(table.name()).with(now.inbox().changedIn(state.commit)));
+      }
     }
   }
 }

@@ -42,6 +42,8 @@ public final class Catalog {
   private final SwitchRules switches;
   private final HistoryRules history;
   private final UndoRules undos;
+  private final InboxRules inboxes;
+  private final CarryRules carries;
   private final SnapshotRules snapshots;
   private final ErasureRules erasures;
   private final RequestIdRules repeats;
@@ -84,6 +86,8 @@ public final class Catalog {
     calendar = new CalendarRules(state);
     tables = new TableRules(state, streams, jobs, history, rollups);
     undos = new UndoRules(state, history, tables, locks, jobs, files);
+    inboxes = new InboxRules(state, files);
+    carries = new CarryRules(state, files, locks, replaces, jobs, undos);
   }
 
   /** The state after the latest batch. */
@@ -177,6 +181,12 @@ public final class Catalog {
       case Command.PushShared push -> pushes.pushShared(push);
       case Command.RecallBatch recall -> pushes.recall(recall);
       case Command.Merge merge -> merges.merge(merge);
+      case Command.Seal seal -> inboxes.seal(seal);
+      case Command.ReportSeal report -> inboxes.report(report);
+      case Command.DiscardAppend discard -> inboxes.discard(discard, streams);
+      case Command.MergeSpares merge -> new SpareRules(state, files).merge(merge);
+      case Command.AdvanceCarry advance -> carries.advance(advance);
+      case Command.StageCarry stage -> carries.stage(stage);
       case Command.BeginRollup begin -> rollups.begin(begin);
       case Command.StageRollup stage -> rollups.stage(stage);
       case Command.CommitRollup commit -> rollups.commit(commit);
@@ -194,7 +204,8 @@ public final class Catalog {
       case Command.StageEdits stage -> replaces.stageEdits(stage);
       case Command.CountRows count -> switches.count(count.lock());
       case Command.CommitReplace commit ->
-          rejects.noting(commit.lock(), () -> switches.commit(commit));
+          carries.commit(
+              commit, () -> rejects.noting(commit.lock(), () -> switches.commit(commit)));
       case Command.AbortReplace abort -> locks.abort(abort.lock(), abort.reason(), abort.retry());
       case Command.SubmitJob submit -> jobs.submit(submit);
       case Command.RecallJob recall -> repeats.recall(recall.contents());
@@ -233,6 +244,7 @@ public final class Catalog {
     boolean more = false;
     for (TableView table : state.tables) {
       flushes.expire(table);
+      carries.expireHolds(table);
       tasks.replaceUnconfirmed(table);
       if (state.rules.since(Rules.V2)) {
         rejects.tick(table.name());

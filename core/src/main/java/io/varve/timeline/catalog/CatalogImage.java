@@ -12,6 +12,7 @@ import io.varve.timeline.NamedSnapshot;
 import io.varve.timeline.Node;
 import io.varve.timeline.ObjectKeys;
 import io.varve.timeline.Positions;
+import io.varve.timeline.Receipt;
 import io.varve.timeline.RejectFile;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.StreamProgress;
@@ -163,7 +164,8 @@ public final class CatalogImage {
 
   /** A table's positions now, or {@code NOT_FOUND}. */
   public Positions positions(String table) {
-    return LockPositions.of(Rules.CURRENT, 0, timeline.requireTable(table), state.book(table))
+    return LockPositions.of(
+            Rules.CURRENT, 0, timeline.requireTable(table), InboxRules.sealedBook(state, table))
         .positions();
   }
 
@@ -185,13 +187,14 @@ public final class CatalogImage {
       throw new VarveException(
           ErrorCode.NOT_FOUND, "Table " + table + " has no stream named " + name);
     }
-    TableBook book = state.book(table);
+    TableBook book = InboxRules.sealedBook(state, table);
     return new StreamProgress(
         stream == null ? Map.of() : book.offsets(stream),
         book.rejects(name).count(),
         book.rejects(name).filtered(),
         kept,
-        RejectRules.refills(state, rejects));
+        RejectRules.refills(state, rejects),
+        state.table(table).inbox().repeatedOf(name));
   }
 
   /**
@@ -239,6 +242,11 @@ public final class CatalogImage {
     }
     return new TableView(table.id(), table.name(), table.schema(), buckets)
         .withWidth(table.width());
+  }
+
+  /** Fails with {@code UNAVAILABLE} if the batch must be sent again. */
+  public Receipt receipt(Receipt.Request request) {
+    return InboxRules.receipt(state, request);
   }
 
   public boolean hasPendingOrigins(long task) {

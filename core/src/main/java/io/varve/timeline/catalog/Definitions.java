@@ -1,6 +1,7 @@
 package io.varve.timeline.catalog;
 
 import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
 import io.varve.schema.InputField;
 import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
@@ -55,6 +56,7 @@ final class Definitions {
     }
     requireColumns(schema, "columns", columns.stream().map(Column::name).toList());
     requireColumns(schema, "clusterBy", schema.clusterBy());
+    requireIdentity(schema);
     schema.projections().forEach(projection -> requireValid(schema, projection));
     if (schema.undoFor().isNegative() || schema.undoFor().compareTo(MAX_RETENTION) > 0) {
       throw Refusal.invalid("undoFor must be from 0 to " + MAX_RETENTION.toDays() + " days");
@@ -63,6 +65,21 @@ final class Definitions {
     if (retention != null && (!retention.isPositive() || retention.compareTo(MAX_RETENTION) > 0)) {
       throw Refusal.invalid(
           "retention must be positive, and at most " + MAX_RETENTION.toDays() + " days");
+    }
+  }
+
+  private static void requireIdentity(TableSchema schema) {
+    requireColumns(schema, "unique", schema.unique());
+    if (schema.hasIdentity() && schema.clusterBy().size() != 1) {
+      throw Refusal.invalid("A unique table needs exactly one clusterBy column");
+    }
+    for (int index : schema.identityColumns()) {
+      Column column = schema.columns().get(index);
+      if (column.type() == ColumnType.DOUBLE) {
+        throw Refusal.invalid(
+            "Column %s is a double, whose rounding could hide a repeat. A unique table's clusterBy and unique columns need another type"
+                .formatted(column.name()));
+      }
     }
   }
 
@@ -94,6 +111,12 @@ final class Definitions {
     }
     if (old.segmentGranularity() != wanted.segmentGranularity()) {
       throw Refusal.conflict("A table's segmentGranularity cannot change");
+    }
+    if (!old.unique().equals(wanted.unique())) {
+      throw Refusal.conflict("A table's unique columns cannot change: they are " + old.unique());
+    }
+    if (old.hasIdentity() && !old.clusterBy().equals(wanted.clusterBy())) {
+      throw Refusal.conflict("A unique table's clusterBy cannot change");
     }
     Set<Column> columns = new LinkedHashSet<>();
     for (Column column : old.columns()) {

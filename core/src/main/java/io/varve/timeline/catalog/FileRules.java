@@ -94,6 +94,12 @@ final class FileRules {
     queue(FileBook.NO_HOLDER, state.commit, entries.stream().map(FileRules::useOf).toList());
   }
 
+  /** The same for entries that no query, job or named snapshot can have read. */
+  void hideUnseen(List<Entry> entries) {
+    List<Use> uses = entries.stream().map(FileRules::useOf).toList();
+    queue(FileBook.NO_HOLDER, state.commit, uses, FileBook.NEVER_VISIBLE);
+  }
+
   /** Queues the files of a rollup or a build that has left the timeline. */
   void hide(StoredRollup rollup) {
     queue(

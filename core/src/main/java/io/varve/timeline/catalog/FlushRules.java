@@ -36,7 +36,8 @@ final class FlushRules {
    * row. If one ends meanwhile, the flush waits for its successor to read those rows again.
    */
   Outcome request(String name, @Nullable Interval needed) {
-    return request(name, _ -> true, needed, false);
+    boolean showsLiveRows = !state.table(name).schema().hasIdentity();
+    return request(name, _ -> true, showsLiveRows ? needed : null, false);
   }
 
   Outcome handOver(String table, String stream) {

@@ -3,6 +3,7 @@ package io.varve.timeline.catalog;
 import io.varve.base.Interval;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Change;
+import io.varve.timeline.Inbox;
 import io.varve.timeline.TableView;
 import io.varve.timeline.catalog.TableHistory.Revision;
 import java.util.Comparator;
@@ -74,7 +75,12 @@ final class HistoryRules {
     record(table, Change.Kind.DROP, 0, state.commit, starts);
     if (state.rules.since(Rules.V2)) {
       TableView bare = table.withBuckets(List.of()).withTasks(List.of()).withFlushes(List.of());
-      put(of(table).with(new TableHistory.Dropped(bare, book)));
+      // The positions count what the inbox holds, so an undo needs that too.
+      Inbox inbox = state.table(table.name()).inbox();
+      if (of(table).revisions().isEmpty()) {
+        files.hideUnseen(inbox.entries());
+      }
+      put(of(table).with(new TableHistory.Dropped(bare.with(inbox), book)));
     }
   }
 
@@ -151,6 +157,10 @@ final class HistoryRules {
         }
       }
       buckets.save();
+      SpareRules spares = new SpareRules(state, files);
+      oldest.before().forEach(bucket -> spares.dropUnneeded(history.name(), bucket.start()));
+    } else if (oldest.change().kind() == Change.Kind.DROP) {
+      files.hideUnseen(history.dropped().table().inbox().entries());
     }
   }
 

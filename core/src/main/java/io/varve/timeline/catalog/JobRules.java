@@ -49,11 +49,7 @@ final class JobRules {
     } else if (spec.replace() != 0) {
       new LakeRules(state).admit(spec, locks);
     }
-    Refusal.limit(
-        state.jobs.stream().filter(job -> !job.finished()).count() + 1,
-        MAX_UNFINISHED,
-        "unfinished jobs");
-    records.add(spec, KEPT_JOBS);
+    queue(spec);
     if (spec.locksHours()) {
       // A compaction changes no row, so it may leave some out.
       flushes.request(spec.table(), spec.compaction() ? null : spec.interval());
@@ -62,9 +58,21 @@ final class JobRules {
     return state.done();
   }
 
+  void queue(JobSpec spec) {
+    Refusal.limit(
+        state.jobs.stream().filter(job -> !job.finished()).count() + 1,
+        MAX_UNFINISHED,
+        "unfinished jobs");
+    records.add(spec, KEPT_JOBS);
+  }
+
+  void succeed(Job job, Job.Figures figures) {
+    records.put(job.succeeded(state.commit, 0, 0, 0, figures));
+  }
+
   /** Records a job that this very commit has carried out. */
   void recordDone(JobSpec spec, Job.Figures figures) {
-    records.put(records.add(spec, KEPT_JOBS).succeeded(state.commit, 0, 0, 0, figures));
+    succeed(records.add(spec, KEPT_JOBS), figures);
   }
 
   Outcome claim(long id, long session) {

@@ -74,12 +74,20 @@ final class LockRules {
     if (failedFlush != null) {
       return failedFlush.outcome();
     }
-    return grant(
-        command.table(),
-        command.interval(),
-        command.exportedAt(),
-        0,
-        Math.max(1, command.lease().toMillis()));
+    Outcome granted =
+        grant(
+            command.table(),
+            command.interval(),
+            command.exportedAt(),
+            0,
+            Math.max(1, command.lease().toMillis()));
+    if (command.keepsUnmatched()) {
+      if (!state.table(command.table()).schema().hasIdentity()) {
+        throw Refusal.invalid("'keep' needs a unique table, whose rows have identities to match");
+      }
+      state.locks = state.locks.with(use(state.commit).keepingUnmatched());
+    }
+    return granted;
   }
 
   Outcome grant(
@@ -103,7 +111,7 @@ final class LockRules {
     }
     long id = state.commit;
     add(table, interval, exportedAt == null ? id : exportedAt, job, leaseMillis);
-    keep(LockPositions.of(state.rules, id, table, state.book(name)));
+    keep(LockPositions.of(state.rules, id, table, InboxRules.sealedBook(state, name)));
     state.pinned = state.pinned.with(Timeline.ofTables(id, state.nextId, state.tables));
     return state.done();
   }
@@ -238,6 +246,16 @@ final class LockRules {
     return book.arrivals().stream().filter(arrival -> state.nodes.has(arrival.session())).toList();
   }
 
+  void requireAllParts(LockBook book, @Nullable Integer expected) {
+    List<LockBook.Arrival> arriving = arriving(book);
+    if (!arriving.isEmpty()) {
+      throw Refusal.conflict("Part " + arriving.getFirst().part() + " is still arriving");
+    }
+    if (expected != null && expected != book.parts().size()) {
+      throw Refusal.conflict("The replace has " + book.parts().size() + " parts, not " + expected);
+    }
+  }
+
   void put(LockBook book) {
     state.lockBooks = state.lockBooks.with(book);
   }
@@ -305,6 +323,7 @@ final class LockRules {
     discardOutput(lock);
     Job job = state.jobs.find(lock.job());
     if (job != null && again.test(job) && job.spec().keepsCut() && keepsCuts()) {
+      CarryRules.end(state, files, lock);
       state.locks = state.locks.with(lock.idled());
       put(LockBook.empty(id, 0, state.now));
       state.endedLocks = state.endedLocks.with(id, 0, fenced);
@@ -332,6 +351,7 @@ final class LockRules {
   }
 
   void remove(ReplaceLock lock) {
+    CarryRules.end(state, files, lock);
     state.locks = state.locks.without(lock.id());
     state.lockBooks = state.lockBooks.without(lock.id());
     state.pinned = state.pinned.without(lock.id()).without(lock.firstGrant());

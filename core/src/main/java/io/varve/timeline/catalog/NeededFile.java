@@ -6,6 +6,7 @@ import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Job;
 import io.varve.timeline.StoredRollup;
+import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -43,6 +44,12 @@ public record NeededFile(
                 Objects.requireNonNull(state.named.find(snapshot.commit())))));
     state.histories.forEach(
         history -> history.revisions().forEach(revision -> files.addAll(in(history, revision))));
+    state.tables.forEach(table -> files.addAll(inInboxOf(table)));
+    for (TableHistory history : state.histories) {
+      if (history.dropped() != null) {
+        files.addAll(inInboxOf(history.dropped().table()));
+      }
+    }
     for (RejectBook book : state.rejectBooks) {
       String what = "rejected records of stream " + book.stream() + " of " + book.table();
       book.files().forEach(kept -> files.add(new NeededFile(what, kept.file(), null)));
@@ -79,6 +86,13 @@ public record NeededFile(
       }
     }
     return List.of();
+  }
+
+  private static List<NeededFile> inInboxOf(TableView table) {
+    String what = "unsealed or spare rows of " + table.name();
+    return table.inbox().entries().stream()
+        .map(entry -> new NeededFile(what, entry.stored().file(), entry.stored().summary()))
+        .toList();
   }
 
   /** The same file, as part of something else. */

@@ -52,6 +52,9 @@ final class PushRules {
   Outcome pushShared(Command.PushShared command) {
     String table = command.table();
     requireSameTable(table, command.tableId());
+    if (state.table(table).schema().hasIdentity()) {
+      throw Refusal.invalid("A unique table counts each batch's repeats, so none share segments");
+    }
     requireUnknown(command.segments());
     List<Integer> outOfTurn = new ArrayList<>();
     Set<String> seen = new HashSet<>();
@@ -102,6 +105,10 @@ final class PushRules {
         return new Outcome.Pushed(known.lastCommit(), rows, !own);
       }
       advance(table, id, known, batch);
+    }
+    if (state.table(table).schema().hasIdentity()) {
+      new InboxRules(state, files).addSent(table, batch);
+      return new Outcome.Pushed(state.commit, rows, false);
     }
     BucketEditor buckets = new BucketEditor(state, table);
     for (StoredSegment segment : batch.segments()) {

@@ -74,7 +74,7 @@ final class RejectRules {
     }
     if (!command.segments().isEmpty()) {
       requireRefillsHeeded(book, command);
-      var rows = new Command.Batch(null, 0, 0, command.segments());
+      var rows = new Command.Batch(null, 0, 0, command.segments(), command.request(), 0);
       Outcome pushed =
           pushes.push(new Command.Push(command.request(), command.table(), tableId, List.of(rows)));
       if (((Outcome.Each) pushed).outcomes().getFirst() instanceof Outcome.Refused refused) {
@@ -102,6 +102,9 @@ final class RejectRules {
 
   /** Those that have committed, and those that hold a lock: a replay's rows would be carried. */
   static List<Refill> refills(State state, RejectBook book) {
+    if (state.table(book.table()).schema().hasIdentity()) {
+      return List.of(); // A row that such a replace has added wins over its replay.
+    }
     Stream<Refill> held =
         state.locks.stream()
             .filter(lock -> lock.table().equals(book.table()) && isFromElsewhere(state, lock))

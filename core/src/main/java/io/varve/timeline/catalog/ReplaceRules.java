@@ -179,7 +179,7 @@ final class ReplaceRules {
   }
 
   /** Stages a part, unless its number is there already. */
-  private Outcome once(
+  Outcome once(
       long id,
       long part,
       long hash,
@@ -219,6 +219,7 @@ final class ReplaceRules {
     Map<Long, List<StoredSegment>> output = new TreeMap<>();
     for (StoredSegment segment : segments) {
       long start = BucketEditor.bucketOf(schema, segment);
+      InboxRules.requireIdentities(schema, segment);
       if (!interval.contains(start)) {
         throw Refusal.invalid(
             "A row at "

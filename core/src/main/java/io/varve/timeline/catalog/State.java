@@ -97,6 +97,11 @@ final class State {
   /** Each build of a rollup as it began, with the layers that it has staged. */
   Index<Long, StoredRollup> stagedRollups = Index.empty(Order.byLong(StoredRollup::cut));
 
+  Index<Long, CarryBook> carryBooks = Index.empty(CarryBook.ORDER);
+
+  /** For each sealed batch's ticket, its seal and how many of its rows lost. */
+  Memory receipts = Memory.of(InboxRules.REMEMBERED_RECEIPTS);
+
   Memory requests = Memory.of(REMEMBERED_REQUESTS);
   Memory endedTasks = Memory.of(REMEMBERED_ENDINGS);
   Memory endedLocks = Memory.of(REMEMBERED_ENDINGS);
@@ -149,6 +154,8 @@ final class State {
     snapshots = other.snapshots;
     named = other.named;
     stagedRollups = other.stagedRollups;
+    carryBooks = other.carryBooks;
+    receipts = other.receipts;
     requests = other.requests;
     endedTasks = other.endedTasks;
     endedLocks = other.endedLocks;

@@ -125,6 +125,8 @@ final class StateCodec {
     state.probations = channel.index(state.probations, HandOverRules.Probation.class);
     state.definitions = channel.value(state.definitions, Memory.class);
     state.stagedRollups = channel.index(state.stagedRollups, StoredRollup.class);
+    state.carryBooks = channel.index(state.carryBooks, CarryBook.class);
+    state.receipts = channel.value(state.receipts, Memory.class);
     return state;
   }
 

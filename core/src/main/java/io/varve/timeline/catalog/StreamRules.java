@@ -142,6 +142,10 @@ final class StreamRules {
   Outcome delete(String table, String stream) {
     remove(table, stream);
     shown.forgive(table, stream, null);
+    TableView view = state.table(table);
+    if (view.inbox().repeatedOf(stream) > 0) {
+      state.put(view.with(view.inbox().withRepeated(stream, 0)));
+    }
     return state.done();
   }
 

@@ -8,7 +8,6 @@ import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
-import io.varve.timeline.catalog.LockBook.Arrival;
 import io.varve.timeline.catalog.LockBook.Count;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
@@ -56,7 +55,7 @@ final class SwitchRules {
     return replaces.under(
         command.lock(),
         (lock, book) -> {
-          requireAllParts(book, command.parts());
+          locks.requireAllParts(book, command.parts());
           Job job = state.jobs.find(lock.job());
           LakeRules lake = new LakeRules(state);
           if (job == null) {
@@ -70,16 +69,6 @@ final class SwitchRules {
           locks.release(lock, state.done());
           return state.done();
         });
-  }
-
-  private void requireAllParts(LockBook book, @Nullable Integer expected) {
-    List<Arrival> arriving = locks.arriving(book);
-    if (!arriving.isEmpty()) {
-      throw Refusal.conflict("Part " + arriving.getFirst().part() + " is still arriving");
-    }
-    if (expected != null && expected != book.parts().size()) {
-      throw Refusal.conflict("The replace has " + book.parts().size() + " parts, not " + expected);
-    }
   }
 
   private void finish(
@@ -99,7 +88,9 @@ final class SwitchRules {
     ReplaceLock lock = lake.target(attempt);
     List<Long> starts = switchBuckets(lock, book);
     if (job.spec().replace() != 0) {
-      locks.release(locks.use(lock.id()), state.done());
+      ReplaceLock filled = locks.use(lock.id());
+      locks.discardOutput(filled);
+      locks.release(filled, state.done());
     }
     List<Bucket> switched =
         starts.stream().map(state.table(lock.table())::bucket).filter(Objects::nonNull).toList();
@@ -170,7 +161,10 @@ final class SwitchRules {
   private Job.Figures figures(ReplaceLock lock, LockBook book, @Nullable List<Long> oldCarries) {
     Count count = count(lock, book, Long.MAX_VALUE);
     Totals input = oldCarries == null ? count.input() : count.input().plusCarries(oldCarries);
-    return Totals.compare(lock.schema(), input, count.output());
+    List<Entry> unmatched =
+        CarryRules.unmatchedInput(state, new LakeRules(state).target(lock), lock.id());
+    Totals output = count.output().plusShown(unmatched, state.rules);
+    return Totals.compare(lock.schema(), input, output);
   }
 
   /** Gives the starts of the buckets that have a new version. */
@@ -178,7 +172,12 @@ final class SwitchRules {
     TableView earlier = state.table(lock.table());
     JobSpec.Kind kind = replaces.kindOf(lock);
     BucketEditor buckets = new BucketEditor(state, lock.table());
-    List<Long> starts = kind.edits() ? edit(lock, book, buckets) : replace(lock, buckets);
+    List<Long> starts =
+        kind.edits()
+            ? edit(lock, book, buckets)
+            : CarryRules.keepsUnmatched(state, lock.table(), book.id())
+                ? addBeside(lock, buckets)
+                : replace(lock, buckets);
     if (kind == JobSpec.Kind.COMPACT) {
       starts.forEach(start -> requireSameRows(lock, book, start));
     }
@@ -207,6 +206,18 @@ final class SwitchRules {
       outputs.forEach((start, output) -> buckets.replace(start, lock.id(), lock.cut(), output));
     }
     return List.copyOf(outputs.keySet());
+  }
+
+  /** Keeps the input, which the revision then shares. The carry takes out what is matched. */
+  private List<Long> addBeside(ReplaceLock lock, BucketEditor buckets) {
+    for (Bucket output : lock.staged()) {
+      buckets
+          .open(output.start())
+          .committedThrough(lock.cut())
+          .forEach(entry -> files.refer(entry.stored().file()));
+      buckets.edit(output.start(), lock.id(), List.of(), output.committed());
+    }
+    return lock.staged().stream().map(Bucket::start).toList();
   }
 
   private List<Long> edit(ReplaceLock lock, LockBook book, BucketEditor buckets) {

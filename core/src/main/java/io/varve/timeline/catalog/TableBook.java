@@ -243,6 +243,19 @@ record TableBook(
     return new TableBook(name, offsets, others, replaced, rejects, leftTopics, expired);
   }
 
+  /** As if a producer had not sent a batch, nor any after it. */
+  TableBook before(String id, long seq) {
+    Producer now = producerIndex().find(id);
+    if (now == null || seq == 0) {
+      return withProducers(producerIndex().without(id));
+    }
+    long hash = Objects.requireNonNullElse(now.hashOf(seq - 1), 0L);
+    var then =
+        new Producer(
+            id, seq, now.firstHash(), hash, now.lastCommit(), now.seenAt(), Producer.NO_HASHES, 0);
+    return withProducers(producerIndex().with(then));
+  }
+
   Index<Long, Replaced> replacedIndex() {
     return Index.of(REPLACED, replaced);
   }

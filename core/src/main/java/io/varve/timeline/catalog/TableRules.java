@@ -80,6 +80,9 @@ final class TableRules {
           "Column %s is named like the time field, which is read into __time only: leave it out, or give it a path"
               .formatted(wanted.time().field()));
     }
+    if (wanted.hasIdentity() && !state.rules.since(Rules.V4)) {
+      throw Refusal.conflict("A table can be unique only once the upgrade is finalized");
+    }
     return store(name, wanted);
   }
 
@@ -147,6 +150,7 @@ final class TableRules {
   void revive(TableHistory.Dropped dropped) {
     String name = dropped.table().name();
     store(name, dropped.table().schema());
+    state.put(state.table(name).with(dropped.table().inbox()));
     state.put(dropped.book());
     dropped.table().streams().forEach(stream -> streams.revive(name, stream));
   }

@@ -22,7 +22,7 @@ record UndoObstacles(State state) {
   }
 
   /** Retention would drop the rows again at its next step. */
-  private Optional<String> retention(TableView table, Revision revision) {
+  Optional<String> retention(TableView table, Revision revision) {
     Duration retention = table.schema().retention();
     Interval first =
         table.schema().segmentGranularity().bucketOf(revision.change().interval().start());

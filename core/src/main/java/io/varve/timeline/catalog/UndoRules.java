@@ -5,6 +5,7 @@ import io.varve.timeline.Change;
 import io.varve.timeline.Entry;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.catalog.TableHistory.Revision;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
@@ -19,6 +20,8 @@ import java.util.stream.Collectors;
  * its cut give way to those that it kept.
  */
 final class UndoRules {
+  private static final String VERB = "UNDO ";
+
   private final State state;
   private final HistoryRules history;
   private final TableRules tables;
@@ -42,9 +45,10 @@ final class UndoRules {
   }
 
   Outcome undo(Command.Undo command) {
-    String statement = "UNDO " + command.commit();
+    String statement = VERB + command.commit();
     for (Job job : state.jobs) {
       if (job.spec().kind() == JobSpec.Kind.UNDO
+          && job.state() != Job.State.FAILED
           && job.spec().table().equals(command.table())
           && statement.equals(job.spec().statement())) {
         return new Outcome.Done(job.id());
@@ -64,20 +68,7 @@ final class UndoRules {
         .ifPresent(why -> {
           throw Refusal.conflict(why);
         });
-    if (dropped == null) {
-      // These change no row, and start again afterwards.
-      obstacles
-          .locksOn(past.name(), revision)
-          .forEach(lock -> locks.abort(lock.id(), "an undo changed its input", true));
-    } else {
-      tables.revive(dropped);
-      state.histories = state.histories.without(past.table());
-      past = past.revivedAs(state.commit);
-    }
-    history.put(regain(past, revision));
-    Job.Figures figures = restore(past, revision);
-    history.release(revision);
-    jobs.recordDone(
+    var spec =
         new JobSpec(
             past.name(),
             revision.change().interval(),
@@ -88,8 +79,56 @@ final class UndoRules {
             null,
             statement,
             command.askedBy(),
-            null),
-        figures);
+            null);
+    if (dropped == null && state.table(past.name()).schema().hasIdentity()) {
+      jobs.queue(spec);
+      return state.done();
+    }
+    if (dropped == null) {
+      // These change no row, and start again afterwards.
+      obstacles
+          .locksOn(past.name(), revision)
+          .forEach(lock -> locks.abort(lock.id(), "an undo changed its input", true));
+    } else {
+      tables.revive(dropped);
+      state.histories = state.histories.without(past.table());
+      past = past.revivedAs(state.commit);
+    }
+    jobs.recordDone(spec, takeBack(past, revision));
+    return state.done();
+  }
+
+  private Job.Figures takeBack(TableHistory rest, Revision revision) {
+    history.put(regain(rest, revision));
+    Job.Figures figures = restore(rest, revision);
+    history.release(revision);
+    return figures;
+  }
+
+  /** What a unique table's undo takes back. It is a job, so much may have happened since. */
+  Revision revisionOf(Job job) {
+    long commit =
+        Long.parseLong(Objects.requireNonNull(job.spec().statement()).substring(VERB.length()));
+    TableHistory past = historyWith(job.spec().table(), commit);
+    Revision revision = Objects.requireNonNull(past.revisionIndex().find(commit));
+    requireLatest(past, revision);
+    new UndoObstacles(state)
+        .retention(state.table(past.name()), revision)
+        .ifPresent(why -> {
+          throw Refusal.conflict(why);
+        });
+    return revision;
+  }
+
+  /** Commits such a job. */
+  Outcome finish(Job job, ReplaceLock lock) {
+    Revision revision = revisionOf(job);
+    TableHistory rest = historyWith(lock.table(), revision.commit()).without(revision);
+    locks.discardOutput(lock);
+    locks.release(lock, state.done());
+    jobs.succeed(job, takeBack(rest, revision));
+    SpareRules spares = new SpareRules(state, files);
+    revision.before().forEach(bucket -> spares.dropUnneeded(lock.table(), bucket.start()));
     return state.done();
   }
 

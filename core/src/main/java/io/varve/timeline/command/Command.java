@@ -8,6 +8,7 @@ import io.varve.base.Interval;
 import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Assignment;
+import io.varve.timeline.Carry;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.JobSpec;
@@ -274,6 +275,60 @@ public sealed interface Command {
   /** One bucket's part of a merge. */
   record Swap(long bucket, List<Entry.Key> inputs, List<StoredSegment> outputs) {}
 
+  // Unique tables
+
+  /**
+   * Moves the inbox's appends through a commit into the table, less their repeats. {@link
+   * Outcome.Done}.
+   *
+   * @param probedAt the commit whose rows they were compared with
+   * @param repeated how many rows of each append lost
+   * @param rewritten in any other bucket, the appends' own files are taken
+   */
+  record Seal(
+      long request,
+      String table,
+      long probedAt,
+      long through,
+      List<Long> repeated,
+      List<Sifted> rewritten)
+      implements Identified {}
+
+  /**
+   * What becomes of some rows of a bucket.
+   *
+   * @param spares those that lost, or none if no undo can need them
+   */
+  record Sifted(long bucket, List<StoredSegment> winners, List<StoredSegment> spares) {}
+
+  /** Says why the append with this commit cannot be sealed. {@link Outcome.Done}. */
+  record ReportSeal(String table, long append, String problem) implements Command {}
+
+  /**
+   * Takes back an append whose file is lost, and those that follow it in its source. {@link
+   * Outcome.Done}.
+   */
+  record DiscardAppend(String table, long origin) implements Command {}
+
+  /** Swaps some spares for others with the same rows. {@link Outcome.Done}. */
+  record MergeSpares(long request, String table, Swap swap) implements Identified {}
+
+  /**
+   * Begins the next round of an attempt's {@link Carry}. The commit of {@link Outcome.Done} is that
+   * round's, also on a repeat.
+   *
+   * @param round counted from 0, which only fixes the output
+   * @param holdMillis for how long seals are to wait
+   */
+  record AdvanceCarry(long lock, int round, boolean keepsUnmatched, long holdMillis)
+      implements Command {}
+
+  /** The part of a carry. {@link Outcome.Staged}. */
+  record StageCarry(long lock, long part, List<Sift> sifts) implements Command {}
+
+  /** What becomes of one entry of the output, of the table or of its spares. */
+  record Sift(Entry.Key input, Sifted rows) {}
+
   // Rollups
 
   /** Begins a build. The commit of {@link Outcome.Done} is its cut, and names it. */
@@ -324,8 +379,19 @@ public sealed interface Command {
       Interval interval,
       @Nullable Long exportedAt,
       Duration lease,
-      long flush)
+      long flush,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsUnmatched)
       implements Identified {
+    public LockReplace(
+        long request,
+        String table,
+        Interval interval,
+        @Nullable Long exportedAt,
+        Duration lease,
+        long flush) {
+      this(request, table, interval, exportedAt, lease, flush, false);
+    }
+
     /** A lock that follows no flush. One that does is refused if its flush failed. */
     public LockReplace(
         long request, String table, Interval interval, @Nullable Long exportedAt, Duration lease) {
@@ -384,12 +450,18 @@ public sealed interface Command {
    * @param parts how many parts there must be, or null
    * @param oldCarries for each column, how many times 2^64 the sum of a job's hidden rows is
    *     greater than their summaries say, or null if none is
+   * @param round the last that its carry has finished, so that a late copy cannot end the next
    */
   record CommitReplace(
       long lock,
       @Nullable Integer parts,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> oldCarries)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> oldCarries,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int round)
       implements Command {
+    public CommitReplace(long lock, @Nullable Integer parts, @Nullable List<Long> oldCarries) {
+      this(lock, parts, oldCarries, 0);
+    }
+
     public CommitReplace(long lock, @Nullable Integer parts) {
       this(lock, parts, null);
     }

@@ -11,7 +11,10 @@ public record WorkerMetrics(
     Counter mergesRefused,
     Counter mergeCpu,
     Counter rollupsBuilt,
-    Counter rollupCpu) {
+    Counter rollupCpu,
+    Counter rowsSealed,
+    Counter rowsRepeated,
+    Counter sealCpu) {
   public static WorkerMetrics in(MeterRegistry registry) {
     return new WorkerMetrics(
         registry.counter("varve.worker.rows.written"),
@@ -20,6 +23,9 @@ public record WorkerMetrics(
         registry.counter("varve.worker.merges", "result", "refused"),
         registry.counter("varve.worker.merge.cpu.seconds"),
         registry.counter("varve.worker.rollups.built"),
-        registry.counter("varve.worker.rollup.cpu.seconds"));
+        registry.counter("varve.worker.rollup.cpu.seconds"),
+        registry.counter("varve.worker.rows.sealed"),
+        registry.counter("varve.worker.rows.repeated"),
+        registry.counter("varve.worker.seal.cpu.seconds"));
   }
 }

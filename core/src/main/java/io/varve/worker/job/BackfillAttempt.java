@@ -12,15 +12,11 @@ import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
-import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.lake.FileReader;
-import io.varve.worker.lake.Keeper;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.ToLongFunction;
 
 /**
@@ -33,7 +29,6 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
   private final Staging staging;
   private final FileReader files;
   private final FileSurvey survey;
-  private final Queue<StoredSegment> restated = new ConcurrentLinkedQueue<>();
   private int pieces;
   private int piecesDone;
 
@@ -57,8 +52,7 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
               files.request().requireConsent(table, job.spec().interval());
               return read(peers, helpers)
                   .thenComposeAsync(
-                      _ -> requireNothingLost(hidden, table), context.jobs().executor())
-                  .thenCompose(_ -> keepUnmatched(table));
+                      _ -> requireNothingLost(hidden, table), context.jobs().executor());
             },
             context.loop());
   }
@@ -71,21 +65,6 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
     return new Sharing<>(context.loop(), peers, job.id(), this)
         .run(all, helpers, threads + 1)
         .thenRunAsync(files::requireUnchanged, context.jobs().executor());
-  }
-
-  private CompletableFuture<?> stage(List<StoredSegment> segments) {
-    if (!files.request().identity().isEmpty()) {
-      restated.addAll(segments);
-    }
-    return staging.sink(false).take(segments);
-  }
-
-  private CompletableFuture<Void> keepUnmatched(TableView table) {
-    List<String> identity = files.request().identity();
-    return identity.isEmpty()
-        ? CompletableFuture.completedFuture(null)
-        : new Keeper(context, files.schema(), identity, work::checkLock)
-            .keep(table.buckets(job.spec().interval()), List.copyOf(restated), staging.sink(false));
   }
 
   /** The hidden rows are read only if a column would be left without values. */
@@ -120,7 +99,7 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
 
   @Override
   public CompletableFuture<?> here(List<WorkerApi.FileRange> piece) {
-    return files.read(piece, this::stage).thenAcceptAsync(this::note, context.loop());
+    return files.read(piece, staging.sink(false)).thenAcceptAsync(this::note, context.loop());
   }
 
   @Override
@@ -130,7 +109,10 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
 
   @Override
   public CompletableFuture<?> take(List<WorkerApi.FileRange> piece, WorkerApi.Uploaded output) {
-    return stage(output.segments()).thenRunAsync(() -> note(output.findings()), context.loop());
+    return staging
+        .sink(false)
+        .take(output.segments())
+        .thenRunAsync(() -> note(output.findings()), context.loop());
   }
 
   private void note(List<FileSurvey.Findings> findings) {

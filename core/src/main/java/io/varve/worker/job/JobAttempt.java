@@ -18,6 +18,7 @@ import io.varve.worker.env.WorkerContext;
 import io.varve.worker.rewrite.InputSplit;
 import io.varve.worker.rewrite.InputSplitter;
 import io.varve.worker.rewrite.Rewriter;
+import io.varve.worker.unique.Prober;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -52,6 +53,7 @@ final class JobAttempt {
   private final JobWork work;
 
   private final Staging staging;
+  private final CarryRounds rounds;
   private final OldCarries carries = new OldCarries();
 
   /** The first timeline that shows this attempt, and so the commit that it reads. */
@@ -60,6 +62,7 @@ final class JobAttempt {
   JobAttempt(
       WorkerContext context,
       JobScheduler.Peers peers,
+      Prober prober,
       JobWork work,
       SerialQueue largeQueries,
       Job job,
@@ -71,6 +74,7 @@ final class JobAttempt {
     this.lock = lock;
     this.work = work;
     staging = new Staging(context, job, lock, work);
+    rounds = new CarryRounds(context, prober, job.spec(), work, staging);
   }
 
   void onTimeline(Timeline timeline) {
@@ -80,6 +84,7 @@ final class JobAttempt {
     if (JobScheduler.hasEnded(timeline, lock)) {
       work.cancel();
     }
+    rounds.onTimeline(timeline);
   }
 
   /** Ends when the catalog has recorded this attempt's success or failure. */
@@ -87,11 +92,9 @@ final class JobAttempt {
     return produce(helpers)
         .thenComposeAsync(_ -> staging.warmed(), context.loop())
         .thenCompose(_ -> findOldCarries())
-        .thenCompose(_ -> countRows())
-        .thenCompose(_ ->
-            context.settle(
-                new Command.CommitReplace(lock, staging.parts(), carries.found()),
-                Outcome.Done.class))
+        .thenCompose(_ -> work.needsCarry())
+        .thenCompose(needed -> needed ? rounds.run(this::commit) : commit(0))
+        .thenApply(outcome -> outcome.expect(Outcome.Done.class))
         .<Outcome>thenApply(done -> {
           LOG.info(
               "Job {} ({}, {}) on {} of table {} stored {} rows",
@@ -106,10 +109,18 @@ final class JobAttempt {
         .exceptionallyCompose(failure -> abort(VarveException.of(failure)));
   }
 
+  private CompletableFuture<Outcome> commit(int round) {
+    return countRows()
+        .thenCompose(_ ->
+            context.settle(
+                new Command.CommitReplace(lock, staging.parts(), carries.found(), round)));
+  }
+
   private CompletableFuture<?> produce(List<Node> helpers) {
     return switch (job.spec().kind()) {
       case DELETE, UPDATE -> edit();
-      case COMPACT, REPLACE, UNDO -> replace(helpers);
+      case COMPACT, REPLACE -> replace(helpers);
+      case UNDO, COMMIT -> CompletableFuture.completedFuture(null);
       case BACKFILL, LOAD ->
           work.files()
               .thenComposeAsync(

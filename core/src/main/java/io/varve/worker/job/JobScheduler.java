@@ -14,6 +14,7 @@ import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import io.varve.worker.env.Team;
 import io.varve.worker.env.WorkerContext;
+import io.varve.worker.unique.Prober;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -60,6 +61,7 @@ public final class JobScheduler {
   private final WorkerContext context;
   private final Streams streams;
   private final Peers peers;
+  private final Prober prober;
   private final Lake lake;
   private final Map<Long, JobWork> helpByLock = new TreeMap<>();
   private final Set<Long> takenJobs = new HashSet<>();
@@ -67,7 +69,9 @@ public final class JobScheduler {
   private final SerialQueue largeQueries = new SerialQueue();
   private Timeline timeline = Timeline.EMPTY;
 
-  public JobScheduler(WorkerContext context, Peers peers, Lake lake, Streams streams) {
+  public JobScheduler(
+      WorkerContext context, Peers peers, Prober prober, Lake lake, Streams streams) {
+    this.prober = prober;
     this.streams = streams;
     this.lake = lake;
     this.peers = peers;
@@ -161,7 +165,7 @@ public final class JobScheduler {
   private void run(Job job, long lock) {
     JobWork work = new JobWork(context, lake, team(), job.spec(), lock);
 
-    JobAttempt attempt = new JobAttempt(context, peers, work, largeQueries, job, lock);
+    JobAttempt attempt = new JobAttempt(context, peers, prober, work, largeQueries, job, lock);
     attemptsByLock.put(lock, attempt);
     attempt.onTimeline(timeline);
     Runnable ended =

@@ -18,6 +18,7 @@ import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.ReplacePlan;
 import io.varve.schema.TableSchema;
 import io.varve.segment.Division;
+import io.varve.timeline.Carry;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.JobSpec;
@@ -124,6 +125,21 @@ final class JobWork {
 
   private SubqueryRunner runnerOn(Timeline tables) {
     return new SubqueryRunner(context, tables, () -> cancelled, (_, _) -> {});
+  }
+
+  /** See {@link Carry#isNeededBy}. An erasure may have taken an export's table. */
+  CompletableFuture<Boolean> needsCarry() {
+    return pinned.thenApply(tables -> {
+      TableView table = tables.table(spec.table());
+      return table != null && Carry.isNeededBy(spec, table.schema());
+    });
+  }
+
+  /** Whether the request of a backfill has asked for that. Call it on the loop. */
+  CompletableFuture<Boolean> keepsUnmatched() {
+    return spec.kind() == JobSpec.Kind.BACKFILL
+        ? files().thenApply(reader -> reader.request().keepsUnmatched())
+        : CompletableFuture.completedFuture(false);
   }
 
   long lock() {

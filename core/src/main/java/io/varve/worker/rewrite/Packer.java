@@ -40,7 +40,7 @@ public final class Packer {
   }
 
   /** Writes rows of one bucket, while so many bytes of this thread's share are otherwise in use. */
-  void write(TableSchema schema, List<? extends Block> rows, long heldBytes) {
+  public void write(TableSchema schema, List<? extends Block> rows, long heldBytes) {
     long bytes = context.capacity().bytesPerThread();
     SegmentWriter.write(
         schema, rows, Math.max(bytes / 2, bytes - heldBytes - waitingBytes), this::add);

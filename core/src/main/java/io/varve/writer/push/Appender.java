@@ -14,9 +14,11 @@ import io.varve.cluster.api.WriterApi.Appended;
 import io.varve.input.TimeWindow;
 import io.varve.rpc.Rpc;
 import io.varve.segment.EncodedSegment;
+import io.varve.timeline.Receipt;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Outcome;
+import io.varve.writer.env.Receipts;
 import io.varve.writer.env.WriterEnv;
 import io.varve.writer.stream.TaskMeters;
 import java.time.Duration;
@@ -145,7 +147,8 @@ public final class Appender {
                   .thenCompose(timeline ->
                       append(append, timeline, share, other)
                           .exceptionallyCompose(
-                              failure -> repeats.recall(append, timeline, failure)));
+                              failure -> repeats.recall(append, timeline, failure))
+                          .thenCompose(taken -> sealed(append, timeline, taken)));
             })
         .whenComplete((_, failure) -> {
           share.release();
@@ -156,6 +159,20 @@ public final class Appender {
             env.metrics().counter("varve.append.refused", "error", error).increment();
           }
         });
+  }
+
+  /** A unique table's commit only puts the batch into its inbox. */
+  private CompletableFuture<Appended> sealed(Append append, Timeline timeline, Appended taken) {
+    TableView table = timeline.requireTable(append.table());
+    if (!table.schema().hasIdentity()) {
+      return CompletableFuture.completedFuture(taken);
+    }
+    long ticket = Receipt.ticketOf(table.name(), append.producer(), append.seq(), append.sending());
+    return new Receipts(loop, env.metadata())
+        .await(
+            new Receipt.Request(
+                table.name(), table.id(), timeline.commit(), taken.commit(), ticket))
+        .thenApply(taken::sealed);
   }
 
   private void admit(Append append, MemoryBudget.Share share) {
@@ -186,7 +203,7 @@ public final class Appender {
               ParsedBatch batch =
                   new BatchIntake(table.schema(), share, memory.capacity())
                       .read(append, timeline.commit(), window);
-              if (!batch.scattered(scatteredBuckets)) {
+              if (!batch.scattered(scatteredBuckets) || table.schema().hasIdentity()) {
                 return commitAlone(batch, table, share);
               }
               return other

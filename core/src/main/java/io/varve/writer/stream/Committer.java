@@ -74,7 +74,12 @@ final class Committer {
     channel.submit(
         command,
         outcome -> {
-          if (!channel.retries(COMMITTING, outcome, () -> commit(plan, then))) {
+          if (outcome instanceof Outcome.Refused refused
+              && refused.reason() == Outcome.Reason.NOT_READY) {
+            // A unique table's inbox is full, which is usual while a stream catches up.
+            seq++;
+            channel.schedule(TaskChannel.RETRY_DELAY, () -> submit(plan, uploaded, then));
+          } else if (!channel.retries(COMMITTING, outcome, () -> commit(plan, then))) {
             channel.report(COMMITTING, null);
             then.accept(outcome.expect(Outcome.Allocated.class));
           }

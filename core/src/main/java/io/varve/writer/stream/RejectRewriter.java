@@ -1,5 +1,6 @@
 package io.varve.writer.stream;
 
+import io.varve.base.Clock;
 import io.varve.cluster.api.RejectedRecord;
 import io.varve.cluster.api.RejectedRecord.Loaded;
 import io.varve.cluster.api.WriterApi.Replayed;
@@ -8,6 +9,7 @@ import io.varve.schema.TableSchema;
 import io.varve.segment.bytes.HeapBudget;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.Receipt;
 import io.varve.timeline.Refill;
 import io.varve.timeline.RejectFile;
 import io.varve.timeline.StoredSegment;
@@ -15,6 +17,7 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.LogPosition;
 import io.varve.timeline.command.Outcome;
+import io.varve.writer.env.Receipts;
 import io.varve.writer.env.SegmentPack;
 import io.varve.writer.env.WriterEnv;
 import io.varve.writer.live.BucketedRows;
@@ -92,7 +95,7 @@ final class RejectRewriter {
         return false;
       }
     }
-    var _ = swap(table, stream, inputs, recordsOf(loaded), List.of(), null);
+    var _ = swap(requests.getAsLong(), table, stream, inputs, recordsOf(loaded), List.of(), null);
     return true;
   }
 
@@ -180,7 +183,12 @@ final class RejectRewriter {
                 schema,
                 BucketedRows.of(rows, schema.segmentGranularity()),
                 HeapBudget.unlimited()));
-    long commit = swap(table.name(), stream, inputs, left, segments, refills);
+    long request = requests.getAsLong();
+    long commit = swap(request, table.name(), stream, inputs, left, segments, refills);
+    if (schema.hasIdentity() && !segments.isEmpty()) {
+      var asked = new Receipt.Request(table.name(), table.id(), commit, commit, request);
+      commit = new Receipts(Clock.SYSTEM, env.metadata()).await(asked).join().commit();
+    }
     return new Replayed(
         rows.rows(), rejected, whole ? inputs.getLast().commit() : after, commit, null);
   }
@@ -254,6 +262,7 @@ final class RejectRewriter {
   }
 
   private long swap(
+      long request,
       String table,
       String stream,
       List<RejectFile> inputs,
@@ -263,7 +272,7 @@ final class RejectRewriter {
     FileRef output = left.isEmpty() ? null : env.uploadRejects(left);
     var command =
         new Command.RewriteRejects(
-            requests.getAsLong(), table, stream, inputs, output, left.size(), segments, heeded);
+            request, table, stream, inputs, output, left.size(), segments, heeded);
     return env.metadata().submit(command, Outcome.Done.class).join().commit();
   }
 }

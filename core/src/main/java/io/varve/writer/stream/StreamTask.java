@@ -340,8 +340,11 @@ public final class StreamTask {
 
   private void publish(DecodedRecords chunk) {
     if (chunk.rows().buckets().length > 0) {
-      live.publish(origins.fill(chunk.rows(), loop.nanos()), chunk.rows());
-      followers.published(live.seq());
+      var filled = origins.fill(chunk.rows(), loop.nanos());
+      if (!schema.hasIdentity()) {
+        live.publish(filled, chunk.rows());
+        followers.published(live.seq());
+      }
     }
     long bytes = chunk.heapBytes();
     open.add(chunk, bytes);

@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -211,62 +210,6 @@ final class LakeJobsTest {
     succeeds(backfill(true, new BackfillGuards.Allowed(true, Set.of("amount"))));
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"", "key", "text", "key,amount", "amount"})
-  void rowsThatTheFilesDoNotRestateAreKept(String clusterBy) {
-    Random random = new Random(1);
-    Supplier<String> identity =
-        () ->
-            "%d,%d,t%d"
-                .formatted(
-                    random.nextInt(2) * SampleRows.HOUR + random.nextInt(100),
-                    random.nextInt(10),
-                    random.nextInt(5));
-    List<String> old =
-        Stream.concat(Stream.generate(identity).limit(9_000), Stream.of("0,,t0", "0,0,")).toList();
-    List<String> restated = Stream.generate(identity).limit(6_000).toList();
-    put("a.csv", "ts,key,text,amount\n" + String.join(",1\n", old) + ",1");
-    succeeds(backfill(false, NO_LOSS));
-    rig.define(
-        SampleRows.schema(clusterBy.isEmpty() ? List.of() : List.of(clusterBy.split(",", -1))));
-    put("a.csv", "ts,key,text,amount\n" + String.join(",2\n", restated) + ",2");
-
-    succeeds(backfill(true, NO_LOSS, "__time", "key", "text"));
-
-    Set<String> matched = Set.copyOf(restated);
-    Stream<String> kept = old.stream().filter(row -> !matched.contains(row)).map(row -> row + ",1");
-    assertThat(
-            SampleRows.cells(rig.visible()).stream()
-                .map(row ->
-                    "%s,%s,%s,%s"
-                        .formatted(row.get(0), row.get(1), row.get(2), row.get(5))
-                        .replace("null", ""))
-                .sorted()
-                .toList())
-        .isEqualTo(Stream.concat(kept, restated.stream().map(row -> row + ",2")).sorted().toList());
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"key", "real"})
-  void bothZerosAreOneIdentity(String clusterBy) {
-    rig.define(SampleRows.schema(List.of(clusterBy)));
-    put("a.csv", "ts,key,real\n1,1,-0.0\n3600001,1,0.0");
-    succeeds(backfill(false, NO_LOSS));
-    put("a.csv", "ts,key,real\n1,1,0.0\n3600001,1,-0.0");
-
-    succeeds(backfill(true, NO_LOSS, "__time", "key", "real"));
-
-    assertThat(rig.visible().rows()).isEqualTo(2);
-  }
-
-  @Test
-  void aRestatedRowNeedsItsWholeIdentity() {
-    put("a.csv", "ts,key\n1,1\n2,");
-
-    assertThat(rig.await(backfill(true, NO_LOSS, "__time", "key")).error())
-        .startsWith("lake/a.csv: Bad row on line 3: column 'key'");
-  }
-
   @Test
   void anExportKeepsItsTimeBesideAColumnThatIsNamedLikeTheTimeField() {
     put("a.csv", "ts,amount\n7,5");
@@ -335,18 +278,12 @@ final class LakeJobsTest {
             tenant));
   }
 
-  private long backfill(boolean overwrite, BackfillGuards.Allowed allowed, String... identity) {
+  private long backfill(boolean overwrite, BackfillGuards.Allowed allowed) {
     return submit(
         JobSpec.Kind.BACKFILL,
         Rig.hours(0, 8),
         new BackfillRequest(
-            "lake",
-            DataFiles.in(rig.lake, "lake"),
-            0,
-            overwrite,
-            null,
-            allowed,
-            List.of(identity)));
+            "lake", DataFiles.in(rig.lake, "lake"), 0, overwrite, null, allowed, false));
   }
 
   private long submit(JobSpec.Kind kind, Interval interval, Record request) {

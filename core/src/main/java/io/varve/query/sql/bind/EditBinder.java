@@ -131,6 +131,11 @@ public final class EditBinder {
       if (name.equals(Column.TIME.name())) {
         throw SqlErrors.invalid("An UPDATE cannot set __time: move rows with a REPLACE");
       }
+      if (schema.isInIdentity(schema.indexOf(name))) {
+        throw SqlErrors.invalid(
+            "An UPDATE cannot set %s, which is part of a unique table's identity: use a REPLACE"
+                .formatted(name));
+      }
       if (!seen.add(name)) {
         throw SqlErrors.invalid("The UPDATE sets the column " + name + " twice");
       }

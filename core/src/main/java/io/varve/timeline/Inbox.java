@@ -1,0 +1,168 @@
+package io.varve.timeline;
+
+import io.varve.timeline.index.Index;
+import io.varve.timeline.index.Order;
+import io.varve.timeline.index.Patch;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a unique table that no query reads. Every other table has {@link #NONE}.
+ *
+ * @param appends those that wait for a seal, oldest first
+ * @param spares repeats that an undo may need, because it could take the rows that they lost to.
+ *     The {@link Entry#firstVersion} of each is the version of the bucket that it arrived in.
+ * @param changedAt the latest commit that may have changed which identities the table shows
+ * @param repeated for each stream, how many of its rows have lost
+ * @param problem why seals fail, if they have for a while
+ */
+public record Inbox(
+    List<Append> appends,
+    List<Bucket> spares,
+    List<Carry> carries,
+    long changedAt,
+    Map<String, Long> repeated,
+    @Nullable String problem) {
+  private static final Order<Long, Append> APPENDS = Order.byLong(Append::firstOrigin);
+  private static final Order<Long, Carry> CARRIES = Order.byLong(Carry::lock);
+
+  public static final Inbox NONE = new Inbox(List.of(), List.of(), List.of(), 0, Map.of(), null);
+
+  /** One batch, or one commit of a stream's task. It has at least one entry. */
+  public record Append(long commit, List<Entry> entries, @Nullable Read read, @Nullable Sent sent) {
+    public long firstOrigin() {
+      return entries.getFirst().origin();
+    }
+
+    public long rows() {
+      return entries.stream().mapToLong(entry -> entry.stored().summary().rows()).sum();
+    }
+  }
+
+  /** Where a stream's rows begin in each partition. */
+  public record Read(String stream, String topicId, Map<Integer, Long> from) {}
+
+  /** A pushed batch, and the {@link Receipt#ticketOf ticket} by which its writer asks about it. */
+  public record Sent(@Nullable String producer, long seq, long ticket) {}
+
+  public Inbox {
+    appends = Index.of(APPENDS, appends);
+    spares = Index.of(Bucket.ORDER, spares);
+    carries = Index.of(CARRIES, carries);
+  }
+
+  public @Nullable Carry carry(long lock) {
+    return carryIndex().find(lock);
+  }
+
+  /** A bucket's spares, as the committed entries of a bucket of their own. */
+  public Bucket sparesOf(long start) {
+    return Objects.requireNonNullElse(spareIndex().find(start), Bucket.empty(start, 0));
+  }
+
+  /** Whether a carry's last round keeps seals out of a bucket. */
+  public boolean isHeld(long bucket) {
+    return carries.stream().anyMatch(carry -> carry.holdsUntil() != 0 && carry.covers(bucket));
+  }
+
+  public List<Entry> entries() {
+    return Stream.concat(
+            appends.stream().flatMap(append -> append.entries.stream()),
+            Bucket.committedOf(spares).stream())
+        .toList();
+  }
+
+  public Inbox with(Append append) {
+    return new Inbox(appendIndex().with(append), spares, carries, changedAt, repeated, problem);
+  }
+
+  public Inbox without(Append append) {
+    List<Append> others = appendIndex().without(append.firstOrigin());
+    return new Inbox(others, spares, carries, changedAt, repeated, null);
+  }
+
+  public Inbox withSpares(Bucket bucket) {
+    List<Bucket> all =
+        bucket.isEmpty() ? spareIndex().without(bucket.start()) : spareIndex().with(bucket);
+    return new Inbox(appends, all, carries, changedAt, repeated, problem);
+  }
+
+  public Inbox with(Carry carry) {
+    return new Inbox(appends, spares, carryIndex().with(carry), changedAt, repeated, problem);
+  }
+
+  public Inbox withoutCarry(long lock) {
+    return new Inbox(appends, spares, carryIndex().without(lock), changedAt, repeated, problem);
+  }
+
+  public Inbox changedIn(long commit) {
+    return new Inbox(appends, spares, carries, commit, repeated, problem);
+  }
+
+  public long repeatedOf(String stream) {
+    return repeated.getOrDefault(stream, 0L);
+  }
+
+  public Inbox withRepeated(String stream, long count) {
+    Map<String, Long> counts = new TreeMap<>(repeated);
+    counts.put(stream, count);
+    counts.remove(stream, 0L);
+    return new Inbox(appends, spares, carries, changedAt, counts, problem);
+  }
+
+  public Inbox withProblem(String why) {
+    return new Inbox(appends, spares, carries, changedAt, repeated, why);
+  }
+
+  private Index<Long, Append> appendIndex() {
+    return Index.of(APPENDS, appends);
+  }
+
+  private Index<Long, Bucket> spareIndex() {
+    return Index.of(Bucket.ORDER, spares);
+  }
+
+  private Index<Long, Carry> carryIndex() {
+    return Index.of(CARRIES, carries);
+  }
+
+  /** Its part of a {@link Delta}. */
+  record Changes(
+      Patch<Long, Append> appends,
+      Patch<Long, BucketPatch> spares,
+      Patch<Long, Carry> carries,
+      long changedAt,
+      Map<String, Long> repeated,
+      @Nullable String problem) {
+
+    @SuppressWarnings("ReferenceEquality") // What a commit did not change is the same object.
+    static @Nullable Changes between(Inbox before, Inbox after) {
+      if (before == after) {
+        return null;
+      }
+      var changes =
+          new Changes(
+              Patch.between(before.appendIndex(), after.appendIndex()),
+              BucketPatch.between(before.spareIndex(), after.spareIndex(), Timeline.EMPTY),
+              Patch.between(before.carryIndex(), after.carryIndex()),
+              after.changedAt,
+              after.repeated,
+              after.problem);
+      return before.equals(NONE) && after.equals(NONE) ? null : changes;
+    }
+
+    Inbox applyTo(Inbox base) {
+      return new Inbox(
+          appends.applyTo(base.appendIndex()),
+          BucketPatch.apply(spares, base.spareIndex(), Timeline.EMPTY),
+          carries.applyTo(base.carryIndex()),
+          changedAt,
+          repeated,
+          problem);
+    }
+  }
+}

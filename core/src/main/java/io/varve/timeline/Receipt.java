@@ -1,0 +1,27 @@
+package io.varve.timeline;
+
+import io.varve.base.Digests;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of a batch in a unique table's inbox.
+ *
+ * @param commit one at which it is visible, or 0 while it waits for its seal
+ * @param repeated how many of its rows lost
+ */
+public record Receipt(long commit, long repeated) {
+  public static final Receipt WAITING = new Receipt(0, 0);
+
+  /**
+   * Asks for one.
+   *
+   * @param readAt a commit that the asker knew of before it pushed the batch
+   * @param pushedAt the batch was in the inbox by this commit
+   */
+  public record Request(String table, long tableId, long readAt, long pushedAt, long ticket) {}
+
+  /** Every sending of a producer's batch has the same ticket. */
+  public static long ticketOf(String table, @Nullable String producer, long seq, long sending) {
+    return producer == null ? sending : Digests.of(table, producer, Long.toString(seq));
+  }
+}

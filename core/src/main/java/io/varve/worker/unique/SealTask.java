@@ -1,0 +1,192 @@
+package io.varve.worker.unique;
+
+import io.varve.base.VarveException;
+import io.varve.cluster.api.Probe;
+import io.varve.schema.Slots;
+import io.varve.schema.TableSchema;
+import io.varve.timeline.Bucket;
+import io.varve.timeline.Entry;
+import io.varve.timeline.Inbox;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Timeline;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
+import io.varve.worker.env.Grouping;
+import io.varve.worker.env.Run;
+import io.varve.worker.env.Team;
+import io.varve.worker.env.WorkerContext;
+import io.varve.worker.env.WorkerPool;
+import io.varve.worker.rewrite.InputSplit;
+import io.varve.worker.rewrite.Inputs;
+import io.varve.worker.rewrite.Passes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Seals the oldest appends of one table's inbox, as one timeline shows them. */
+final class SealTask {
+  private static final Logger LOG = LoggerFactory.getLogger(SealTask.class);
+
+  /** With these bounds, a seal fits a command unless its first append nearly fills one. */
+  private static final int MAX_BUCKET_COLUMNS = 50_000;
+
+  private static final int MAX_ENTRIES = 10_000;
+
+  /** Slices are small, so that a second's rows are spread over several threads and stores. */
+  private static final int SLICES_AN_OUTPUT = 16;
+
+  private final WorkerContext context;
+  private final WorkerPool pool;
+  private final Prober prober;
+  private final Timeline timeline;
+  private final TableView table;
+  private final TableSchema schema;
+  private final List<Inbox.Append> appends = new ArrayList<>();
+  private final List<Entry> inputs = new ArrayList<>();
+  private final SortedSet<Long> buckets = new TreeSet<>();
+
+  SealTask(
+      WorkerContext context, WorkerPool pool, Prober prober, Timeline timeline, TableView table) {
+    this.context = context;
+    this.pool = pool;
+    this.prober = prober;
+    this.timeline = timeline;
+    this.table = table;
+    schema = table.schema();
+    long rows = 0;
+    for (Inbox.Append append : table.inbox().appends()) {
+      boolean full =
+          rows >= context.capacity().outputRows(schema)
+              || inputs.size() >= MAX_ENTRIES
+              || buckets.size() * schema.columns().size() >= MAX_BUCKET_COLUMNS;
+      if (full && append.commit() > appends.getLast().commit()) {
+        break;
+      }
+      rows += append.rows();
+      appends.add(append);
+      inputs.addAll(append.entries());
+      append.entries().forEach(entry -> buckets.add(bucketOf(entry)));
+    }
+  }
+
+  long firstAppend() {
+    return appends.getFirst().commit();
+  }
+
+  /** Whether it must wait for a job that is about to commit. */
+  boolean isHeld() {
+    return buckets.stream().anyMatch(table.inbox()::isHeld);
+  }
+
+  CompletableFuture<Outcome> run() {
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    return new Passes(context, pool, context.fetches(), -1, true)
+        .runInOne(
+            new InputSplit(List.of(inputs), Slots.ALL),
+            (_, fetched, _) -> seal(fetched).thenAccept(outcome::complete))
+        .thenCompose(_ -> outcome);
+  }
+
+  private CompletableFuture<Outcome> seal(Inputs fetched) {
+    for (Entry input : inputs) {
+      VarveException damage = fetched.damageOf(input);
+      if (damage != null) {
+        LOG.error(
+            "Table {} takes back rows that it had not sealed. {}",
+            table.name(),
+            damage.getMessage());
+        return context.settle(new Command.DiscardAppend(table.name(), input.origin()));
+      }
+    }
+    List<Entry> visible =
+        Bucket.committedOf(buckets.stream().map(table::bucket).filter(Objects::nonNull).toList());
+    int sliceRows = Math.ceilDiv(context.capacity().outputRows(schema), SLICES_AN_OUTPUT);
+    return new Sieve(context, pool, schema, sliceRows)
+        .sift(
+            inputs.stream().map(fetched::get).toList(),
+            identities -> prober.find(table, identities, visible).thenApply(Probe.Found::rows))
+        .thenComposeAsync(
+            verdicts ->
+                write(verdicts).thenComposeAsync(rows -> commit(verdicts, rows), context.loop()),
+            pool.executor());
+  }
+
+  /** An object with a repeat in it is not kept, since an erasure could not find that copy. */
+  private CompletableFuture<List<Command.Sifted>> write(List<Sieve.Verdict> verdicts) {
+    SortedMap<Long, List<Sieve.Verdict>> byBucket = new TreeMap<>();
+    Map<Long, List<Entry>> entries = inputs.stream().collect(Collectors.groupingBy(this::bucketOf));
+    for (int i = 0; i < inputs.size(); i++) {
+      byBucket
+          .computeIfAbsent(bucketOf(inputs.get(i)), _ -> new ArrayList<>())
+          .add(verdicts.get(i));
+    }
+    if (verdicts.stream().noneMatch(Sieve.Verdict::hasLosers)) {
+      byBucket.values().removeIf(own -> own.size() == 1);
+    }
+    Team team = Team.forMerges(timeline, context.session().id());
+    var grouping = new Grouping(schema, table.width(), context.capacity(), team);
+    var writer = new SealWriter(context, pool, schema);
+    byBucket.forEach((start, own) -> {
+      Bucket bucket = Objects.requireNonNullElse(table.bucket(start), Bucket.empty(start, 0));
+      int groups = grouping.groupsFor(entries.getOrDefault(start, List.of()), bucket.committed());
+      writer.add(bucket, own, groups);
+    });
+    return writer.write();
+  }
+
+  private CompletableFuture<Outcome> commit(
+      List<Sieve.Verdict> verdicts, List<Command.Sifted> rows) {
+    List<Long> repeated = new ArrayList<>();
+    int from = 0;
+    for (Inbox.Append append : appends) {
+      int to = from + append.entries().size();
+      repeated.add(
+          verdicts.subList(from, to).stream().mapToLong(each -> each.losers().cardinality()).sum());
+      from = to;
+    }
+    var seal =
+        new Command.Seal(
+            context.random().nextLong(),
+            table.name(),
+            timeline.commit(),
+            appends.getLast().commit(),
+            repeated,
+            rows);
+    return context
+        .settle(seal)
+        .thenApply(outcome -> {
+          if (outcome instanceof Outcome.Done) {
+            context.metrics().rowsSealed().increment((double) Run.rowsOf(inputs));
+            repeated.forEach(count -> context.metrics().rowsRepeated().increment((double) count));
+          } else {
+            condemn(rows);
+          }
+          return outcome;
+        });
+  }
+
+  /** They may hold rows that an erasure has hidden since. */
+  private void condemn(List<Command.Sifted> unused) {
+    List<String> keys =
+        unused.stream()
+            .flatMap(rows -> Stream.concat(rows.winners().stream(), rows.spares().stream()))
+            .map(segment -> segment.file().key())
+            .distinct()
+            .toList();
+    var _ = context.metadata().submit(new Command.CondemnOrphans(keys));
+  }
+
+  private long bucketOf(Entry entry) {
+    return Run.bucketOf(schema, List.of(entry));
+  }
+}

@@ -1,0 +1,120 @@
+package io.varve.worker.unique;
+
+import io.varve.schema.Slots;
+import io.varve.schema.TableSchema;
+import io.varve.segment.column.BlockView;
+import io.varve.segment.column.RowBatch;
+import io.varve.timeline.Bucket;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.command.Command;
+import io.varve.worker.env.Capacity;
+import io.varve.worker.env.WorkerContext;
+import io.varve.worker.env.WorkerPool;
+import io.varve.worker.rewrite.BinPacking;
+import io.varve.worker.rewrite.Packer;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Writes a seal's winners as a merge of their appends would, and its spares in other objects. */
+final class SealWriter {
+  /** Outputs are this share of the largest, so that several threads write a busy second's rows. */
+  private static final int OUTPUT_SHARE = 4;
+
+  /** Rows of one bucket that make one segment. */
+  private record Output(List<BlockView> parts) {
+    long rows() {
+      return parts.stream().mapToLong(BlockView::rows).sum();
+    }
+  }
+
+  /** Outputs that share a thread and an object, and then their segments. */
+  private record Pack(boolean spare, List<Output> outputs, List<StoredSegment> written) {}
+
+  private final WorkerContext context;
+  private final WorkerPool pool;
+  private final TableSchema schema;
+  private final List<Long> buckets = new ArrayList<>();
+  private final List<Output> winners = new ArrayList<>();
+  private final List<Output> spares = new ArrayList<>();
+
+  SealWriter(WorkerContext context, WorkerPool pool, TableSchema schema) {
+    this.context = context;
+    this.pool = pool;
+    this.schema = schema;
+  }
+
+  /** Takes a bucket's new rows, whose winners are to be divided into so many groups of slots. */
+  void add(Bucket bucket, List<Sieve.Verdict> verdicts, int groups) {
+    buckets.add(bucket.start());
+    Map<Integer, List<BlockView>> byGroup = new TreeMap<>();
+    verdicts.forEach(verdict -> divide(verdict.winningRows(), groups, byGroup));
+    byGroup.values().forEach(parts -> winners.addAll(outputsOf(parts.stream())));
+    if (bucket.undoCut() != 0) {
+      spares.addAll(outputsOf(verdicts.stream().map(Sieve.Verdict::losingRows)));
+    }
+  }
+
+  private void divide(BlockView rows, int groups, Map<Integer, List<BlockView>> byGroup) {
+    if (groups == 1) {
+      byGroup.computeIfAbsent(0, _ -> new ArrayList<>()).add(rows);
+      return;
+    }
+    byte[] slots = RowBatch.concat(List.of(rows.project(new int[] {schema.keyColumn()}))).slots(0);
+    List<IntArrayList> members = Stream.generate(IntArrayList::new).limit(groups).toList();
+    for (int row = 0; row < slots.length; row++) {
+      members.get(slots[row] * groups / Slots.COUNT).add(row);
+    }
+    for (int group = 0; group < groups; group++) {
+      byGroup
+          .computeIfAbsent(group, _ -> new ArrayList<>())
+          .add(rows.take(members.get(group).toIntArray()));
+    }
+  }
+
+  private List<Output> outputsOf(Stream<BlockView> parts) {
+    int most = Math.ceilDiv(context.capacity().outputRows(schema), OUTPUT_SHARE);
+    return BinPacking.of(parts.filter(part -> part.rows() > 0).toList(), BlockView::rows, most)
+        .stream()
+        .map(Output::new)
+        .toList();
+  }
+
+  CompletableFuture<List<Command.Sifted>> write() {
+    List<Pack> packs = Stream.concat(packsOf(winners, false), packsOf(spares, true)).toList();
+    return pool.forEach(packs, this::upload).thenApply(_ -> byBucket(packs));
+  }
+
+  private Stream<Pack> packsOf(List<Output> outputs, boolean spare) {
+    Capacity capacity = context.capacity();
+    return BinPacking.of(
+            outputs, each -> capacity.weight(each.rows(), 1), capacity.packRows(schema))
+        .stream()
+        .map(some -> new Pack(spare, some, new ArrayList<>()));
+  }
+
+  private void upload(Pack pack) {
+    Packer packer = new Packer(context);
+    pack.outputs.forEach(output -> packer.write(schema, output.parts, 0));
+    pack.written.addAll(packer.finish());
+  }
+
+  private List<Command.Sifted> byBucket(List<Pack> packs) {
+    Map<Long, Command.Sifted> all = new TreeMap<>();
+    buckets.forEach(
+        start -> all.put(start, new Command.Sifted(start, new ArrayList<>(), new ArrayList<>())));
+    for (Pack pack : packs) {
+      for (StoredSegment segment : pack.written) {
+        long start = schema.segmentGranularity().floor(segment.summary().minTime());
+        Command.Sifted rows = Objects.requireNonNull(all.get(start));
+        (pack.spare ? rows.spares() : rows.winners()).add(segment);
+      }
+    }
+    return List.copyOf(all.values());
+  }
+}

@@ -1,0 +1,72 @@
+package io.varve.worker.unique;
+
+import io.varve.schema.TableSchema;
+import io.varve.segment.IdentitySlices;
+import io.varve.segment.Segment;
+import io.varve.segment.column.BlockView;
+import io.varve.segment.column.Identities;
+import io.varve.segment.column.RowBatch;
+import io.varve.worker.env.Capacity;
+import io.varve.worker.env.WorkerContext;
+import io.varve.worker.env.WorkerPool;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the rows of some segments that lose, either to an earlier row of those or to a rival's.
+ *
+ * @param pool for the work on each slice of the rows
+ * @param sliceRows how many ordinary rows a thread takes at once
+ */
+public record Sieve(WorkerContext context, WorkerPool pool, TableSchema schema, int sliceRows) {
+
+  /** Tells which identities are taken already. It is called on the pool's threads. */
+  public interface Rivals {
+    CompletableFuture<BitSet> holding(RowBatch identities);
+  }
+
+  /** One segment, and those of its rows that lost. */
+  public record Verdict(Segment segment, BitSet losers) {
+    public boolean hasLosers() {
+      return !losers.isEmpty();
+    }
+
+    public BlockView losingRows() {
+      return BlockView.of(segment.raw()).take(losers.stream().toArray());
+    }
+
+    public BlockView winningRows() {
+      int[] rows = new int[segment.rows() - losers.cardinality()];
+      for (int i = 0, row = -1; i < rows.length; i++) {
+        row = losers.nextClearBit(row + 1);
+        rows[i] = row;
+      }
+      return BlockView.of(segment.raw()).take(rows);
+    }
+  }
+
+  /** Gives a verdict for each segment, in order. */
+  public CompletableFuture<List<Verdict>> sift(List<Segment> segments, Rivals rivals) {
+    Capacity capacity = context.capacity();
+    int rows = (int) Math.ceil(sliceRows / capacity.bulk(schema, segments));
+    return pool.supply(() -> new IdentitySlices(schema, segments, rows, capacity.heapBytes()))
+        .thenCompose(all ->
+            pool.forEachAsync(
+                    all.slices(),
+                    slice ->
+                        CompletableFuture.completedFuture(slice)
+                            .thenComposeAsync(_ -> judge(all.read(slice), rivals), pool.executor()))
+                .thenApply(_ ->
+                    IntStream.range(0, segments.size())
+                        .mapToObj(i -> new Verdict(segments.get(i), all.losersOf(i)))
+                        .toList()));
+  }
+
+  private static CompletableFuture<Void> judge(IdentitySlices.Rows rows, Rivals rivals) {
+    CompletableFuture<BitSet> taken = rivals.holding(rows.identities());
+    rows.lose(Identities.of(rows.identities()).repeats());
+    return taken.thenAccept(rows::lose);
+  }
+}

@@ -1,0 +1,198 @@
+package io.varve.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import io.varve.cluster.api.WriterApi;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * The part of the ledger for a unique table, to which users send events more than once. Each copy
+ * of an event has a revision of its own, so that an answer shows which has won.
+ */
+final class Repeats {
+  private static final long COPY_STEP = 1_000_003;
+
+  /** One sending of an event. */
+  static final class Copy {
+    final Row row;
+    final int source;
+    final long position;
+    final long revision;
+    long pushedAt = Row.NEVER;
+    long sealedAt = Row.NEVER;
+    boolean lost;
+
+    Copy(Row row, int source, long position, long revision) {
+      this.row = row;
+      this.source = source;
+      this.position = position;
+      this.revision = revision;
+    }
+  }
+
+  /** The revisions that a replace from outside was sent. */
+  record Output(Map<Row, Long> rows, boolean keepsUnmatched) {}
+
+  private record Switch(long cut, List<Row> changed) {}
+
+  final Map<Long, Output> outputsByLock = new HashMap<>();
+
+  private final World world;
+  private final Ledger ledger;
+  private final double share;
+  private final List<Copy> copies = new ArrayList<>();
+  private final Deque<Copy> inbox = new ArrayDeque<>();
+  private final Map<Long, Switch> switches = new HashMap<>();
+
+  Repeats(World world, Ledger ledger) {
+    this.world = world;
+    this.ledger = ledger;
+    share = world.oneOf(List.of(0.05, 0.4, 0.8));
+  }
+
+  static boolean areIn(World world) {
+    return Math.abs(world.seed) >> Long.numberOfTrailingZeros(Simulation.FIRST_UNIQUE_SEED) == 3;
+  }
+
+  /** A new event or an earlier one, as JSON. */
+  String send(int source, long position, int hour) {
+    Row row =
+        !ledger.rows().isEmpty() && world.chance(share)
+            ? world.oneOf(ledger.rows())
+            : ledger.newRow(source, position, hour);
+    // Nothing orders two copies within one append, so those on their way together are alike.
+    long revision =
+        copiesOf(row)
+            .filter(copy -> copy.sealedAt == Row.NEVER)
+            .mapToLong(copy -> copy.revision)
+            .findAny()
+            .orElse(COPY_STEP * copiesOf(row).count());
+    copies.add(new Copy(row, source, position, revision));
+    return row.json(revision);
+  }
+
+  private Stream<Copy> copiesOf(Row row) {
+    return copies.stream().filter(copy -> copy.row.id == row.id);
+  }
+
+  private List<Copy> sentBy(int source, long from, long to) {
+    return copies.stream()
+        .filter(copy -> copy.source == source && copy.position >= from && copy.position < to)
+        .toList();
+  }
+
+  void append(long commit, int source, long from, long to) {
+    for (Copy copy : sentBy(source, from, to)) {
+      if (copy.pushedAt != Row.NEVER) {
+        world.broken(Promise.NO_ROW_COUNTS_TWICE, copy.row + " is committed again at " + commit);
+      }
+      copy.pushedAt = commit;
+      if (source >= Row.FIRST_LOAD) {
+        seal(commit, copy);
+      } else {
+        inbox.add(copy);
+      }
+    }
+  }
+
+  void seal(long commit, long through) {
+    world.count("seals");
+    while (!inbox.isEmpty() && inbox.getFirst().pushedAt <= through) {
+      seal(commit, inbox.removeFirst());
+    }
+  }
+
+  private void seal(long commit, Copy copy) {
+    copy.sealedAt = commit;
+    copy.lost = copy.row.storedAt(commit);
+    if (copy.lost) {
+      world.count(copy.source >= Row.FIRST_LOAD ? "repeats in loads" : "repeats");
+    } else {
+      show(copy.row, commit, copy.revision);
+    }
+  }
+
+  private static void show(Row row, long commit, long revision) {
+    row.committedAt = Math.min(row.committedAt, commit);
+    row.revise(commit, revision);
+  }
+
+  void replace(long commit, long lock, Correction correction, long cut) {
+    Output output = outputsByLock.get(lock);
+    List<Row> changed = new ArrayList<>();
+    for (Row row : ledger.rows()) {
+      boolean input = correction.interval().contains(row.time) && row.storedAt(cut);
+      long old = row.revisionAt(commit);
+      Long sent = output == null ? null : output.rows.get(row);
+      if (sent != null) {
+        if (row.storedAt(commit) && (!input || output.keepsUnmatched)) {
+          world.count(input ? "rows that a replace matched" : "carried rows that lost");
+        }
+        show(row, commit, sent);
+        changed.add(row);
+      } else if (input && old != Row.REMOVED) {
+        long revision =
+            output == null
+                ? correction.applyTo(row.id, old)
+                : output.keepsUnmatched ? old : Row.REMOVED;
+        if (revision != old) {
+          row.revise(commit, revision);
+          changed.add(row);
+        }
+      }
+    }
+    switches.put(commit, new Switch(cut, changed));
+  }
+
+  /** What the replace changed is as it was at the cut, or else any copy that has come since. */
+  void undo(long commit, long undone) {
+    Switch replace = requireNonNull(switches.get(undone));
+    for (Row row : replace.changed) {
+      List<Long> since =
+          copiesOf(row)
+              .filter(copy -> copy.sealedAt > replace.cut && copy.sealedAt <= commit)
+              .map(copy -> copy.revision)
+              .toList();
+      if (row.storedAt(replace.cut)) {
+        if (row.storedAt(commit) && !row.storedAt(undone)) {
+          world.count("resent rows that lost to an undo");
+        }
+        row.revise(commit, row.revisionAt(replace.cut));
+      } else if (since.isEmpty()) {
+        row.revise(commit, Row.REMOVED);
+      } else {
+        world.count("spares that an undo brought back");
+        row.reviseToOneOf(commit, since);
+      }
+    }
+  }
+
+  boolean allSealed() {
+    return copies.stream().noneMatch(copy -> copy.sealedAt == Row.NEVER);
+  }
+
+  boolean confirms(int source, long seq, WriterApi.Appended ack) {
+    List<Copy> batch = sentBy(source, seq, seq + 1);
+    Long lost = batch.stream().filter(copy -> copy.lost).count();
+    return batch.getFirst().sealedAt <= ack.commit() && lost.equals(ack.repeated());
+  }
+
+  /** A lock's positions must part the rows that were sealed by then from all others. */
+  void checkPositions(long lock, IntToLongFunction nextOfSource) {
+    for (Copy copy : copies) {
+      if (copy.source < Row.FIRST_LOAD
+          && (copy.position < nextOfSource.applyAsLong(copy.source)) != (copy.sealedAt < lock)) {
+        world.broken(
+            Promise.ACKNOWLEDGED_ROWS_ARE_KEPT,
+            "The positions of lock " + lock + " misplace " + copy.row);
+      }
+    }
+  }
+}
