@@ -140,7 +140,8 @@ public final class IdentitySearch {
     Block block = segment.raw();
     boolean local = true;
     for (int column : columns) {
-      local &= block.wantDictionary(column, pages) & block.wantZones(column, pages);
+      local &= block.wantDictionary(column, pages);
+      local &= block.wantZones(column, pages);
     }
     if (local) {
       forEachKey(segment, cellRange, (from, to) -> want(block, from, to, pages));

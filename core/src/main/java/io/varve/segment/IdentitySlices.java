@@ -122,7 +122,7 @@ public final class IdentitySlices {
               times[i] % MILLIS_A_SECOND == 0
                   ? all.hashFrom(Identities.TIME, first + i)
                   : HashCommon.mix(times[i]);
-          if ((hash >>> Integer.SIZE) * slice.shares >>> Integer.SIZE == slice.share) {
+          if (Math.unsignedMultiplyHigh(hash, slice.shares) == slice.share) {
             numbers.add(first + i);
           }
         }

@@ -45,7 +45,8 @@ final class AnswerChecks {
     Question put = asked.question;
     // A unique table has no live rows to show.
     question =
-        new Question(put.kind(), put.range(), put.key(), put.live() && ledger.repeats == null);
+        new Question(
+            put.kind(), put.range(), put.key(), put.source(), put.live() && ledger.repeats == null);
     commit = answer.commit();
     audit = ledger.audit(commit, this::describe);
   }

@@ -48,7 +48,9 @@ final class LeftOut {
       if (input.path() != null && !column.has("path")) {
         lost.add("the 'path' %s of %s".formatted(input.path(), name));
       }
-      if (input.required() && !current.isInIdentity(index) && !column.has("required")) {
+      if (input.required()
+          && !current.isInIdentity(current.indexOf(name))
+          && !column.has("required")) {
         lost.add("'required' of " + name);
       }
     }

@@ -57,7 +57,7 @@ public record Identities(Block block, int[] columns) {
         at = (at + 1) & (table.length - 1);
       }
       if (table[at] == 0) {
-        table[at] = hash >>> Integer.SIZE << Integer.SIZE | (row + 1);
+        table[at] = (hash >>> Integer.SIZE << Integer.SIZE) | (row + 1);
       } else {
         repeats.set(row);
       }
