@@ -1,5 +1,14 @@
 package io.varve.meta;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
+import java.util.HashMap;
+import io.varve.base.VarveException;
+import io.varve.base.ErrorCode;
+import io.varve.cluster.api.WriterApi;
+import io.varve.timeline.Node;
+import io.varve.rpc.Rpc;
+import io.varve.rpc.Empty;
 import io.varve.base.Loop;
 import io.varve.cluster.metadata.CommandSink;
 import io.varve.timeline.TableView;
@@ -22,22 +31,37 @@ public final class CutKeeper {
   /** The least time between commands. Each is an epoch, of which every store makes an image. */
   static final Duration PERIOD = Duration.ofMillis(150);
 
+  private static final Duration PING_WAIT = Duration.ofSeconds(1);
+
   /** What the leader knows of a writer. */
   public enum Contact {
     HEARD,
+    /** It has missed one heartbeat. */
+    LATE,
     SILENT,
     /** The leader has only just begun to listen. */
-    UNKNOWN
+    UNKNOWN;
+
+    /** A writer is silent in the last quarter of its lease, when it has missed two heartbeats. */
+    public static Contact after(long silenceNanos, long leaseNanos) {
+      if (silenceNanos > leaseNanos * 3 / 4) {
+        return SILENT;
+      }
+      return silenceNanos > leaseNanos * 3 / 8 ? LATE : HEARD;
+    }
   }
 
   private final Loop loop;
+  private final Rpc rpc;
   private final CommandSink log;
   private final Map<Long, CutReport> reports = new TreeMap<>();
   private final Map<Long, Contact> contacts = new TreeMap<>();
+  private Map<Long, CompletableFuture<?>> pings = Map.of();
   private long loggedAtNanos;
   private boolean due;
 
-  public CutKeeper(Loop loop, CommandSink log) {
+  public CutKeeper(Loop loop, Rpc rpc, CommandSink log) {
+    this.rpc = rpc;
     this.loop = loop;
     this.log = log;
     loggedAtNanos = loop.nanos() - PERIOD.toNanos();
@@ -53,10 +77,16 @@ public final class CutKeeper {
    * idle, so its silence keeps no row from queries.
    */
   public synchronized void watch(CatalogImage catalog, LongFunction<Contact> contactWithSession) {
+    Map<Long, CompletableFuture<?>> earlier = pings;
+    pings = new HashMap<>();
     for (TableView table : catalog.timeline().tables()) {
       for (Task task : table.tasks()) {
         TaskCut cut = table.cut(task.id());
         Contact contact = contactWithSession.apply(task.session());
+        Node writer = contact == Contact.LATE ? catalog.timeline().node(task.session()) : null;
+        if (writer != null && catalog.hasPendingOrigins(task.id()) && isGone(writer, earlier)) {
+          contact = Contact.SILENT;
+        }
         boolean changed =
             (cut != null && cut.silent())
                 ? contact == Contact.HEARD
@@ -69,6 +99,13 @@ public final class CutKeeper {
         }
       }
     }
+  }
+
+  /** A writer that is only slow still takes connections, so it keeps the rest of its time. */
+  private boolean isGone(Node writer, Map<Long, CompletableFuture<?>> earlier) {
+    CompletableFuture<?> ping =
+        pings.computeIfAbsent(writer.session(), session -> Objects.requireNonNullElseGet(earlier.get(session), () -> rpc.call(writer.rpc(), WriterApi.PING, Empty.INSTANCE, PING_WAIT)));
+    return ping.isCompletedExceptionally() && VarveException.of(ping.exceptionNow()).code() == ErrorCode.UNAVAILABLE;
   }
 
   private void logSoon() {

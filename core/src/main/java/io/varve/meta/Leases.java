@@ -46,13 +46,12 @@ final class Leases {
     inTouch.add(session);
   }
 
-  /** A session is silent in the last quarter of its lease, when it has missed two heartbeats. */
   synchronized Contact contactWith(long session, long nanos) {
     Long heard = heardNanos.get(session);
     if (heard == null || !inTouch.contains(session)) {
       return Contact.UNKNOWN;
     }
-    return nanos - heard > writerLease.toNanos() * 3 / 4 ? Contact.SILENT : Contact.HEARD;
+    return Contact.after(nanos - heard, writerLease.toNanos());
   }
 
   synchronized void noteProblem(long session, String problem) {

@@ -89,7 +89,7 @@ public final class MetaNode implements RoleNode {
             positive(config, "meta.backupsKept", 2),
             backing);
     Reaper reaper = new Reaper(new Leader(log, feed, proposer), node.objects(), reaping);
-    CutKeeper cuts = new CutKeeper(commands, proposer::submit);
+    CutKeeper cuts = new CutKeeper(commands, node.rpc(), proposer::submit);
     new MetaService(node, founding, log, feed, proposer, leases, cuts, reaper).serve();
     node.rpcServer().serve(MetaApi.BACKUP, _ -> backups.takeNow());
     measure(node.metrics(), feed, backups, reaper);

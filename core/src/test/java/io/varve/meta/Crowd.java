@@ -59,7 +59,7 @@ final class Crowd {
             leader.feed,
             leader.proposer,
             leases,
-            new CutKeeper(leader.loop, leader.proposer::submit),
+            new CutKeeper(leader.loop, new SilentRpc(), leader.proposer::submit),
             () -> 0,
             leader.loop)
         .start();

@@ -19,7 +19,7 @@ class CutKeeperTest {
   private final List<Command> logged = new ArrayList<>();
   private final CutKeeper keeper =
       new CutKeeper(
-          loop,
+          loop, new SilentRpc(),
           command -> {
             logged.add(command);
             return new CompletableFuture<>();
@@ -48,7 +48,8 @@ class CutKeeperTest {
     assertThat(leases.contactWith(7, later)).isEqualTo(Contact.UNKNOWN);
 
     leases.heard(7, 0);
-    assertThat(leases.contactWith(7, later / 2)).isEqualTo(Contact.HEARD);
+    assertThat(leases.contactWith(7, later / 3)).isEqualTo(Contact.HEARD);
+    assertThat(leases.contactWith(7, later / 2)).isEqualTo(Contact.LATE);
     assertThat(leases.contactWith(7, later)).isEqualTo(Contact.SILENT);
 
     leases.renewAll();

@@ -38,7 +38,7 @@ class TimekeeperTest {
             leader.feed,
             leader.proposer,
             leases,
-            new CutKeeper(leader.loop, leader.proposer::submit),
+            new CutKeeper(leader.loop, new SilentRpc(), leader.proposer::submit),
             () -> 0,
             leader.loop)
         .start();
@@ -163,7 +163,7 @@ class TimekeeperTest {
             leader.feed,
             leader.proposer,
             leases,
-            new CutKeeper(leader.loop, leader.proposer::submit),
+            new CutKeeper(leader.loop, new SilentRpc(), leader.proposer::submit),
             storage::millis,
             leader.loop)
         .start();

@@ -98,7 +98,7 @@ final class MetadataService {
     host.afterMillis(TICK_MILLIS, this::tick);
     CommandSink sink =
         command -> quorum() ? submit(command) : CompletableFuture.failedFuture(noQuorum());
-    cuts = new CutKeeper(host, sink);
+    cuts = new CutKeeper(host, host, sink);
     new Balancer(
             host,
             host,
@@ -262,7 +262,7 @@ final class MetadataService {
     if (heard == null) {
       return Contact.UNKNOWN;
     }
-    return world.now() - heard > WRITER_LEASE_NANOS * 3 / 4 ? Contact.SILENT : Contact.HEARD;
+    return Contact.after(world.now() - heard, WRITER_LEASE_NANOS);
   }
 
   private boolean silent(Node node) {

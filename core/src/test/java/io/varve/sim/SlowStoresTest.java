@@ -198,7 +198,6 @@ final class SlowStoresTest {
   }
 
   @Test
-  @KnownBug(id = "N760", failsWith = "the mark")
   void aDeadWriterMarksThemAsSoon() {
     script.owner().kill();
 
