@@ -1,9 +1,12 @@
-# N760: a dead writer marks answers later than it did (open)
+# N760: a dead writer marked answers later than it had
 
 **Found by** restoring a test whose limit had gone from 1.2 s to 2 s.
 
-**How it shows.** An answer is unmarked 1.2 s after a writer with live rows is killed. In the simulation the mark comes after about 1.4 s. The answer has every row that was ever shown, so it is only short of newer ones.
+**How it showed.** An answer was unmarked 1.2 s after a writer with live rows was killed. It had every row that was ever shown, so it was only short of newer ones.
 
-**Cause.** Stores used to notice that their polls failed. With [the cut in the log](../cut-in-the-log.md) only the leader marks a writer, once it has missed two heartbeats. That was chosen, and in return no query waits for the writer.
+**Cause.** Stores used to notice that their polls failed. With [the cut in the log](../cut-in-the-log.md) only the leader marks a writer, and it waited for two missed heartbeats.
+
+**Fix.** After one missed heartbeat the leader calls the writer, and marks it at once if the connection is refused. A shorter wait for all writers was the alternative,
+and would have marked answers for any pause of 0.6 s. A machine that vanishes refuses nothing, so it is still marked after 1.5 s.
 
 **Test.** `SlowStoresTest.aDeadWriterMarksThemAsSoon`.

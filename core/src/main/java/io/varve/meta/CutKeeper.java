@@ -1,16 +1,13 @@
 package io.varve.meta;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
-import java.util.HashMap;
-import io.varve.base.VarveException;
 import io.varve.base.ErrorCode;
-import io.varve.cluster.api.WriterApi;
-import io.varve.timeline.Node;
-import io.varve.rpc.Rpc;
-import io.varve.rpc.Empty;
 import io.varve.base.Loop;
+import io.varve.base.VarveException;
+import io.varve.cluster.api.WriterApi;
 import io.varve.cluster.metadata.CommandSink;
+import io.varve.rpc.Empty;
+import io.varve.rpc.Rpc;
+import io.varve.timeline.Node;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
 import io.varve.timeline.TaskCut;
@@ -18,9 +15,12 @@ import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command.AdvanceCuts;
 import io.varve.timeline.command.Command.CutReport;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 
 /**
@@ -104,8 +104,14 @@ public final class CutKeeper {
   /** A writer that is only slow still takes connections, so it keeps the rest of its time. */
   private boolean isGone(Node writer, Map<Long, CompletableFuture<?>> earlier) {
     CompletableFuture<?> ping =
-        pings.computeIfAbsent(writer.session(), session -> Objects.requireNonNullElseGet(earlier.get(session), () -> rpc.call(writer.rpc(), WriterApi.PING, Empty.INSTANCE, PING_WAIT)));
-    return ping.isCompletedExceptionally() && VarveException.of(ping.exceptionNow()).code() == ErrorCode.UNAVAILABLE;
+        pings.computeIfAbsent(
+            writer.session(),
+            session ->
+                Objects.requireNonNullElseGet(
+                    earlier.get(session),
+                    () -> rpc.call(writer.rpc(), WriterApi.PING, Empty.INSTANCE, PING_WAIT)));
+    return ping.isCompletedExceptionally()
+        && VarveException.of(ping.exceptionNow()).code() == ErrorCode.UNAVAILABLE;
   }
 
   private void logSoon() {

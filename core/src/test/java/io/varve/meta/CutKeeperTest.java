@@ -19,7 +19,8 @@ class CutKeeperTest {
   private final List<Command> logged = new ArrayList<>();
   private final CutKeeper keeper =
       new CutKeeper(
-          loop, new SilentRpc(),
+          loop,
+          new SilentRpc(),
           command -> {
             logged.add(command);
             return new CompletableFuture<>();

@@ -8,7 +8,8 @@ import java.util.concurrent.CompletableFuture;
 /** Nobody answers its calls. */
 final class SilentRpc implements Rpc {
   @Override
-  public <Q, R> CompletableFuture<R> call(String address, Method<Q, R> method, Q request, Duration timeout) {
+  public <Q, R> CompletableFuture<R> call(
+      String address, Method<Q, R> method, Q request, Duration timeout) {
     return new CompletableFuture<>();
   }
 }

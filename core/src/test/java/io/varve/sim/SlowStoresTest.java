@@ -11,7 +11,6 @@ import io.varve.base.VarveException;
 import io.varve.cluster.api.LiveApi;
 import io.varve.cluster.api.ScanReply;
 import io.varve.cluster.api.StoreApi;
-import io.varve.known.KnownBug;
 import io.varve.query.exec.ScanStats;
 import io.varve.router.scatter.Answer;
 import io.varve.timeline.command.Command;
