@@ -53,7 +53,7 @@ final class RowAssembler {
   private final List<String> fieldNames;
   private final FieldPaths paths;
   private final MisspelledKeys recordKeys = MisspelledKeys.ofRecords();
-  private int[] required;
+  private final int[] required;
   private final ColumnType[] types;
   private final @Nullable Decimal[] decimals;
   private final @Nullable Nested[] nested;
@@ -130,10 +130,6 @@ final class RowAssembler {
   /** Each row gets these where it has no value of its own. */
   void setPartitions(List<Partitions.Value> values) {
     partitions = values;
-  }
-
-  void require(IntStream more) {
-    required = IntStream.concat(IntStream.of(required), more).toArray();
   }
 
   private void putPartitions() {

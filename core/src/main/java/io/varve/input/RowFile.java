@@ -72,14 +72,10 @@ public final class RowFile {
   /**
    * Some bytes of a file. A Parquet file's row groups belong to the part in which they start, and
    * all of any other file to its first part.
-   *
-   * @param required the columns in which a null makes a bad row, beside those that the table
-   *     requires
    */
-  public record Part(
-      ByteSource file, long from, long to, Partitions partitions, List<String> required) {
+  public record Part(ByteSource file, long from, long to, Partitions partitions) {
     public Part(ByteSource file, Partitions partitions) {
-      this(file, 0, file.size(), partitions, List.of());
+      this(file, 0, file.size(), partitions);
     }
   }
 
@@ -168,7 +164,7 @@ public final class RowFile {
           try {
             RowAssembler row = new RowAssembler(table, window, rows);
             row.setPartitions(partitions);
-            row.require(part.required().stream().mapToInt(table::indexOf));
+
             decoder.decode(row);
             return new Rows(row.finish(), row.namedColumns());
           } catch (IOException | VarveException e) {
@@ -236,7 +232,7 @@ public final class RowFile {
     try {
       Files.copy(bytes, copy, StandardCopyOption.REPLACE_EXISTING);
       try (LocalFile plain = LocalFile.open(copy)) {
-        readParquet(new Part(plain, 0, plain.size(), part.partitions(), part.required()));
+        readParquet(new Part(plain, 0, plain.size(), part.partitions()));
       }
     } finally {
       Files.delete(copy);

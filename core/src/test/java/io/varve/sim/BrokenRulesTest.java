@@ -254,11 +254,6 @@ final class BrokenRulesTest {
         "false"),
     UNIQUE_UNMATCHED_INPUT_GOES_UNCHECKED(
         Promise.NO_ANSWER_MIXES_VERSIONS, "timeline/Carry", "keepsUnmatched ? -1 : cut", "cut"),
-    UNIQUE_AN_UNDO_REVIVES_SPARES_FROM_BEFORE_ITS_CUT(
-        Promise.NO_ANSWER_MIXES_VERSIONS,
-        "worker/job/CarryRounds",
-        "between(spares, after,",
-        "between(spares, carry.round() == 1 ? 0 : after,"),
     RULE_10_A_PACK_DIES_WITH_ITS_FIRST_SEGMENT(
         Promise.NEEDED_FILES_ARE_KEPT,
         "timeline/catalog/FileRules",

@@ -108,6 +108,18 @@ class UniqueTablesTest {
   }
 
   @Test
+  void anUndoBringsBackNoRepeatOfAnEventThatWasDeletedBefore() {
+    push(0, rows(0, 3, 1)).orThrow();
+    String update = "UPDATE " + name + " SET spend = spend + 1 WHERE id = 'e0'";
+    succeed(task(update));
+    assertThat(repeated(push(1, rows(0, 3, 100)))).isEqualTo(3);
+    succeed(task("DELETE FROM " + name + " WHERE id = 'e1'"));
+
+    succeed(post(table + "/undo", "'commit': " + succeed(task(update)).path("commit")));
+    assertThat(totals()).containsExactly(2L, 3L);
+  }
+
+  @Test
   void unmatchedRowsStay() throws IOException {
     push(0, rows(0, 10, 1)).orThrow();
     String lock = lock(", 'keep': 'unmatched'");

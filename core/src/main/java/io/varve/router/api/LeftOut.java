@@ -48,9 +48,7 @@ final class LeftOut {
       if (input.path() != null && !column.has("path")) {
         lost.add("the 'path' %s of %s".formatted(input.path(), name));
       }
-      if (input.required()
-          && !current.isInIdentity(current.indexOf(name))
-          && !column.has("required")) {
+      if (input.required() && !column.has("required")) {
         lost.add("'required' of " + name);
       }
     }

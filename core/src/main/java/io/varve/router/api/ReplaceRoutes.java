@@ -20,6 +20,7 @@ import io.varve.timeline.command.Outcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +72,9 @@ record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread) {
     CompletableFuture<Long> flushed =
         asked.exportedAt() == null
             ? flush(table, interval)
-                .thenCompose(flush -> catchUp(table, asked.caughtUp()).thenApply(_ -> flush))
+                .thenCompose(flush ->
+                    catchUp(table, Objects.requireNonNullElse(asked.caughtUp(), !keepsUnmatched))
+                        .thenApply(_ -> flush))
             : completedFuture(0L);
     return flushed
         .thenApply(flush ->
@@ -89,10 +92,11 @@ record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread) {
 
   /**
    * Records that a stream reads after the lock are carried, so rows from another source would count
-   * twice. Only a client that cuts its source at the lock's positions can do without the wait.
+   * twice. Only a client that cuts its source at the lock's positions, or that keeps unmatched
+   * rows, can do without the wait.
    */
-  private CompletableFuture<?> catchUp(String table, @Nullable Boolean asked) {
-    if (Boolean.FALSE.equals(asked)) {
+  private CompletableFuture<?> catchUp(String table, boolean wanted) {
+    if (!wanted) {
       return completedFuture(true);
     }
     return catalog

@@ -75,9 +75,9 @@ final class Definitions {
     }
     for (int index : schema.identityColumns()) {
       Column column = schema.columns().get(index);
-      if (column.type() == ColumnType.DOUBLE) {
+      if (column.type() == ColumnType.DOUBLE || column.nested() != null) {
         throw Refusal.invalid(
-            "Column %s is a double, whose rounding could hide a repeat. A unique table's clusterBy and unique columns need another type"
+            "Column %s is part of a unique table's identity, so it cannot be a double, JSON or an array"
                 .formatted(column.name()));
       }
     }

@@ -43,6 +43,8 @@ final class CarrySifter {
   private static final int SLICES_AN_OUTPUT = 4;
   private static final Duration PROBE_AGAIN_AFTER = Duration.ofMillis(500);
 
+  private static final Duration PATIENCE = Duration.ofSeconds(4);
+
   private record Judged(Entry entry, Sieve.Verdict verdict) {}
 
   private final WorkerContext context;
@@ -216,7 +218,7 @@ final class CarrySifter {
     Executor later =
         task -> context.loop().schedule(PROBE_AGAIN_AFTER, () -> pool.executor().execute(task));
     return prober
-        .find(table, identities, files)
+        .find(table, identities, files, PATIENCE)
         .exceptionallyCompose(failure ->
             WorkerContext.isPassing(VarveException.of(failure).code())
                 ? CompletableFuture.completedFuture(true)

@@ -133,7 +133,7 @@ public final class FileReader {
         LakeFile file = new LakeFile(folder, version);
         Partitions partitions = Partitions.in(folder.pathOf(version.name()));
         survey.add(FileSurvey.Findings.none(file.name()));
-        var part = new RowFile.Part(file, range.from(), range.to(), partitions, List.of());
+        var part = new RowFile.Part(file, range.from(), range.to(), partitions);
         RowFile.slice(part, schema, window, this, (slice, _) -> add(file.name(), slice.get()));
       }
       stage();

@@ -16,6 +16,7 @@ import io.varve.timeline.Width;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,9 +29,6 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class Prober {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
-
-  /** After this long another store is asked too, and the first answer counts. */
-  private static final Duration SLOW = Duration.ofSeconds(1);
 
   private static final Duration SUSPECT_FOR = Duration.ofSeconds(5);
 
@@ -49,31 +47,36 @@ public final class Prober {
     timeline = next;
   }
 
-  /** Fails unless every file was searched. It prepares the requests on this thread. */
+  /**
+   * Fails unless every file was searched. It prepares the requests on this thread.
+   *
+   * @param patience after this long another store is asked too, and the first answer counts
+   */
   public CompletableFuture<Probe.Found> find(
-      TableView table, RowBatch identities, List<Entry> entries) {
+      TableView table, RowBatch identities, List<Entry> entries, Duration patience) {
     if (identities.rows() == 0 || entries.isEmpty()) {
       return CompletableFuture.completedFuture(Probe.Found.nothing());
     }
     List<StoredSegment> files = entries.stream().map(Entry::stored).toList();
     var probe = new Probe(table.schema().identityColumns(), identities, files);
-    return deal(probe, table.width(), StoreApi.stores(timeline));
+    return deal(probe, table.width(), StoreApi.stores(timeline), patience);
   }
 
-  private CompletableFuture<Probe.Found> deal(Probe probe, Width width, List<Node> stores) {
+  private CompletableFuture<Probe.Found> deal(
+      Probe probe, Width width, List<Node> stores, Duration patience) {
     if (stores.isEmpty()) {
       return CompletableFuture.failedFuture(
           new VarveException(ErrorCode.UNAVAILABLE, "No store is running"));
     }
-    List<Node> trusted =
-        stores.stream().filter(each -> !suspects.contains(each.session())).toList();
-    List<Node> inTurn = new ArrayList<>(trusted.isEmpty() ? stores : trusted);
+    Set<Long> passedOver = Set.copyOf(suspects);
+    List<Node> inTurn = new ArrayList<>(stores);
     Collections.rotate(inTurn, turns.incrementAndGet());
+    inTurn.sort(Comparator.comparing(store -> passedOver.contains(store.session())));
     CompletableFuture<Probe.Found> all = CompletableFuture.completedFuture(Probe.Found.nothing());
     for (ProbeShare share : ProbeShare.deal(probe, timeline, width, inTurn)) {
       List<Node> others = stores.stream().filter(store -> !store.equals(share.store())).toList();
       Call call = new Call(share.of(probe), share.store(), width, others);
-      all = all.thenCombine(call.start().thenApply(share::widen), Probe.Found::and);
+      all = all.thenCombine(call.start(patience).thenApply(share::widen), Probe.Found::and);
     }
     return all;
   }
@@ -85,6 +88,7 @@ public final class Prober {
     private final Width width;
     private final List<Node> others;
     private final CompletableFuture<Probe.Found> result = new CompletableFuture<>();
+    private Duration patience = TIMEOUT;
     private int running = 1;
     private boolean passedOn;
 
@@ -95,9 +99,10 @@ public final class Prober {
       this.others = others;
     }
 
-    CompletableFuture<Probe.Found> start() {
+    CompletableFuture<Probe.Found> start(Duration wait) {
+      patience = wait;
       loop.await(rpc.call(store.rpc(), Probe.METHOD, probe, TIMEOUT), result::complete, this::fail);
-      loop.schedule(SLOW, this::passOn);
+      loop.schedule(patience, this::passOn);
       return result;
     }
 
@@ -110,7 +115,9 @@ public final class Prober {
       if (suspects.add(store.session())) {
         loop.schedule(SUSPECT_FOR, () -> suspects.remove(store.session()));
       }
-      loop.await(deal(probe, width, others), result::complete, this::fail);
+      // Further stores would have to fetch the files, so they are asked ever more rarely.
+      loop.await(
+          deal(probe, width, others, patience.multipliedBy(4)), result::complete, this::fail);
     }
 
     private void fail(VarveException failure) {

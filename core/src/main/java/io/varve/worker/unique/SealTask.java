@@ -1,5 +1,6 @@
 package io.varve.worker.unique;
 
+import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.Probe;
 import io.varve.schema.Slots;
@@ -19,6 +20,7 @@ import io.varve.worker.env.WorkerPool;
 import io.varve.worker.rewrite.InputSplit;
 import io.varve.worker.rewrite.Inputs;
 import io.varve.worker.rewrite.Passes;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,9 @@ final class SealTask {
 
   /** Slices are small, so that a second's rows are spread over several threads and stores. */
   private static final int SLICES_AN_OUTPUT = 16;
+
+  /** A store that is this slow would soon make rows late. */
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   private final WorkerContext context;
   private final WorkerPool pool;
@@ -100,7 +105,7 @@ final class SealTask {
   private CompletableFuture<Outcome> seal(Inputs fetched) {
     for (Entry input : inputs) {
       VarveException damage = fetched.damageOf(input);
-      if (damage != null) {
+      if (damage != null && isGone(damage)) {
         LOG.error(
             "Table {} takes back rows that it had not sealed. {}",
             table.name(),
@@ -114,11 +119,18 @@ final class SealTask {
     return new Sieve(context, pool, schema, sliceRows)
         .sift(
             inputs.stream().map(fetched::get).toList(),
-            identities -> prober.find(table, identities, visible).thenApply(Probe.Found::rows))
+            identities ->
+                prober.find(table, identities, visible, PATIENCE).thenApply(Probe.Found::rows))
         .thenComposeAsync(
             verdicts ->
                 write(verdicts).thenComposeAsync(rows -> commit(verdicts, rows), context.loop()),
             pool.executor());
+  }
+
+  /** Storage that only refuses a read may still have the file. */
+  private static boolean isGone(VarveException damage) {
+    return damage.getCause() instanceof VarveException cause
+        && (cause.code() == ErrorCode.NOT_FOUND || cause.code() == ErrorCode.DAMAGED);
   }
 
   /** An object with a repeat in it is not kept, since an erasure could not find that copy. */
