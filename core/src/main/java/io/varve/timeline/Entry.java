@@ -75,7 +75,7 @@ public record Entry(
   public boolean fresh() {
     return source == Source.STREAM
         || ((source == Source.PUSH || source == Source.SEAL)
-            && stored().summary().rows() <= MAX_FRESH_ROWS);
+            && !BulkPushes.isBulk(stored().summary().rows(), stored().summary().slots()));
   }
 
   /** A new origin in this one's place among the commits, and in its run. No writer knows of it. */

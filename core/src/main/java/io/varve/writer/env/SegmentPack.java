@@ -67,7 +67,7 @@ public final class SegmentPack {
 
   /** The groups for a push. A table that may have to widen is divided before it must be. */
   public static int groupsFor(TableView table, Timeline timeline) {
-    return timeline.placement().size() < MIN_STORES_FOR_GROUPS
+    return (timeline.placement().size() < MIN_STORES_FOR_GROUPS || table.schema().hasIdentity())
         ? 1
         : Math.max(MIN_GROUPS, table.width().stored());
   }

@@ -19,6 +19,7 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Outcome;
 import io.varve.writer.env.Receipts;
+import io.varve.writer.env.SegmentPack;
 import io.varve.writer.env.WriterEnv;
 import io.varve.writer.stream.TaskMeters;
 import java.time.Duration;
@@ -201,7 +202,11 @@ public final class Appender {
             window -> {
               undecoded.remove();
               ParsedBatch batch =
-                  new BatchIntake(table.schema(), share, memory.capacity())
+                  new BatchIntake(
+                          table.schema(),
+                          SegmentPack.groupsFor(table, timeline),
+                          share,
+                          memory.capacity())
                       .read(append, timeline.commit(), window);
               if (!batch.scattered(scatteredBuckets) || table.schema().hasIdentity()) {
                 return commitAlone(batch, table, share);
@@ -236,7 +241,7 @@ public final class Appender {
 
   private static PushQueue.Encoded encode(ParsedBatch batch, MemoryBudget.Share share) {
     List<EncodedSegment> segments = new ArrayList<>(batch.encoded());
-    segments.addAll(BatchIntake.encode(batch.schema(), batch.bucketed(), share));
+    segments.addAll(BatchIntake.encode(batch.schema(), batch.bucketed(), batch.groups(), share));
     return new PushQueue.Encoded(
         batch.producer(),
         batch.seq(),

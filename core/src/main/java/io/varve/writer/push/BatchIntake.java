@@ -31,14 +31,17 @@ final class BatchIntake {
 
   private final TableSchema schema;
   private final MemoryBudget.Share share;
+  private final int groups;
   private final long capacity;
   private final List<RowBatch> pieces = new ArrayList<>();
   private final List<EncodedSegment> encoded = new ArrayList<>();
   private final LongSet buckets = new LongOpenHashSet();
   private long chargedForPieces;
 
-  BatchIntake(TableSchema schema, MemoryBudget.Share share, long capacity) {
+  /** A bucket with many rows is divided between up to so many {@code groups} of slots. */
+  BatchIntake(TableSchema schema, int groups, MemoryBudget.Share share, long capacity) {
     this.schema = schema;
+    this.groups = groups;
     this.share = share;
     this.capacity = capacity;
   }
@@ -60,22 +63,24 @@ final class BatchIntake {
         batch.filtered(),
         commit,
         schema,
+        groups,
         encoded,
         bucketed());
   }
 
   /** Leaves the share charged for the rows and their segments. */
   static List<EncodedSegment> encode(
-      TableSchema schema, BucketedRows rows, MemoryBudget.Share share) {
+      TableSchema schema, BucketedRows rows, int groups, MemoryBudget.Share share) {
     // What was charged for the second copy of the rows goes to their segments first.
     long kept = share.held() - rows.rows().heapBytes();
-    return SegmentPack.encode(schema, rows, HeapBudget.asking(peak -> share.growTo(kept + peak)));
+    return SegmentPack.encode(
+        schema, rows, groups, HeapBudget.asking(peak -> share.growTo(kept + peak)));
   }
 
   private void take(RowBatch piece) {
     if (chargedForPieces > capacity - share.held()) {
       long others = share.held() - chargedForPieces;
-      List<EncodedSegment> segments = encode(schema, bucketed(), share);
+      List<EncodedSegment> segments = encode(schema, bucketed(), groups, share);
       encoded.addAll(segments);
       share.shrinkTo(others + SegmentPack.heldBytes(segments));
       chargedForPieces = 0;

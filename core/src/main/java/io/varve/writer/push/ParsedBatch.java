@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A pushed batch's rows.
  *
+ * @param groups the most segments for one bucket
  * @param encoded the first of them, if all did not fit in memory at once
  * @param bucketed the others
  */
@@ -22,6 +23,7 @@ record ParsedBatch(
     long filtered,
     long readAt,
     TableSchema schema,
+    int groups,
     List<EncodedSegment> encoded,
     BucketedRows bucketed) {
 
