@@ -1,5 +1,8 @@
 package io.varve.query.exec.read;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.LongPredicate;
+import java.util.Arrays;
 import io.varve.query.exec.kernel.Bindings;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
@@ -22,31 +25,52 @@ final class NumberFilter extends ValueFilter {
   /** The filter that passes what all the terms pass. */
   static NumberFilter of(int column, List<Expr> terms, Bindings bindings) {
     Span span = Span.ALL;
-    LongSortedSet allowed = null;
+    long[] allowed = null;
     for (Expr term : terms) {
       if (term instanceof Expr.Compare compare) {
         Value bound = bindings.valueOf(compare.right());
         span = bound.missing() ? Span.NONE : span.intersect(Span.of(compare.op(), bound.bits()));
       } else {
-        LongSortedSet listed = new LongAVLTreeSet();
-        for (Value candidate : candidates(term, bindings)) {
-          if (allowed == null || allowed.contains(candidate.bits())) {
-            listed.add(candidate.bits());
-          }
-        }
-        allowed = listed;
-      }
+        long[] listed = distinct(candidates(term, bindings));
+allowed = allowed == null ? listed : keep(allowed, value -> Arrays.binarySearch(listed, value) >= 0);
+}
     }
     NumberFilter filter = new NumberFilter(column, span);
     if (allowed != null) {
       filter.setMembers(
-          allowed.longStream().filter(v -> filter.low <= v && v <= filter.high).toArray());
+          keep(allowed, value -> filter.low <= value && value <= filter.high));
     }
     return filter;
   }
 
-  @Override
-  Verdict bind(Block block) {
+  /** In ascending order. */
+private static long[] distinct(List<Value> values) {
+long[] all = new long[values.size()];
+Arrays.setAll(all, i -> values.get(i).bits());
+Arrays.sort(all);
+int count = 0;
+for (long value : all) {
+ if (count == 0 || all[count - 1] != value) {
+  all[count++] = value;
+ }
+}
+return Arrays.copyOf(all, count);
+}
+
+private static long[] keep(long[] values, LongPredicate wanted) {
+LongArrayList kept = new LongArrayList(values);
+kept.removeIf(wanted.negate());
+return kept.toLongArray();
+}
+
+@Override
+void keepTo(long wanted) {
+if (members != null) {
+setMembers(keep(members, value -> Slots.contains(wanted, Slots.of(value))));
+}
+}
+
+@Override Verdict bind(Block block) {
     return judge(block, block.min(column), block.max(column));
   }
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * kernels must still test it.
  */
 final class TextFilter extends ValueFilter {
-  private final String @Nullable [] texts;
+  private String @Nullable [] texts;
   private @Nullable Dictionary lookedUpIn;
   private @Nullable String least;
   private @Nullable String greatest;
@@ -135,7 +135,13 @@ final class TextFilter extends ValueFilter {
   }
 
   @Override
-  long slots() {
+void keepTo(long wanted) {
+if (texts != null) {
+texts = Arrays.stream(texts).filter(text -> Slots.contains(wanted, Slots.of(text))).toArray(String[]::new);
+}
+}
+
+@Override long slots() {
     if (texts == null) {
       return Slots.ALL;
     }

@@ -45,7 +45,10 @@ abstract class ValueFilter extends ColumnFilter {
   /** The slots of the values that can pass. */
   abstract long slots();
 
-  /** The {@link KeyCells cells} of the values that can pass, or null if it does not list those. */
+  /** From now on it passes only those of its listed values that lie in some slots. */
+abstract void keepTo(long wanted);
+
+/** The {@link KeyCells cells} of the values that can pass, or null if it does not list those. */
   abstract @Nullable BitSet cells();
 
   /** The stored values that pass, or none if they are a wide range. */
