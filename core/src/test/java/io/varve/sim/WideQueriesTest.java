@@ -1,5 +1,8 @@
 package io.varve.sim;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import io.varve.router.scatter.TableScan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.ErrorCode;
@@ -86,7 +89,18 @@ final class WideQueriesTest {
     assertThat(script.await(second).rows().get(2, 0)).isEqualTo(111);
   }
 
-  private static Question until(long end) {
+  @Test
+void aListOfKeysGoesToNoMoreStoresThanHaveItsSlotsBetweenThem() {
+ String keys = IntStream.rangeClosed(1, Table.KEYS).mapToObj(String::valueOf).collect(Collectors.joining(", "));
+ TableScan scan = Question.planOf("SELECT COUNT(*) FROM t WHERE k IN (" + keys + ")");
+
+ Answer answer = script.await(script.router(1).scatter.run(QueryOptions.within(RouterMember.TIMEOUT), _ -> scan));
+
+ assertThat(answer.rows().get(0, 0)).isEqualTo(script.cluster.ledger.rows().stream().filter(row -> row.key != Row.NO_KEY).count());
+ assertThat(answer.nodes()).hasSizeLessThan(4);
+}
+
+private static Question until(long end) {
     return new Question(Question.Kind.TOTALS, new Interval(0, end), Question.ANY_KEY, true);
   }
 
