@@ -78,10 +78,10 @@ record Question(Kind kind, Interval range, int key, int source, boolean live) {
             + (key == ANY_KEY ? "" : " AND k = " + key)
             + (source == ANY_SOURCE ? "" : " AND src = " + source)
             + kind.tail;
-return planOf(sql);
-}
+    return planOf(sql);
+  }
 
-static TableScan planOf(String sql) {
+  static TableScan planOf(String sql) {
     PlannedQuery planned =
         PLANNER.plan(
             Lexed.of(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0)),

@@ -1,8 +1,5 @@
 package io.varve.sim;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import io.varve.router.scatter.TableScan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.ErrorCode;
@@ -10,8 +7,11 @@ import io.varve.base.Interval;
 import io.varve.cluster.api.StoreApi;
 import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.QueryOptions;
+import io.varve.router.scatter.TableScan;
 import io.varve.timeline.command.Command;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Whom a router asks, when a query does not name the table's key. */
@@ -90,17 +90,24 @@ final class WideQueriesTest {
   }
 
   @Test
-void aListOfKeysGoesToNoMoreStoresThanHaveItsSlotsBetweenThem() {
- String keys = IntStream.rangeClosed(1, Table.KEYS).mapToObj(String::valueOf).collect(Collectors.joining(", "));
- TableScan scan = Question.planOf("SELECT COUNT(*) FROM t WHERE k IN (" + keys + ")");
+  void aListOfKeysGoesToNoMoreStoresThanHaveItsSlotsBetweenThem() {
+    String keys =
+        IntStream.rangeClosed(1, Table.KEYS)
+            .mapToObj(String::valueOf)
+            .collect(Collectors.joining(", "));
+    TableScan scan = Question.planOf("SELECT COUNT(*) FROM t WHERE k IN (" + keys + ")");
 
- Answer answer = script.await(script.router(1).scatter.run(QueryOptions.within(RouterMember.TIMEOUT), _ -> scan));
+    Answer answer =
+        script.await(
+            script.router(1).scatter.run(QueryOptions.within(RouterMember.TIMEOUT), _ -> scan));
 
- assertThat(answer.rows().get(0, 0)).isEqualTo(script.cluster.ledger.rows().stream().filter(row -> row.key != Row.NO_KEY).count());
- assertThat(answer.nodes()).hasSizeLessThan(4);
-}
+    assertThat(answer.rows().get(0, 0))
+        .isEqualTo(
+            script.cluster.ledger.rows().stream().filter(row -> row.key != Row.NO_KEY).count());
+    assertThat(answer.nodes()).hasSizeLessThan(4);
+  }
 
-private static Question until(long end) {
+  private static Question until(long end) {
     return new Question(Question.Kind.TOTALS, new Interval(0, end), Question.ANY_KEY, true);
   }
 

@@ -1,9 +1,9 @@
 package io.varve.router.scatter;
 
-import io.varve.schema.Slots;
 import io.varve.router.scatter.StoreLink.Health;
 import io.varve.schema.ShardRange;
 import io.varve.schema.Shards;
+import io.varve.schema.Slots;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -106,8 +106,8 @@ record Routing(List<StoreLink> links, ScanPlan plan, Collection<StoreLink> avoid
   private @Nullable List<Leg> spread(long slots) {
     List<Leg> legs = new ArrayList<>();
     List<StoreLink> stragglers = stragglers();
-long rest = plan.slots() == Slots.ALL ? slots : coverWithFew(slots, stragglers, legs);
-for (long left = rest; left != 0; left &= left - 1) {
+    long rest = plan.slots() == Slots.ALL ? slots : coverWithFew(slots, stragglers, legs);
+    for (long left = rest; left != 0; left &= left - 1) {
       long slot = Long.lowestOneBit(left);
       Leg leg =
           best(
@@ -122,43 +122,46 @@ for (long left = rest; left != 0; left &= left - 1) {
   }
 
   /**
- * A leg with a few of a list's keys costs little more than an empty one. So the store that has most
- * of the slots takes them, and so on. It gives those that no near and good store has.
- */
-private long coverWithFew(long slots, List<StoreLink> stragglers, List<Leg> legs) {
- 
- List<StoreLink> good = new ArrayList<>(links);
- good.removeIf(link -> link.far || stragglers.contains(link) || avoided.contains(link));
- long[] ready = good.stream().mapToLong(this::readySlots).toArray();
- long left = slots;
- while (left != 0) {
-  int best = -1;
-  long bestRank = 0;
-  for (int i = 0; i < ready.length; i++) {
-   long rank = ((long) Long.bitCount(ready[i] & left) << Integer.SIZE) - good.get(i).rankFor(left);
-   if (rank > bestRank) {
-    best = i;
-    bestRank = rank;
-   }
-  }
-  if (best < 0) {
-   break;
-  }
-  legs.add(new Leg(good.get(best), ShardRange.whole(ready[best] & left)));
-  left &= ~ready[best];
- }
- return left;
-}
+   * A leg with a few of a list's keys costs little more than an empty one. So the store that has
+   * most of the slots takes them, and so on. It gives those that no near and good store has.
+   */
+  private long coverWithFew(long slots, List<StoreLink> stragglers, List<Leg> legs) {
 
-/** The whole slots for which a store has no {@link Leg#drawbacks}. */
-private long readySlots(StoreLink link) {
- var holding = link.status().holding();
- long slots = holding.at(plan.commit()).slotsOf(Shards.ALL_STRIPES) & holding.warm().slotsOf(Shards.ALL_STRIPES);
- return new Leg(link, ShardRange.whole(slots)).drawbacks(plan) == 0 ? slots : 0;
-}
+    List<StoreLink> good = new ArrayList<>(links);
+    good.removeIf(link -> link.far || stragglers.contains(link) || avoided.contains(link));
+    long[] ready = good.stream().mapToLong(this::readySlots).toArray();
+    long left = slots;
+    while (left != 0) {
+      int best = -1;
+      long bestRank = 0;
+      for (int i = 0; i < ready.length; i++) {
+        long rank =
+            ((long) Long.bitCount(ready[i] & left) << Integer.SIZE) - good.get(i).rankFor(left);
+        if (rank > bestRank) {
+          best = i;
+          bestRank = rank;
+        }
+      }
+      if (best < 0) {
+        break;
+      }
+      legs.add(new Leg(good.get(best), ShardRange.whole(ready[best] & left)));
+      left &= ~ready[best];
+    }
+    return left;
+  }
 
-/**
- * The stores that have far more {@link StoreLink#load} than the others. Passed over for as long
+  /** The whole slots for which a store has no {@link Leg#drawbacks}. */
+  private long readySlots(StoreLink link) {
+    var holding = link.status().holding();
+    long slots =
+        holding.at(plan.commit()).slotsOf(Shards.ALL_STRIPES)
+            & holding.warm().slotsOf(Shards.ALL_STRIPES);
+    return new Leg(link, ShardRange.whole(slots)).drawbacks(plan) == 0 ? slots : 0;
+  }
+
+  /**
+   * The stores that have far more {@link StoreLink#load} than the others. Passed over for as long
    * as that lasts, each gets as many wide queries as it can answer, and more as it warms up.
    */
   private List<StoreLink> stragglers() {

@@ -131,7 +131,13 @@ final class FileDeriver {
     List<Integer> sought = layout.need().sought();
     for (Rollup rollup : rows().projections()) {
       RollupShape shape = rollup.shape();
-      if ((shape.grainMillis() == wanted.grainMillis() || shape.grainMillis() == Grains.EXACT)
+      long grain = shape.grainMillis();
+      // A young file spans a minute or two, so a coarser grain would shrink nothing.
+      boolean alike =
+          wanted.grainMillis() % grain == 0
+              && rollup.minKeyRows() == 0
+              && (segment.maxTime() - segment.minTime()) / grain < MIN_SHRINK;
+      if ((grain == wanted.grainMillis() || grain == Grains.EXACT || alike)
           && shape.groupedBy().size() == wanted.groupedBy().size()
           && wanted.columns().stream().allMatch(shape::has)
           && (shape.slots() == wanted.slots() || shape.has(schema.keyColumn()))

@@ -160,7 +160,7 @@ final class Pieces {
 
   Pieces(Scan estimator, long slots, @Nullable Layout layout) {
     this.layout = layout;
-    boolean wide = Long.bitCount(slots) > 1 && (layout == null || !layout.keyed());
+    boolean wide = Long.bitCount(slots) > 1 && (layout == null || !layout.seeks());
     largeRows = wide ? LARGE_ROWS_IF_WIDE : LARGE_ROWS;
     this.estimator = estimator;
   }

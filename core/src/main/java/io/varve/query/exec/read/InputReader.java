@@ -95,12 +95,12 @@ public final class InputReader {
       all.add(cutoff);
     }
     ValueFilter keys = slots == Slots.ALL ? null : filterOf(keyColumn);
-if (keys != null) {
-// Other stores take the rest of a list, which then need not be looked up here.
-keys.keepTo(slots);
-}
-boolean restricted = ((keys == null ? Slots.ALL : keys.slots()) & ~slots) != 0;
-slotColumn = restricted ? keyColumn : -1;
+    if (keys != null) {
+      // Other stores take the rest of a list, which then need not be looked up here.
+      keys.keepTo(slots);
+    }
+    boolean restricted = ((keys == null ? Slots.ALL : keys.slots()) & ~slots) != 0;
+    slotColumn = restricted ? keyColumn : -1;
     this.slots = slots;
     slotFilter = restricted ? 1 << all.size() : 0;
     if (restricted) {

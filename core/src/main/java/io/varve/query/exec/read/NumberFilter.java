@@ -1,18 +1,16 @@
 package io.varve.query.exec.read;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.function.LongPredicate;
-import java.util.Arrays;
 import io.varve.query.exec.kernel.Bindings;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
 import io.varve.schema.Slots;
 import io.varve.segment.KeyCells;
 import io.varve.segment.column.Block;
-import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
-import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Comparisons and IN lists on a column of longs, timestamps or booleans. */
@@ -32,45 +30,48 @@ final class NumberFilter extends ValueFilter {
         span = bound.missing() ? Span.NONE : span.intersect(Span.of(compare.op(), bound.bits()));
       } else {
         long[] listed = distinct(candidates(term, bindings));
-allowed = allowed == null ? listed : keep(allowed, value -> Arrays.binarySearch(listed, value) >= 0);
-}
+        allowed =
+            allowed == null
+                ? listed
+                : keep(allowed, value -> Arrays.binarySearch(listed, value) >= 0);
+      }
     }
     NumberFilter filter = new NumberFilter(column, span);
     if (allowed != null) {
-      filter.setMembers(
-          keep(allowed, value -> filter.low <= value && value <= filter.high));
+      filter.setMembers(keep(allowed, value -> filter.low <= value && value <= filter.high));
     }
     return filter;
   }
 
   /** In ascending order. */
-private static long[] distinct(List<Value> values) {
-long[] all = new long[values.size()];
-Arrays.setAll(all, i -> values.get(i).bits());
-Arrays.sort(all);
-int count = 0;
-for (long value : all) {
- if (count == 0 || all[count - 1] != value) {
-  all[count++] = value;
- }
-}
-return Arrays.copyOf(all, count);
-}
+  private static long[] distinct(List<Value> values) {
+    long[] all = new long[values.size()];
+    Arrays.setAll(all, i -> values.get(i).bits());
+    Arrays.sort(all);
+    int count = 0;
+    for (long value : all) {
+      if (count == 0 || all[count - 1] != value) {
+        all[count++] = value;
+      }
+    }
+    return Arrays.copyOf(all, count);
+  }
 
-private static long[] keep(long[] values, LongPredicate wanted) {
-LongArrayList kept = new LongArrayList(values);
-kept.removeIf(wanted.negate());
-return kept.toLongArray();
-}
+  private static long[] keep(long[] values, LongPredicate wanted) {
+    LongArrayList kept = new LongArrayList(values);
+    kept.removeIf(wanted.negate());
+    return kept.toLongArray();
+  }
 
-@Override
-void keepTo(long wanted) {
-if (members != null) {
-setMembers(keep(members, value -> Slots.contains(wanted, Slots.of(value))));
-}
-}
+  @Override
+  void keepTo(long wanted) {
+    if (members != null) {
+      setMembers(keep(members, value -> Slots.contains(wanted, Slots.of(value))));
+    }
+  }
 
-@Override Verdict bind(Block block) {
+  @Override
+  Verdict bind(Block block) {
     return judge(block, block.min(column), block.max(column));
   }
 

@@ -135,13 +135,17 @@ final class TextFilter extends ValueFilter {
   }
 
   @Override
-void keepTo(long wanted) {
-if (texts != null) {
-texts = Arrays.stream(texts).filter(text -> Slots.contains(wanted, Slots.of(text))).toArray(String[]::new);
-}
-}
+  void keepTo(long wanted) {
+    if (texts != null) {
+      texts =
+          Arrays.stream(texts)
+              .filter(text -> Slots.contains(wanted, Slots.of(text)))
+              .toArray(String[]::new);
+    }
+  }
 
-@Override long slots() {
+  @Override
+  long slots() {
     if (texts == null) {
       return Slots.ALL;
     }

@@ -46,9 +46,9 @@ abstract class ValueFilter extends ColumnFilter {
   abstract long slots();
 
   /** From now on it passes only those of its listed values that lie in some slots. */
-abstract void keepTo(long wanted);
+  abstract void keepTo(long wanted);
 
-/** The {@link KeyCells cells} of the values that can pass, or null if it does not list those. */
+  /** The {@link KeyCells cells} of the values that can pass, or null if it does not list those. */
   abstract @Nullable BitSet cells();
 
   /** The stored values that pass, or none if they are a wide range. */
