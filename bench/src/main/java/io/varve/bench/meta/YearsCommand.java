@@ -46,7 +46,7 @@ public final class YearsCommand implements Callable<Integer> {
 
   @Option(
       names = "--drill",
-      description = "Make an empty object for each file, and time verify --quick and restore --to.")
+      description = "Make an empty object for each file, and time only verify --quick and restore --to.")
   boolean drill;
 
   @Option(names = "--in", description = "Where to make the run's folder, which a success deletes.")
@@ -63,24 +63,28 @@ public final class YearsCommand implements Callable<Integer> {
       cluster.start(cluster.names());
       MetaUser writer = cluster.connect(Role.WRITER);
       TableView table = writer.createTable();
-      Appends appends = appendsOf(writer);
-      appends.run(10 * RATE, Duration.ofSeconds(seconds)); // Warms the JVMs.
-      timeCommits("no history", appends);
-      Path objects = Files.createDirectories(dir.resolve("objects", ObjectKeys.PREFIX)).getParent();
-      LongHistory history = new LongHistory(writer, table.id(), drill ? objects : null);
-      double loading = secondsOf(() -> history.load(days));
-      System.out.printf("Loaded %d days in %.0f s: %s%n", days, loading, history);
-      double backup = secondsOf(cluster.admin()::backUp);
-      System.out.printf("A backup takes %.1f s%n", backup);
-      timeCommits(days + " days", appends);
-      restart(cluster, writer.meta().latest().join().commit());
       if (drill) {
+        Path objects = Files.createDirectories(dir.resolve("objects", ObjectKeys.PREFIX)).getParent();
+        load(cluster, new LongHistory(writer, table.id(), objects));
         timeCommand(dir, "verify", "--quick");
         timeCommand(dir, "restore", "--to=" + dir.resolve("copy"));
+      } else {
+        Appends appends = appendsOf(writer);
+        appends.run(10 * RATE, Duration.ofSeconds(seconds)); // Warms the JVMs.
+        timeCommits("no history", appends);
+        load(cluster, new LongHistory(writer, table.id(), null));
+        timeCommits(days + " days", appends);
+        restart(cluster, writer.meta().latest().join().commit());
       }
     }
     Processes.deleteTree(dir);
     return 0;
+  }
+
+  private void load(MetaCluster cluster, LongHistory history) {
+    double loading = secondsOf(() -> history.load(days));
+    System.out.printf("Loaded %d days in %.0f s: %s%n", days, loading, history);
+    System.out.printf("A backup takes %.1f s%n", secondsOf(cluster.admin()::backUp));
   }
 
   /** Each stream has one task, since a lone writer's would be combined. */
