@@ -8,6 +8,7 @@ day, and stay when a design is replaced. The [manual](../README.md#manual) descr
 - [The job, the target and the baseline](job-and-target.md)
 - [An upgrade copies nothing](upgrades.md)
 - [The catalog's state is immutable, and deltas are differences](catalog-state.md)
+- [400 days of entries, packed](four-hundred-days.md)
 - [Object storage witnesses the metadata log](witness.md)
 - [Stores whose work follows change](epochs.md)
 - [Admission: credits at the router, one fair queue at the store](admission.md)
