@@ -46,7 +46,8 @@ public final class YearsCommand implements Callable<Integer> {
 
   @Option(
       names = "--drill",
-      description = "Make an empty object for each file, and time only verify --quick and restore --to.")
+      description =
+          "Make an empty object for each file, and time only verify --quick and restore --to.")
   boolean drill;
 
   @Option(names = "--in", description = "Where to make the run's folder, which a success deletes.")
@@ -64,7 +65,8 @@ public final class YearsCommand implements Callable<Integer> {
       MetaUser writer = cluster.connect(Role.WRITER);
       TableView table = writer.createTable();
       if (drill) {
-        Path objects = Files.createDirectories(dir.resolve("objects", ObjectKeys.PREFIX)).getParent();
+        Path objects =
+            Files.createDirectories(dir.resolve("objects", ObjectKeys.PREFIX)).getParent();
         load(cluster, new LongHistory(writer, table.id(), objects));
         timeCommand(dir, "verify", "--quick");
         timeCommand(dir, "restore", "--to=" + dir.resolve("copy"));

@@ -58,15 +58,14 @@ final class EntryPlaces {
           long start = Objects.requireNonNullElse(after, before).start();
           Places places = buckets.computeIfAbsent(start, _ -> new Places());
           Bucket own = before == null && after != null ? addOthers(places, after) : after;
-          Bucket.compare(
-              before, own, entry -> remove(places, entry), entry -> add(places, entry));
+          Bucket.compare(before, own, entry -> remove(places, entry), entry -> add(places, entry));
           changed.add(start);
         });
   }
 
   /** Adds a new bucket's entries in other slots without unpacking them, and gives the rest. */
   private Bucket addOthers(Places places, Bucket bucket) {
-    Bucket own = bucket.inSlots(share.keyColumn(), share.slots());
+    Bucket own = share.partOf(bucket);
     places.entries += bucket.committed().size() - own.committed().size();
     places.coverageWithoutFiles += ScanReply.coverageOf(bucket) - ScanReply.coverageOf(own);
     return own;

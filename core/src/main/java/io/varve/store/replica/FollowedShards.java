@@ -4,6 +4,7 @@ import io.varve.schema.ShardRange;
 import io.varve.schema.Slots;
 import io.varve.segment.SegmentSummary;
 import io.varve.segment.column.RowBatch;
+import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.Stripes;
@@ -46,6 +47,11 @@ public record FollowedShards(int keyColumn, ShardRange range) {
 
   private long slotsOf(SegmentSummary summary) {
     return summary.keyColumn() == keyColumn ? summary.slots() : Slots.ALL;
+  }
+
+  /** A bucket with at least the entries that it overlaps, found without unpacking the others. */
+  Bucket partOf(Bucket bucket) {
+    return bucket.inSlots(keyColumn, slots());
   }
 
   /** A pending entry may get rows in any slot. */

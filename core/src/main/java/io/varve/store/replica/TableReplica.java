@@ -116,7 +116,7 @@ public final class TableReplica {
         (before, after) ->
             Bucket.compare(
                 before,
-                after,
+                before == null && after != null ? share.partOf(after) : after,
                 _ -> {},
                 entry -> {
                   if (entry.data() != null && share.overlaps(entry)) {
@@ -226,7 +226,7 @@ public final class TableReplica {
     List<HeldRollup> gained = rollups.follow(table.rollups());
     for (HeldRollup rollup : gained) {
       for (Bucket bucket : table.buckets(rollup.stored().span())) {
-        bucket.committedThrough(rollup.stored().cutOf(bucket.start())).stream()
+        share.partOf(bucket).committedThrough(rollup.stored().cutOf(bucket.start())).stream()
             .filter(Entry::appended)
             .forEach(entry -> places.spill(bucket.start(), entry));
       }
