@@ -1,5 +1,6 @@
 package io.varve.http;
 
+import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -110,6 +111,55 @@ final class HttpServerTest {
       assertThat(client.reply().body()).isEqualTo(i + " null");
       assertThat(client.reply().status()).isEqualTo(404);
     }
+  }
+
+  @Test
+  void aFloodOnManyNewConnectionsIsRefusedUnreadAfterOneRefusalEach() throws IOException {
+    routes.shedWith("/flood", () -> HttpResponse.text(429, "unread"));
+    routes.add(
+        "GET",
+        "/flood",
+        Access.OPEN,
+        _ -> {
+          LockSupport.parkNanos(2_000_000);
+          return CompletableFuture.completedFuture(HttpResponse.text(429, "read"));
+        });
+    Semaphore stalled = new Semaphore(0);
+    Semaphore allSent = new Semaphore(0);
+    routes.add(
+        "GET",
+        "/stall",
+        Access.OPEN,
+        _ -> {
+          stalled.release();
+          allSent.acquireUninterruptibly();
+          return CompletableFuture.completedFuture(HttpResponse.text(200, ""));
+        });
+    List<RawClient> crowd = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      crowd.add(new RawClient(server.port()));
+      assertThat(crowd.getLast().ask("GET /flood", "").body()).isEqualTo("read");
+    }
+
+    List<String> bodies = new ArrayList<>();
+    // A refusal is remembered for a second, which a pause of this process can outlast.
+    for (int round = 0; round < 3 && !bodies.contains("unread"); round++) {
+    client.head("GET /stall", 0);
+    stalled.acquireUninterruptibly();
+    for (RawClient each : crowd) {
+      each.head("GET /flood", 0);
+    }
+    allSent.release();
+    client.reply();
+    for (RawClient each : crowd) {
+      bodies.add(each.reply().body());
+    }
+    }
+
+    for (RawClient each : crowd) {
+      each.close();
+    }
+    assertThat(bodies).contains("read", "unread");
   }
 
   @Test
