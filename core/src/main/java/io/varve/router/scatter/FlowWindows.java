@@ -112,6 +112,11 @@ final class FlowWindows {
 
     boolean braked;
 
+    /** Whether each review looks at it. Any other fades when it is next used. */
+    boolean watched;
+
+    long fadedAtNanos;
+
     /** Places beyond its pace. It begins with the queue of a stall, which drains by itself. */
     double allowance;
 
@@ -138,10 +143,10 @@ final class FlowWindows {
     }
 
     /** A braked flow that comes in bursts would else get less of each than of the one before. */
-    void fade(long passedNanos, double kept, long nowNanos) {
-      add(0, nowNanos);
-      paced *=
-          braked ? Math.exp((double) Math.min(0, idleNanos - passedNanos) / MEMORY_NANOS) : kept;
+    void fade(long reviewNanos) {
+      long passed = reviewNanos - fadedAtNanos - (braked ? idleNanos : 0);
+      paced *= passed > 0 ? Math.exp((double) -passed / MEMORY_NANOS) : 1;
+      fadedAtNanos = reviewNanos;
       idleNanos = 0;
     }
 
@@ -230,10 +235,15 @@ final class FlowWindows {
 
   private final Int2ObjectOpenHashMap<Window> keys = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<Window> shapes = new Int2ObjectOpenHashMap<>();
+
+  /** Those that are braked or may be overfull. They are few, and a review holds up every query. */
+  private final List<Window> watched = new ArrayList<>();
+
   private final AtomicInteger inFlight = new AtomicInteger();
   private volatile boolean braking;
   private volatile int crowd;
   private long reviewedAtNanos;
+  private long sweptAtNanos;
   private int lateInARow;
   private int answersUntilWarm;
   private long warmAtNanos;
@@ -248,6 +258,7 @@ final class FlowWindows {
   FlowWindows(int crowd, long nowNanos) {
     this.crowd = crowd;
     reviewedAtNanos = nowNanos;
+    sweptAtNanos = nowNanos;
   }
 
   void setCrowd(int legs) {
@@ -305,6 +316,11 @@ final class FlowWindows {
       window.usual.noteBusy(nowNanos);
     }
     window.add(1, nowNanos);
+    if (!window.watched && window.inFlight > level.least) {
+      window.fade(reviewedAtNanos);
+      window.watched = true;
+      watched.add(window);
+    }
     // Beside prompt answers, the cause cannot be a store that has stalled.
     if (!window.braked && window.outrunsItsPace(nowNanos) && prompt(nowNanos)) {
       window.noteOverdue(nowNanos - STANDING_NANOS, nowNanos);
@@ -326,8 +342,8 @@ final class FlowWindows {
    */
   synchronized void scanned(Ticket leg, long reportedNanos, long nowNanos) {
     long ranNanos = Math.max(0, reportedNanos);
-    leg.key.noteAnswer(ranNanos, nowNanos);
-    leg.shape.noteAnswer(ranNanos, nowNanos);
+    noteAnswer(leg.key, ranNanos, nowNanos);
+    noteAnswer(leg.shape, ranNanos, nowNanos);
     long waited = nowNanos - leg.sentAtNanos - ranNanos;
     boolean prompt = waited <= Level.KEY.queueNanos;
     waitedShare += ((prompt ? 0 : 1) - waitedShare) / RECENT_ANSWERS;
@@ -336,6 +352,13 @@ final class FlowWindows {
         answersUntilWarm == WARM_AFTER_ANSWERS ? nowNanos + WARM_AFTER_NANOS : warmAtNanos;
     answersUntilWarm = nowNanos - warmAtNanos > 0 ? 0 : Math.max(0, answersUntilWarm - 1);
     leave(leg, waited, nowNanos);
+  }
+
+  private void noteAnswer(Window window, long ranNanos, long nowNanos) {
+    if (!window.watched) {
+      window.fade(reviewedAtNanos);
+    }
+    window.noteAnswer(ranNanos, nowNanos);
   }
 
   /** The store refused it or let it time out, which shows at once that a queue stands. */
@@ -379,26 +402,35 @@ final class FlowWindows {
     alarmed = false;
     routerBacklogged = false;
     reviewedAtNanos = nowNanos;
-    double kept = Math.exp((double) -passed / MEMORY_NANOS);
     List<Window> over = new ArrayList<>(0);
     boolean held = false;
-    for (var windows : List.of(keys, shapes)) {
-      for (var all = windows.values().iterator(); all.hasNext(); ) {
-        Window window = all.next();
-        window.fade(passed, kept, nowNanos);
-        window.braked &= !window.recovered(nowNanos);
-        held |= window.braked;
-        if (window.excess() > 0) {
-          over.add(window);
-        } else if (window.inFlight == 0 && !window.braked && window.usual.isForgotten(nowNanos)) {
-          all.remove();
-        }
+    for (Window window : watched) {
+      window.add(0, nowNanos);
+      window.fade(nowNanos);
+      window.braked &= !window.recovered(nowNanos);
+      window.watched = window.braked || window.inFlight > window.level.least;
+      held |= window.braked;
+      if (window.excess() > 0) {
+        over.add(window);
       }
     }
+    watched.removeIf(window -> !window.watched);
+    forgetIdleWindows(nowNanos);
     List<Window> causes =
         over.isEmpty() ? over : blame(over, window -> crowded || window.overdue(nowNanos));
     causes.forEach(window -> window.brake(nowNanos));
     braking = held || crowded || !causes.isEmpty();
+  }
+
+  private void forgetIdleWindows(long nowNanos) {
+    if (nowNanos - sweptAtNanos >= HOLD_NANOS) {
+      sweptAtNanos = nowNanos;
+      for (var windows : List.of(keys, shapes)) {
+        windows
+            .values()
+            .removeIf(it -> it.inFlight == 0 && !it.braked && it.usual.isForgotten(nowNanos));
+      }
+    }
   }
 
   /**

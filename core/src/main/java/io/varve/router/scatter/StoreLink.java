@@ -48,6 +48,7 @@ final class StoreLink {
   /** With fewer waiting, the store is only slow for a moment, and refusing would not help it. */
   private static final int CLOGGING_LEGS = 128;
 
+  private static final int WATCHES_A_SWEEP = 16;
   private static final int MAX_HANDICAP = 3;
   private static final int FAR_RANK = 1 << 30;
   private static final Duration STATUS_RETRY = Duration.ofMillis(100);
@@ -83,7 +84,7 @@ final class StoreLink {
 
     /** Each report has its query planned again, so they get rarer as the call ages. */
     void reportSilence(StoreLink store, long now) {
-      if (now - reportedAtNanos >= (now - sentAtNanos) / 4) {
+      if (!reply.isDone() && now - reportedAtNanos >= (now - sentAtNanos) / 4) {
         reportedAtNanos = now;
         onSilence.accept(store);
       }
@@ -109,6 +110,7 @@ final class StoreLink {
   private volatile long refusedAtNanos;
   private volatile long noticeAtNanos;
   private long advancedAtNanos;
+  private int watches;
 
   /** Whether the store, once it answers, will be newer than others that this router has used. */
   private boolean newcomer;
@@ -351,8 +353,7 @@ final class StoreLink {
 
   /** Looks for silence. Tells whether any call is waiting. */
   boolean watch(BooleanSupplier hedgeable) {
-    calls.removeIf(call -> call.reply.isDone());
-    Call oldest = calls.peek();
+    Call oldest = oldestCall();
     if (oldest == null) {
       return false;
     }
@@ -373,6 +374,18 @@ final class StoreLink {
           .forEach(call -> call.reportSilence(this, now));
     }
     return true;
+  }
+
+  /** Going through thousands of calls each time would take a flooded router 5% of its time. */
+  private @Nullable Call oldestCall() {
+    if (++watches % WATCHES_A_SWEEP == 0) {
+      calls.removeIf(call -> call.reply.isDone());
+    }
+    Call oldest;
+    while ((oldest = calls.peek()) != null && oldest.reply.isDone()) {
+      calls.remove();
+    }
+    return oldest;
   }
 
   private void heard() {
