@@ -279,9 +279,10 @@ final class TaskMirror {
     if (target.tail.strained()) {
       return LiveApi.Need.PAUSE;
     }
-    return target.context.ingestionMustYield().getAsBoolean()
-        ? LiveApi.Need.NO_RUSH
-        : target.context.env().cores().roomForBacklog();
+    if (target.context.ingestionMustYield().getAsBoolean()) {
+      return LiveApi.Need.NO_RUSH;
+    }
+    return target.context.env().cores().hasManyScans() ? LiveApi.Need.GENTLY : LiveApi.Need.MORE;
   }
 
   /** On an I/O thread. */

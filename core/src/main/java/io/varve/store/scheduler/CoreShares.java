@@ -5,7 +5,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.base.Clock;
 import io.varve.base.Loop;
 import io.varve.cluster.api.Braking;
-import io.varve.cluster.api.LiveApi.Need;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -118,7 +117,7 @@ public final class CoreShares {
 
   /**
    * Whether there have lately been more scans than cores most of the time, or a router is refusing
-   * some, while ingestion had its whole share. Each call is a sample, so it should be called often
+   * some, while ingestion had its whole share or scans {@link #hasManyScans were many}. Each call is a sample, so it should be called often
    * while rows come.
    *
    * @param demand how many scans have or want a core just now
@@ -132,22 +131,16 @@ public final class CoreShares {
     long excess = SCANS_TO_INGESTION * spent(Work.INGESTION).sum() - spent(Work.SCANS).sum();
     recentExcessNanos = kept * recentExcessNanos + (double) (excess - excessNanos);
     excessNanos = excess;
-    return crowded() && recentExcessNanos >= 0;
+    boolean crowded = crowdedPart > 0.5 || now - brakedUntilNanos < 0;
+    return crowded && (recentExcessNanos >= 0 || hasManyScans());
   }
 
   /**
-   * How a stream may work off a backlog while ingestion is within its share, as of the last sample.
-   * Under many scans, most of what a backlog costs is their time in its unmerged rows.
+   * As of the last sample. If so, most of what more rows cost is the time that scans spend in them
+   * until they are merged, and none of that is counted as ingestion.
    */
-  public synchronized Need roomForBacklog() {
-    if (scansASecond < MANY_SCANS) {
-      return Need.MORE;
-    }
-    return crowded() ? Need.NO_RUSH : Need.GENTLY;
-  }
-
-  private boolean crowded() {
-    return crowdedPart > 0.5 || sampledAtNanos - brakedUntilNanos < 0;
+  public synchronized boolean hasManyScans() {
+    return scansASecond >= MANY_SCANS;
   }
 
   public void export(MeterRegistry metrics) {

@@ -3,7 +3,6 @@ package io.varve.store.scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Clock;
-import io.varve.cluster.api.LiveApi.Need;
 import io.varve.store.scheduler.CoreShares.Work;
 import org.junit.jupiter.api.Test;
 
@@ -49,20 +48,21 @@ final class CoreSharesTest implements Clock {
   }
 
   @Test
-  void aBacklogYieldsToManyScansThoughIngestionIsWithinItsShare() {
-    assertThat(run(2_000, 1_000, 3.5, 0.5)).isFalse();
-    assertThat(shares.roomForBacklog()).isEqualTo(Need.MORE);
+  void itYieldsToManyScansEvenWithinItsShare() {
+    assertThat(yieldsToManyScans(1_000)).isTrue();
+    assertThat(yieldsToManyScans(1)).isFalse();
+    assertThat(shares.hasManyScans()).isTrue();
 
-    assertThat(roomUnderManyScans(1_000)).isEqualTo(Need.NO_RUSH);
-    assertThat(roomUnderManyScans(1)).isEqualTo(Need.GENTLY);
+    assertThat(run(3_000, 1_000, 3.5, 0.5)).isFalse();
   }
 
-  private Need roomUnderManyScans(int demand) {
+  private boolean yieldsToManyScans(int demand) {
+    boolean yields = false;
     for (int scan = 0; scan < 200; scan++) {
       shares.noteScan();
-      var _ = run(10, demand, 3.5, 0.5);
+      yields = run(10, demand, 3.5, 0.5);
     }
-    return shares.roomForBacklog();
+    return yields;
   }
 
   private boolean run(int millis, int demand, double scanCores, double ingestionCores) {
