@@ -39,6 +39,8 @@ public final class TimeSlices {
 
   private static final long THIS_THREAD = 0;
 
+  private static final int NICEST = 19;
+
   private TimeSlices() {}
 
   /** A factory whose threads run in slices of a given length. */
@@ -51,12 +53,24 @@ public final class TimeSlices {
         threads);
   }
 
-  /** A factory whose threads are at least so nice, and so give way on a busy core. */
+  /** A factory whose threads are so much nicer than the process, and give way on a busy core. */
   public static ThreadFactory nice(int niceness, ThreadFactory threads) {
     return changing(
-        attributes ->
-            attributes.set(JAVA_INT, NICE, Math.max(niceness, attributes.get(JAVA_INT, NICE))),
+        attributes -> {
+          int wanted = Math.min(NICEST, processNiceness() + niceness);
+          attributes.set(JAVA_INT, NICE, Math.max(wanted, attributes.get(JAVA_INT, NICE)));
+        },
         threads);
+  }
+
+  private static int processNiceness() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(SIZE, Long.BYTES);
+      if (SET_ATTRIBUTES != null) {
+        syscall(SET_ATTRIBUTES + 1, ProcessHandle.current().pid(), attributes, SIZE);
+      }
+      return attributes.get(JAVA_INT, NICE);
+    }
   }
 
   private static ThreadFactory changing(Consumer<MemorySegment> change, ThreadFactory threads) {
@@ -73,16 +87,16 @@ public final class TimeSlices {
     }
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(SIZE, Long.BYTES);
-      if (syscall(SET_ATTRIBUTES + 1, attributes, SIZE) == 0) {
+      if (syscall(SET_ATTRIBUTES + 1, THIS_THREAD, attributes, SIZE) == 0) {
         attributes.set(JAVA_INT, 0, (int) SIZE);
         change.accept(attributes);
-        syscall(SET_ATTRIBUTES, attributes, 0);
+        syscall(SET_ATTRIBUTES, THIS_THREAD, attributes, 0);
       }
     }
   }
 
   @SuppressWarnings("restricted")
-  private static long syscall(long number, MemorySegment attributes, long third) {
+  private static long syscall(long number, long thread, MemorySegment attributes, long third) {
     Linker linker = Linker.nativeLinker();
     MethodHandle syscall =
         linker.downcallHandle(
@@ -90,7 +104,7 @@ public final class TimeSlices {
             FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
             Linker.Option.firstVariadicArg(1));
     try {
-      return (long) syscall.invokeExact(number, THIS_THREAD, attributes, third, 0L);
+      return (long) syscall.invokeExact(number, thread, attributes, third, 0L);
     } catch (Throwable impossible) {
       throw new LinkageError("A native call threw", impossible);
     }
