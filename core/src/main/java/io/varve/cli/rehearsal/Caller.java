@@ -39,6 +39,11 @@ final class Caller implements AutoCloseable {
 
   /** {@code request} is a verb and a path, and {@code body} is ASCII. */
   Reply send(String request, String type, String body) throws IOException {
+    write(request, type, body);
+    return read();
+  }
+
+  void write(String request, String type, String body) throws IOException {
     String whole =
         request
             + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer "
@@ -50,6 +55,9 @@ final class Caller implements AutoCloseable {
             + "\r\n\r\n"
             + body;
     socket.getOutputStream().write(whole.getBytes(UTF_8));
+  }
+
+  Reply read() throws IOException {
     int status = Integer.parseInt(line(), STATUS.length(), STATUS.length() + 3, 10);
     int length = 0;
     for (String header = line(); !header.isEmpty(); header = line()) {

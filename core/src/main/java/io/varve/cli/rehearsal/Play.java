@@ -1,5 +1,6 @@
 package io.varve.cli.rehearsal;
 
+import java.util.ArrayList;
 import io.varve.base.Mappers;
 import io.varve.base.Pools;
 import io.varve.cluster.node.Role;
@@ -24,6 +25,14 @@ import java.util.random.RandomGenerator;
 /** What the clients of a rehearsal do: load a day, start a stream, and query until time is up. */
 final class Play {
   private static final String JSON = "application/json";
+  private static final String QUERY = "POST /druid/v2/sql";
+
+  /** It fails in the store, and so takes the way back that refusals take. */
+  private static final String FAILING_QUERY =
+      "{\"query\": \"SELECT SUM(amount / flag) FROM NUMBERED WHERE k = 1\"}";
+
+  private static final int CROWD = 32;
+  private static final int QUERIES_BEFORE_CROWDS = 300;
   private static final int HISTORY_ROWS = 40_000;
   private static final int CLIENTS = 4;
 
@@ -99,18 +108,45 @@ final class Play {
     while (!isOver()) {
       try (Caller router = cast.call(Role.ROUTER)) {
         for (int n = 0; n < QUERIES_A_CONNECTION && !isOver(); n++) {
-          MadeUpTable table = random.nextInt(4) == 0 ? MadeUpTable.NAMED : MadeUpTable.NUMBERED;
-          String sql = table.query(Instant.now(), random);
-          String more =
-              random.nextInt(4) == 0
-                  ? "\"resultFormat\": \"array\""
-                  : "\"context\": {\"timeout\": 10000}";
-          router.require("POST /druid/v2/sql", JSON, "{\"query\": \"" + sql + "\", " + more + "}");
+          router.require(QUERY, JSON, anyQuery(random));
           answered.incrementAndGet();
         }
+        var _ = router.send(QUERY, JSON, FAILING_QUERY);
+      }
+      if (answered.get() > QUERIES_BEFORE_CROWDS && !isOver()) {
+        askAtOnce(random);
       }
     }
     return answered.get();
+  }
+
+  /** Compiled code that has met no queue is thrown away at the first, when it is needed most. */
+  private void askAtOnce(RandomGenerator random) throws IOException {
+    List<Caller> crowd = new ArrayList<>();
+    try {
+      while (crowd.size() < CROWD) {
+        crowd.add(cast.call(Role.ROUTER));
+      }
+      for (Caller each : crowd) {
+        each.write(QUERY, JSON, anyQuery(random));
+      }
+      for (Caller each : crowd) {
+        answered.addAndGet(each.read().status() == 200 ? 1 : 0);
+      }
+    } finally {
+      for (Caller each : crowd) {
+        each.close();
+      }
+    }
+  }
+
+  private static String anyQuery(RandomGenerator random) {
+    MadeUpTable table = random.nextInt(4) == 0 ? MadeUpTable.NAMED : MadeUpTable.NUMBERED;
+    String more =
+        random.nextInt(4) == 0
+            ? "\"resultFormat\": \"array\""
+            : "\"context\": {\"timeout\": 10000}";
+    return "{\"query\": \"" + table.query(Instant.now(), random) + "\", " + more + "}";
   }
 
   private boolean isOver() {
