@@ -12,7 +12,8 @@ import java.time.Duration;
  * refused once they are read go first, then new ones, and those that keep being answered never.
  *
  * <p>A flood opens thousands of connections, and reading several requests of each would take
- * seconds. So while the thread is behind, one refusal is enough against a connection with no record.
+ * seconds. So while the thread is behind, one refusal is enough against a connection with no
+ * record.
  */
 final class LoadShedder {
   /** A query waits for two rounds, one to be read and one to be answered. */

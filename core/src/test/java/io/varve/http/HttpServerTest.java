@@ -1,6 +1,5 @@
 package io.varve.http;
 
-import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,16 +144,16 @@ final class HttpServerTest {
     List<String> bodies = new ArrayList<>();
     // A refusal is remembered for a second, which a pause of this process can outlast.
     for (int round = 0; round < 3 && !bodies.contains("unread"); round++) {
-    client.head("GET /stall", 0);
-    stalled.acquireUninterruptibly();
-    for (RawClient each : crowd) {
-      each.head("GET /flood", 0);
-    }
-    allSent.release();
-    client.reply();
-    for (RawClient each : crowd) {
-      bodies.add(each.reply().body());
-    }
+      client.head("GET /stall", 0);
+      stalled.acquireUninterruptibly();
+      for (RawClient each : crowd) {
+        each.head("GET /flood", 0);
+      }
+      allSent.release();
+      client.reply();
+      for (RawClient each : crowd) {
+        bodies.add(each.reply().body());
+      }
     }
 
     for (RawClient each : crowd) {

@@ -1,6 +1,5 @@
 package io.varve.cli.rehearsal;
 
-import java.util.ArrayList;
 import io.varve.base.Mappers;
 import io.varve.base.Pools;
 import io.varve.cluster.node.Role;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

@@ -43,7 +43,11 @@ public record ScanStats(
   }
 
   public long projectionRows() {
-    return projections.stream().mapToLong(ProjectionUse::rows).sum();
+    long rows = 0;
+    for (ProjectionUse use : projections) {
+      rows += use.rows;
+    }
+    return rows;
   }
 
   public ScanStats plus(ScanStats other) {

@@ -201,7 +201,11 @@ public final class RowBatch implements Block {
 
   /** An estimate, which counts a shared dictionary in full. */
   public long heapBytes() {
-    return Arrays.stream(columns).mapToLong(Vector::heapBytes).sum();
+    long bytes = 0;
+    for (Vector column : columns) {
+      bytes += column.heapBytes();
+    }
+    return bytes;
   }
 
   public List<ColumnType> types() {

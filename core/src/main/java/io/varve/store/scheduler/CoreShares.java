@@ -117,8 +117,8 @@ public final class CoreShares {
 
   /**
    * Whether there have lately been more scans than cores most of the time, or a router is refusing
-   * some, while ingestion had its whole share or scans {@link #hasManyScans were many}. Each call is a sample, so it should be called often
-   * while rows come.
+   * some, while ingestion had its whole share or scans {@link #hasManyScans were many}. Each call
+   * is a sample, so it should be called often while rows come.
    *
    * @param demand how many scans have or want a core just now
    */

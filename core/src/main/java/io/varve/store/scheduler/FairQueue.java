@@ -1,7 +1,6 @@
 package io.varve.store.scheduler;
 
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -29,10 +28,7 @@ public final class FairQueue<T> {
     private final Object name;
     private final long serial;
     private final Map<Object, Branch<T>> children = new HashMap<>(0);
-    private final TreeSet<Branch<T>> ready =
-        new TreeSet<>(
-            Comparator.<Branch<T>>comparingLong(child -> child.usedNanos)
-                .thenComparingLong(child -> child.serial));
+    private final TreeSet<Branch<T>> ready = new TreeSet<>(Branch::compare);
     private final Deque<T> tasks = new ArrayDeque<>(0);
     private long usedNanos;
 
@@ -47,6 +43,12 @@ public final class FairQueue<T> {
       this.name = name;
       this.serial = serial;
       this.usedNanos = usedNanos;
+    }
+
+    private static int compare(Branch<?> one, Branch<?> other) {
+      return one.usedNanos == other.usedNanos
+          ? Long.compare(one.serial, other.serial)
+          : Long.compare(one.usedNanos, other.usedNanos);
     }
   }
 

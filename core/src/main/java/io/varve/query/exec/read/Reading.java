@@ -5,11 +5,12 @@ import io.varve.query.plan.Expr;
 import io.varve.schema.ColumnType;
 import io.varve.segment.rollup.Rollup;
 import io.varve.segment.rollup.RollupShape;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,13 +65,16 @@ public record Reading(
 
   /** The sums of the measures whose minimum or maximum it reads. */
   int[] sumsBesideExtremes(RollupShape shape) {
-    return shape.measures().stream()
-        .filter(measure ->
-            IntStream.of(sources)
-                .anyMatch(
-                    source -> source == Rollup.minOf(measure) || source == Rollup.maxOf(measure)))
-        .mapToInt(Rollup::sumOf)
-        .toArray();
+    IntList sums = new IntArrayList(0);
+    for (int measure : shape.measures()) {
+      for (int source : sources) {
+        if (source == Rollup.minOf(measure) || source == Rollup.maxOf(measure)) {
+          sums.add(Rollup.sumOf(measure));
+          break;
+        }
+      }
+    }
+    return sums.toIntArray();
   }
 
   /** Whether the column at this place in {@link #indexes} is one of the {@link #keptKeys}. */
