@@ -63,6 +63,7 @@ final class Roll {
           observe(exitsSaying(node, "has been finalized"), node + " ran the old release");
         });
     restart(strays, next);
+    cluster.processes.switchTo(next);
   }
 
   private void restart(List<Node> nodes, Path release) {

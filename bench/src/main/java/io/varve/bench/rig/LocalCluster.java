@@ -54,6 +54,8 @@ public final class LocalCluster implements AutoCloseable {
   private final @Nullable S3Server s3;
   private final Consumer<Map<String, String>> environment;
 
+  private volatile Path ownRelease = launcher();
+
   private LocalCluster(Path dir, @Nullable Switchboard switchboard, @Nullable S3Server s3) {
     this(dir, switchboard, s3, s3 == null ? _ -> {} : s3::admit);
   }
@@ -235,6 +237,11 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Has later commands use another release's {@code bin/varve}. */
+  public void switchTo(Path release) {
+    ownRelease = release;
+  }
+
   public boolean isRunning(String name) {
     return ProcessHandle.of(node(name).pid()).filter(this::isOurs).isPresent();
   }
@@ -291,7 +298,7 @@ public final class LocalCluster implements AutoCloseable {
     if (arguments[0].equals("down")) {
       nodes().forEach(node -> Deaths.expect(node.pid()));
     }
-    varveOf(launcher(), arguments);
+    varveOf(ownRelease, arguments);
     if (arguments[0].equals("up") || arguments[0].equals("start")) {
       watch();
     }

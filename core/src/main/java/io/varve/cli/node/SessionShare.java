@@ -24,8 +24,9 @@ public final class SessionShare {
 
   private SessionShare() {}
 
+  /** To a 28th of the running cluster's share, which is about that of one of its nodes. */
   public static void lower() {
-    set("19");
+    set("15");
   }
 
   static void restore() {

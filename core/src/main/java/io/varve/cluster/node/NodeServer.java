@@ -110,6 +110,11 @@ public final class NodeServer implements AutoCloseable {
 
   private void open(Secrets secrets, Function<NodeContext, RoleNode> startRole) {
     var memory = new MemoryLedger(config, MemoryLimits.ofThisProcess());
+    var storage = ObjectStores.openExisting(config.objects());
+    own(new UpgradeMarks(storage).watch(identity));
+    if (identity.refusal().isDone()) {
+      throw new VarveException(ErrorCode.CONFLICT, awaitRefusal());
+    }
     var zone = new ZoneMeter(config.zone());
     var transport =
         own(
@@ -158,8 +163,6 @@ public final class NodeServer implements AutoCloseable {
     own(new JvmGcMetrics()).bindTo(metrics);
     var rpc =
         new MeteredRpc(new NettyRpc(transport, secrets.clusterKey(), identity::cluster), metrics);
-    var storage = ObjectStores.openExisting(config.objects());
-    own(new UpgradeMarks(storage).watch(identity));
     var objects = new MeteredObjects(storage, metrics);
     role =
         own(

@@ -1,5 +1,7 @@
 package io.varve.cluster.node;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.VarveException;
@@ -48,17 +50,22 @@ public record UpgradeMarks(ObjectStore objects) {
    */
   AutoCloseable watch(Identity node) {
     Protocols protocols = node.protocols();
+    var firstLook = new CompletableFuture<Boolean>();
     Runnable watch =
         () -> {
           boolean seen = false;
           while (!Thread.currentThread().isInterrupted()) {
             if (!seen || protocols.finalized() < protocols.newest() || protocols.metLater()) {
               seen = tell(node);
+              firstLook.complete(seen);
             }
             LockSupport.parkNanos(LOOK_EVERY.toNanos());
           }
         };
-    return Thread.ofVirtual().name("upgrade-marks").start(watch)::interrupt;
+    Thread watcher = Thread.ofVirtual().name("upgrade-marks").start(watch);
+    // Stores and routers must start even while storage does not answer.
+    firstLook.completeOnTimeout(false, LOOK_EVERY.toMillis(), TimeUnit.MILLISECONDS).join();
+    return watcher::interrupt;
   }
 
   private boolean tell(Identity node) {
