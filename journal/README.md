@@ -104,6 +104,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [A table on only the stores that it needs](table-widths.md)
 - [Placement by weight, and keys that several stores share](split-keys.md)
 - [Zones](zones.md)
+- [Rolling upgrades](rolling-upgrades.md)
 - [A month of one hour](month-benchmark.md)
 - [Overload: refuse early, and keep a busy store from looking dead](overload.md)
 - [A slow store must not be asked for more](slow-stores.md)

@@ -1,7 +1,5 @@
 package io.varve.cluster.node;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.VarveException;
@@ -11,6 +9,8 @@ import io.varve.objects.ObjectStore;
 import io.varve.transport.Protocols;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
