@@ -4,7 +4,9 @@
 
 **Cause.** A store avoided a lost file only in its next scan, and the router had no other store to ask.
 
-**Fix, in part.** The store now repeats the scan from segments by itself. It cannot do so where several requests share a layer, since all must choose alike.
-Those still fail until the catalog drops the rollup, and a named snapshot never drops one. The router would have to repeat the whole query without rollups.
+**First fix.** The store repeated the scan from segments by itself. It could not do so where several requests share a layer, since all must choose alike.
+Those failed until the catalog dropped the rollup, and a named snapshot never drops one.
 
-**Test.** `StoredRollupsTest.aLostFileFailsNoQueryAndIsBuiltAgain` passes, and `aLostFileFailsNoQueryOnASplitSlot` is open.
+**Fix.** The store names the rollup, and the router repeats the query without it. That replaced the store's own repeat. Doing without all rollups would have been simpler, but a month of one key is then 720 files.
+
+**Tests.** `StoredRollupsTest.aLostFileFailsNoQueryOnASplitSlot` for stores, and `SlowStoresTest.aLostRollupIsLeftOutOfEveryLeg` for the router.

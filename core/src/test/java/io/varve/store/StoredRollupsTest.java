@@ -231,7 +231,7 @@ final class StoredRollupsTest {
   }
 
   @Test
-  @KnownBug(id = "N611", failsWith = "NOT_FOUND")
+  
   void aLostFileFailsNoQueryOnASplitSlot() {
     fill(List.of("key"), 400, PROJECTIONS[2]);
     String sql = "SELECT SUM(amount) FROM t WHERE key = -3";

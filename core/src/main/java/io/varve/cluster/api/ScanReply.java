@@ -16,6 +16,9 @@ public sealed interface ScanReply {
   /** The store has too many scans waiting, and has spent next to nothing on this one. */
   record Refused() implements ScanReply {}
 
+/** The stored rollups of these cuts have a missing or damaged file, so all must do without. */
+record LostRollups(List<Long> cuts) implements ScanReply {}
+
   /**
    * The scan's outcome.
    *
@@ -72,7 +75,7 @@ public sealed interface ScanReply {
         Wire.writeBytes(out, scan.result);
         out.writeLong(scan.newest).writeLong(scan.ranNanos);
       }
-      case Refused _ -> out.writeByte(2);
+      case Refused _ -> out.writeByte(2); case LostRollups lost -> ScanRequest.writeCuts(lost.cuts, out.writeByte(3));
     }
   }
 
@@ -87,7 +90,7 @@ public sealed interface ScanReply {
               Wire.readBytes(in),
               in.readLong(),
               in.readLong());
-      default -> new Refused();
+      case 3 -> new LostRollups(ScanRequest.readCuts(in)); default -> new Refused();
     };
   }
 }

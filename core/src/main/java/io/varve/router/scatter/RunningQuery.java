@@ -46,7 +46,8 @@ final class RunningQuery {
   /** The store that lacked the commit, for each attempt that ended so. */
   private final List<StoreLink> lacking = new ArrayList<>(0);
 
-  private @Nullable VarveException lastFailure;
+  private List<Long> lostRollups = List.of();
+private @Nullable VarveException lastFailure;
 
   /** That of the last attempt. */
   private @Nullable ScanPlan sent;
@@ -149,7 +150,7 @@ final class RunningQuery {
     ScanPlan own = sent;
     List<Leg> legs = own == null || reason == Reason.RESTART ? null : route(own);
     boolean stays = own != null && legs != null && promising(own, legs) && whole(own, legs);
-    return planner.apply(own != null && stays ? own.chosen() : latest.get());
+    ScanPlan plan = planner.apply(own != null && stays ? own.chosen() : latest.get()); return lostRollups.isEmpty() ? plan : plan.without(lostRollups);
   }
 
   /** A store that lacked the commit or the slots is asked again only if no other has them. */
@@ -260,7 +261,7 @@ final class RunningQuery {
 
   private void note(Setback setback) {
     switch (setback) {
-      case Setback.Unheld(StoreLink store) -> lacking.add(store);
+      case Setback.Unheld(StoreLink store) -> lacking.add(store); case Setback.LostRollups lost -> lostRollups = Stream.concat(lostRollups.stream(), lost.cuts().stream()).toList();
       case Setback.Failed failed when failed.isStoresFault() -> {
         // That the other copy is down as well makes the refusal no less true.
         lastFailure = refused() ? lastFailure : failed.cause();

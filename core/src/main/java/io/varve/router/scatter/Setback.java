@@ -1,4 +1,5 @@
 package io.varve.router.scatter;
+import java.util.List;
 
 import io.varve.base.VarveException;
 
@@ -14,7 +15,13 @@ sealed interface Setback {
   /** It does not hold the plan's commit or slots, or lacks live rows that another copy has. */
   record Unheld(StoreLink store) implements Setback {}
 
-  record Failed(StoreLink store, VarveException cause) implements Setback {
+  /** It cannot read the rollups of some cuts, and all legs must choose alike. */
+record LostRollups(StoreLink store, List<Long> cuts) implements Setback {
+@Override
+public boolean isStoresFault() { return false; }
+}
+
+record Failed(StoreLink store, VarveException cause) implements Setback {
     @Override
     public boolean isStoresFault() {
       return switch (cause.code()) {

@@ -1,4 +1,5 @@
 package io.varve.store.image;
+import io.varve.base.Interval;
 
 import io.varve.cluster.api.ScanReply;
 import io.varve.schema.Granularity;
@@ -36,8 +37,10 @@ public final class FileSet {
 
   private final long lastCommit;
 
-  /** By the ids of the rollups that were asked about. */
-  private final Map<Long, FileSet> uncovered = new ConcurrentHashMap<>(0);
+  private record Beside(long rollup, FileSet files) {}
+
+/** For each span, by the rollup that was last asked about. */
+private final Map<Interval, Beside> uncovered = new ConcurrentHashMap<>(0);
 
   public FileSet(long id, List<HeldFile> files) {
     this.id = id;
@@ -119,14 +122,10 @@ public final class FileSet {
     if (lastCommit <= stored.cut()) {
       return NONE;
     }
-    return uncovered.computeIfAbsent(
-        rollup.id(),
-        _ ->
-            new FileSet(
+    Beside known = uncovered.get(stored.span()); if (known != null && known.rollup == rollup.id()) { return known.files; } FileSet late = new FileSet(
                 0,
                 Arrays.stream(files, rank(stored.span().start()), rank(stored.span().end()))
-                    .filter(file -> file.lastCommit() > stored.cutOf(bucket.floor(file.minTime())))
-                    .toList()));
+                    .filter(file -> file.lastCommit() > stored.cutOf(bucket.floor(file.minTime()))).toList()); uncovered.put(stored.span(), new Beside(rollup.id(), late)); return late;
   }
 
   private int[] ranksWith(long slot) {

@@ -22,14 +22,7 @@ import java.util.List;
  */
 final class RollupChoice {
 
-  /** Ends a scan whose rollup {@link RollupRead#isLost is lost}. The next does without it. */
-  static final class Outdated extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    Outdated(Throwable cause) {
-      super(cause);
-    }
-  }
+  
 
   private final TableImage image;
   private final ScanRequest request;
@@ -61,12 +54,18 @@ final class RollupChoice {
         request.query().params(),
         image.schema(),
         window,
-        (level, starts) -> image.rollups().get(level).overlapping(starts, choice.bucket),
+        choice::startingIn,
         choice::read);
     return choice.reads;
   }
 
-  private void read(HeldRollup rollup, Layer layer, Interval times) {
+  private List<HeldRollup> startingIn(int level, Interval starts) {
+List<HeldRollup> all = image.rollups().get(level).overlapping(starts, bucket);
+List<Long> lost = request.query().lostRollups();
+return lost.isEmpty() ? all : all.stream().filter(each -> !lost.contains(each.stored().cut())).toList();
+}
+
+private void read(HeldRollup rollup, Layer layer, Interval times) {
     add(rollup, layer, choosesAlone(layer) ? whereQuicker(layer, times) : times);
   }
 
@@ -81,8 +80,7 @@ final class RollupChoice {
                   ? select.slots(request.query().params(), layer.shape().sortColumn(0))
                   : Slots.ALL,
               times,
-              WindowFiles.outward(times, bucket),
-              choosesAlone(layer)));
+              WindowFiles.outward(times, bucket)));
     }
   }
 
@@ -91,15 +89,12 @@ final class RollupChoice {
   }
 
   /**
-   * Segments that are loaded serve better than a rollup that must be fetched, and any do better
-   * than one that cannot be. Loaded ones also keep the buckets in which a window ends, for which
+   * Segments that are loaded serve better than a rollup that must be fetched. They also keep the buckets in which a window ends, for which
    * layouts have finer means.
    */
   private Interval whereQuicker(Layer layer, Interval times) {
     FileSet files = layer.files();
-    if (RollupRead.hasLostFile(layer, request.slots())
-        || (files.any(0, files.size(), request.slots(), RollupChoice::isAbsent)
-            && areLoaded(times.start(), times.end()))) {
+    if (files.any(0, files.size(), request.slots(), RollupChoice::isAbsent) && areLoaded(times.start(), times.end())) {
       return new Interval(0, 0);
     }
     Interval inner = WindowFiles.inward(times, bucket);

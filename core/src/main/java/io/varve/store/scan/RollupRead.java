@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sought the slots in which the query may find values of the layer's own key
  * @param times all that the window has of those buckets
- * @param optional whether the request may read those entries instead, whatever others do
  */
 record RollupRead(
     HeldRollup rollup,
@@ -25,8 +24,7 @@ record RollupRead(
     Share share,
     long sought,
     Interval times,
-    Interval buckets,
-    boolean optional) {
+    Interval buckets) {
   /**
    * Which rows one request takes of a table.
    *
@@ -50,14 +48,10 @@ record RollupRead(
     return name | Long.MIN_VALUE;
   }
 
-  /** Whether it is optional, and one of its files has turned out to be missing or damaged. */
-  boolean isLost() {
-    return optional && hasLostFile(layer, share.slots);
-  }
-
-  static boolean hasLostFile(HeldRollup.Layer layer, long slots) {
-    return layer.files().any(0, layer.files().size(), slots, file -> file.unreadable);
-  }
+  /** Whether one of its files has turned out to be missing or damaged. */
+boolean isLost() {
+return layer.files().any(0, layer.files().size(), share.slots, file -> file.unreadable);
+}
 
   void addTo(Pieces pieces, @Nullable Recording into) {
     List<HeldFile> files = new ArrayList<>(2);

@@ -157,7 +157,7 @@ public final class ScanService {
     }
     return reply.exceptionallyCompose(failure ->
         failure.getCause() instanceof Vocabulary.Full
-                || failure.getCause() instanceof RollupChoice.Outdated
+                
             ? answer(call, lease.image(), false)
             : CompletableFuture.failedFuture(failure));
   }

@@ -180,8 +180,7 @@ final class ScanWork {
     return rolled.stream().noneMatch(read -> read.layer().ownKey());
   }
 
-  boolean hasLostARollup() {
-    return rolled.stream().anyMatch(RollupRead::isLost);
+  List<Long> lostRollups() { return rolled.stream().filter(RollupRead::isLost).map(read -> read.rollup().stored().cut()).toList();
   }
 
   Pieces pieces() {

@@ -146,11 +146,9 @@ final class Scanner {
         key >= 0 && request.range().isWhole() && select.groupsBy(key) && work.keepsToItsSlots();
     boolean whole = groupedByKey || request.want() == ScanRequest.Want.ROWS;
     return scanned
-        .exceptionallyCompose(failure ->
-            CompletableFuture.failedFuture(
-                work.hasLostARollup() ? new RollupChoice.Outdated(failure) : failure))
+        
         .thenCompose(done -> lanes.mergeParts(ticket, hold, done, whole, scans))
-        .thenApply(done -> {
+        .<ScanReply>thenApply(done -> {
           byte[] result = encode(done, request.want(), groupedByKey, memory);
           if (layout != null) {
             layout.observe(done.stats());
@@ -161,9 +159,11 @@ final class Scanner {
               partial,
               done.stats().withFetched(fetched),
               result,
-              work.newest(),
-              ranNanos);
-        });
+              work.newest(), ranNanos); })
+.exceptionallyCompose(failure -> {
+List<Long> lost = work.lostRollups();
+return lost.isEmpty() ? CompletableFuture.failedFuture(failure) : CompletableFuture.completedFuture(new ScanReply.LostRollups(lost));
+});
   }
 
   private @Nullable Layout layoutFor(ScanRequest request, CompiledSelect select, TableImage image) {
