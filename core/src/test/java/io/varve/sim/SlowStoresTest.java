@@ -1,5 +1,4 @@
 package io.varve.sim;
-import io.varve.schema.Slots;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import io.varve.cluster.api.ScanReply;
 import io.varve.cluster.api.StoreApi;
 import io.varve.query.exec.ScanStats;
 import io.varve.router.scatter.Answer;
+import io.varve.schema.Slots;
 import io.varve.timeline.command.Command;
 import java.util.ArrayList;
 import java.util.List;
@@ -294,28 +294,33 @@ final class SlowStoresTest {
   }
 
   @Test
-void aLostRollupIsLeftOutOfEveryLeg() {
-List<Long> lost = List.of(7L);
-long[] askedAgain = {0};
-for (int i = 1; i <= STORES; i++) {
-boolean findsLoss = i == 1;
-script.host("store-" + i).serve(StoreApi.SCAN, request -> {
-if (request.query().lostRollups().equals(lost)) {
-askedAgain[0] |= request.slots();
-} else if (findsLoss) {
-return CompletableFuture.completedFuture(new ScanReply.LostRollups(lost));
-}
-return new CompletableFuture<>();
-});
-}
+  void aLostRollupIsLeftOutOfEveryLeg() {
+    List<Long> lost = List.of(7L);
+    long[] askedAgain = {0};
+    for (int i = 1; i <= STORES; i++) {
+      boolean findsLoss = i == 1;
+      script
+          .host("store-" + i)
+          .serve(
+              StoreApi.SCAN,
+              request -> {
+                if (request.query().lostRollups().equals(lost)) {
+                  askedAgain[0] |= request.slots();
+                } else if (findsLoss) {
+                  return CompletableFuture.completedFuture(new ScanReply.LostRollups(lost));
+                }
+                return new CompletableFuture<>();
+              });
+    }
 
-CompletableFuture<Answer> answer = script.router(1).ask(Question.EVERYTHING);
-script.until(() -> askedAgain[0] == Slots.ALL);
+    CompletableFuture<Answer> answer = script.router(1).ask(Question.EVERYTHING);
+    script.until(() -> askedAgain[0] == Slots.ALL);
 
-assertThat(answer).isNotDone();
-}
+    assertThat(answer).isNotDone();
+  }
 
-@Test void onlyTheLegOfASilentStoreIsHedged() {
+  @Test
+  void onlyTheLegOfASilentStoreIsHedged() {
     script.host("store-1").pause();
 
     Script.assertWhole(script.ask(1, Question.EVERYTHING), 110);

@@ -1,5 +1,4 @@
 package io.varve.store;
-import java.util.ArrayList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,6 +28,7 @@ import io.varve.store.replica.TableReplica;
 import io.varve.store.scan.ScanService;
 import io.varve.timeline.TableView;
 import io.varve.worker.Rig;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,19 +95,30 @@ final class FollowingStore {
 
   /** The same, with the first leg sent to another store that has published as often. */
   List<String> ask(String sql, List<ShardRange> legs, FollowingStore other) {
-List<Long> lost = new ArrayList<>();
-List<String> rows = ask(sql, legs, other, lost);
-return lost.isEmpty() ? rows : ask(sql, legs, other, lost);
-}
+    List<Long> lost = new ArrayList<>();
+    List<String> rows = ask(sql, legs, other, lost);
+    return lost.isEmpty() ? rows : ask(sql, legs, other, lost);
+  }
 
-/** It adds to the rollups that are known to be lost. */
-private List<String> ask(String sql, List<ShardRange> legs, FollowingStore other, List<Long> lost) {
+  /** It adds to the rollups that are known to be lost. */
+  private List<String> ask(
+      String sql, List<ShardRange> legs, FollowingStore other, List<Long> lost) {
     PlannedQuery planned = plan(sql);
     CompiledSelect stage = compile(planned);
     byte[] select = Mappers.BINARY.writeValueAsBytes(stage.select());
     var query =
         new ScanRequest.Query(
-            0, table().id(), commit, select, planned.params(), false, true, 600_000, "", 0, List.copyOf(lost));
+            0,
+            table().id(),
+            commit,
+            select,
+            planned.params(),
+            false,
+            true,
+            600_000,
+            "",
+            0,
+            List.copyOf(lost));
     long slots = stage.slots(planned.params(), table().schema().keyColumn());
     List<ShardRange> asked =
         legs.stream()
@@ -124,8 +135,11 @@ private List<String> ask(String sql, List<ShardRange> legs, FollowingStore other
         var request = new ScanRequest(query, leg, ScanRequest.Want.PARTIAL, null);
         ScanService store = leg.equals(asked.getFirst()) ? other.service : service;
         ScanReply any = store.scan(request).join();
-if (any instanceof ScanReply.LostRollups(List<Long> cuts)) { lost.addAll(cuts); continue; }
-ScanReply.Scanned reply = (ScanReply.Scanned) any;
+        if (any instanceof ScanReply.LostRollups(List<Long> cuts)) {
+          lost.addAll(cuts);
+          continue;
+        }
+        ScanReply.Scanned reply = (ScanReply.Scanned) any;
         assertThat(reply.coverage()).as("the coverage of %s", sql).isEqualTo(coverage);
         router.mergePartial(Unpooled.wrappedBuffer(reply.result()));
       }

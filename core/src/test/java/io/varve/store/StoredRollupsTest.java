@@ -3,7 +3,6 @@ package io.varve.store;
 import static io.varve.segment.SampleRows.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.varve.known.KnownBug;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
@@ -231,7 +230,6 @@ final class StoredRollupsTest {
   }
 
   @Test
-  
   void aLostFileFailsNoQueryOnASplitSlot() {
     fill(List.of("key"), 400, PROJECTIONS[2]);
     String sql = "SELECT SUM(amount) FROM t WHERE key = -3";

@@ -16,8 +16,8 @@ public sealed interface ScanReply {
   /** The store has too many scans waiting, and has spent next to nothing on this one. */
   record Refused() implements ScanReply {}
 
-/** The stored rollups of these cuts have a missing or damaged file, so all must do without. */
-record LostRollups(List<Long> cuts) implements ScanReply {}
+  /** The stored rollups of these cuts have a missing or damaged file, so all must do without. */
+  record LostRollups(List<Long> cuts) implements ScanReply {}
 
   /**
    * The scan's outcome.
@@ -75,7 +75,8 @@ record LostRollups(List<Long> cuts) implements ScanReply {}
         Wire.writeBytes(out, scan.result);
         out.writeLong(scan.newest).writeLong(scan.ranNanos);
       }
-      case Refused _ -> out.writeByte(2); case LostRollups lost -> ScanRequest.writeCuts(lost.cuts, out.writeByte(3));
+      case Refused _ -> out.writeByte(2);
+      case LostRollups lost -> ScanRequest.writeCuts(lost.cuts, out.writeByte(3));
     }
   }
 
@@ -90,7 +91,8 @@ record LostRollups(List<Long> cuts) implements ScanReply {}
               Wire.readBytes(in),
               in.readLong(),
               in.readLong());
-      case 3 -> new LostRollups(ScanRequest.readCuts(in)); default -> new Refused();
+      case 3 -> new LostRollups(ScanRequest.readCuts(in));
+      default -> new Refused();
     };
   }
 }

@@ -1,5 +1,4 @@
 package io.varve.cluster.api;
-import java.util.Arrays;
 
 import io.netty.buffer.ByteBuf;
 import io.varve.query.plan.Params;
@@ -8,6 +7,7 @@ import io.varve.rpc.Wire;
 import io.varve.schema.ShardRange;
 import io.varve.timeline.Node;
 import io.varve.timeline.TableView;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,7 @@ public record ScanRequest(Query query, ShardRange range, Want want, @Nullable Vi
    * @param select the stage in Smile, by which the store finds its compiled form
    * @param tenant with the table and {@code key}, whose share of the store's time it takes
    * @param key a hash of the keys that it names, or of its stage if it names none
- * @param lostRollups the cuts of the stored rollups that no request may read
+   * @param lostRollups the cuts of the stored rollups that no request may read
    */
   public record Query(
       long id,
@@ -39,15 +39,39 @@ public record ScanRequest(Query query, ShardRange range, Want want, @Nullable Vi
       boolean live,
       boolean fastPaths,
       long timeoutMillis,
-      String tenant, long key, List<Long> lostRollups) {
-public Query(long id, long table, long commit, byte[] select, Params params, boolean live, boolean fastPaths, long timeoutMillis, String tenant, long key) {
-this(id, table, commit, select, params, live, fastPaths, timeoutMillis, tenant, key, List.of());
-}
+      String tenant,
+      long key,
+      List<Long> lostRollups) {
+    public Query(
+        long id,
+        long table,
+        long commit,
+        byte[] select,
+        Params params,
+        boolean live,
+        boolean fastPaths,
+        long timeoutMillis,
+        String tenant,
+        long key) {
+      this(
+          id,
+          table,
+          commit,
+          select,
+          params,
+          live,
+          fastPaths,
+          timeoutMillis,
+          tenant,
+          key,
+          List.of());
+    }
 
-public Query without(List<Long> rollups) {
-return new Query(id, table, commit, select, params, live, fastPaths, timeoutMillis, tenant, key, rollups);
-}
-}
+    public Query without(List<Long> rollups) {
+      return new Query(
+          id, table, commit, select, params, live, fastPaths, timeoutMillis, tenant, key, rollups);
+    }
+  }
 
   /** What the store should send back. */
   public enum Want {
@@ -70,7 +94,8 @@ return new Query(id, table, commit, select, params, live, fastPaths, timeoutMill
     query.params.write(out);
     out.writeBoolean(query.live).writeBoolean(query.fastPaths).writeLong(query.timeoutMillis);
     Wire.writeString(out, query.tenant);
-    out.writeLong(query.key); writeCuts(query.lostRollups, out);
+    out.writeLong(query.key);
+    writeCuts(query.lostRollups, out);
     out.writeLong(range.slots()).writeByte(range.stripes()).writeByte(want.ordinal());
     out.writeBoolean(view != null);
     if (view != null) {
@@ -79,17 +104,17 @@ return new Query(id, table, commit, select, params, live, fastPaths, timeoutMill
   }
 
   static void writeCuts(List<Long> cuts, ByteBuf out) {
-Wire.writeVarInt(out, cuts.size());
-cuts.forEach(out::writeLong);
-}
+    Wire.writeVarInt(out, cuts.size());
+    cuts.forEach(out::writeLong);
+  }
 
-static List<Long> readCuts(ByteBuf in) {
-Long[] cuts = new Long[Wire.readCount(in)];
-Arrays.setAll(cuts, _ -> in.readLong());
-return List.of(cuts);
-}
+  static List<Long> readCuts(ByteBuf in) {
+    Long[] cuts = new Long[Wire.readCount(in)];
+    Arrays.setAll(cuts, _ -> in.readLong());
+    return List.of(cuts);
+  }
 
-static ScanRequest read(ByteBuf in) {
+  static ScanRequest read(ByteBuf in) {
     Query query =
         new Query(
             in.readLong(),
@@ -100,7 +125,9 @@ static ScanRequest read(ByteBuf in) {
             in.readBoolean(),
             in.readBoolean(),
             in.readLong(),
-            Wire.readString(in), in.readLong(), readCuts(in));
+            Wire.readString(in),
+            in.readLong(),
+            readCuts(in));
     ShardRange range = new ShardRange(in.readLong(), in.readUnsignedByte());
     Want want = WANTS.get(in.readByte());
     return new ScanRequest(query, range, want, in.readBoolean() ? VIEW.read(in) : null);

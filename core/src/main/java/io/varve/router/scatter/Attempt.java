@@ -112,7 +112,10 @@ final class Attempt implements Round.Requests {
     if (failure != null) {
       return new Setback.Failed(store, VarveException.of(failure));
     } else if (reply instanceof ScanReply.Refused) {
-      return new Setback.Failed(store, Refusal.STORES.failure()); } else if (reply instanceof ScanReply.LostRollups lost) { return new Setback.LostRollups(store, lost.cuts()); }
+      return new Setback.Failed(store, Refusal.STORES.failure());
+    } else if (reply instanceof ScanReply.LostRollups lost) {
+      return new Setback.LostRollups(store, lost.cuts());
+    }
     if (!(reply instanceof Scanned scan)) {
       return new Setback.Unheld(store);
     }

@@ -47,7 +47,7 @@ final class RunningQuery {
   private final List<StoreLink> lacking = new ArrayList<>(0);
 
   private List<Long> lostRollups = List.of();
-private @Nullable VarveException lastFailure;
+  private @Nullable VarveException lastFailure;
 
   /** That of the last attempt. */
   private @Nullable ScanPlan sent;
@@ -150,7 +150,8 @@ private @Nullable VarveException lastFailure;
     ScanPlan own = sent;
     List<Leg> legs = own == null || reason == Reason.RESTART ? null : route(own);
     boolean stays = own != null && legs != null && promising(own, legs) && whole(own, legs);
-    ScanPlan plan = planner.apply(own != null && stays ? own.chosen() : latest.get()); return lostRollups.isEmpty() ? plan : plan.without(lostRollups);
+    ScanPlan plan = planner.apply(own != null && stays ? own.chosen() : latest.get());
+    return lostRollups.isEmpty() ? plan : plan.without(lostRollups);
   }
 
   /** A store that lacked the commit or the slots is asked again only if no other has them. */
@@ -261,7 +262,9 @@ private @Nullable VarveException lastFailure;
 
   private void note(Setback setback) {
     switch (setback) {
-      case Setback.Unheld(StoreLink store) -> lacking.add(store); case Setback.LostRollups lost -> lostRollups = Stream.concat(lostRollups.stream(), lost.cuts().stream()).toList();
+      case Setback.Unheld(StoreLink store) -> lacking.add(store);
+      case Setback.LostRollups lost ->
+          lostRollups = Stream.concat(lostRollups.stream(), lost.cuts().stream()).toList();
       case Setback.Failed failed when failed.isStoresFault() -> {
         // That the other copy is down as well makes the refusal no less true.
         lastFailure = refused() ? lastFailure : failed.cause();

@@ -33,12 +33,13 @@ record ScanPlan(
   }
 
   /** Its slots may have followed from those rollups, so they go by the table's key alone. */
-ScanPlan without(List<Long> rollups) {
-long all = slots | select.slots(query.params(), table.schema().keyColumn());
-return new ScanPlan(chosen, table, select, query.without(rollups), flow, range, all, deadlineNanos);
-}
+  ScanPlan without(List<Long> rollups) {
+    long all = slots | select.slots(query.params(), table.schema().keyColumn());
+    return new ScanPlan(
+        chosen, table, select, query.without(rollups), flow, range, all, deadlineNanos);
+  }
 
-/** Whether its answer is partial whatever the stores have. */
+  /** Whether its answer is partial whatever the stores have. */
   boolean marked() {
     return query.live() && snapshot().liveRowsOf(table).lacking();
   }

@@ -1,7 +1,7 @@
 package io.varve.router.scatter;
-import java.util.List;
 
 import io.varve.base.VarveException;
+import java.util.List;
 
 /** Why a store's reply is of no use. */
 sealed interface Setback {
@@ -16,12 +16,14 @@ sealed interface Setback {
   record Unheld(StoreLink store) implements Setback {}
 
   /** It cannot read the rollups of some cuts, and all legs must choose alike. */
-record LostRollups(StoreLink store, List<Long> cuts) implements Setback {
-@Override
-public boolean isStoresFault() { return false; }
-}
+  record LostRollups(StoreLink store, List<Long> cuts) implements Setback {
+    @Override
+    public boolean isStoresFault() {
+      return false;
+    }
+  }
 
-record Failed(StoreLink store, VarveException cause) implements Setback {
+  record Failed(StoreLink store, VarveException cause) implements Setback {
     @Override
     public boolean isStoresFault() {
       return switch (cause.code()) {

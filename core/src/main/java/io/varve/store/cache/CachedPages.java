@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
  * known to be in use.
  *
  * <p>A page's <em>credit</em> is how many of its segment's turns it can still take. Its first use
- * buys one, and later uses buy more.
+ * buys only one, unless a brief scan's run costs less to keep than to ask for again.
  */
 final class CachedPages {
   /** A page leaves with this credit, and is remembered until that has run out too. */
@@ -27,7 +27,7 @@ final class CachedPages {
    * A miss costs a request however short it is, so the pages of a run share the turns that its use
    * buys. Each gets at least one, and at most half.
    */
-  private static final int TURNS_A_RUN = 32;
+  private static final int TURNS_A_RUN = 64;
 
   /** A region is one longest run. It is fetched whole at this miss, unless they come too seldom. */
   private static final int MISSES_TO_WIDEN = 3;
@@ -61,12 +61,19 @@ final class CachedPages {
   }
 
   void noteUse(BitSet pages) {
+    noteUse(pages, false);
+  }
+
+  /** A {@code brief} scan has lacked few files. */
+  void noteUse(BitSet pages, boolean brief) {
     for (int first = pages.nextSetBit(0), end; first >= 0; first = pages.nextSetBit(end)) {
       end = pages.nextClearBit(first);
       int turns = turnsOf(end - first);
+      int firstTurns = brief && end - first <= Waves.BRIDGED_GAP ? turns / 2 : 0;
       for (int page = first; page < end; page++) {
         int before = credits[page];
-        int after = before == 0 ? ON_PROBATION : Math.max(before, ON_PROBATION) + turns;
+        int after =
+            before == 0 ? ON_PROBATION + firstTurns : Math.max(before, ON_PROBATION) + turns;
         if (before < ON_PROBATION + MOST_TURNS) {
           credits[page] = (byte) Math.min(after, ON_PROBATION + MOST_TURNS);
         }

@@ -42,7 +42,7 @@ public final class DiskCopies implements LocalCopies {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCopies.class);
 
   /** One request for all of such a segment costs less than two or three for parts. */
-  private static final int FETCHED_WHOLE_BYTES = 128 << 10;
+  static final int FETCHED_WHOLE_BYTES = 128 << 10;
 
   private final WriteBehind writeBehind = new WriteBehind();
   private final ObjectStore objects;

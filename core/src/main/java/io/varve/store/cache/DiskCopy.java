@@ -97,8 +97,13 @@ final class DiskCopy implements PageSource, PagedCopy {
     }
   }
 
+  /** A short one comes as pages do, so a slow request is repeated. */
   void download() throws IOException {
-    downloadTo(path);
+    if (file.length() <= DiskCopies.FETCHED_WHOLE_BYTES) {
+      write(ranges.get(file.key(), file.offset(), (int) file.length()));
+    } else {
+      downloadTo(path);
+    }
   }
 
   void write(byte[] segment) throws IOException {

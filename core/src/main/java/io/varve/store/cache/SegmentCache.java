@@ -150,7 +150,7 @@ public final class SegmentCache {
    */
   public CompletableFuture<Wave> fetch(
       List<? extends Wave.Need> needs, String tenant, int lacking, Runnable checkWanted) {
-    return waves.fetch(needs, FetchQueue.shareOf(tenant, lacking), checkWanted);
+    return waves.fetch(needs, tenant, lacking, checkWanted);
   }
 
   public void export(MeterRegistry metrics) {

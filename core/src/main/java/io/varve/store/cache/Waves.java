@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Waves {
   /** In pages. A request costs about as much as bringing and keeping so many that nobody reads. */
-  private static final int BRIDGED_GAP = 4;
+  static final int BRIDGED_GAP = 4;
+
+  private static final int BRIEF_FILES = 8;
 
   private static final long MAX_WAVE_BYTES = 256 << 20;
 
@@ -55,8 +57,13 @@ final class Waves {
 
   /** See {@link SegmentCache#fetch}. */
   CompletableFuture<Wave> fetch(
-      List<? extends Wave.Need> needs, List<?> share, Runnable checkWanted) {
-    return new Fetch(share, checkWanted, Math.min(MAX_WAVE_BYTES, room.open())).run(needs);
+      List<? extends Wave.Need> needs, String tenant, int lacking, Runnable checkWanted) {
+    return new Fetch(
+            FetchQueue.shareOf(tenant, lacking),
+            lacking <= BRIEF_FILES,
+            checkWanted,
+            Math.min(MAX_WAVE_BYTES, room.open()))
+        .run(needs);
   }
 
   void export(MeterRegistry metrics) {
@@ -76,14 +83,16 @@ final class Waves {
   /** A wave on its way. */
   private final class Fetch {
     private final List<?> share;
+    private final boolean brief;
     private final Runnable checkWanted;
     private final long maxBytes;
     private final AtomicLong takenBytes = new AtomicLong();
     private final List<Part> parts = new ArrayList<>();
     private volatile @Nullable Throwable failure;
 
-    Fetch(List<?> share, Runnable checkWanted, long maxBytes) {
+    Fetch(List<?> share, boolean brief, Runnable checkWanted, long maxBytes) {
       this.share = share;
+      this.brief = brief;
       this.checkWanted = checkWanted;
       this.maxBytes = maxBytes;
     }
@@ -196,7 +205,7 @@ final class Waves {
       if (part.need.isAhead()) {
         part.file.pages().trust(used, CachedPages.MOST_TURNS);
       } else {
-        part.file.pages().noteUse(used);
+        part.file.pages().noteUse(used, brief);
       }
       return CompletableFuture.<@Nullable Segment>completedFuture(open.segment());
     }

@@ -1,6 +1,6 @@
 package io.varve.store.image;
-import io.varve.base.Interval;
 
+import io.varve.base.Interval;
 import io.varve.cluster.api.ScanReply;
 import io.varve.schema.Granularity;
 import io.varve.store.cache.CachedSegment;
@@ -39,8 +39,8 @@ public final class FileSet {
 
   private record Beside(long rollup, FileSet files) {}
 
-/** For each span, by the rollup that was last asked about. */
-private final Map<Interval, Beside> uncovered = new ConcurrentHashMap<>(0);
+  /** For each span, by the rollup that was last asked about. */
+  private final Map<Interval, Beside> uncovered = new ConcurrentHashMap<>(0);
 
   public FileSet(long id, List<HeldFile> files) {
     this.id = id;
@@ -122,10 +122,18 @@ private final Map<Interval, Beside> uncovered = new ConcurrentHashMap<>(0);
     if (lastCommit <= stored.cut()) {
       return NONE;
     }
-    Beside known = uncovered.get(stored.span()); if (known != null && known.rollup == rollup.id()) { return known.files; } FileSet late = new FileSet(
-                0,
-                Arrays.stream(files, rank(stored.span().start()), rank(stored.span().end()))
-                    .filter(file -> file.lastCommit() > stored.cutOf(bucket.floor(file.minTime()))).toList()); uncovered.put(stored.span(), new Beside(rollup.id(), late)); return late;
+    Beside known = uncovered.get(stored.span());
+    if (known != null && known.rollup == rollup.id()) {
+      return known.files;
+    }
+    FileSet late =
+        new FileSet(
+            0,
+            Arrays.stream(files, rank(stored.span().start()), rank(stored.span().end()))
+                .filter(file -> file.lastCommit() > stored.cutOf(bucket.floor(file.minTime())))
+                .toList());
+    uncovered.put(stored.span(), new Beside(rollup.id(), late));
+    return late;
   }
 
   private int[] ranksWith(long slot) {

@@ -44,7 +44,10 @@ final class FetchAhead {
   /** A window slides once its start has moved with the clock so often. */
   private static final int MIN_MOVES = 8;
 
-  /** A round begins each time that the start has moved by a minute, and covers so many. */
+  /**
+   * A round begins each time that the start has moved by a minute or more slots are asked for, and
+   * covers so many.
+   */
   private static final int MINUTES_AHEAD = 3;
 
   private static final int MAX_WINDOWS = 1_024;
@@ -106,7 +109,10 @@ final class FetchAhead {
     if (windows.size() > MAX_WINDOWS) {
       windows.pollFirstEntry();
     }
-    window.slots |= slots;
+    if ((slots & ~window.slots) != 0) {
+      window.slots |= slots;
+      window.nextRoundAt = Long.MIN_VALUE;
+    }
     if (start > window.start) {
       window.moves = start - MINUTE < window.start ? Math.min(MIN_MOVES, window.moves + 1) : 0;
       window.start = start;
@@ -119,9 +125,13 @@ final class FetchAhead {
     window.nextRoundAt = start + MINUTE;
     window.roundAtMillis = now;
     long sliding =
-        windows.values().stream()
+        windows.entrySet().stream()
             .filter(each ->
-                each.moves == MIN_MOVES && now - each.roundAtMillis < MINUTES_AHEAD * MINUTE)
+                each.getValue().moves == MIN_MOVES
+                    && now - each.getValue().roundAtMillis < MINUTES_AHEAD * MINUTE)
+            .map(each ->
+                List.of(each.getKey().table, each.getKey().minutesAgo)) // These share most pages.
+            .distinct()
             .count();
     return new Round(window, cache.capacityBytes() / CACHE_PART / sliding);
   }

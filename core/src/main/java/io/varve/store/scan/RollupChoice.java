@@ -22,8 +22,6 @@ import java.util.List;
  */
 final class RollupChoice {
 
-  
-
   private final TableImage image;
   private final ScanRequest request;
   private final CompiledSelect select;
@@ -50,22 +48,19 @@ final class RollupChoice {
     }
     RollupChoice choice = new RollupChoice(image, request, select);
     RollupCover.<HeldRollup, Layer>choose(
-        select,
-        request.query().params(),
-        image.schema(),
-        window,
-        choice::startingIn,
-        choice::read);
+        select, request.query().params(), image.schema(), window, choice::startingIn, choice::read);
     return choice.reads;
   }
 
   private List<HeldRollup> startingIn(int level, Interval starts) {
-List<HeldRollup> all = image.rollups().get(level).overlapping(starts, bucket);
-List<Long> lost = request.query().lostRollups();
-return lost.isEmpty() ? all : all.stream().filter(each -> !lost.contains(each.stored().cut())).toList();
-}
+    List<HeldRollup> all = image.rollups().get(level).overlapping(starts, bucket);
+    List<Long> lost = request.query().lostRollups();
+    return lost.isEmpty()
+        ? all
+        : all.stream().filter(each -> !lost.contains(each.stored().cut())).toList();
+  }
 
-private void read(HeldRollup rollup, Layer layer, Interval times) {
+  private void read(HeldRollup rollup, Layer layer, Interval times) {
     add(rollup, layer, choosesAlone(layer) ? whereQuicker(layer, times) : times);
   }
 
@@ -89,12 +84,13 @@ private void read(HeldRollup rollup, Layer layer, Interval times) {
   }
 
   /**
-   * Segments that are loaded serve better than a rollup that must be fetched. They also keep the buckets in which a window ends, for which
-   * layouts have finer means.
+   * Segments that are loaded serve better than a rollup that must be fetched. They also keep the
+   * buckets in which a window ends, for which layouts have finer means.
    */
   private Interval whereQuicker(Layer layer, Interval times) {
     FileSet files = layer.files();
-    if (files.any(0, files.size(), request.slots(), RollupChoice::isAbsent) && areLoaded(times.start(), times.end())) {
+    if (files.any(0, files.size(), request.slots(), RollupChoice::isAbsent)
+        && areLoaded(times.start(), times.end())) {
       return new Interval(0, 0);
     }
     Interval inner = WindowFiles.inward(times, bucket);

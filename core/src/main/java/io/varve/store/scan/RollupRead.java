@@ -49,9 +49,9 @@ record RollupRead(
   }
 
   /** Whether one of its files has turned out to be missing or damaged. */
-boolean isLost() {
-return layer.files().any(0, layer.files().size(), share.slots, file -> file.unreadable);
-}
+  boolean isLost() {
+    return layer.files().any(0, layer.files().size(), share.slots, file -> file.unreadable);
+  }
 
   void addTo(Pieces pieces, @Nullable Recording into) {
     List<HeldFile> files = new ArrayList<>(2);

@@ -157,7 +157,6 @@ public final class ScanService {
     }
     return reply.exceptionallyCompose(failure ->
         failure.getCause() instanceof Vocabulary.Full
-                
             ? answer(call, lease.image(), false)
             : CompletableFuture.failedFuture(failure));
   }

@@ -180,7 +180,11 @@ final class ScanWork {
     return rolled.stream().noneMatch(read -> read.layer().ownKey());
   }
 
-  List<Long> lostRollups() { return rolled.stream().filter(RollupRead::isLost).map(read -> read.rollup().stored().cut()).toList();
+  List<Long> lostRollups() {
+    return rolled.stream()
+        .filter(RollupRead::isLost)
+        .map(read -> read.rollup().stored().cut())
+        .toList();
   }
 
   Pieces pieces() {

@@ -146,7 +146,6 @@ final class Scanner {
         key >= 0 && request.range().isWhole() && select.groupsBy(key) && work.keepsToItsSlots();
     boolean whole = groupedByKey || request.want() == ScanRequest.Want.ROWS;
     return scanned
-        
         .thenCompose(done -> lanes.mergeParts(ticket, hold, done, whole, scans))
         .<ScanReply>thenApply(done -> {
           byte[] result = encode(done, request.want(), groupedByKey, memory);
@@ -159,11 +158,15 @@ final class Scanner {
               partial,
               done.stats().withFetched(fetched),
               result,
-              work.newest(), ranNanos); })
-.exceptionallyCompose(failure -> {
-List<Long> lost = work.lostRollups();
-return lost.isEmpty() ? CompletableFuture.failedFuture(failure) : CompletableFuture.completedFuture(new ScanReply.LostRollups(lost));
-});
+              work.newest(),
+              ranNanos);
+        })
+        .exceptionallyCompose(failure -> {
+          List<Long> lost = work.lostRollups();
+          return lost.isEmpty()
+              ? CompletableFuture.failedFuture(failure)
+              : CompletableFuture.completedFuture(new ScanReply.LostRollups(lost));
+        });
   }
 
   private @Nullable Layout layoutFor(ScanRequest request, CompiledSelect select, TableImage image) {
