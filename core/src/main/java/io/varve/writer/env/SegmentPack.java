@@ -10,8 +10,6 @@ import io.varve.segment.column.BlockView;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.Entry;
 import io.varve.timeline.StoredSegment;
-import io.varve.timeline.TableView;
-import io.varve.timeline.Timeline;
 import io.varve.writer.live.BucketedRows;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -24,11 +22,6 @@ public final class SegmentPack {
 
   /** Each is copied into the object. */
   private static final int COPIES_OF_SEGMENTS = 2;
-
-  /** With fewer, most stores would want most groups. */
-  private static final int MIN_STORES_FOR_GROUPS = 6;
-
-  private static final int MIN_GROUPS = 4;
 
   private SegmentPack() {}
 
@@ -63,13 +56,6 @@ public final class SegmentPack {
       }
     }
     return segments;
-  }
-
-  /** The groups for a push. A table that may have to widen is divided before it must be. */
-  public static int groupsFor(TableView table, Timeline timeline) {
-    return (timeline.placement().size() < MIN_STORES_FOR_GROUPS || table.schema().hasIdentity())
-        ? 1
-        : Math.max(MIN_GROUPS, table.width().stored());
   }
 
   private static EncodedSegment write(

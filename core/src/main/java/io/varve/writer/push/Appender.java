@@ -19,7 +19,6 @@ import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Outcome;
 import io.varve.writer.env.Receipts;
-import io.varve.writer.env.SegmentPack;
 import io.varve.writer.env.WriterEnv;
 import io.varve.writer.stream.TaskMeters;
 import java.time.Duration;
@@ -201,12 +200,9 @@ public final class Appender {
         .thenComposeAsync(
             window -> {
               undecoded.remove();
+              int groups = table.schema().hasIdentity() ? 1 : table.width().stored();
               ParsedBatch batch =
-                  new BatchIntake(
-                          table.schema(),
-                          SegmentPack.groupsFor(table, timeline),
-                          share,
-                          memory.capacity())
+                  new BatchIntake(table.schema(), groups, share, memory.capacity())
                       .read(append, timeline.commit(), window);
               if (!batch.scattered(scatteredBuckets) || table.schema().hasIdentity()) {
                 return commitAlone(batch, table, share);
