@@ -12,8 +12,7 @@ import java.time.Duration;
  * refused once they are read go first, then new ones, and those that keep being answered never.
  *
  * <p>A flood opens thousands of connections, and reading several requests of each would take
- * seconds. So while the thread is behind, one refusal is enough against a connection with no
- * record.
+ * seconds. Late in a long round, one refusal is enough against any that is not trusted.
  */
 final class LoadShedder {
   /** A query waits for two rounds, one to be read and one to be answered. */
@@ -30,33 +29,28 @@ final class LoadShedder {
   /** A pool's connection may lie unused long after the flood that it was part of. */
   private static final long REMEMBERED_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private long handledAtNanos;
-  private boolean lastRefused;
-
-  /** Whether it has ever had as good a record as there is. */
-  private boolean proven;
+  private long refusedAtNanos = System.nanoTime() - REMEMBERED_NANOS;
 
   /** Refusals less answers, up to twice either of those. */
   private int refusals;
 
   /** Call on the connection's I/O thread. */
   boolean admits(EventLoop loop) {
-    boolean suspect =
-        refusals >= FLOODING || (lastRefused && !proven && IoTurn.nanos() > FAR_BEHIND_NANOS);
-    boolean flooding = suspect && System.nanoTime() - handledAtNanos < REMEMBERED_NANOS;
-    if ((refusals > TRUSTED && IoTurn.requests() >= MOST_IN_A_ROUND)
-        || (flooding && IoTurn.nanos() > LONG_ROUND_NANOS)) {
+    if (refusals > TRUSTED && (IoTurn.requests() >= MOST_IN_A_ROUND || mustGiveWay())) {
       return false;
     }
     IoTurn.noteRequest(loop);
     return true;
   }
 
+  private boolean mustGiveWay() {
+    return IoTurn.nanos() > (refusals >= FLOODING ? LONG_ROUND_NANOS : FAR_BEHIND_NANOS)
+        && System.nanoTime() - refusedAtNanos < REMEMBERED_NANOS;
+  }
+
   /** Notes how a request that was read has ended. */
   void noteHandled(boolean refused) {
-    handledAtNanos = System.nanoTime();
+    refusedAtNanos = refused ? System.nanoTime() : refusedAtNanos;
     refusals = Math.clamp(refusals + (refused ? 1 : -1), 2 * TRUSTED, 2 * FLOODING);
-    lastRefused = refused;
-    proven |= refusals == 2 * TRUSTED;
   }
 }
