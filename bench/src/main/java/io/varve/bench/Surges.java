@@ -34,10 +34,6 @@ final class Surges {
   private static final double OLD_WEEKS_SHARE = 0.2;
 
   private static final int BURST_QUERY_FACTOR = 5;
-
-  /** A driver's threads are full at about 160,000 a second, and their lag counts as latency. */
-  private static final int ONE_DRIVERS_RATE = 60_000;
-
   private static final int HEAVY_CLIENTS = 12;
   private static final StorageLatency SLOW_STORAGE = StorageLatency.fixed(Duration.ofMillis(500));
 
@@ -101,17 +97,11 @@ final class Surges {
     int eventCapacity = excess == Excess.QUERIES ? 0 : options.eventCapacity;
     long extraEvents = (long) (times * eventCapacity) - events.layout().eventsPerSecond();
     Span span = next(Variant.OVERLOAD);
-    double queries = Math.max(rate, times * queryCapacity);
-    double secondShare = queries > ONE_DRIVERS_RATE ? queries / 2 : 0;
-    try (EventFlood _ = extraEvents > 0 ? load.flood(extraEvents, span) : null;
-        QueryDriver second = load.moreQueries()) {
-      second.liftConnectionLimit();
+    try (EventFlood _ = extraEvents > 0 ? load.flood(extraEvents, span) : null) {
       runUntil(span.start());
-      load.queries().setRate(queries - secondShare);
-      second.setRate(secondShare);
+      load.queries().setRate(Math.max(rate, times * queryCapacity));
       runUntil(span.end());
       load.queries().setRate(rate);
-      second.setRate(0);
       String name = excess + " x" + BigDecimal.valueOf(times).stripTrailingZeros().toPlainString();
       seen.add(
           new Surge(
@@ -121,7 +111,6 @@ final class Surges {
               queryCapacity,
               eventCapacity,
               _ -> true));
-      second.drain();
     }
   }
 

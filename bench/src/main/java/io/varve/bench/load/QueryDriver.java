@@ -23,7 +23,9 @@ public final class QueryDriver implements AutoCloseable {
 
   static final String TIMED_OUT = Receipt.NO_ANSWER + " in " + TIMEOUT.toSeconds() + " s";
 
-  private static final int MAX_THREADS = 6;
+  /** Each is full at about 27,000 queries a second, and its lag counts as latency. */
+  private static final int MAX_THREADS = 8;
+
   private static final int CORES_PER_THREAD = 4;
 
   private final EventLoopGroup group;
