@@ -8,6 +8,7 @@ import io.varve.base.Pools;
 import io.varve.base.ThreadLoop;
 import io.varve.cluster.api.LivePace;
 import io.varve.cluster.api.QueryLimits;
+import io.varve.cluster.api.SlotLoad;
 import io.varve.cluster.link.MetaClient;
 import io.varve.cluster.link.StoredLog;
 import io.varve.cluster.node.MemoryLedger;
@@ -90,7 +91,9 @@ public final class StoreNode implements RoleNode {
             cores,
             lanes,
             LivePace.of(config),
-            new SlotMeter(Pools.CORES, ManagementFactory.getThreadMXBean()::getThreadCpuTime),
+            new SlotMeter(
+                new SlotLoad.Room(Pools.CORES, bounds(node, lanes).tailBytes()),
+                ManagementFactory.getThreadMXBean()::getThreadCpuTime),
             bounds(node, lanes));
     store = new Store(config.name(), env, layouts(memory, cores), node.rpcServer());
     store.export(node.metrics());

@@ -72,6 +72,9 @@ public enum Profile {
   /** Fetching a chunk, and its part of a commit, cost about as much as this many polls. */
   private static final int POLLS_FOR_A_CHUNK = 8;
 
+  /** A table is on about this many at most, at a load that one machine can carry. */
+  private static final int STORES_OF_A_TABLE = 8;
+
   private static final long MAX_CHUNK_MILLIS = 1_500;
   private static final long MAX_COMMIT_MILLIS = 4_000;
 
@@ -120,13 +123,25 @@ public enum Profile {
     return switch (this) {
       case STANDARD -> share;
       case PACKED -> role == Role.WRITER ? share.with(JvmFlags.Tuning.LIGHT) : share;
-      case CROWD -> count > machine.cores() ? share.with(JvmFlags.Tuning.CROWDED) : share;
+      case CROWD -> count > machine.cores() ? crowded(share, machine) : share;
       case SMALL -> role == Role.STORE ? share : share.with(JvmFlags.Tuning.LIGHT);
       case TINY -> share.with(JvmFlags.Tuning.LIGHT);
       case TEST ->
           new JvmFlags(
               role, TEST_HEAP_MEBIBYTES, TEST_HEAP_MEBIBYTES, TEST_CORES, JvmFlags.Tuning.LIGHT);
     };
+  }
+
+  /** Few of a crowd's stores have busy tables, and the others never touch most of their heaps. */
+  private static JvmFlags crowded(JvmFlags share, Machine machine) {
+    long busy = JvmFlags.sharing(Role.STORE, 2 * STORES_OF_A_TABLE, machine).heapMebibytes();
+    long heap = Math.max(share.heapMebibytes(), share.role() == Role.STORE ? busy : 0);
+    return new JvmFlags(
+        share.role(),
+        heap,
+        Math.max(heap, share.directMebibytes()),
+        share.cores(),
+        JvmFlags.Tuning.CROWDED);
   }
 
   /**
@@ -170,13 +185,13 @@ public enum Profile {
   }
 
   /**
-   * Every store takes each chunk, segment and log entry of every writer, however few of its rows
-   * they hold. So many of both get fewer and larger ones.
+   * Each of a table's stores takes every chunk of its writers, however few of its rows it holds. So
+   * many of both get fewer and larger ones.
    */
   private static Map<String, Long> pace(ClusterFile cluster, int cores, long leastChunkMillis) {
     long polls =
         (long) cluster.nodes(Role.WRITER).size()
-            * (cluster.nodes(Role.STORE).size() + POLLS_FOR_A_CHUNK);
+            * (Math.min(cluster.nodes(Role.STORE).size(), STORES_OF_A_TABLE) + POLLS_FOR_A_CHUNK);
     long chunk =
         Math.clamp(
             1_000 * polls / cores / LIVE_POLLS_A_CORE_SECOND, leastChunkMillis, MAX_CHUNK_MILLIS);

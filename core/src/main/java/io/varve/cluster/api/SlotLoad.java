@@ -18,12 +18,16 @@ public record SlotLoad(ShardRanges loaded, List<Work> work, Map<Long, Integer> p
   public static final Method<Empty, SlotLoad> TAKE =
       new Method<>("store.load", Empty.CODEC, Codec.of(SlotLoad.class));
 
+  /** What a store has for scans, and for fresh rows. */
+  public record Room(int cores, long tailBytes) {
+    public static final Room UNKNOWN = new Room(1, Long.MAX_VALUE);
+  }
+
   /**
    * One table's cost.
    *
    * @param freshRows by slot, the rows that the store took in from writers
    * @param scanNanos by slot, the processor time of its scans
-   * @param cores how many those could have used
    */
-  public record Work(long table, long[] freshRows, long[] scanNanos, int cores) {}
+  public record Work(long table, long[] freshRows, long[] scanNanos, Room room) {}
 }

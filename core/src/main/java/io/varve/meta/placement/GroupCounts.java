@@ -11,6 +11,9 @@ final class GroupCounts {
 
   private static final double GROUP_ROWS_A_SECOND = 150_000;
 
+  /** Rows of about 100 bytes wait up to 6 s for a merge, in two thirds of the tail. */
+  private static final double TAIL_BYTES_FOR_A_ROW_A_SECOND = 1_000;
+
   /** Groups that are this share of the mean store's load can be dealt out evenly enough. */
   private static final double EVEN_ENOUGH = 0.75;
 
@@ -51,9 +54,12 @@ final class GroupCounts {
 
   /** The fewest groups of which none would be too busy at some multiple of the table's load. */
   int forWork(TableLoad load, double times) {
+    double rows =
+        Math.min(
+            GROUP_ROWS_A_SECOND, (double) load.room.tailBytes() / TAIL_BYTES_FOR_A_ROW_A_SECOND);
     return Math.max(
-        fewestWithin(load.recent.freshRows, GROUP_ROWS_A_SECOND / times),
-        fewestWithin(load.sustained.scanCores, GROUP_SCAN_SHARE * load.storeCores / times));
+        fewestWithin(load.recent.freshRows, rows / times),
+        fewestWithin(load.sustained.scanCores, GROUP_SCAN_SHARE * load.room.cores() / times));
   }
 
   private int fewestWithin(double[] bySlot, double limit) {

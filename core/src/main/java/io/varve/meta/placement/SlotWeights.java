@@ -71,7 +71,7 @@ final class SlotWeights {
     if (load == null) {
       return;
     }
-    load.storeCores = work.cores();
+    load.room = work.room();
     for (int slot = 0; slot < Slots.COUNT; slot++) {
       load.add(
           slot,

@@ -1,5 +1,6 @@
 package io.varve.meta.placement;
 
+import io.varve.cluster.api.SlotLoad;
 import io.varve.schema.Slots;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
@@ -46,8 +47,8 @@ final class TableLoad {
   /** The same for scans, since one long query is no reason to. */
   final Rates sustained = new Rates(Duration.ofSeconds(10));
 
-  /** The cores of the store that last reported on it. */
-  int storeCores = 1;
+  /** That of the store that last reported on it. */
+  SlotLoad.Room room = SlotLoad.Room.UNKNOWN;
 
   /** Each segment's bytes are shared equally among its slots. */
   final double[] storedBytes = new double[Slots.COUNT];

@@ -76,8 +76,10 @@ final class Widths {
       Width width = table.width();
       int sized = counts.forSize(load);
       int ready = narrows ? counts.ready(load, BECOMES_MAIN) : 1;
-      int loaded = Math.max(sized, counts.forWork(load, 2));
-      int least = Math.max(Math.max(sized, counts.forWork(load, 1)), ready);
+      int worked = counts.forWork(load, 1);
+      // No number of groups gives a hot key room for twice its load.
+      int loaded = Math.max(sized, Math.min(2 * worked, counts.forWork(load, 2)));
+      int least = Math.max(Math.max(sized, worked), ready);
       int ample = Math.max(loaded, narrows ? counts.ready(load, STAYS_MAIN) : 1);
       Held own = heldNow(table, loaded > 1 && loaded >= width.next(), now);
       stillHeld.put(table.id(), own);

@@ -26,7 +26,7 @@ public final class SlotMeter {
 
   private final Map<Long, Counters> tables = new ConcurrentHashMap<>();
 
-  private final int cores;
+  private final SlotLoad.Room room;
   private final @Nullable LongUnaryOperator cpuNanosOfThread;
 
   /** For each thread that has scanned, its processor time at the last taking. */
@@ -34,7 +34,7 @@ public final class SlotMeter {
 
   /** A meter that believes the time that scans report. */
   public SlotMeter() {
-    cores = 1;
+    room = SlotLoad.Room.UNKNOWN;
     cpuNanosOfThread = null;
   }
 
@@ -42,8 +42,8 @@ public final class SlotMeter {
    * Scans are timed by the clock, which also runs while they wait for a core. So together they
    * count for no more than their threads have used.
    */
-  public SlotMeter(int cores, LongUnaryOperator cpuNanosOfThread) {
-    this.cores = cores;
+  public SlotMeter(SlotLoad.Room room, LongUnaryOperator cpuNanosOfThread) {
+    this.room = room;
     this.cpuNanosOfThread = cpuNanosOfThread;
   }
 
@@ -71,8 +71,7 @@ public final class SlotMeter {
   public synchronized List<SlotLoad.Work> take() {
     List<SlotLoad.Work> all = new ArrayList<>();
     tables.forEach((table, counters) -> {
-      var work =
-          new SlotLoad.Work(table, take(counters.freshRows), take(counters.scanNanos), cores);
+      var work = new SlotLoad.Work(table, take(counters.freshRows), take(counters.scanNanos), room);
       boolean scanned = Arrays.stream(work.scanNanos()).sum() > 0;
       boolean worked = scanned || Arrays.stream(work.freshRows()).sum() > 0;
       counters.sinceScan = scanned ? 0 : Math.min(LATELY, counters.sinceScan + 1);

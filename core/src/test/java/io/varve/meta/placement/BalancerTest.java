@@ -138,7 +138,10 @@ final class BalancerTest implements Rpc {
             rowsASecond[slot] * Integer.bitCount(held.shards().stripesOf(slot)) / Shards.STRIPES);
     var work =
         new SlotLoad.Work(
-            catalog.timeline().requireTable("t").id(), rows, new long[Slots.COUNT], 1);
+            catalog.timeline().requireTable("t").id(),
+            rows,
+            new long[Slots.COUNT],
+            SlotLoad.Room.UNKNOWN);
     return CompletableFuture.completedFuture((R) new SlotLoad(held, List.of(work), Map.of()));
   }
 

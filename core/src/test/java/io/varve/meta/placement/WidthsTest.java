@@ -27,11 +27,12 @@ import org.junit.jupiter.api.Test;
 
 /** The leader gives a new table its width, against made-up stores in virtual time. */
 final class WidthsTest implements Rpc {
-  private static final int CORES = 8;
+  private static final SlotLoad.Room ROOM = new SlotLoad.Room(8, 1 << 30);
 
   private final VirtualLoop loop = new VirtualLoop();
   private final Catalog catalog = new Catalog();
   private final long[] rowsASecond = new long[Slots.COUNT];
+  private SlotLoad.Room room = ROOM;
   private double scanCores;
   private boolean storesPrepare = true;
 
@@ -140,6 +141,19 @@ final class WidthsTest implements Rpc {
   }
 
   @Test
+  void storesWithSmallHeapsGetFewerRowsEach() {
+    start(16);
+    Arrays.fill(rowsASecond, 6_000);
+    loop.run(30_000);
+    assertThat(groups()).isEqualTo(4);
+
+    room = new SlotLoad.Room(8, 64 << 20);
+    loop.run(5_000);
+
+    assertThat(groups()).isGreaterThan(4);
+  }
+
+  @Test
   void theWidthStaysUntilStoresArePrepared() {
     start(16);
     storesPrepare = false;
@@ -190,7 +204,7 @@ final class WidthsTest implements Rpc {
         scans,
         slot ->
             (long) (scanCores * 1e9 * Integer.bitCount(share.stripesOf(slot)) / Shards.ALL.size()));
-    var work = new SlotLoad.Work(table.id(), rows, scans, CORES);
+    var work = new SlotLoad.Work(table.id(), rows, scans, room);
     Map<Long, Integer> prepared =
         catalog.timeline().tables().stream()
             .filter(_ -> storesPrepare)
