@@ -40,11 +40,12 @@ The full stop from 0.3.0 needs no code of its own. A leader never writes below i
 | Option | Why not, or why |
 | --- | --- |
 | Frozen bytes of sample messages | Samples need writing for each type, since constructors check their arguments. A new enum constant, or a type with no sample, passes unseen. |
-| Running the last release's jars | The best evidence, but the repository would hold or fetch 100 MB, and it covers only what the test's load sends. |
+| Running the last release's jars | The best evidence, but the repository would hold or fetch 125 MB, and it covers only what the test's load sends. |
 | **A frozen list of facts, read from the classes** | Chosen. It found 51 calls, 275 types, 867 fields, 129 constants and 152 hand-packed methods, with nothing listed by hand but six roots. |
 
 For hand-packed bytes, a fact is the sequence of reads or writes in a method's bytecode. So a harmless rewrite of such a method fails the test too, and its line must be corrected by hand.
-On a small protocol that is compiled with one change at a time, it reports all 20 breaking changes and passes all 7 safe ones.
+The timeline's packers use plain arithmetic, so a hash of their code is frozen.
+On a small protocol that is compiled with one change at a time, it reports all 21 breaking changes and passes all 7 safe ones.
 
 `FrozenRulesTest` could not have caught a new field of the state, since it digests both sides with the same build. So the digests themselves are frozen too.
 

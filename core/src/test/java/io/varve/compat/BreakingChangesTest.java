@@ -51,6 +51,10 @@ final class BreakingChangesTest {
         record Put(List<Column> columns, Span span) implements Command {}
         /*commands*/
 
+        static class SpanPacker {
+          long[] numbersOf(Span span) { return new long[] {span.from(), span.to()}; }
+        }
+
         record Column(String title) {}
 
         @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -90,6 +94,7 @@ final class BreakingChangesTest {
           writeByte(1)       | writeByte(2)                                            | gone: layout
           (after).writeLong(until) | (until).writeLong(after)                          | gone: layout
           in.readLong())     | Wire.readVarLong(in))                                   | gone: layout
+          span.to()          | span.to() - span.from()                                 | gone: code
           String name        | String name, long uptime                                |
           String name, Mode mode | Mode mode, String name                              |
           HELD, NOW          | HELD, NOW, @Since(5) SOON                               |

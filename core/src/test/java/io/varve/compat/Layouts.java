@@ -1,5 +1,6 @@
 package io.varve.compat;
 
+import java.util.stream.Collectors;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -25,7 +26,7 @@ import java.util.regex.Pattern;
  */
 final class Layouts {
   private static final Pattern PACKING =
-      Pattern.compile(".*/(ByteBuf|Wire|Codec)\\.(read|write|skip)([A-Z].*)?");
+      Pattern.compile(".*/(ByteBuf|Wire|Codec)\\.(read|write|skip)([A-Z].*)?|.*/(ByteSink|Cursor)\\.(add|set|pack|next).*");
 
   private Layouts() {}
 
@@ -39,6 +40,9 @@ final class Layouts {
             code.elementStream()
                 .anyMatch(step -> step instanceof InvokeInstruction call && packs(call)))
         .forEach(code -> facts.add(new Fact("layout " + name + " " + stepsOf(code))));
+    if (name.matches(".*(Packer|PackedList|PackedCodec)(\\$.*)?")) {
+      facts.add(new Fact("code " + name + " " + hashOf(model)));
+    }
     for (FieldModel field : model.fields()) {
       if (field.fieldName().equalsString("VERSION")) {
         field
@@ -48,6 +52,22 @@ final class Layouts {
       }
     }
     return facts;
+  }
+
+  /** For classes that pack by plain arithmetic, in which any change may be one of the layout. */
+  private static int hashOf(ClassModel model) {
+    return model.methods().stream()
+        .flatMap(method -> method.code().stream())
+        .flatMap(CodeModel::elementStream)
+        .map(step ->
+            switch (step) {
+              case InvokeInstruction call -> call.name().stringValue();
+              case ConstantInstruction constant -> constant.constantValue().toString();
+              case Instruction other -> other.opcode().name();
+              default -> "";
+            })
+        .collect(Collectors.joining())
+        .hashCode();
   }
 
   private static boolean packs(InvokeInstruction call) {
