@@ -46,6 +46,7 @@ The full stop from 0.3.0 needs no code of its own. A leader never writes below i
 For hand-packed bytes, a fact is the sequence of reads or writes in a method's bytecode. So a harmless rewrite of such a method fails the test too, and its line must be corrected by hand.
 The timeline's packers use plain arithmetic, so a hash of their code is frozen.
 On a small protocol that is compiled with one change at a time, it reports all 21 breaking changes and passes all 7 safe ones.
+As a trial we also froze the real code, swapped two longs of a scan's request, and added a field to the state. It reported both.
 
 `FrozenRulesTest` could not have caught a new field of the state, since it digests both sides with the same build. So the digests themselves are frozen too.
 

@@ -1,6 +1,5 @@
 package io.varve.compat;
 
-import java.util.stream.Collectors;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Finds the facts of hand-packed bytes in a class's code: the reads and writes of each method, in
@@ -26,7 +26,8 @@ import java.util.regex.Pattern;
  */
 final class Layouts {
   private static final Pattern PACKING =
-      Pattern.compile(".*/(ByteBuf|Wire|Codec)\\.(read|write|skip)([A-Z].*)?|.*/(ByteSink|Cursor)\\.(add|set|pack|next).*");
+      Pattern.compile(
+          ".*/(ByteBuf|Wire|Codec)\\.(read|write|skip)([A-Z].*)?|.*/(ByteSink|Cursor)\\.(add|set|pack|next).*");
 
   private Layouts() {}
 
