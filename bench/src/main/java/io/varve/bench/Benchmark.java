@@ -1,5 +1,8 @@
 package io.varve.bench;
 
+import io.varve.bench.load.Retries;
+import java.util.Optional;
+import java.util.Objects;
 import io.varve.bench.check.Checker;
 import io.varve.bench.check.Receipt;
 import io.varve.bench.load.Crew;
@@ -98,6 +101,7 @@ final class Benchmark {
   private final MergeCpu mergeCpu = new MergeCpu();
   private final Observations seen = new Observations();
   private List<Load> loads = List.of();
+ private @Nullable Retries retries;
 
   Benchmark(Rig rig, List<Events> tables, Schedule schedule, PrintWriter out) {
     this.rig = rig;
@@ -125,10 +129,13 @@ final class Benchmark {
       if (window.isPositive()) {
         Windows.print(loads, window, out);
       }
-      return new Reporter(loads, checkers, seen)
-          .report(settings, plans.stream().mapToInt(Load.Plan::tasks).min().orElseThrow());
+      // A unique table has no pending segments for a replace to upgrade.
+ int tasks = retries != null ? 0 : plans.stream().mapToInt(Load.Plan::tasks).min().orElseThrow();
+return new Reporter(loads, checkers, seen)
+          .report(settings, tasks);
     } finally {
-      loads.forEach(Load::close);
+      Optional.ofNullable(retries).ifPresent(Retries::close);
+loads.forEach(Load::close);
     }
   }
 
@@ -157,12 +164,20 @@ final class Benchmark {
       }
       small.start(loads.getFirst());
       setRate(schedule.rate());
+      if (schedule.variant() == Variant.RETRIES) {
+        Load.Plan plan = plans.getFirst();
+        Duration replayAfter = schedule.warmup().plus(schedule.timed().dividedBy(3));
+        retries = new Retries(loads.getFirst(), Objects.requireNonNull(plan.broker()), plan.seed(), replayAfter);
+      }
       progress("warm-up", runFor(schedule.warmup()));
       runTimed();
       changeMix();
       surge();
       climb();
-    }
+ if (retries != null) {
+ out.println(retries.finish());
+ }
+ }
     long ended = System.nanoTime();
     AtomicLong answered = new AtomicLong();
     small.stop();

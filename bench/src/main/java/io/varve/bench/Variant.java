@@ -30,9 +30,10 @@ enum Variant {
   FLEET,
   CATCH_UP,
   COLD,
-  MONTH;
+  MONTH,
+ RETRIES;
 
-  /** What a stored click takes with its projections, in an hour of 2 million. */
+ /** What a stored click takes with its projections, in an hour of 2 million. */
   private static final int BYTES_PER_ROW = 26;
 
   @Override
@@ -69,7 +70,7 @@ enum Variant {
 
   int filledMinutes() {
     return switch (this) {
-      case FULL, BARE -> 62;
+      case FULL, BARE, RETRIES -> 62;
       case DEEP -> 7 * 60;
       case MONTH -> 20;
       default -> 0;
@@ -186,7 +187,7 @@ enum Variant {
           ReplaceSchedule.every(every, ReplaceSchedule.Reach.CURRENT)
               .only(Turn.Kind.COMPACT_CURRENT, Turn.Kind.BACKFILL);
       // However short the timed part, it has a rewrite of the live hour.
-      case FULL, DEEP, BARE ->
+      case FULL, DEEP, BARE, RETRIES ->
           ReplaceSchedule.every(every, ReplaceSchedule.Reach.RECENT).firstKindAfter(warmup);
       default -> ReplaceSchedule.every(every, ReplaceSchedule.Reach.RECENT);
     };

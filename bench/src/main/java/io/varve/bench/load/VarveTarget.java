@@ -49,6 +49,7 @@ public final class VarveTarget implements Target {
   private final Endpoints watcher;
   private final String tablePath;
   private boolean withoutUndo;
+ private boolean unique;
   private @Nullable Consumer<Runnable> repeater;
   private Runnable pace = () -> {};
 
@@ -66,6 +67,12 @@ public final class VarveTarget implements Target {
    */
   public VarveTarget withoutUndo() {
     withoutUndo = true;
+    return this;
+  }
+
+  /** Says whether the table is to hold each event once, by its id. */
+  public VarveTarget unique(boolean wanted) {
+    unique = wanted;
     return this;
   }
 
@@ -106,11 +113,14 @@ public final class VarveTarget implements Target {
     if (control.once(client -> client.send("GET", tablePath, "")).ok()) {
       throw new IllegalStateException(tablePath + " exists already: name another with --table");
     }
-    control.call(client -> client.send("PUT", tablePath, events.workload().tableSpec()));
+    ObjectNode spec = Mappers.JSON.readTree(events.workload().tableSpec()).asObject();
+    if (unique) {
+      spec.putArray("unique").add(events.workload().columns().id());
+    }
+    control.call(client -> client.send("PUT", tablePath, spec.toString()));
     if (withoutUndo) {
       // The first release has no undo, and refuses the field.
-      ObjectNode spec =
-          Mappers.JSON.readTree(events.workload().tableSpec()).asObject().put("undoFor", "PT0S");
+      spec.put("undoFor", "PT0S");
       control.once(client -> client.send("PUT", tablePath, spec.toString()));
     }
     Layout layout = events.layout();
