@@ -89,7 +89,8 @@ final class Audit implements Callable<Integer> {
   private final List<Bookkeepers> books = new ArrayList<>();
   private final List<Tenant> tenants = new ArrayList<>();
   private final List<Archivist> archivists = new ArrayList<>();
-  private final List<String> totals = new ArrayList<>();
+  private final List<Retrier> retriers = new ArrayList<>();
+private final List<String> totals = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException {
@@ -128,7 +129,8 @@ final class Audit implements Callable<Integer> {
           new Tenant(open(Ledger.TABLE, skewed, cluster), tables.getLast(), books.getFirst()));
       archivists.add(new Archivist(open("archive", skewed, cluster)));
     }
-    tables.forEach(table -> KafkaBroker.createTopic(broker, table.session.table, partitions));
+    retriers.add(new Retrier(open("billed", clicks, cluster)));
+tables.forEach(table -> KafkaBroker.createTopic(broker, table.session.table, partitions));
     History history = sessions.getFirst().history;
     var played =
         new Episodes(new Saboteur(rig, cluster, null), new Watch(cluster, history), this::served);
@@ -193,7 +195,8 @@ final class Audit implements Callable<Integer> {
     books.forEach(keepers -> cluster.router().create(keepers.session.path, Traffic.BARE));
     Tasks.together(tables, table -> table.prepare(broker));
 
-    ZoneBytes loaded = ZoneBytes.of(cluster);
+    retriers.forEach(retrier -> retrier.prepare(broker));
+ZoneBytes loaded = ZoneBytes.of(cluster);
     Tasks.say("load");
     long began = Tasks.now();
     sessions.forEach(session -> session.began = began);
@@ -202,6 +205,7 @@ final class Audit implements Callable<Integer> {
     tables.forEach(table -> clients.addAll(table.clients(broker)));
     books.forEach(keepers -> clients.addAll(keepers.clients()));
     tenants.forEach(tenant -> clients.add(tenant::read));
+ retriers.forEach(retrier -> clients.addAll(retrier.clients(broker)));
     CompletableFuture<Void> load = Tasks.spawn(() -> Tasks.together(clients, Runnable::run));
     // While a replace runs, the leader takes three times as long to decide on a split.
     while (wide && !paths.hotKeyIsSplit() && Tasks.now() < began + SPLIT_MILLIS) {
@@ -274,6 +278,7 @@ final class Audit implements Callable<Integer> {
     Tasks.together(tables, Traffic::settle);
     books.forEach(Bookkeepers::settle);
     archivists.forEach(Archivist::settle);
+ retriers.forEach(Retrier::settle);
   }
 
   private Verdict judge(List<History> records) {
@@ -283,7 +288,8 @@ final class Audit implements Callable<Integer> {
     tenants.forEach(
         tenant -> verdict.judge(books.getFirst().ledger, tenant.session.history, Tenant.ACCOUNT));
     archivists.forEach(it -> new ServiceChecks(it.session.history, verdict).run());
-    ServiceChecks.checkNeighbours(records, verdict);
+    retriers.forEach(it -> new ServiceChecks(it.session.history, verdict).run());
+ServiceChecks.checkNeighbours(records, verdict);
     return verdict;
   }
 }
