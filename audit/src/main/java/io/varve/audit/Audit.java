@@ -90,7 +90,7 @@ final class Audit implements Callable<Integer> {
   private final List<Tenant> tenants = new ArrayList<>();
   private final List<Archivist> archivists = new ArrayList<>();
   private final List<Retrier> retriers = new ArrayList<>();
-private final List<String> totals = new ArrayList<>();
+  private final List<String> totals = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException {
@@ -130,7 +130,7 @@ private final List<String> totals = new ArrayList<>();
       archivists.add(new Archivist(open("archive", skewed, cluster)));
     }
     retriers.add(new Retrier(open("billed", clicks, cluster)));
-tables.forEach(table -> KafkaBroker.createTopic(broker, table.session.table, partitions));
+    tables.forEach(table -> KafkaBroker.createTopic(broker, table.session.table, partitions));
     History history = sessions.getFirst().history;
     var played =
         new Episodes(new Saboteur(rig, cluster, null), new Watch(cluster, history), this::served);
@@ -196,7 +196,7 @@ tables.forEach(table -> KafkaBroker.createTopic(broker, table.session.table, par
     Tasks.together(tables, table -> table.prepare(broker));
 
     retriers.forEach(retrier -> retrier.prepare(broker));
-ZoneBytes loaded = ZoneBytes.of(cluster);
+    ZoneBytes loaded = ZoneBytes.of(cluster);
     Tasks.say("load");
     long began = Tasks.now();
     sessions.forEach(session -> session.began = began);
@@ -205,7 +205,7 @@ ZoneBytes loaded = ZoneBytes.of(cluster);
     tables.forEach(table -> clients.addAll(table.clients(broker)));
     books.forEach(keepers -> clients.addAll(keepers.clients()));
     tenants.forEach(tenant -> clients.add(tenant::read));
- retriers.forEach(retrier -> clients.addAll(retrier.clients(broker)));
+    retriers.forEach(retrier -> clients.addAll(retrier.clients(broker)));
     CompletableFuture<Void> load = Tasks.spawn(() -> Tasks.together(clients, Runnable::run));
     // While a replace runs, the leader takes three times as long to decide on a split.
     while (wide && !paths.hotKeyIsSplit() && Tasks.now() < began + SPLIT_MILLIS) {
@@ -278,7 +278,7 @@ ZoneBytes loaded = ZoneBytes.of(cluster);
     Tasks.together(tables, Traffic::settle);
     books.forEach(Bookkeepers::settle);
     archivists.forEach(Archivist::settle);
- retriers.forEach(Retrier::settle);
+    retriers.forEach(Retrier::settle);
   }
 
   private Verdict judge(List<History> records) {
@@ -289,7 +289,7 @@ ZoneBytes loaded = ZoneBytes.of(cluster);
         tenant -> verdict.judge(books.getFirst().ledger, tenant.session.history, Tenant.ACCOUNT));
     archivists.forEach(it -> new ServiceChecks(it.session.history, verdict).run());
     retriers.forEach(it -> new ServiceChecks(it.session.history, verdict).run());
-ServiceChecks.checkNeighbours(records, verdict);
+    ServiceChecks.checkNeighbours(records, verdict);
     return verdict;
   }
 }

@@ -2,18 +2,18 @@ package io.varve.audit;
 
 import static java.util.stream.Collectors.joining;
 
-import java.time.Instant;
+import io.varve.audit.Node.Reply;
 import io.varve.bench.rig.KafkaBroker;
-import org.apache.kafka.common.serialization.StringSerializer;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import java.util.Map;
-import tools.jackson.databind.JsonNode;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import java.util.Random;
-import java.util.List;
-import io.varve.audit.Node.Reply;
+import org.apache.kafka.common.serialization.StringSerializer;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The clients of a unique table, who send every event more than once. Events from 0 up are pushed,
@@ -49,7 +49,15 @@ final class Retrier {
     router.create(session.path, Node.JSON.readTree(TABLE));
     router.create(
         session.path + "/streams/retries",
-        Map.of("topic", session.table, "consumer", Map.of("bootstrap.servers", broker), "tasks", PARTITIONS, "startAt", "earliest"));
+        Map.of(
+            "topic",
+            session.table,
+            "consumer",
+            Map.of("bootstrap.servers", broker),
+            "tasks",
+            PARTITIONS,
+            "startAt",
+            "earliest"));
   }
 
   List<Runnable> clients(String broker) {
@@ -61,41 +69,69 @@ final class Retrier {
     for (long seq = 0; session.loading; seq++, Tasks.sleep(GAP_MILLIS)) {
       long limit = (seq + 1) * BATCH;
       pushed = limit;
-      LongStream events = LongStream.concat(LongStream.range(limit - BATCH, limit), random.longs(BATCH / 4, 0, limit));
+      LongStream events =
+          LongStream.concat(
+              LongStream.range(limit - BATCH, limit), random.longs(BATCH / 4, 0, limit));
       JsonNode answer =
-          session.write(session.path + "/append?producer=retrier&seq=" + seq, csv(events, 0), "200").json();
+          session
+              .write(session.path + "/append?producer=retrier&seq=" + seq, csv(events, 0), "200")
+              .json();
       acknowledged = new Acknowledged(limit, answer.path("commit").asLong());
       session.history.observe(
-          Promise.AT_MOST_ONCE, answer.path("repeated").asLong() >= BATCH / 4, "repeats got " + answer);
+          Promise.AT_MOST_ONCE,
+          answer.path("repeated").asLong() >= BATCH / 4,
+          "repeats got " + answer);
     }
   }
 
   private void stream(String broker) {
     Random random = new Random(2);
-    Map<String, Object> settings = Map.of("bootstrap.servers", broker, "max.in.flight.requests.per.connection", 1);
-    try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", broker, "max.in.flight.requests.per.connection", 1);
+    try (var producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
       for (long own = BATCH; session.loading; own += BATCH, Tasks.sleep(GAP_MILLIS)) {
         long limit = pushed;
-        Stream.of(LongStream.range(-own, BATCH - own), random.longs(BATCH / 2, limit - BATCH, limit), random.longs(BATCH, -own, limit))
+        Stream.of(
+                LongStream.range(-own, BATCH - own),
+                random.longs(BATCH / 2, limit - BATCH, limit),
+                random.longs(BATCH, -own, limit))
             .flatMapToLong(events -> events)
-            .mapToObj(n -> "{\"ts\":%d,\"n\":%d,\"k\":%d,\"restated\":0}".formatted(time(n), n, key(n)))
+            .mapToObj(
+                n -> "{\"ts\":%d,\"n\":%d,\"k\":%d,\"restated\":0}".formatted(time(n), n, key(n)))
             .forEach(row -> {
-              var _ = producer.send(new ProducerRecord<>(session.table, random.nextInt(PARTITIONS), "", row));
+              var _ =
+                  producer.send(
+                      new ProducerRecord<>(session.table, random.nextInt(PARTITIONS), "", row));
             });
         streamed = own;
       }
     }
   }
 
-  /** Restates old events and many that are yet to come, which then lose to it, and takes that back. */
+  /**
+   * Restates old events and many that are yet to come, which then lose to it, and takes that back.
+   */
   private void restate() {
-    var request = Map.of("interval", Instant.ofEpochMilli(time(0)) + "/PT2H", "keep", "unmatched", "caughtUp", false, "leaseSeconds", 25);
+    var request =
+        Map.of(
+            "interval",
+            Instant.ofEpochMilli(time(0)) + "/PT2H",
+            "keep",
+            "unmatched",
+            "caughtUp",
+            false,
+            "leaseSeconds",
+            25);
     for (; session.loading; Tasks.sleep(1000)) {
       Reply lock = session.write(session.path + "/replaces", request, "200", "409");
       if (lock.status() == 200) {
         String replace = "/v1/replaces/" + lock.json().path("id").asLong();
         long now = pushed;
-        session.write(replace + "/data?part=0", csv(LongStream.range(now - 5 * BATCH, now + 20 * BATCH), 1), "200");
+        session.write(
+            replace + "/data?part=0",
+            csv(LongStream.range(now - 5 * BATCH, now + 20 * BATCH), 1),
+            "200");
         Reply done = session.write(replace + "/commit", Map.of(), "200", "409");
         if (done.status() == 200) {
           Tasks.sleep(2000);
@@ -114,9 +150,12 @@ final class Retrier {
       Reply reply = session.cluster.router().send("POST", "/v1/sql", census(due));
       if (reply.status() == 200) {
         JsonNode counts = reply.json().get(0);
-        String found = "at %d, after %s, the unique table had %s".formatted(Tasks.now(), due, counts);
-        session.history.observe(Promise.AT_MOST_ONCE, counts.path("stored").equals(counts.path("events")), found);
-        session.history.observe(Promise.NEVER_LOST, counts.path("due").asLong() == due.limit, found);
+        String found =
+            "at %d, after %s, the unique table had %s".formatted(Tasks.now(), due, counts);
+        session.history.observe(
+            Promise.AT_MOST_ONCE, counts.path("stored").equals(counts.path("events")), found);
+        session.history.observe(
+            Promise.NEVER_LOST, counts.path("due").asLong() == due.limit, found);
       }
     }
   }
@@ -125,10 +164,12 @@ final class Retrier {
   void settle() {
     JsonNode counts = session.insist("POST", "/v1/sql", census(acknowledged)).json().path(0);
     long events = pushed + streamed;
-    String found = "the unique table was sent %d events, and ends with %s".formatted(events, counts);
+    String found =
+        "the unique table was sent %d events, and ends with %s".formatted(events, counts);
     session.history.observe(Promise.NEVER_LOST, counts.path("events").asLong(0) == events, found);
     session.history.observe(Promise.AT_MOST_ONCE, counts.path("stored").asLong(0) <= events, found);
-    session.history.observe(Promise.UNDO_BRINGS_ALL_BACK, counts.path("restated").asLong(0) == 0, found);
+    session.history.observe(
+        Promise.UNDO_BRINGS_ALL_BACK, counts.path("restated").asLong(0) == 0, found);
   }
 
   private Map<String, Object> census(Acknowledged due) {
@@ -136,7 +177,8 @@ final class Retrier {
         """
         SELECT COUNT(*) AS "stored", COUNT(DISTINCT n) AS events, SUM(restated) AS restated,
           COUNT(*) FILTER (WHERE n >= 0 AND n < %d) AS due FROM %s
-        """.formatted(due.limit, session.table);
+        """
+            .formatted(due.limit, session.table);
     return Map.of("query", sql, "context", Map.of("minCommit", due.commit));
   }
 

@@ -274,7 +274,8 @@ final class BenchCommand implements Callable<Integer> {
       return new VarveTarget(events, urls, urls).withoutUndo().unique(variant == Variant.RETRIES);
     }
     return new VarveTarget(events, rig.addresses("router"), rig.addresses("writer"))
-        .withoutUndo().unique(variant == Variant.RETRIES)
+        .withoutUndo()
+        .unique(variant == Variant.RETRIES)
         .repeatedBy(loadFirst -> {
           S3Server storage = rig.s3().orElseThrow();
           RepeatedHour.fill(
@@ -412,7 +413,8 @@ final class BenchCommand implements Callable<Integer> {
       throw new IllegalArgumentException("Druid takes no pushed batches");
     } else if ((layout.filledMinutes() > 0 || variant.tables() > 1) && druid != null) {
       throw new IllegalArgumentException("filled minutes and several tables are not for Druid");
-    } else if (variant == Variant.RETRIES && (pushes() || druid != null || !events.workload().clustered())) {
+    } else if (variant == Variant.RETRIES
+        && (pushes() || druid != null || !events.workload().clustered())) {
       throw new IllegalArgumentException("retries needs Varve, Kafka and a table with a key");
     } else if (floods) {
       Surges.requireRoomForFiller(events.workload());

@@ -1,12 +1,10 @@
 package io.varve.bench;
 
-import io.varve.bench.load.Retries;
-import java.util.Optional;
-import java.util.Objects;
 import io.varve.bench.check.Checker;
 import io.varve.bench.check.Receipt;
 import io.varve.bench.load.Crew;
 import io.varve.bench.load.Load;
+import io.varve.bench.load.Retries;
 import io.varve.bench.load.RunClock;
 import io.varve.bench.load.SmallTables;
 import io.varve.bench.load.Span;
@@ -33,6 +31,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -101,7 +101,7 @@ final class Benchmark {
   private final MergeCpu mergeCpu = new MergeCpu();
   private final Observations seen = new Observations();
   private List<Load> loads = List.of();
- private @Nullable Retries retries;
+  private @Nullable Retries retries;
 
   Benchmark(Rig rig, List<Events> tables, Schedule schedule, PrintWriter out) {
     this.rig = rig;
@@ -130,12 +130,12 @@ final class Benchmark {
         Windows.print(loads, window, out);
       }
       // A unique table has no pending segments for a replace to upgrade.
- int tasks = retries != null ? 0 : plans.stream().mapToInt(Load.Plan::tasks).min().orElseThrow();
-return new Reporter(loads, checkers, seen)
-          .report(settings, tasks);
+      int tasks =
+          retries != null ? 0 : plans.stream().mapToInt(Load.Plan::tasks).min().orElseThrow();
+      return new Reporter(loads, checkers, seen).report(settings, tasks);
     } finally {
       Optional.ofNullable(retries).ifPresent(Retries::close);
-loads.forEach(Load::close);
+      loads.forEach(Load::close);
     }
   }
 
@@ -167,17 +167,19 @@ loads.forEach(Load::close);
       if (schedule.variant() == Variant.RETRIES) {
         Load.Plan plan = plans.getFirst();
         Duration replayAfter = schedule.warmup().plus(schedule.timed().dividedBy(3));
-        retries = new Retries(loads.getFirst(), Objects.requireNonNull(plan.broker()), plan.seed(), replayAfter);
+        retries =
+            new Retries(
+                loads.getFirst(), Objects.requireNonNull(plan.broker()), plan.seed(), replayAfter);
       }
       progress("warm-up", runFor(schedule.warmup()));
       runTimed();
       changeMix();
       surge();
       climb();
- if (retries != null) {
- out.println(retries.finish());
- }
- }
+      if (retries != null) {
+        out.println(retries.finish());
+      }
+    }
     long ended = System.nanoTime();
     AtomicLong answered = new AtomicLong();
     small.stop();

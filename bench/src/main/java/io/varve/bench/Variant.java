@@ -31,9 +31,9 @@ enum Variant {
   CATCH_UP,
   COLD,
   MONTH,
- RETRIES;
+  RETRIES;
 
- /** What a stored click takes with its projections, in an hour of 2 million. */
+  /** What a stored click takes with its projections, in an hour of 2 million. */
   private static final int BYTES_PER_ROW = 26;
 
   @Override

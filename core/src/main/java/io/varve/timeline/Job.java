@@ -98,6 +98,11 @@ public record Job(
     return cut == 0 ? lock : cut;
   }
 
+  /** The lock whose cut and positions users are shown: the one that it fills, if any. */
+  public long shownLock() {
+    return spec.replace() == 0 ? lockCommit() : spec.replace();
+  }
+
   /** Whether it has committed an erasure whose files are not all gone yet. */
   public boolean purging() {
     return erasure != null && !erasure.complete();

@@ -155,7 +155,7 @@ public record JobSpec(
 
   /** Whether all its attempts must read the same commit. */
   public boolean keepsCut() {
-    return locksHours() ? changesRows() && kind != Kind.UNDO : kind == Kind.EXPORT;
+    return locksHours() ? changesRows() : kind == Kind.EXPORT;
   }
 
   /** Of a job that locks hours. */

@@ -1,21 +1,21 @@
 package io.varve.bench.load;
 
-import io.varve.bench.rig.KafkaBroker;
-import io.varve.bench.workload.Events;
-import java.util.ArrayList;
-import java.util.SplittableRandom;
-import java.time.Duration;
-import java.util.stream.Stream;
 import io.varve.bench.check.Ledger;
-import io.varve.bench.rig.VarveClient;
+import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.Processes;
-import io.varve.bench.workload.Layout;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import io.varve.bench.workload.RowText;
-import org.apache.kafka.clients.producer.ProducerRecord;
+import io.varve.bench.rig.VarveClient;
+import io.varve.bench.workload.Events;
 import io.varve.bench.workload.Grain;
-import java.util.concurrent.atomic.LongAdder;
+import io.varve.bench.workload.Layout;
+import io.varve.bench.workload.RowText;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
  * Sends events to a unique table again: one in a hundred, from milliseconds to hours later, and
@@ -74,12 +74,19 @@ public final class Retries implements AutoCloseable {
     Processes.await(
         "the last retries",
         KafkaOutlet.DELIVERY_LIMIT,
-        () -> varve.stream(table, STREAM).path("partitions").valueStream().mapToLong(each -> each.path("committed").asLong()).sum() == sent.sum());
+        () ->
+            varve.stream(table, STREAM)
+                    .path("partitions")
+                    .valueStream()
+                    .mapToLong(each -> each.path("committed").asLong())
+                    .sum()
+                == sent.sum());
     long repeated =
         Stream.of(STREAM, VarveTarget.STREAM)
             .mapToLong(stream -> varve.stream(table, stream).path("repeated").asLong())
             .sum();
-    return "%d events were sent again, and the streams count %d as repeated".formatted(sent.sum(), repeated);
+    return "%d events were sent again, and the streams count %d as repeated"
+        .formatted(sent.sum(), repeated);
   }
 
   @Override
@@ -104,7 +111,8 @@ public final class Retries implements AutoCloseable {
       int first = ledger.sent();
       for (long done = 0; crew.rest(TICK); ) {
         for (int limit = ledger.sent(); done < (long) (SHARE * (limit - first)); ) {
-          int index = sentBefore(limit, Math.pow((double) LONGEST_DELAY.toMillis(), random.nextDouble()));
+          int index =
+              sentBefore(limit, Math.pow((double) LONGEST_DELAY.toMillis(), random.nextDouble()));
           if (index < ledger.committed().latest() || mayOvertake(index)) {
             send(index);
             done++;

@@ -49,7 +49,7 @@ public final class VarveTarget implements Target {
   private final Endpoints watcher;
   private final String tablePath;
   private boolean withoutUndo;
- private boolean unique;
+  private boolean unique;
   private @Nullable Consumer<Runnable> repeater;
   private Runnable pace = () -> {};
 

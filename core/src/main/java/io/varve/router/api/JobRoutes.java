@@ -125,7 +125,7 @@ record JobRoutes(CatalogLink catalog) {
     }
     return catalog
         .metadata()
-        .positionsAt(job.lockCommit())
+        .positionsAt(job.shownLock())
         .handle((positions, failure) -> {
           // The catalog forgets the positions of old locks.
           if (failure != null && VarveException.of(failure).code() != ErrorCode.NOT_FOUND) {

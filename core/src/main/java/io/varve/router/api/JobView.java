@@ -87,7 +87,7 @@ record JobView(
         job.progress(),
         job.attempts(),
         job.commit() == 0 ? null : job.commit(),
-        job.lock() == 0 ? null : job.lockCommit(),
+        job.lock() == 0 ? null : job.shownLock(),
         job.upgraded(),
         job.upgradedTasks(),
         job.carried(),
