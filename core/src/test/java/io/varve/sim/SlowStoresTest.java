@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.varve.base.ErrorCode;
+import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.LiveApi;
 import io.varve.cluster.api.ScanReply;
@@ -17,6 +18,7 @@ import io.varve.schema.Slots;
 import io.varve.timeline.command.Command;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -317,6 +319,44 @@ final class SlowStoresTest {
     script.until(() -> askedAgain[0] == Slots.ALL);
 
     assertThat(answer).isNotDone();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 2", "1, 1"})
+  void aBusyKeyKeepsToOneCopyOnlyWhileStoresFetch(int fetched, int copiesAsked) {
+    ByteBuf rows = Unpooled.buffer();
+    script.ask(1, new Question(Question.Kind.ROWS, Script.THE_HOUR, 3, false)).rows().write(rows);
+    var reply =
+        new ScanReply.Scanned(
+            ScanReply.coverageOf(script.bucket()),
+            false,
+            ScanStats.NONE.withFetched(fetched),
+            ByteBufUtil.getBytes(rows));
+    List<String> asked = new ArrayList<>();
+    for (int i = 1; i <= STORES; i++) {
+      String store = "store-" + i;
+      script
+          .host(store)
+          .serve(
+              StoreApi.SCAN,
+              _ -> {
+                asked.add(store);
+                return asked.size() == 1
+                    ? CompletableFuture.completedFuture(reply)
+                    : new CompletableFuture<>();
+              });
+    }
+
+    for (int query = 0; query < 10; query++) {
+      var times = new Interval(Script.THE_HOUR.start() + query, Script.THE_HOUR.end());
+      var answer = script.router(1).ask(new Question(Question.Kind.ROWS, times, 3, false));
+      if (query == 0) {
+        script.await(answer);
+      }
+    }
+    script.until(() -> asked.size() >= 10);
+
+    assertThat(Set.copyOf(asked.subList(0, 10))).hasSize(copiesAsked);
   }
 
   @Test

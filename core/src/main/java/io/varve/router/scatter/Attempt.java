@@ -212,6 +212,7 @@ final class Attempt implements Round.Requests {
     boolean partial = plan.marked() || replies.stream().anyMatch(Scanned::partial);
     List<String> nodes = legs.stream().map(leg -> leg.store().name).distinct().toList();
     ScanStats stats = replies.stream().map(Scanned::stats).reduce(ScanStats::plus).orElseThrow();
+    context.stores().noteAnswer(stats.fetched() > 0 && adHoc.isEmpty());
     long newest = replies.stream().mapToLong(Scanned::newest).max().orElseThrow();
     result.complete(
         new Answered(

@@ -12,14 +12,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Divides one attempt's slots among few and good stores, so that each shard is in exactly one leg.
+ *
+ * @param fetching whether stores lack room for what is read. Each slot then keeps to one of its
+ *     copies, so that its pages are cached once.
  */
 @SuppressWarnings("ReferenceEquality") // A link is a thing, not a value.
-record Routing(List<StoreLink> links, ScanPlan plan, Collection<StoreLink> avoided) {
+record Routing(
+    List<StoreLink> links, ScanPlan plan, Collection<StoreLink> avoided, boolean fetching) {
   /** The ways to choose more legs than this by load are too many for results to be cached. */
   private static final int MAX_LEGS_BY_LOAD = 2;
 
   /** A store straggles with more than so many calls waiting, beyond twice the others' mean. */
   private static final int STRAGGLER_CALLS = 3;
+
+  /** While stores are fetching, a slot leaves its copy only if that has so many more legs. */
+  private static final int LEGS_TO_LEAVE = 64;
 
   /** Gives null if all stores are to be avoided. */
   @Nullable List<Leg> legsFor(long slots) {
@@ -52,7 +59,7 @@ record Routing(List<StoreLink> links, ScanPlan plan, Collection<StoreLink> avoid
 
   /** The best store for a run of one slot's stripes, or those for its halves if they are better. */
   private List<Leg> cover(ShardRange range) {
-    Leg one = best(range, link -> link.load() + link.handicapFor(range.slots()));
+    Leg one = leastBusy(range);
     int lower = ShardRange.lowerHalf(range.stripes());
     if (one == null || lower == 0 || one.drawbacks(plan) == 0) {
       return one == null ? List.of() : List.of(one);
@@ -67,7 +74,7 @@ record Routing(List<StoreLink> links, ScanPlan plan, Collection<StoreLink> avoid
   }
 
   private @Nullable List<Leg> wholeSlots(long slots) {
-    List<Leg> few = byLoad(slots, MAX_LEGS_BY_LOAD);
+    List<Leg> few = fetching && Long.bitCount(slots) > 1 ? null : byLoad(slots, MAX_LEGS_BY_LOAD);
     List<Leg> legs = few != null ? few : spread(slots);
     return legs != null ? legs : byLoad(slots, Integer.MAX_VALUE);
   }
@@ -85,9 +92,17 @@ record Routing(List<StoreLink> links, ScanPlan plan, Collection<StoreLink> avoid
     return legs;
   }
 
+  private @Nullable Leg leastBusy(ShardRange range) {
+    long slot = range.slots();
+    Leg usual = fetching ? best(range, link -> link.rankFor(slot)) : null;
+    return usual == null
+        ? best(range, link -> link.load() + link.handicapFor(slot))
+        : best(range, link -> link.load() + (link == usual.store() ? 0 : LEGS_TO_LEAVE));
+  }
+
   private @Nullable Leg bestFor(long left) {
     long slot = Long.lowestOneBit(left);
-    Leg best = best(ShardRange.whole(slot), link -> link.load() + link.handicapFor(slot));
+    Leg best = leastBusy(ShardRange.whole(slot));
     if (best == null || left == slot || !best.followed(plan.commit())) {
       return best;
     }

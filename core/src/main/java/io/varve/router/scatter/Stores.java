@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** The stores that a router knows, and the choice among them. */
 @SuppressWarnings("ReferenceEquality") // What a snapshot did not change is the same object.
 final class Stores {
+  /** Stores count as fetching while one answer in so many has waited for object storage. */
+  private static final int FETCHING_ANSWERS = 1_000;
+
   private static final Duration WATCH_EVERY = Duration.ofMillis(5);
 
   /** A router asks each store for news at most this often, and less often when there are many. */
@@ -51,6 +54,9 @@ final class Stores {
   private long commitInUse = StoreApi.Watch.NO_COMMIT;
   private List<Node> nodes = List.of();
   private List<String> listed = List.of();
+
+  /** Threads race for it, and a lost count does no harm. */
+  private int answersUntilCached;
 
   Stores(Loop loop, Rpc rpc, @Nullable String zone, Runnable onStatus) {
     this.loop = loop;
@@ -224,9 +230,22 @@ final class Stores {
     return true;
   }
 
+  /** Notes whether an answer had to wait for object storage. */
+  void noteAnswer(boolean fetched) {
+    if (fetched) {
+      answersUntilCached = FETCHING_ANSWERS;
+    } else if (answersUntilCached > 0) {
+      answersUntilCached--;
+    }
+  }
+
+  private Routing routing(ScanPlan plan, Collection<StoreLink> avoided) {
+    return new Routing(links, plan, avoided, answersUntilCached > 0);
+  }
+
   /** Divides slots among few and good stores, or gives null if all are to be avoided. */
   @Nullable List<Leg> route(ScanPlan plan, Collection<StoreLink> avoided) {
-    return new Routing(links, plan, avoided).legsFor(plan.anchors());
+    return routing(plan, avoided).legsFor(plan.anchors());
   }
 
   /**
@@ -235,7 +254,7 @@ final class Stores {
    */
   @Nullable List<Leg> standIns(
       ShardRange shards, StoreLink replaced, ScanPlan plan, Collection<StoreLink> avoided) {
-    List<Leg> legs = new Routing(links, plan, avoided).legsFor(shards);
+    List<Leg> legs = routing(plan, avoided).legsFor(shards);
     boolean mayLack = replaced.isShortFor(plan);
     for (Leg other : legs == null ? List.<Leg>of() : legs) {
       if (!other.promising(plan) || (!mayLack && other.store().isShortFor(plan))) {

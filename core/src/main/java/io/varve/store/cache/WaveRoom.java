@@ -13,6 +13,11 @@ final class WaveRoom {
   /** This part is kept for first files, which are all that most scans lack. */
   private static final int FIRSTS_PART = 8;
 
+  /**
+   * Most waves need far less than an equal share, so one may also take this part of what is free.
+   */
+  private static final int FREE_PART = 3;
+
   private record Waiter(long bytes, CompletableFuture<Boolean> turn) {}
 
   private final long limit;
@@ -28,7 +33,7 @@ final class WaveRoom {
 
   /** Opens a wave, and gives how much it should bring. */
   synchronized long open() {
-    return limit / (++moving + 1);
+    return Math.max(limit / (++moving + 1), (limit - taken) / FREE_PART);
   }
 
   /** Ends once the wave has the room. If all waves wait, one goes past the limit. */
