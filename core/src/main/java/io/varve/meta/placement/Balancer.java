@@ -74,6 +74,7 @@ public final class Balancer {
   private Set<String> planned = Set.of();
 
   private Map<String, ShardRanges> loaded = Map.of();
+  private long newestTable;
   private int placements;
   private boolean reported;
   private int unevenReports;
@@ -153,12 +154,28 @@ public final class Balancer {
     }
     weights.follow(timeline);
     weights.add(reports.values(), ASK_EVERY);
-    if (widths != null && placements == placedBefore) {
+    if (placements == placedBefore) {
+      setWidths(timeline, reports);
+    }
+    reported = true;
+  }
+
+  private void setWidths(Timeline timeline, Map<String, SlotLoad> reports) {
+    if (widths != null) {
       for (Command step : widths.steps(timeline, weights.tables(), reports)) {
         var _ = catalog.submit(step); // One that is lost is due again in a second.
       }
     }
-    reported = true;
+  }
+
+  /** A new table's first rows would otherwise reach every store. */
+  private void greetNewTables(Timeline timeline) {
+    long newest = timeline.tables().stream().mapToLong(TableView::id).max().orElse(0);
+    if (newest > newestTable) {
+      newestTable = newest;
+      weights.follow(timeline);
+      setWidths(timeline, Map.of());
+    }
   }
 
   /** A store lets go of what a placement takes from it, whatever it reported a moment before. */
@@ -185,6 +202,7 @@ public final class Balancer {
       again.run();
       return;
     }
+    greetNewTables(timeline);
     Set<String> holders = members.at(timeline);
     boolean news = reported || !holders.equals(planned);
     reported = false;

@@ -96,7 +96,9 @@ final class Widths {
               next,
               narrows ? stored : width.stored(),
               unanchored && next < Slots.COUNT ? anchors.choose(table, next) : width.anchor());
-      if (width.changing() && isPrepared(timeline, table, stores, reports)) {
+      if (unanchored && table.buckets().isEmpty() && table.tasks().isEmpty()) {
+        wanted = wanted.switched();
+      } else if (width.changing() && isPrepared(timeline, table, stores, reports)) {
         LOG.info(
             "Table {} goes from a width of {} to {}", table.name(), width.groups(), width.next());
         // Stores that are ready help at once, even if the load has outgrown them meanwhile.

@@ -159,6 +159,7 @@ final class PushThrottle {
     }
     long waited = unshown.isEmpty() ? 0 : askedAtNanos - unshown.getFirst().atNanos;
     lagging = Math.max(lastLagNanos, waited) > SOME_LAG.toNanos();
+    boolean wantsNews = !unshown.isEmpty() || usedAtNanos - askedAtNanos >= 0;
     askedAtNanos = now;
     watching = !unshown.isEmpty() || now - usedAtNanos < MAX_LAG.toNanos();
     if (!watching) {
@@ -168,7 +169,9 @@ final class PushThrottle {
     }
     stores.values().removeIf(listedAt -> usedAtNanos - listedAt > WITHOUT_SESSION.toNanos());
     statuses.keySet().retainAll(stores.keySet());
+    if (wantsNews) {
     stores.keySet().stream().filter(asking::add).toList().forEach(this::ask);
+}
     loop.schedule(
         ASK_EACH_STORE.multipliedBy(Math.clamp(stores.size(), MIN_SPACINGS, MAX_SPACINGS)),
         this::watch);

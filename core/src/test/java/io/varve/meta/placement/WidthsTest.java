@@ -154,6 +154,17 @@ final class WidthsTest implements Rpc {
   }
 
   @Test
+  void aNewTableGetsItsWidthBeforeItsRows() {
+    start(16);
+    storesPrepare = false;
+
+    apply(new Command.PutTable(101, "new", SampleRows.schema(List.of("key"))));
+    loop.run(150);
+
+    assertThat(catalog.timeline().requireTable("new").width().groups()).isOne();
+  }
+
+  @Test
   void theWidthStaysUntilStoresArePrepared() {
     start(16);
     storesPrepare = false;
