@@ -102,6 +102,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Reading segments by the page](range-reads.md)
 - [Which store holds which rows](placement.md)
 - [A table on only the stores that it needs](table-widths.md)
+- [Widths that stay put](steady-widths.md)
 - [Placement by weight, and keys that several stores share](split-keys.md)
 - [Zones](zones.md)
 - [Rolling upgrades](rolling-upgrades.md)

@@ -30,7 +30,7 @@ With a new store cut off from the writer, `SlotMovesTest` lost the live rows aft
 
 ## The figures
 
-They are reasoned, and not tuned.
+They were reasoned, and not tuned. [Several have changed since](steady-widths.md).
 
 - **100,000 rows a second** is a third of what two stores take in the standard run. A saturated pair must still show more than the limit, or the table would never widen. The same holds for **0.4 cores** of scans.
 - The limits apply to the **busiest** group. By the total, one hot key would stop at the width that its two saturated stores can show, and never be split by stripes.

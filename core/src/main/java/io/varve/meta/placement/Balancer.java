@@ -13,6 +13,7 @@ import io.varve.schema.Shards;
 import io.varve.schema.Slots;
 import io.varve.timeline.Assignment;
 import io.varve.timeline.Node;
+import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import java.time.Duration;

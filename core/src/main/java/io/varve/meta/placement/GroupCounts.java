@@ -4,7 +4,7 @@ import io.varve.schema.Slots;
 import java.util.Arrays;
 import java.util.Collection;
 
-/** How many groups each of a cluster's tables calls for. See journal/table-widths.md. */
+/** How many groups each of a cluster's tables calls for. See journal/steady-widths.md. */
 final class GroupCounts {
   /** A group's scans may take this share of each of its stores' cores. */
   private static final double GROUP_SCAN_SHARE = 0.35;

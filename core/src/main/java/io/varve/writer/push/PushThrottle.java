@@ -170,8 +170,8 @@ final class PushThrottle {
     stores.values().removeIf(listedAt -> usedAtNanos - listedAt > WITHOUT_SESSION.toNanos());
     statuses.keySet().retainAll(stores.keySet());
     if (wantsNews) {
-    stores.keySet().stream().filter(asking::add).toList().forEach(this::ask);
-}
+      stores.keySet().stream().filter(asking::add).toList().forEach(this::ask);
+    }
     loop.schedule(
         ASK_EACH_STORE.multipliedBy(Math.clamp(stores.size(), MIN_SPACINGS, MAX_SPACINGS)),
         this::watch);
