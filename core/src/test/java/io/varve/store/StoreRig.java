@@ -1,5 +1,6 @@
 package io.varve.store;
 
+import io.varve.cluster.FileShares;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
@@ -288,7 +289,12 @@ public final class StoreRig {
     return ((ScanReply.Scanned) service.scan(request).join()).stats();
   }
 
-  public TableSchema schema() {
+  public ScanStats readBy(String sql, long slots) {
+ScanRequest request = request(plan(sql), slots, true, ScanRequest.Want.PARTIAL);
+return ((ScanReply.Scanned) service.scan(request).join()).stats();
+}
+
+public TableSchema schema() {
     return schema;
   }
 
@@ -423,10 +429,11 @@ public final class StoreRig {
     Interval window = stage.timeRange(planned.params());
     return outcome(() -> {
       Scan scan = stage.open(planned.params(), Limits.NONE.withoutFastPaths());
-      scan.restrictTo(schema.keyColumn(), slots);
+      boolean wholeFiles = FileShares.areWhole(stage.rollupNeed(), schema.keyColumn());
+scan.restrictTo(schema.keyColumn(), wholeFiles ? Slots.ALL : slots);
       long coverage = 0;
       for (Map.Entry<Long, List<Stored>> bucket : buckets.entrySet()) {
-        bucket.getValue().forEach(held -> scan.add(held.rows));
+        bucket.getValue().stream().filter(held -> !wholeFiles || (held.file.readers(Slots.ALL) & slots) != 0).forEach(held -> scan.add(held.rows));
         if (window.overlaps(Granularity.HOUR.bucketOf(bucket.getKey()))) {
           coverage += coverage(bucket.getValue());
         }

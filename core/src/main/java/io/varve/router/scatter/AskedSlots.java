@@ -1,5 +1,6 @@
 package io.varve.router.scatter;
 
+import io.varve.cluster.FileShares;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.base.Interval;
@@ -62,7 +63,7 @@ final class AskedSlots {
   /** The slots that read the chosen layers, and those of the entries beside them. */
   private long withRows(
       TableView table, CompiledSelect select, Params params, Interval range, List<Bucket> buckets) {
-    record Read(StoredRollup rollup, Layer layer, Interval times) {}
+    record Read(StoredRollup rollup, long sought, Interval times) {}
     Deque<Read> reads = new ArrayDeque<>();
     RollupCover.<Candidate, Layer>choose(
         select,
@@ -70,12 +71,13 @@ final class AskedSlots {
         table.schema(),
         RollupCover.windowOf(range),
         (level, starts) -> startingIn(table.rollups(), Rollups.LENGTHS.get(level), starts),
-        (rollup, layer, times) -> reads.add(new Read(rollup.stored, layer, times)));
+        (rollup, layer, times) -> reads.add(new Read(rollup.stored, layer.ownKey ? select.slots(params, layer.shape.sortColumn(0)) : Slots.ALL, times)));
     long slots = reads.isEmpty() ? Slots.ALL : 0;
     for (Read read : reads) {
-      slots |= read.layer.ownKey ? select.slots(params, read.layer.shape.sortColumn(0)) : Slots.ALL;
+      slots |= read.sought;
     }
     int key = table.schema().keyColumn();
+boolean wholeFiles = FileShares.areWhole(select.rollupNeed(), key);
     for (Iterator<Bucket> rest = buckets.iterator(); slots != Slots.ALL && rest.hasNext(); ) {
       Bucket bucket = rest.next();
       while (!reads.isEmpty() && reads.getFirst().times.end() <= bucket.start()) {
@@ -83,13 +85,13 @@ final class AskedSlots {
       }
       Read read = reads.peekFirst();
       Interval times = table.schema().segmentGranularity().bucketOf(bucket.start());
-      List<Entry> beside =
-          read != null && read.times.overlaps(times)
-              ? bucket.committedAfter(read.rollup.cutOf(bucket.start()))
-              : bucket.committed();
-      for (Entry entry : beside) {
-        slots |= entry.stored().summary().slotsBy(key);
-      }
+      boolean rolled = read != null && read.times.overlaps(times);
+long cut = read != null && rolled ? read.rollup.cutOf(bucket.start()) : -1;
+long preferred = read != null && rolled ? read.sought : Slots.ALL;
+for (Entry entry : bucket.committedAfter(cut)) {
+ long own = entry.stored().summary().slotsBy(key);
+ slots |= wholeFiles ? FileShares.readersOf(entry.origin(), own, entry.fresh(), preferred) : own;
+}
     }
     return slots;
   }

@@ -20,9 +20,10 @@ import java.util.function.Predicate;
  * How to read one state of a bucket group with a layout's summaries, so that each file counts once.
  *
  * @param lasting with {@code loose}, the files that no stretch stands for
+ * @param readers the {@link HeldFile#readers} of all the files that the summaries stand for
  */
 public record GroupCover(
-    BucketGroup group, List<Stretch> stretches, FileSet lasting, FileSet loose) {
+    BucketGroup group, List<Stretch> stretches, FileSet lasting, FileSet loose, long readers) {
   /** Neighbouring buckets in which all of a summary's files are still the table's. */
   public record Stretch(Summary summary, Interval buckets) {
     public long minTime() {
@@ -50,13 +51,14 @@ public record GroupCover(
     Map<CachedSegment, HeldFile> rest = new Reference2ObjectLinkedOpenHashMap<>();
     TableFiles.of(group).forEach(file -> rest.put(file.copy(), file));
     List<Stretch> stretches = new ArrayList<>();
+long readers = 0;
     for (Summary summary : summaries) {
       Set<Long> changed =
           changedBuckets(summary.members(), file -> file.equals(rest.get(file.copy())), bucket);
       for (HeldFile file : summary.members()) {
         if (!changed.contains(bucket.floor(file.minTime()))) {
           rest.remove(file.copy());
-        }
+readers |= file.readers(Slots.ALL);}
       }
       changed.add(summary.span().end());
       long from = summary.span().start();
@@ -72,6 +74,6 @@ public record GroupCover(
     loose.removeIf(file -> rest.remove(file.copy()) == null);
     List<HeldFile> lasting = new ArrayList<>(rest.values());
     lasting.sort(Comparator.comparingLong(HeldFile::minTime));
-    return new GroupCover(group, stretches, new FileSet(0, lasting), new FileSet(0, loose));
+    return new GroupCover(group, stretches, new FileSet(0, lasting), new FileSet(0, loose), readers);
   }
 }

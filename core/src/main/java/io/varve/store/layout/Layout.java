@@ -1,5 +1,6 @@
 package io.varve.store.layout;
 
+import io.varve.cluster.FileShares;
 import io.varve.query.exec.ScanStats;
 import io.varve.query.exec.read.RollupNeed;
 import io.varve.schema.Granularity;
@@ -35,7 +36,10 @@ public final class Layout {
   /** So many of the queries between two reviews are remembered. */
   private static final int SAMPLES = 256;
 
-  /** What finding a key in a file costs, in rows. */
+  /** Slots stay the usual ones while one query in so many asks for them. */
+private static final int USUAL_ONE_IN = 8;
+
+/** What finding a key in a file costs, in rows. */
   static final int ROWS_PER_FILE = 1_024;
 
   /** For each row that queries read, so many may be read to derive what would spare it. */
@@ -67,6 +71,12 @@ public final class Layout {
   private final AtomicLong extrasBytes = new AtomicLong();
   private final LayoutMemory memory;
   private final AtomicLong ids;
+
+/** The slots for which its queries mostly read whole files, or none if they share files by rows. */
+private volatile long usualSlots;
+
+/** How many queries on other slots it takes to change those. */
+private int lead;
 
   /** It numbers its summaries from {@code ids}. */
   Layout(Key key, LayoutMemory memory, AtomicLong ids) {
@@ -170,8 +180,21 @@ public final class Layout {
 
   /** Whether its queries would read a file, given a window and a key that it has. */
   boolean reads(HeldFile file) {
-    return (file.slots() & key.slots) != 0;
-  }
+    long usual = usualSlots;
+return usual == 0 ? (file.slots() & key.slots) != 0 : (file.readers(Slots.ALL) & ~usual) == 0;
+}
+
+/**
+ * A summary of whole files serves only requests that are to read them all. Tells whether some queries change which files it {@link #reads}.
+ */
+boolean followSlots(List<LayoutQuery> queries) {
+long before = usualSlots;
+for (LayoutQuery query : FileShares.areWhole(key.need, key.keyColumn) ? queries : List.<LayoutQuery>of()) {
+ usualSlots = lead == 0 ? query.slots() : usualSlots;
+ lead = query.slots() == usualSlots ? Math.min(lead + USUAL_ONE_IN - 1, SAMPLES) : lead - 1;
+}
+return usualSlots != before;
+}
 
   /** By grain: how many rows a key must have in a file for a rollup of it to shrink. */
   Map<Long, Integer> minKeyRows() {

@@ -85,7 +85,7 @@ final class LayoutPlanner {
               image,
               span -> wanted(span, samples),
               layout::reads,
-              last == null ? null : last.table);
+              layout.followSlots(samples) || last == null ? null : last.table);
       Map<Long, Demand.Want> wants = demand.update(samples, table, now);
       paid.retainAll(wants.keySet());
       goal = new Goal(table, wants, samples, queries.get());

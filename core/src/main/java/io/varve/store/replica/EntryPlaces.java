@@ -92,7 +92,7 @@ final class EntryPlaces {
             share.slotsOf(entry),
             summary.minTime(),
             summary.maxTime(),
-            summary.rows()));
+            summary.rows(), entry.fresh()));
   }
 
   private void remove(Places places, Entry entry) {

@@ -256,7 +256,7 @@ final class Reuse {
     Span times = coreOf(file.minTime(), file.maxTime());
     if (!times.isEmpty()) {
       long name =
-          NamedRows.name(Kind.FILES, file.copy().id)
+          NamedRows.name(Kind.FILES, files.idOf(file))
               + NamedRows.cutBy(window, file.minTime(), file.maxTime());
       out.add(new NamedRows(name, into -> addFile(file, times, into)));
     }
@@ -288,7 +288,7 @@ final class Reuse {
   }
 
   private void addFile(HeldFile file, Span times, @Nullable Recording into) {
-    pieces.open(file, times, into, segment -> addSegment(file.copy().id, segment, times, into));
+    pieces.open(file, times, into, segment -> addSegment(files.idOf(file), segment, times, into));
   }
 
   private void addSegment(long id, RowSet segment, Span times, @Nullable Recording into) {

@@ -1,5 +1,6 @@
 package io.varve.store.scan;
 
+import io.varve.cluster.FileShares;
 import io.varve.base.Interval;
 import io.varve.cluster.RollupCover;
 import io.varve.cluster.api.ScanRequest;
@@ -61,10 +62,15 @@ final class RollupChoice {
   }
 
   private void read(HeldRollup rollup, Layer layer, Interval times) {
-    add(rollup, layer, choosesAlone(layer) ? whereQuicker(layer, times) : times);
+    Interval kept = choosesAlone(layer) ? whereQuicker(layer, times) : times;
+if (request.slots() != Slots.ALL && FileShares.areWhole(select.rollupNeed(), share.keyColumn())) {
+ add(rollup, layer, times, kept.equals(Interval.NONE));
+} else {
+ add(rollup, layer, kept, false);
+}
   }
 
-  private void add(HeldRollup rollup, Layer layer, Interval times) {
+  private void add(HeldRollup rollup, Layer layer, Interval times, boolean declined) {
     if (times.start() < times.end()) {
       reads.add(
           new RollupRead(
@@ -75,7 +81,7 @@ final class RollupChoice {
                   ? select.slots(request.query().params(), layer.shape().sortColumn(0))
                   : Slots.ALL,
               times,
-              WindowFiles.outward(times, bucket)));
+              WindowFiles.outward(times, bucket), declined));
     }
   }
 

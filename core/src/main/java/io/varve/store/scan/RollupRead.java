@@ -1,5 +1,6 @@
 package io.varve.store.scan;
 
+import io.varve.cluster.FileShares;
 import io.varve.base.Interval;
 import io.varve.query.exec.read.Span;
 import io.varve.schema.Slots;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sought the slots in which the query may find values of the layer's own key
  * @param times all that the window has of those buckets
+ * @param declined whether the request reads those entries after all. It then takes its own rows of them, even if it reads other {@link FileShares files whole}.
  */
 record RollupRead(
     HeldRollup rollup,
@@ -24,7 +26,7 @@ record RollupRead(
     Share share,
     long sought,
     Interval times,
-    Interval buckets) {
+    Interval buckets, boolean declined) {
   /**
    * Which rows one request takes of a table.
    *
@@ -41,7 +43,7 @@ record RollupRead(
   static long nameOf(List<RollupRead> reads) {
     long name = 0;
     for (RollupRead read : reads) {
-      name = HashCommon.murmurHash3(name + read.layer.files().id);
+      name = HashCommon.murmurHash3(name + (read.declined ? 0 : read.layer.files().id));
       name = HashCommon.murmurHash3(name + read.times.start());
       name = HashCommon.murmurHash3(name + read.times.end());
     }
@@ -50,10 +52,13 @@ record RollupRead(
 
   /** Whether one of its files has turned out to be missing or damaged. */
   boolean isLost() {
-    return layer.files().any(0, layer.files().size(), share.slots, file -> file.unreadable);
+    return !declined && layer.files().any(0, layer.files().size(), share.slots, file -> file.unreadable);
   }
 
   void addTo(Pieces pieces, @Nullable Recording into) {
+if (declined) {
+return;
+}
     List<HeldFile> files = new ArrayList<>(2);
     layer.files().collect(0, layer.files().size(), share.slots, files);
     if (layer.ownKey()) {
@@ -79,9 +84,6 @@ record RollupRead(
 
   /** The one slot whose request reads a file with a key of its own. Each rollup picks another. */
   private long readerOf(HeldFile file) {
-    long slots = file.slots() & sought;
-    return slots == 0
-        ? 0
-        : Long.expand(Slots.only(Slots.of(rollup.stored().cut()) % Long.bitCount(slots)), slots);
-  }
+    return Slots.oneOf(file.slots() & sought, rollup.stored().cut());
+}
 }

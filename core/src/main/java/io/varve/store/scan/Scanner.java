@@ -1,5 +1,6 @@
 package io.varve.store.scan;
 
+import io.varve.cluster.FileShares;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -178,7 +179,9 @@ final class Scanner {
     long slots = request.slots();
     if (key >= 0 && (request.want() == ScanRequest.Want.ROWS || need.sought().contains(key))) {
       slots = Slots.ALL; // Its filter passes no other key.
-    } else if (need.others().contains(key)) {
+    } else if (FileShares.areWhole(need, key)) {
+slots = Slots.ALL;
+} else if (need.others().contains(key)) {
       // Which slots a store is asked for varies with the load, and the key tells them apart.
       slots = image.slots();
     }

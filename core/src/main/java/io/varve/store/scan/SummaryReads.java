@@ -25,7 +25,7 @@ record SummaryReads(WindowFiles files, Pieces pieces, long alignment) {
   /** What is too fine for a summary goes to its details, and where it has none, to its files. */
   private void add(Summary summary, Span times, @Nullable Recording into, Consumer<Span> toFiles) {
     pieces.read(
-        summary.fitting(alignment),
+        summary.fitting(alignment, files.slotsOfSummaries()),
         times,
         into,
         rest -> {

@@ -1,5 +1,8 @@
 package io.varve.store.scan;
 
+import io.varve.timeline.StoredRollup;
+import io.varve.cluster.FileShares;
+import io.varve.schema.Slots;
 import io.varve.base.Interval;
 import io.varve.cluster.BucketArray;
 import io.varve.query.exec.read.Span;
@@ -20,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  * summary or a stored rollup stands for it.
  */
 final class WindowFiles {
-  /** Fewer files are as quick to read as to look up. */
+  /** Beyond the id of any file or set. */
+private static final long IDS_OF_PARTS = 1L << 43;
+
+/** Fewer files are as quick to read as to look up. */
   private static final int MIN_RUN_FILES = 4;
 
   /** The files between two ranks of a lasting set, whose buckets lie wholly inside the window. */
@@ -47,17 +53,17 @@ final class WindowFiles {
 
   private final @Nullable Layout layout;
   private final long slots;
+private final boolean wholeFiles;
   private final Interval allTouched;
   private final Interval allEnclosed;
   private long coverage;
 
-  WindowFiles(
-      BucketArray<BucketGroup> groups,
+  /** For {@code wholeFiles}, see {@link FileShares}. */
+WindowFiles( BucketArray<BucketGroup> groups,
       Granularity bucket,
       Interval window,
-      long slots,
-      List<RollupRead> rolled,
-      @Nullable Layout layout) {
+      long slots, boolean wholeFiles, List<RollupRead> rolled, @Nullable Layout layout) {
+this.wholeFiles = wholeFiles;
     this.rolled = rolled;
     this.layout = layout;
     this.bucket = bucket;
@@ -105,14 +111,24 @@ final class WindowFiles {
 
   List<HeldFile> filesOf(Run run) {
     List<HeldFile> files = new ArrayList<>(BucketGroup.BUCKETS);
-    run.set.collect(run.from, run.to, slots, files);
+    list(run.set, run.from, run.to, Slots.ALL, files);
     return files;
   }
 
-  List<HeldFile> all() {
+  /** A summary of whole files is listed only if the request is to read them all. */
+long slotsOfSummaries() {
+return wholeFiles ? slots : Slots.ALL;
+}
+
+/** Names what the request reads of a listed file. At another commit that may be more or less. */
+long idOf(HeldFile file) {
+return file.copy().id + ((file.slots() & ~slots) == 0 ? 0 : IDS_OF_PARTS);
+}
+
+List<HeldFile> all() {
     List<HeldFile> files = new ArrayList<>(singles);
     files.addAll(loose);
-    runs.forEach(run -> run.set.collect(run.from, run.to, slots, files));
+    runs.forEach(run -> list(run.set, run.from, run.to, Slots.ALL, files));
     return files;
   }
 
@@ -136,13 +152,19 @@ final class WindowFiles {
   private void addBeside(RollupRead read, BucketGroup group, FileSet set, List<HeldFile> out) {
     Interval buckets = read.buckets();
     coverage += set.coverage(rank(group, set, buckets.start()), rank(group, set, buckets.end()));
-    FileSet late = set.beside(read.rollup(), bucket);
-    late.collect(late.rank(buckets.start()), late.rank(buckets.end()), slots, out);
+    if (read.declined()) {
+ List<HeldFile> all = new ArrayList<>();
+ set.collect(rank(group, set, buckets.start()), rank(group, set, buckets.end()), slots, all);
+ StoredRollup rollup = read.rollup().stored();
+ all.stream().filter(file -> file.lastCommit() <= rollup.cutOf(bucket.floor(file.minTime()))).forEach(out::add);
+}
+FileSet late = set.beside(read.rollup(), bucket);
+    list(late, late.rank(buckets.start()), late.rank(buckets.end()), read.sought(), out);
   }
 
   private void add(BucketGroup group, Interval gap) {
     GroupCover cover = layout == null ? null : layout.coverOf(group);
-    if (cover != null) {
+    if (cover != null && !(wholeFiles && (cover.readers() & ~slots) != 0)) {
       add(group, gap, cover);
       return;
     }
@@ -171,7 +193,7 @@ final class WindowFiles {
     List<HeldFile> files = new ArrayList<>();
     FileSet set = summary.files();
     int to = set.rank(bucket.floor(times.high()) + bucket.millis());
-    set.collect(set.rank(bucket.floor(times.low())), to, slots, files);
+    list(set, set.rank(bucket.floor(times.low())), to, Slots.ALL, files);
     files.removeIf(file -> file.maxTime() < times.low() || file.minTime() > times.high());
     return files;
   }
@@ -203,11 +225,26 @@ final class WindowFiles {
   }
 
   private void collect(FileSet set, int from, int to, List<HeldFile> out) {
-    set.collect(from, to, slots, out);
+    list(set, from, to, Slots.ALL, out);
     coverage += set.coverage(from, to);
   }
 
-  private static int rank(BucketGroup group, FileSet set, long bucketStart) {
+  /** Lists the request's share of the files between two ranks. */
+private void list(FileSet set, int from, int to, long preferred, List<HeldFile> out) {
+int kept = out.size();
+set.collect(from, to, slots, out);
+if (wholeFiles) {
+ for (int i = kept; i < out.size(); i++) {
+  long readers = out.get(i).readers(preferred);
+  if ((readers & slots) != 0) {
+   out.set(kept++, out.get(i).readFor(readers));
+  }
+ }
+ out.subList(kept, out.size()).clear();
+}
+}
+
+private static int rank(BucketGroup group, FileSet set, long bucketStart) {
     if (bucketStart <= group.span().start()) {
       return 0;
     }

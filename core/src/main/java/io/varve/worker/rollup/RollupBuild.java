@@ -363,14 +363,14 @@ final class RollupBuild {
 
   /** A file without a key goes to one of its slots, and each rollup picks another. */
   private EncodedSegment placed(EncodedSegment file, Shape shape, long slots) {
-    int turn = Slots.of(begun.cut()) % Long.bitCount(slots);
+    
     int key = shape.ownKey() ? shape.groupedBy().getFirst() : schema.keyColumn();
     SegmentSummary own = file.summary();
     return new EncodedSegment(
         file.bytes(),
         hasKey(shape) || shape.ownKey()
             ? own.placedBy(key, own.slots(), own.cells())
-            : own.placedBy(key, Long.expand(Slots.only(turn), slots), KeyCells.ALL));
+            : own.placedBy(key, Slots.oneOf(slots, begun.cut()), KeyCells.ALL));
   }
 
   private CompletableFuture<?> stage(List<Layer> made) {
