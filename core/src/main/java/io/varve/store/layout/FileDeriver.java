@@ -63,12 +63,14 @@ final class FileDeriver {
   private final Layout layout;
   private final TableSchema schema;
   private final Segment segment;
-  private final long maxBytes;
+  private final long slots;
+private final long maxBytes;
   private final List<DerivedRollup> rollups = new ArrayList<>();
   private long rowsRead;
 
-  /** {@code maxBytes} bounds the heap that it works in. */
-  FileDeriver(Layout layout, TableSchema schema, Segment segment, long maxBytes) {
+  /** The file has no row outside {@code slots}, and {@code maxBytes} bounds the heap that it works in. */
+  FileDeriver(Layout layout, TableSchema schema, Segment segment, long slots, long maxBytes) {
+this.slots = slots;
     this.layout = layout;
     this.schema = schema;
     this.segment = segment;
@@ -153,9 +155,12 @@ final class FileDeriver {
     if (layout.keyed() && segment.raw().sortColumn(0) == schema.keyColumn()) {
       return offerForLargeKeys(shape);
     }
-    if (offer(shape, keysWith(0), MIN_SHRINK)) {
-      return true;
-    }
+    long grain = shape.grainMillis();
+// A bucket's files are much alike, and below a minute the time index serves in any case.
+if (grain >= Grains.MINUTE || segment.rows() / 2 > layout.unshrunkRows().getOrDefault(grain, 0)) {
+ if (offer(shape, keysWith(0), MIN_SHRINK)) { return true; }
+ layout.unshrunkRows().merge(grain, segment.rows(), Math::max);
+}
     if (seeksWell()) {
       rollups.clear();
       offer(layout.shape(Grains.EXACT), keysWith(0), 1);
@@ -192,17 +197,12 @@ final class FileDeriver {
     long raw = keys.rows();
     RollupQuery query = new RollupQuery(schema, shape, valuesOf(keys), raw / shrink, maxBytes);
     long cost = query.cost(rows());
-    // From raw rows, the way that segments are written is several times as quick as a query.
-    DerivedRollup made =
-        cost >= raw
-                && shape.slots() == Slots.ALL
-                && RollupMerger.canRollUp(shape, schema.keyColumn(), segment.raw())
-            ? DerivedRollup.of(
-                shape,
-                schema.types(),
-                segment.raw(),
-                keys.ranges,
-                keys.minRows,
+    // The way that segments are written is several times as quick as a query.
+Block source = cost >= raw ? segment.raw() : keys.minRows == 0 ? finerRollup(shape) : null;
+DerivedRollup made =
+ source != null && (slots & ~shape.slots()) == 0 && RollupMerger.canRollUp(shape, schema.keyColumn(), segment.raw())
+ ? DerivedRollup.of(shape, schema.types(), source, cost >= raw ? keys.ranges : new long[] {RowRange.of(0, source.rows())},
+keys.minRows,
                 raw / shrink,
                 maxBytes)
             : query.run(scan -> scan.add(rows()), keys.minRows, segment.rows() - raw);
@@ -213,7 +213,11 @@ final class FileDeriver {
     return made != null;
   }
 
-  private RowSet rows() {
+  private @Nullable Rollup finerRollup(RollupShape shape) {
+return rows().projections().stream().filter(each -> each.minKeyRows() == 0 && shape.followsFrom(each.shape())).findFirst().orElse(null);
+}
+
+private RowSet rows() {
     return new IndexedSegment(segment, rollups, null);
   }
 

@@ -1,5 +1,6 @@
 package io.varve.store.layout;
 
+import io.varve.segment.KeyCells;
 import io.varve.cluster.FileShares;
 import io.varve.query.exec.ScanStats;
 import io.varve.query.exec.read.RollupNeed;
@@ -60,7 +61,8 @@ private static final int USUAL_ONE_IN = 8;
   private final Map<CachedSegment, FileExtras> files = new ConcurrentHashMap<>();
   private final Map<Long, GroupSummaries> groups = new ConcurrentHashMap<>();
   private final Map<Long, List<Summary>> summaries = new ConcurrentHashMap<>();
-  private final Map<Long, Integer> minKeyRows = new ConcurrentHashMap<>();
+  private final Map<Long, Integer> unshrunkRows = new ConcurrentHashMap<>();
+private final Map<Long, Integer> minKeyRows = new ConcurrentHashMap<>();
 
   private final Map<CachedSegment, Long> rowsReadOfParts = new ConcurrentHashMap<>();
   private final AtomicInteger unreviewed = new AtomicInteger();
@@ -196,7 +198,23 @@ for (LayoutQuery query : FileShares.areWhole(key.need, key.keyColumn) ? queries 
 return usualSlots != before;
 }
 
-  /** By grain: how many rows a key must have in a file for a rollup of it to shrink. */
+  /** At least the slots in which a file has rows. */
+long slotsOf(CachedSegment copy) {
+return key.keyColumn >= 0 && copy.keyColumn == key.keyColumn ? KeyCells.slotsOf(copy.cells) : Slots.ALL;
+}
+
+/** Whether its queries are likely to read a file that has yet to join the table. */
+boolean mayRead(CachedSegment copy) {
+long usual = usualSlots;
+return (slotsOf(copy) & (usual == 0 ? key.slots : usual)) != 0;
+}
+
+/** By grain: the rows of the largest file whose keys together did not shrink to it. */
+Map<Long, Integer> unshrunkRows() {
+return unshrunkRows;
+}
+
+/** By grain: how many rows a key must have in a file for a rollup of it to shrink. */
   Map<Long, Integer> minKeyRows() {
     return minKeyRows;
   }
