@@ -32,11 +32,11 @@ public final class Slots {
   }
 
   /** One of some slots, or none of none. Seeds spread evenly over them. */
-public static long oneOf(long slots, long seed) {
-return Long.expand(only(of(seed) * Long.bitCount(slots) / COUNT), slots);
-}
+  public static long oneOf(long slots, long seed) {
+    return Long.expand(only(of(seed) * Long.bitCount(slots) / COUNT), slots);
+  }
 
-/** A slot's group, if neighbouring slots form so many groups, which is a power of two. */
+  /** A slot's group, if neighbouring slots form so many groups, which is a power of two. */
   public static long groupOf(int slot, int groups) {
     int size = COUNT / groups;
     return (ALL >>> (COUNT - size)) << (slot & -size);

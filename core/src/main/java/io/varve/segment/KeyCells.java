@@ -52,11 +52,12 @@ public final class KeyCells {
   }
 
   /** The slots that a range touches. */
-public static long slotsOf(int range) {
-return (Slots.ALL << (firstOf(range) / PER_SLOT)) & (Slots.ALL >>> (Slots.COUNT - 1 - (endOf(range) - 1) / PER_SLOT));
-}
+  public static long slotsOf(int range) {
+    return (Slots.ALL << (firstOf(range) / PER_SLOT))
+        & (Slots.ALL >>> (Slots.COUNT - 1 - (endOf(range) - 1) / PER_SLOT));
+  }
 
-public static boolean overlap(int range, BitSet cells) {
+  public static boolean overlap(int range, BitSet cells) {
     int next = cells.nextSetBit(firstOf(range));
     return next >= 0 && next < endOf(range);
   }

@@ -203,8 +203,9 @@ final class BrokenRulesTest {
         "router/scatter/SharedAnswers",
         "bucket.floor(own - 1) == bucket.floor(end - 1)",
         "true"),
-    RULE_3_A_FRESH_FILE_IS_READ_WHOLE_BESIDE_OTHERS_TAILS(Promise.NO_ROW_COUNTS_TWICE, "cluster/FileShares", "return fresh", "return false"),
-OWN_KEY_EVERY_HOLDER_READS_A_FILE(
+    RULE_3_A_FRESH_FILE_IS_READ_WHOLE_BESIDE_OTHERS_TAILS(
+        Promise.NO_ROW_COUNTS_TWICE, "cluster/FileShares", "return fresh", "return false"),
+    OWN_KEY_EVERY_HOLDER_READS_A_FILE(
         Promise.NO_ROW_COUNTS_TWICE,
         "store/scan/RollupRead",
         "(readerOf(file) & share.slots) == 0",

@@ -1,6 +1,5 @@
 package io.varve.store;
 
-import io.varve.cluster.FileShares;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
@@ -10,6 +9,7 @@ import io.varve.base.Loop;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
 import io.varve.base.VirtualLoop;
+import io.varve.cluster.FileShares;
 import io.varve.cluster.api.LivePace;
 import io.varve.cluster.api.ScanReply;
 import io.varve.cluster.api.ScanRequest;
@@ -290,11 +290,11 @@ public final class StoreRig {
   }
 
   public ScanStats readBy(String sql, long slots) {
-ScanRequest request = request(plan(sql), slots, true, ScanRequest.Want.PARTIAL);
-return ((ScanReply.Scanned) service.scan(request).join()).stats();
-}
+    ScanRequest request = request(plan(sql), slots, true, ScanRequest.Want.PARTIAL);
+    return ((ScanReply.Scanned) service.scan(request).join()).stats();
+  }
 
-public TableSchema schema() {
+  public TableSchema schema() {
     return schema;
   }
 
@@ -430,10 +430,12 @@ public TableSchema schema() {
     return outcome(() -> {
       Scan scan = stage.open(planned.params(), Limits.NONE.withoutFastPaths());
       boolean wholeFiles = FileShares.areWhole(stage.rollupNeed(), schema.keyColumn());
-scan.restrictTo(schema.keyColumn(), wholeFiles ? Slots.ALL : slots);
+      scan.restrictTo(schema.keyColumn(), wholeFiles ? Slots.ALL : slots);
       long coverage = 0;
       for (Map.Entry<Long, List<Stored>> bucket : buckets.entrySet()) {
-        bucket.getValue().stream().filter(held -> !wholeFiles || (held.file.readers(Slots.ALL) & slots) != 0).forEach(held -> scan.add(held.rows));
+        bucket.getValue().stream()
+            .filter(held -> !wholeFiles || (held.file.readers(Slots.ALL) & slots) != 0)
+            .forEach(held -> scan.add(held.rows));
         if (window.overlaps(Granularity.HOUR.bucketOf(bucket.getKey()))) {
           coverage += coverage(bucket.getValue());
         }

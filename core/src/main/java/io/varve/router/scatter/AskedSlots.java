@@ -1,9 +1,9 @@
 package io.varve.router.scatter;
 
-import io.varve.cluster.FileShares;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.varve.base.Interval;
+import io.varve.cluster.FileShares;
 import io.varve.cluster.RollupCover;
 import io.varve.cluster.api.ScanRequest;
 import io.varve.query.exec.CompiledSelect;
@@ -71,13 +71,18 @@ final class AskedSlots {
         table.schema(),
         RollupCover.windowOf(range),
         (level, starts) -> startingIn(table.rollups(), Rollups.LENGTHS.get(level), starts),
-        (rollup, layer, times) -> reads.add(new Read(rollup.stored, layer.ownKey ? select.slots(params, layer.shape.sortColumn(0)) : Slots.ALL, times)));
+        (rollup, layer, times) ->
+            reads.add(
+                new Read(
+                    rollup.stored,
+                    layer.ownKey ? select.slots(params, layer.shape.sortColumn(0)) : Slots.ALL,
+                    times)));
     long slots = reads.isEmpty() ? Slots.ALL : 0;
     for (Read read : reads) {
       slots |= read.sought;
     }
     int key = table.schema().keyColumn();
-boolean wholeFiles = FileShares.areWhole(select.rollupNeed(), key);
+    boolean wholeFiles = FileShares.areWhole(select.rollupNeed(), key);
     for (Iterator<Bucket> rest = buckets.iterator(); slots != Slots.ALL && rest.hasNext(); ) {
       Bucket bucket = rest.next();
       while (!reads.isEmpty() && reads.getFirst().times.end() <= bucket.start()) {
@@ -86,12 +91,13 @@ boolean wholeFiles = FileShares.areWhole(select.rollupNeed(), key);
       Read read = reads.peekFirst();
       Interval times = table.schema().segmentGranularity().bucketOf(bucket.start());
       boolean rolled = read != null && read.times.overlaps(times);
-long cut = read != null && rolled ? read.rollup.cutOf(bucket.start()) : -1;
-long preferred = read != null && rolled ? read.sought : Slots.ALL;
-for (Entry entry : bucket.committedAfter(cut)) {
- long own = entry.stored().summary().slotsBy(key);
- slots |= wholeFiles ? FileShares.readersOf(entry.origin(), own, entry.fresh(), preferred) : own;
-}
+      long cut = read != null && rolled ? read.rollup.cutOf(bucket.start()) : -1;
+      long preferred = read != null && rolled ? read.sought : Slots.ALL;
+      for (Entry entry : bucket.committedAfter(cut)) {
+        long own = entry.stored().summary().slotsBy(key);
+        slots |=
+            wholeFiles ? FileShares.readersOf(entry.origin(), own, entry.fresh(), preferred) : own;
+      }
     }
     return slots;
   }

@@ -2,7 +2,6 @@ package io.varve.store.layout;
 
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
-import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.DerivedRollup;
 import io.varve.segment.IndexedSegment;
@@ -64,13 +63,16 @@ final class FileDeriver {
   private final TableSchema schema;
   private final Segment segment;
   private final long slots;
-private final long maxBytes;
+  private final long maxBytes;
   private final List<DerivedRollup> rollups = new ArrayList<>();
   private long rowsRead;
 
-  /** The file has no row outside {@code slots}, and {@code maxBytes} bounds the heap that it works in. */
+  /**
+   * The file has no row outside {@code slots}, and {@code maxBytes} bounds the heap that it works
+   * in.
+   */
   FileDeriver(Layout layout, TableSchema schema, Segment segment, long slots, long maxBytes) {
-this.slots = slots;
+    this.slots = slots;
     this.layout = layout;
     this.schema = schema;
     this.segment = segment;
@@ -156,11 +158,14 @@ this.slots = slots;
       return offerForLargeKeys(shape);
     }
     long grain = shape.grainMillis();
-// A bucket's files are much alike, and below a minute the time index serves in any case.
-if (grain >= Grains.MINUTE || segment.rows() / 2 > layout.unshrunkRows().getOrDefault(grain, 0)) {
- if (offer(shape, keysWith(0), MIN_SHRINK)) { return true; }
- layout.unshrunkRows().merge(grain, segment.rows(), Math::max);
-}
+    // A bucket's files are much alike, and below a minute the time index serves in any case.
+    if (grain >= Grains.MINUTE
+        || segment.rows() / 2 > layout.unshrunkRows().getOrDefault(grain, 0)) {
+      if (offer(shape, keysWith(0), MIN_SHRINK)) {
+        return true;
+      }
+      layout.unshrunkRows().merge(grain, segment.rows(), Math::max);
+    }
     if (seeksWell()) {
       rollups.clear();
       offer(layout.shape(Grains.EXACT), keysWith(0), 1);
@@ -198,11 +203,17 @@ if (grain >= Grains.MINUTE || segment.rows() / 2 > layout.unshrunkRows().getOrDe
     RollupQuery query = new RollupQuery(schema, shape, valuesOf(keys), raw / shrink, maxBytes);
     long cost = query.cost(rows());
     // The way that segments are written is several times as quick as a query.
-Block source = cost >= raw ? segment.raw() : keys.minRows == 0 ? finerRollup(shape) : null;
-DerivedRollup made =
- source != null && (slots & ~shape.slots()) == 0 && RollupMerger.canRollUp(shape, schema.keyColumn(), segment.raw())
- ? DerivedRollup.of(shape, schema.types(), source, cost >= raw ? keys.ranges : new long[] {RowRange.of(0, source.rows())},
-keys.minRows,
+    Block source = cost >= raw ? segment.raw() : keys.minRows == 0 ? finerRollup(shape) : null;
+    DerivedRollup made =
+        source != null
+                && (slots & ~shape.slots()) == 0
+                && RollupMerger.canRollUp(shape, schema.keyColumn(), segment.raw())
+            ? DerivedRollup.of(
+                shape,
+                schema.types(),
+                source,
+                cost >= raw ? keys.ranges : new long[] {RowRange.of(0, source.rows())},
+                keys.minRows,
                 raw / shrink,
                 maxBytes)
             : query.run(scan -> scan.add(rows()), keys.minRows, segment.rows() - raw);
@@ -214,10 +225,13 @@ keys.minRows,
   }
 
   private @Nullable Rollup finerRollup(RollupShape shape) {
-return rows().projections().stream().filter(each -> each.minKeyRows() == 0 && shape.followsFrom(each.shape())).findFirst().orElse(null);
-}
+    return rows().projections().stream()
+        .filter(each -> each.minKeyRows() == 0 && shape.followsFrom(each.shape()))
+        .findFirst()
+        .orElse(null);
+  }
 
-private RowSet rows() {
+  private RowSet rows() {
     return new IndexedSegment(segment, rollups, null);
   }
 

@@ -51,14 +51,15 @@ public record GroupCover(
     Map<CachedSegment, HeldFile> rest = new Reference2ObjectLinkedOpenHashMap<>();
     TableFiles.of(group).forEach(file -> rest.put(file.copy(), file));
     List<Stretch> stretches = new ArrayList<>();
-long readers = 0;
+    long readers = 0;
     for (Summary summary : summaries) {
       Set<Long> changed =
           changedBuckets(summary.members(), file -> file.equals(rest.get(file.copy())), bucket);
       for (HeldFile file : summary.members()) {
         if (!changed.contains(bucket.floor(file.minTime()))) {
           rest.remove(file.copy());
-readers |= file.readers(Slots.ALL);}
+          readers |= file.readers(Slots.ALL);
+        }
       }
       changed.add(summary.span().end());
       long from = summary.span().start();
@@ -74,6 +75,7 @@ readers |= file.readers(Slots.ALL);}
     loose.removeIf(file -> rest.remove(file.copy()) == null);
     List<HeldFile> lasting = new ArrayList<>(rest.values());
     lasting.sort(Comparator.comparingLong(HeldFile::minTime));
-    return new GroupCover(group, stretches, new FileSet(0, lasting), new FileSet(0, loose), readers);
+    return new GroupCover(
+        group, stretches, new FileSet(0, lasting), new FileSet(0, loose), readers);
   }
 }

@@ -1,12 +1,12 @@
 package io.varve.store.layout;
 
-import io.varve.segment.KeyCells;
 import io.varve.cluster.FileShares;
 import io.varve.query.exec.ScanStats;
 import io.varve.query.exec.read.RollupNeed;
 import io.varve.schema.Granularity;
 import io.varve.schema.Slots;
 import io.varve.segment.DerivedRollup;
+import io.varve.segment.KeyCells;
 import io.varve.segment.RowSet;
 import io.varve.segment.Segment;
 import io.varve.segment.rollup.RollupShape;
@@ -38,9 +38,9 @@ public final class Layout {
   private static final int SAMPLES = 256;
 
   /** Slots stay the usual ones while one query in so many asks for them. */
-private static final int USUAL_ONE_IN = 8;
+  private static final int USUAL_ONE_IN = 8;
 
-/** What finding a key in a file costs, in rows. */
+  /** What finding a key in a file costs, in rows. */
   static final int ROWS_PER_FILE = 1_024;
 
   /** For each row that queries read, so many may be read to derive what would spare it. */
@@ -62,7 +62,7 @@ private static final int USUAL_ONE_IN = 8;
   private final Map<Long, GroupSummaries> groups = new ConcurrentHashMap<>();
   private final Map<Long, List<Summary>> summaries = new ConcurrentHashMap<>();
   private final Map<Long, Integer> unshrunkRows = new ConcurrentHashMap<>();
-private final Map<Long, Integer> minKeyRows = new ConcurrentHashMap<>();
+  private final Map<Long, Integer> minKeyRows = new ConcurrentHashMap<>();
 
   private final Map<CachedSegment, Long> rowsReadOfParts = new ConcurrentHashMap<>();
   private final AtomicInteger unreviewed = new AtomicInteger();
@@ -74,11 +74,13 @@ private final Map<Long, Integer> minKeyRows = new ConcurrentHashMap<>();
   private final LayoutMemory memory;
   private final AtomicLong ids;
 
-/** The slots for which its queries mostly read whole files, or none if they share files by rows. */
-private volatile long usualSlots;
+  /**
+   * The slots for which its queries mostly read whole files, or none if they share files by rows.
+   */
+  private volatile long usualSlots;
 
-/** How many queries on other slots it takes to change those. */
-private int lead;
+  /** How many queries on other slots it takes to change those. */
+  private int lead;
 
   /** It numbers its summaries from {@code ids}. */
   Layout(Key key, LayoutMemory memory, AtomicLong ids) {
@@ -183,38 +185,42 @@ private int lead;
   /** Whether its queries would read a file, given a window and a key that it has. */
   boolean reads(HeldFile file) {
     long usual = usualSlots;
-return usual == 0 ? (file.slots() & key.slots) != 0 : (file.readers(Slots.ALL) & ~usual) == 0;
-}
+    return usual == 0 ? (file.slots() & key.slots) != 0 : (file.readers(Slots.ALL) & ~usual) == 0;
+  }
 
-/**
- * A summary of whole files serves only requests that are to read them all. Tells whether some queries change which files it {@link #reads}.
- */
-boolean followSlots(List<LayoutQuery> queries) {
-long before = usualSlots;
-for (LayoutQuery query : FileShares.areWhole(key.need, key.keyColumn) ? queries : List.<LayoutQuery>of()) {
- usualSlots = lead == 0 ? query.slots() : usualSlots;
- lead = query.slots() == usualSlots ? Math.min(lead + USUAL_ONE_IN - 1, SAMPLES) : lead - 1;
-}
-return usualSlots != before;
-}
+  /**
+   * A summary of whole files serves only requests that are to read them all. Tells whether some
+   * queries change which files it {@link #reads}.
+   */
+  boolean followSlots(List<LayoutQuery> queries) {
+    long before = usualSlots;
+    for (LayoutQuery query :
+        FileShares.areWhole(key.need, key.keyColumn) ? queries : List.<LayoutQuery>of()) {
+      usualSlots = lead == 0 ? query.slots() : usualSlots;
+      lead = query.slots() == usualSlots ? Math.min(lead + USUAL_ONE_IN - 1, SAMPLES) : lead - 1;
+    }
+    return usualSlots != before;
+  }
 
   /** At least the slots in which a file has rows. */
-long slotsOf(CachedSegment copy) {
-return key.keyColumn >= 0 && copy.keyColumn == key.keyColumn ? KeyCells.slotsOf(copy.cells) : Slots.ALL;
-}
+  long slotsOf(CachedSegment copy) {
+    return key.keyColumn >= 0 && copy.keyColumn == key.keyColumn
+        ? KeyCells.slotsOf(copy.cells)
+        : Slots.ALL;
+  }
 
-/** Whether its queries are likely to read a file that has yet to join the table. */
-boolean mayRead(CachedSegment copy) {
-long usual = usualSlots;
-return (slotsOf(copy) & (usual == 0 ? key.slots : usual)) != 0;
-}
+  /** Whether its queries are likely to read a file that has yet to join the table. */
+  boolean mayRead(CachedSegment copy) {
+    long usual = usualSlots;
+    return (slotsOf(copy) & (usual == 0 ? key.slots : usual)) != 0;
+  }
 
-/** By grain: the rows of the largest file whose keys together did not shrink to it. */
-Map<Long, Integer> unshrunkRows() {
-return unshrunkRows;
-}
+  /** By grain: the rows of the largest file whose keys together did not shrink to it. */
+  Map<Long, Integer> unshrunkRows() {
+    return unshrunkRows;
+  }
 
-/** By grain: how many rows a key must have in a file for a rollup of it to shrink. */
+  /** By grain: how many rows a key must have in a file for a rollup of it to shrink. */
   Map<Long, Integer> minKeyRows() {
     return minKeyRows;
   }

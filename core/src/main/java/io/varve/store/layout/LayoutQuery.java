@@ -20,13 +20,15 @@ public record LayoutQuery(
     Params params,
     Interval window,
     List<Interval> unrolled,
-    long alignment, long slots) {
+    long alignment,
+    long slots) {
   public static LayoutQuery of(
       CompiledSelect select,
       Params params,
       Interval times,
       List<Interval> unrolled,
-      long slots, TableImage image) {
+      long slots,
+      TableImage image) {
     List<BucketGroup> groups = image.groups().values();
     long first = groups.isEmpty() ? 0 : groups.getFirst().span().start();
     long last = groups.isEmpty() ? 0 : groups.getLast().span().end();

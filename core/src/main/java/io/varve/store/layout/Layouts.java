@@ -124,7 +124,7 @@ public final class Layouts {
             List<LayoutPlanner> ofTable =
                 inOrder().stream()
                     .filter(planner -> planner.layout.key().table() == table)
-.filter(planner -> planner.layout.mayRead(copy))
+                    .filter(planner -> planner.layout.mayRead(copy))
                     .toList();
             derive(ofTable, copy);
             ofTable.forEach(planner -> rehearse(planner, copy));
@@ -246,7 +246,8 @@ public final class Layouts {
     Layout layout = planner.layout;
     FileExtras.Plan plan = planner.planFor(segment);
     TableSchema schema = Objects.requireNonNull(planner.goal()).table().schema();
-    FileDeriver deriver = new FileDeriver(layout, schema, own, layout.slotsOf(copy), bounds.workBytes);
+    FileDeriver deriver =
+        new FileDeriver(layout, schema, own, layout.slotsOf(copy), bounds.workBytes);
     List<DerivedRollup> rollups = deriver.derive(plan, layout.files().get(copy));
     TimeIndex index = null;
     if (plan.indexed() && own.raw().sortColumn(0) != 0) {

@@ -167,7 +167,10 @@ final class Summarizer {
       divide(group.span(), buckets, parts);
     }
     drop(
-        old -> group.span().encloses(old.part.span) && (parts.stream().noneMatch(old.part::overlaps) || !old.part.files.stream().allMatch(layout::reads)),
+        old ->
+            group.span().encloses(old.part.span)
+                && (parts.stream().noneMatch(old.part::overlaps)
+                    || !old.part.files.stream().allMatch(layout::reads)),
         writer.schema().segmentGranularity());
     history.waste.keySet().retainAll(parts.stream().map(Part::place).collect(Collectors.toSet()));
     return parts;

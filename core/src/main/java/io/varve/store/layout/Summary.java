@@ -1,7 +1,7 @@
 package io.varve.store.layout;
 
-import io.varve.schema.Slots;
 import io.varve.base.Interval;
+import io.varve.schema.Slots;
 import io.varve.segment.DerivedRollup;
 import io.varve.segment.rollup.Rollup;
 import io.varve.segment.rollup.RollupSet;
@@ -22,7 +22,8 @@ import java.util.stream.Stream;
  * <p>It answers for a bucket as long as the table has all of that bucket's {@link #members}.
  */
 public final class Summary {
-  private record Levels(long minTime, long maxTime, List<Rollup> projections, long slots) implements RollupSet {}
+  private record Levels(long minTime, long maxTime, List<Rollup> projections, long slots)
+      implements RollupSet {}
 
   /** No summary of other rows in this store ever has it. */
   public final long id;
@@ -49,7 +50,8 @@ public final class Summary {
         Math.min(span.end() - 1, members.stream().mapToLong(HeldFile::maxTime).max().orElseThrow());
     List<Rollup> all = rollups.stream().map(DerivedRollup::rollup).toList();
     for (int first = 0; first < all.size(); first++) {
-      levels.add(new Levels(minTime, maxTime, List.copyOf(all.subList(first, all.size())), Slots.ALL));
+      levels.add(
+          new Levels(minTime, maxTime, List.copyOf(all.subList(first, all.size())), Slots.ALL));
     }
   }
 
@@ -67,12 +69,14 @@ public final class Summary {
   }
 
   /** The same, for a reader that takes all its rows as those of some slots. */
-public RollupSet fitting(long alignment, long slots) {
-RollupSet level = fitting(alignment);
-return slots == Slots.ALL ? level : new Levels(level.minTime(), level.maxTime(), level.projections(), slots);
-}
+  public RollupSet fitting(long alignment, long slots) {
+    RollupSet level = fitting(alignment);
+    return slots == Slots.ALL
+        ? level
+        : new Levels(level.minTime(), level.maxTime(), level.projections(), slots);
+  }
 
-RollupSet finest() {
+  RollupSet finest() {
     return levels.getLast();
   }
 

@@ -92,7 +92,8 @@ final class EntryPlaces {
             share.slotsOf(entry),
             summary.minTime(),
             summary.maxTime(),
-            summary.rows(), entry.fresh()));
+            summary.rows(),
+            entry.fresh()));
   }
 
   private void remove(Places places, Entry entry) {

@@ -1,7 +1,7 @@
 package io.varve.store.scan;
 
-import io.varve.cluster.FileShares;
 import io.varve.base.Interval;
+import io.varve.cluster.FileShares;
 import io.varve.cluster.RollupCover;
 import io.varve.cluster.api.ScanRequest;
 import io.varve.query.exec.CompiledSelect;
@@ -63,11 +63,12 @@ final class RollupChoice {
 
   private void read(HeldRollup rollup, Layer layer, Interval times) {
     Interval kept = choosesAlone(layer) ? whereQuicker(layer, times) : times;
-if (request.slots() != Slots.ALL && FileShares.areWhole(select.rollupNeed(), share.keyColumn())) {
- add(rollup, layer, times, kept.equals(Interval.NONE));
-} else {
- add(rollup, layer, kept, false);
-}
+    if (request.slots() != Slots.ALL
+        && FileShares.areWhole(select.rollupNeed(), share.keyColumn())) {
+      add(rollup, layer, times, kept.equals(Interval.NONE));
+    } else {
+      add(rollup, layer, kept, false);
+    }
   }
 
   private void add(HeldRollup rollup, Layer layer, Interval times, boolean declined) {
@@ -81,7 +82,8 @@ if (request.slots() != Slots.ALL && FileShares.areWhole(select.rollupNeed(), sha
                   ? select.slots(request.query().params(), layer.shape().sortColumn(0))
                   : Slots.ALL,
               times,
-              WindowFiles.outward(times, bucket), declined));
+              WindowFiles.outward(times, bucket),
+              declined));
     }
   }
 

@@ -1,7 +1,7 @@
 package io.varve.store.scan;
 
-import io.varve.cluster.FileShares;
 import io.varve.base.Interval;
+import io.varve.cluster.FileShares;
 import io.varve.query.exec.read.Span;
 import io.varve.schema.Slots;
 import io.varve.segment.RollupFile;
@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sought the slots in which the query may find values of the layer's own key
  * @param times all that the window has of those buckets
- * @param declined whether the request reads those entries after all. It then takes its own rows of them, even if it reads other {@link FileShares files whole}.
+ * @param declined whether the request reads those entries after all. It then takes its own rows of
+ *     them, even if it reads other {@link FileShares files whole}.
  */
 record RollupRead(
     HeldRollup rollup,
@@ -26,7 +27,8 @@ record RollupRead(
     Share share,
     long sought,
     Interval times,
-    Interval buckets, boolean declined) {
+    Interval buckets,
+    boolean declined) {
   /**
    * Which rows one request takes of a table.
    *
@@ -52,13 +54,14 @@ record RollupRead(
 
   /** Whether one of its files has turned out to be missing or damaged. */
   boolean isLost() {
-    return !declined && layer.files().any(0, layer.files().size(), share.slots, file -> file.unreadable);
+    return !declined
+        && layer.files().any(0, layer.files().size(), share.slots, file -> file.unreadable);
   }
 
   void addTo(Pieces pieces, @Nullable Recording into) {
-if (declined) {
-return;
-}
+    if (declined) {
+      return;
+    }
     List<HeldFile> files = new ArrayList<>(2);
     layer.files().collect(0, layer.files().size(), share.slots, files);
     if (layer.ownKey()) {
@@ -85,5 +88,5 @@ return;
   /** The one slot whose request reads a file with a key of its own. Each rollup picks another. */
   private long readerOf(HeldFile file) {
     return Slots.oneOf(file.slots() & sought, rollup.stored().cut());
-}
+  }
 }

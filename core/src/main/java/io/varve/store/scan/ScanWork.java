@@ -1,7 +1,7 @@
 package io.varve.store.scan;
 
-import io.varve.cluster.FileShares;
 import io.varve.base.Interval;
+import io.varve.cluster.FileShares;
 import io.varve.cluster.RollupCover;
 import io.varve.cluster.api.ScanReply;
 import io.varve.cluster.api.ScanRequest;
@@ -72,11 +72,14 @@ final class ScanWork {
             image.groups(),
             image.schema().segmentGranularity(),
             window,
-            request.slots(), FileShares.areWhole(select.rollupNeed(), image.schema().keyColumn()), rolled,
+            request.slots(),
+            FileShares.areWhole(select.rollupNeed(), image.schema().keyColumn()),
+            rolled,
             layout);
     long alignment = 0;
     if (layout != null) {
-      LayoutQuery query = LayoutQuery.of(select, params, times, files.unrolled, request.slots(), image);
+      LayoutQuery query =
+          LayoutQuery.of(select, params, times, files.unrolled, request.slots(), image);
       layout.observe(query, image);
       alignment = layout.seeks() ? query.alignment() : 0;
     }

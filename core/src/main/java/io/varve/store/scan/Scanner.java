@@ -1,6 +1,5 @@
 package io.varve.store.scan;
 
-import io.varve.cluster.FileShares;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -8,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.varve.base.Mappers;
+import io.varve.cluster.FileShares;
 import io.varve.cluster.api.QueryLimits;
 import io.varve.cluster.api.ScanReply;
 import io.varve.cluster.api.ScanRequest;
@@ -180,8 +180,8 @@ final class Scanner {
     if (key >= 0 && (request.want() == ScanRequest.Want.ROWS || need.sought().contains(key))) {
       slots = Slots.ALL; // Its filter passes no other key.
     } else if (FileShares.areWhole(need, key)) {
-slots = Slots.ALL;
-} else if (need.others().contains(key)) {
+      slots = Slots.ALL;
+    } else if (need.others().contains(key)) {
       // Which slots a store is asked for varies with the load, and the key tells them apart.
       slots = image.slots();
     }

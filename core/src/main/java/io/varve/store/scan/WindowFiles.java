@@ -1,12 +1,11 @@
 package io.varve.store.scan;
 
-import io.varve.timeline.StoredRollup;
-import io.varve.cluster.FileShares;
-import io.varve.schema.Slots;
 import io.varve.base.Interval;
 import io.varve.cluster.BucketArray;
+import io.varve.cluster.FileShares;
 import io.varve.query.exec.read.Span;
 import io.varve.schema.Granularity;
+import io.varve.schema.Slots;
 import io.varve.store.image.BucketGroup;
 import io.varve.store.image.FileSet;
 import io.varve.store.image.FileTiers;
@@ -14,6 +13,7 @@ import io.varve.store.image.HeldFile;
 import io.varve.store.layout.GroupCover;
 import io.varve.store.layout.Layout;
 import io.varve.store.layout.Summary;
+import io.varve.timeline.StoredRollup;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class WindowFiles {
   /** Beyond the id of any file or set. */
-private static final long IDS_OF_PARTS = 1L << 43;
+  private static final long IDS_OF_PARTS = 1L << 43;
 
-/** Fewer files are as quick to read as to look up. */
+  /** Fewer files are as quick to read as to look up. */
   private static final int MIN_RUN_FILES = 4;
 
   /** The files between two ranks of a lasting set, whose buckets lie wholly inside the window. */
@@ -53,17 +53,21 @@ private static final long IDS_OF_PARTS = 1L << 43;
 
   private final @Nullable Layout layout;
   private final long slots;
-private final boolean wholeFiles;
+  private final boolean wholeFiles;
   private final Interval allTouched;
   private final Interval allEnclosed;
   private long coverage;
 
   /** For {@code wholeFiles}, see {@link FileShares}. */
-WindowFiles( BucketArray<BucketGroup> groups,
+  WindowFiles(
+      BucketArray<BucketGroup> groups,
       Granularity bucket,
       Interval window,
-      long slots, boolean wholeFiles, List<RollupRead> rolled, @Nullable Layout layout) {
-this.wholeFiles = wholeFiles;
+      long slots,
+      boolean wholeFiles,
+      List<RollupRead> rolled,
+      @Nullable Layout layout) {
+    this.wholeFiles = wholeFiles;
     this.rolled = rolled;
     this.layout = layout;
     this.bucket = bucket;
@@ -116,16 +120,16 @@ this.wholeFiles = wholeFiles;
   }
 
   /** A summary of whole files is listed only if the request is to read them all. */
-long slotsOfSummaries() {
-return wholeFiles ? slots : Slots.ALL;
-}
+  long slotsOfSummaries() {
+    return wholeFiles ? slots : Slots.ALL;
+  }
 
-/** Names what the request reads of a listed file. At another commit that may be more or less. */
-long idOf(HeldFile file) {
-return file.copy().id + ((file.slots() & ~slots) == 0 ? 0 : IDS_OF_PARTS);
-}
+  /** Names what the request reads of a listed file. At another commit that may be more or less. */
+  long idOf(HeldFile file) {
+    return file.copy().id + ((file.slots() & ~slots) == 0 ? 0 : IDS_OF_PARTS);
+  }
 
-List<HeldFile> all() {
+  List<HeldFile> all() {
     List<HeldFile> files = new ArrayList<>(singles);
     files.addAll(loose);
     runs.forEach(run -> list(run.set, run.from, run.to, Slots.ALL, files));
@@ -153,12 +157,14 @@ List<HeldFile> all() {
     Interval buckets = read.buckets();
     coverage += set.coverage(rank(group, set, buckets.start()), rank(group, set, buckets.end()));
     if (read.declined()) {
- List<HeldFile> all = new ArrayList<>();
- set.collect(rank(group, set, buckets.start()), rank(group, set, buckets.end()), slots, all);
- StoredRollup rollup = read.rollup().stored();
- all.stream().filter(file -> file.lastCommit() <= rollup.cutOf(bucket.floor(file.minTime()))).forEach(out::add);
-}
-FileSet late = set.beside(read.rollup(), bucket);
+      List<HeldFile> all = new ArrayList<>();
+      set.collect(rank(group, set, buckets.start()), rank(group, set, buckets.end()), slots, all);
+      StoredRollup rollup = read.rollup().stored();
+      all.stream()
+          .filter(file -> file.lastCommit() <= rollup.cutOf(bucket.floor(file.minTime())))
+          .forEach(out::add);
+    }
+    FileSet late = set.beside(read.rollup(), bucket);
     list(late, late.rank(buckets.start()), late.rank(buckets.end()), read.sought(), out);
   }
 
@@ -230,21 +236,21 @@ FileSet late = set.beside(read.rollup(), bucket);
   }
 
   /** Lists the request's share of the files between two ranks. */
-private void list(FileSet set, int from, int to, long preferred, List<HeldFile> out) {
-int kept = out.size();
-set.collect(from, to, slots, out);
-if (wholeFiles) {
- for (int i = kept; i < out.size(); i++) {
-  long readers = out.get(i).readers(preferred);
-  if ((readers & slots) != 0) {
-   out.set(kept++, out.get(i).readFor(readers));
+  private void list(FileSet set, int from, int to, long preferred, List<HeldFile> out) {
+    int kept = out.size();
+    set.collect(from, to, slots, out);
+    if (wholeFiles) {
+      for (int i = kept; i < out.size(); i++) {
+        long readers = out.get(i).readers(preferred);
+        if ((readers & slots) != 0) {
+          out.set(kept++, out.get(i).readFor(readers));
+        }
+      }
+      out.subList(kept, out.size()).clear();
+    }
   }
- }
- out.subList(kept, out.size()).clear();
-}
-}
 
-private static int rank(BucketGroup group, FileSet set, long bucketStart) {
+  private static int rank(BucketGroup group, FileSet set, long bucketStart) {
     if (bucketStart <= group.span().start()) {
       return 0;
     }

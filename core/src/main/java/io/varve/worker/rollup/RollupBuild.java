@@ -363,7 +363,7 @@ final class RollupBuild {
 
   /** A file without a key goes to one of its slots, and each rollup picks another. */
   private EncodedSegment placed(EncodedSegment file, Shape shape, long slots) {
-    
+
     int key = shape.ownKey() ? shape.groupedBy().getFirst() : schema.keyColumn();
     SegmentSummary own = file.summary();
     return new EncodedSegment(
