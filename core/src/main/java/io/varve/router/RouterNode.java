@@ -37,29 +37,11 @@ public final class RouterNode implements RoleNode {
             RandomGenerator.getDefault(),
             node.metrics());
     queries.fallBackOn(meta::gone);
-    deferToWarmPeers(node);
     IngestRoutes.register(node, meta, queries::awaitVisible, queries::serving);
     var unread = new UnreadRecords(meta, node.rpc());
     ApiRoutes.install(node, meta, queries, unread);
     ConsoleRoutes.install(node.routes(), meta.feed());
     SqlRoutes.install(node, queries, meta.feed(), meta.metadata(), meta.session(), unread);
-  }
-
-  private void deferToWarmPeers(NodeContext node) {
-    var peers =
-        new WarmPeers(
-            node.config().name(),
-            loop,
-            node.rpc(),
-            () -> {
-              Timeline known = meta.feed().current();
-              return known == null ? null : known.nodes();
-            });
-    CompletableFuture<?> warm = node.routes().refuseQueriesAtStart(peers::likely);
-    peers.askUntil(warm::isDone);
-    var _ =
-        warm.thenRun(
-            () -> node.rpcServer().serve(WarmPeers.WARM, CompletableFuture::completedFuture));
   }
 
   public static RoleNode start(NodeContext node, StoredLog log) {
