@@ -57,6 +57,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Backfills and exports as jobs on the lake](lake-jobs.md)
 - [The speed of backfills and exports](lake-speed.md)
 - [JSON, arrays and derived columns](json-arrays-and-transforms.md)
+- [Reach, frequency and overlap](reach-and-frequency.md)
 
 ## Storage and rewrites
 

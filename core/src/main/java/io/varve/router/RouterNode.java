@@ -12,7 +12,6 @@ import io.varve.router.console.ConsoleRoutes;
 import io.varve.router.ingest.IngestRoutes;
 import io.varve.router.scatter.Scatter;
 import io.varve.router.sql.SqlRoutes;
-import io.varve.timeline.Timeline;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.random.RandomGenerator;

@@ -4,25 +4,62 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * A pre-aggregate by time and dimensions: the row count, and each measure's sum, min and max.
  *
  * @param clusterBy at most one of the dimensions, by which it is sorted and placed
+ * @param sketches the columns whose distinct values it can estimate
  */
 public record Projection(
     Granularity granularity,
     List<String> dimensions,
     List<String> measures,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> clusterBy) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> clusterBy,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> sketches) {
+  /** Beyond any table's columns. */
+  private static final int FIRST_SAMPLE = 1 << 10;
 
   /** Release 0.3.0 stored no {@code clusterBy}. */
   public Projection {
     clusterBy = Objects.requireNonNullElse(clusterBy, List.of());
+    sketches = Objects.requireNonNullElse(sketches, List.of());
+  }
+
+  public Projection(
+      Granularity granularity,
+      List<String> dimensions,
+      List<String> measures,
+      List<String> clusterBy) {
+    this(granularity, dimensions, measures, clusterBy, List.of());
   }
 
   public Projection(Granularity granularity, List<String> dimensions, List<String> measures) {
     this(granularity, dimensions, measures, List.of());
+  }
+
+  /** The index under which a rollup has a sample of a column's values. */
+  public static int sampleOf(int column) {
+    return FIRST_SAMPLE + column;
+  }
+
+  public static boolean isSample(int column) {
+    return column >= FIRST_SAMPLE && column < 2 * FIRST_SAMPLE;
+  }
+
+  /** The table's column that a dimension or a sample takes its values from. */
+  public static int sourceOf(int column) {
+    return isSample(column) ? column - FIRST_SAMPLE : column;
+  }
+
+  /** What is stored for it. Each sketch is a rollup of its own, so that it slows no other query. */
+  public Stream<Projection> parts() {
+    return Stream.concat(
+        Stream.of(new Projection(granularity, dimensions, measures, clusterBy)),
+        sketches.stream()
+            .map(each ->
+                new Projection(granularity, dimensions, List.of(), clusterBy, List.of(each))));
   }
 
   /** The index of its {@code clusterBy} column, or -1 if it has none but the table's. */
@@ -47,6 +84,7 @@ public record Projection(
     }
     order.addAll(named);
     order.add(0);
+    sketches.forEach(each -> order.add(sampleOf(table.indexOf(each))));
     return order.stream().distinct().toList();
   }
 

@@ -72,6 +72,9 @@ public record SegmentSummary(
       layout =
           List.of(layout, each.granularity().millis(), each.dimensions(), each.measures())
               .hashCode();
+      for (String sketch : each.sketches()) {
+        layout = List.of(layout, sketch).hashCode();
+      }
     }
     return layout;
   }

@@ -15,10 +15,13 @@ import io.varve.query.function.Functions;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.relation.LocalStages;
 import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.Regrouping;
 import io.varve.schema.ShardRange;
 import io.varve.schema.Slots;
 import io.varve.segment.SampleRows;
+import io.varve.segment.column.RowBatch;
 import io.varve.store.cache.SegmentCache;
 import io.varve.store.image.Images;
 import io.varve.store.image.TableImage;
@@ -103,7 +106,7 @@ final class FollowingStore {
   /** It adds to the rollups that are known to be lost. */
   private List<String> ask(
       String sql, List<ShardRange> legs, FollowingStore other, List<Long> lost) {
-    PlannedQuery planned = plan(sql);
+    PlannedQuery planned = Regrouping.of(plan(sql));
     CompiledSelect stage = compile(planned);
     byte[] select = Mappers.BINARY.writeValueAsBytes(stage.select());
     var query =
@@ -143,7 +146,7 @@ final class FollowingStore {
         assertThat(reply.coverage()).as("the coverage of %s", sql).isEqualTo(coverage);
         router.mergePartial(Unpooled.wrappedBuffer(reply.result()));
       }
-      return router;
+      return router.finish();
     });
   }
 
@@ -153,13 +156,13 @@ final class FollowingStore {
     return outcome(() -> {
       Scan scan = compile(planned).open(planned.params(), Limits.NONE.withoutFastPaths());
       rig.entries().forEach(entry -> scan.add(rig.open(entry).raw()));
-      return scan;
+      return LocalStages.run(planned, 1, scan.finish(), Limits.NONE);
     });
   }
 
-  private static List<String> outcome(Supplier<Scan> run) {
+  private static List<String> outcome(Supplier<RowBatch> run) {
     try {
-      return SampleRows.bag(run.get().finish());
+      return SampleRows.bag(run.get());
     } catch (VarveException | CompletionException failure) {
       return List.of(VarveException.of(failure).code().name());
     }

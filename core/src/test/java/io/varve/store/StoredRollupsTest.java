@@ -88,6 +88,48 @@ final class StoredRollupsTest {
   }
 
   @Test
+  void sketchesAreThoseOfTheRawRowsThoughOnlySomeValuesAreKept() {
+    fill(
+        List.of("flag"),
+        2_000,
+        new Projection(
+            Granularity.DAY, List.of("flag"), List.of(), List.of(), List.of("wide", "text")));
+    String sql =
+        "SELECT flag, DS_THETA(wide), DS_THETA(wide, 64), APPROX_COUNT_DISTINCT(wide), APPROX_COUNT_DISTINCT(wide, 7), COUNT(*) FROM t GROUP BY 1";
+    assertThat(fetchedBy(sql)).isNotEmpty().isSubsetOf(rollupObjects());
+    assertThat(fetchedBy("SELECT DS_THETA(text) FROM t")).isNotEmpty().isSubsetOf(rollupObjects());
+    assertThat(built().stream().flatMap(each -> each.layers().stream()))
+        .filteredOn(layer -> layer.shape().grain() == Rollups.LENGTHS.getLast())
+        .anyMatch(layer -> layer.rows() > 3 * 4_096)
+        .allMatch(layer -> layer.rows() <= 3 * 8_195);
+
+    change();
+    for (String other :
+        List.of(
+            sql,
+            "SELECT COUNT(DISTINCT wide), DS_THETA(wide, 8192) FROM t",
+            "SELECT DS_THETA(wide, 8192) FROM t")) {
+      assertThat(fetchedBy(other)).isNotEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"wide", "key, wide", "text, flag", "key"})
+  void groupsOfGroupsAreExactHoweverTheShardsAreDivided(String keys) {
+    fill(List.of("key"), 1_000);
+    String sql =
+        "SELECT n, COUNT(*), COUNT(DISTINCT least), MAX(least) FROM (SELECT COUNT(*) n, MIN(text) AS least FROM t GROUP BY "
+            + keys
+            + ") GROUP BY 1";
+    for (List<ShardRange> legs : List.of(WHOLE, randomLegs(), randomLegs())) {
+      store.publish(legs, false);
+      for (int repeat = 0; repeat < 3; repeat++) {
+        assertThat(store.ask(sql, legs)).as("%s", legs).isEqualTo(store.truth(sql));
+      }
+    }
+  }
+
+  @Test
   void aLongChartFetchesNoSegmentButThoseOfLateRows() {
     fill(List.of("key"), 1_500, PROJECTIONS);
     rig.append(200, 740);

@@ -21,6 +21,7 @@ import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.LocalStages;
 import io.varve.query.sql.relation.PlanRunner;
 import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.Regrouping;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
 import io.varve.schema.Column;
@@ -195,7 +196,8 @@ class RandomSqlTest {
       public CompletableFuture<RowBatch> run(PlannedQuery plan, boolean lookup) {
         return CompletableFuture.completedFuture(
             plan.source() instanceof Source.Table
-                ? LocalStages.run(plan, 1, scatter(plan, layout), Limits.NONE)
+                ? LocalStages.run(
+                    Regrouping.of(plan), 1, scatter(Regrouping.of(plan), layout), Limits.NONE)
                 : LocalStages.runAll(plan, Limits.NONE));
       }
 

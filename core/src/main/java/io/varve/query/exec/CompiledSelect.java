@@ -27,8 +27,10 @@ import io.varve.segment.column.RowBatch;
 import io.varve.segment.rollup.RollupShape;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A stage that is ready to run with any constants. Thread-safe, and worth caching. */
@@ -49,6 +51,7 @@ public final class CompiledSelect {
   private final int[] groupColumns;
   private final int[] paramsBesidesWindow;
   private final int[] paramsOfResults;
+  private final @Nullable CompiledSelect then;
 
   private CompiledSelect(Select select, int width, FunctionLibrary functions) {
     this.select = select;
@@ -66,6 +69,18 @@ public final class CompiledSelect {
     groupColumns =
         ExprShapes.columns(results).keySet().stream().mapToInt(Integer::intValue).toArray();
     paramsBesidesWindow = paramsBesidesWindow(select);
+    Select outer = select.then();
+    then =
+        outer == null
+            ? null
+            : compile(outer, select.outputs().stream().map(Expr::type).toList(), functions);
+    if (outer != null) {
+      Stream.of(outer.filter(), outer.having()).filter(Objects::nonNull).forEach(results::add);
+      results.addAll(outer.groupBy());
+      outer.aggregates().forEach(aggregate -> results.addAll(aggregate.exprs()));
+      results.addAll(outer.outputs());
+      outer.order().forEach(key -> results.add(key.expr()));
+    }
     paramsOfResults = results.stream().flatMapToInt(ExprShapes::params).distinct().toArray();
   }
 
@@ -92,6 +107,10 @@ public final class CompiledSelect {
   /** About how much memory a stage takes once it is compiled, by the length of its encoding. */
   public static int weigh(int encodedBytes) {
     return Math.clamp(LEAST_BYTES + (long) BYTES_PER_ENCODED * encodedBytes, 0, Integer.MAX_VALUE);
+  }
+
+  @Nullable CompiledSelect then() {
+    return then;
   }
 
   public Select select() {

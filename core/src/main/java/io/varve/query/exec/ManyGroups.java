@@ -3,7 +3,6 @@ package io.varve.query.exec;
 import io.netty.buffer.Unpooled;
 import io.varve.query.exec.group.GroupParts;
 import io.varve.query.exec.group.Grouper;
-import io.varve.query.exec.kernel.KeyStrings;
 import io.varve.query.exec.kernel.Workspace;
 import io.varve.query.plan.Select;
 import java.util.Comparator;
@@ -38,15 +37,7 @@ final class ManyGroups {
 
   ManyGroups(Select select, Workspace workspace, Limits limits) {
     this.limits = limits;
-    Workspace apart =
-        new Workspace(
-            workspace.bindings(),
-            workspace.strings(),
-            new KeyStrings(),
-            workspace.scratch(),
-            workspace.checkIn(),
-            workspace.memory());
-    merged = new Grouper(select, apart, true);
+    merged = new Grouper(select, workspace.withOwnKeys(), true);
   }
 
   /** How large a scan's tables may grow before they are set aside. */

@@ -6,6 +6,8 @@ import io.varve.query.exec.group.GroupParts;
 import io.varve.query.exec.group.Grouper;
 import io.varve.query.exec.kernel.Batch;
 import io.varve.query.exec.kernel.Cells;
+import io.varve.query.exec.kernel.Kernel;
+import io.varve.query.exec.kernel.Kernels;
 import io.varve.query.exec.kernel.Scratch;
 import io.varve.query.exec.kernel.Workspace;
 import io.varve.query.exec.read.InputReader;
@@ -13,6 +15,7 @@ import io.varve.query.exec.read.Reading;
 import io.varve.query.exec.read.RowSink;
 import io.varve.query.exec.read.Span;
 import io.varve.query.exec.rows.RowCollector;
+import io.varve.query.plan.Expr;
 import io.varve.segment.column.RowBatch;
 import java.util.List;
 import java.util.function.Consumer;
@@ -34,6 +37,7 @@ final class Results implements RowSink {
   private final QueryMemory.Charge charge;
   private final @Nullable Consumer<RowBatch> sink;
   private final RowCollector rows;
+  private final @Nullable Results then;
   private @Nullable Grouper groups;
   private @Nullable ManyGroups many;
   private @Nullable Runnable partCloser;
@@ -51,6 +55,8 @@ final class Results implements RowSink {
     this.charge = charge;
     this.sink = sink;
     rows = new RowCollector(stage.select(), workspace, limits::checkWanted);
+    CompiledSelect outer = stage.then();
+    then = outer == null ? null : new Results(outer, workspace.withOwnKeys(), limits, charge, sink);
   }
 
   private Grouper groups() {
@@ -122,7 +128,7 @@ final class Results implements RowSink {
 
   /** What it holds besides the groups that are set aside. */
   long tableBytes() {
-    return rows.bytes() + (groups == null ? 0 : groups.bytes());
+    return rows.bytes() + (then == null ? 0 : then.bytes()) + (groups == null ? 0 : groups.bytes());
   }
 
   void drain() {
@@ -246,8 +252,11 @@ final class Results implements RowSink {
             closing.decode(column, count, batch.column(column));
           }
         };
-    boolean late = limits.fastPaths() && !stage.choosesGroupsByStrings();
-    IntConsumer collector = late ? rows.feed(batch, decode) : rows.feed(batch);
+    boolean late = then == null && limits.fastPaths() && !stage.choosesGroupsByStrings();
+    IntConsumer collector =
+        then != null
+            ? then.taking(batch.kernels(), stage.select().outputs())
+            : late ? rows.feed(batch, decode) : rows.feed(batch);
     return () -> {
       for (int from = 0; from < closing.groups() && !rows.full(); from += Cells.CAPACITY) {
         int count = Math.min(Cells.CAPACITY, closing.groups() - from);
@@ -258,13 +267,39 @@ final class Results implements RowSink {
           decode.accept(count);
         }
         collector.accept(batch.filter(count));
+        if (then != null && workspace.strings().bytes() > InputReader.MAX_PASSING_STRING_BYTES) {
+          workspace.strings().forget();
+        }
         checkLimits();
+      }
+    };
+  }
+
+  /** What adds so many rows, whose columns are expressions over another batch. */
+  private IntConsumer taking(Kernels kernels, List<Expr> columns) {
+    Reading reading = stage.readPlan(false).raw();
+    int[] indexes = reading.indexes();
+    List<Kernel> sources = kernels.buildAll(IntStream.of(indexes).mapToObj(columns::get).toList());
+    Batch batch = new Batch(workspace, indexes, reading.residual());
+    IntConsumer consumer = batch.passingTo(feed(reading, batch), this::checkLimits);
+    return count -> {
+      for (int i = 0; count > 0 && i < indexes.length; i++) {
+        Cells source = sources.get(i).evaluate(count, null);
+        Cells target = batch.column(indexes[i]);
+        System.arraycopy(source.values, 0, target.values, 0, count);
+        target.nulls = source.nulls;
+      }
+      if (count > 0) {
+        consumer.accept(count);
       }
     };
   }
 
   void write(ByteBuf out, boolean peer) {
     checkLimits();
+    if (then != null) {
+      then.write(out, false);
+    }
     out.writeBoolean(groupsClosed).writeBoolean(groups != null);
     if (groups != null) {
       groups.write(out, peer);
@@ -280,6 +315,9 @@ final class Results implements RowSink {
   }
 
   void merge(ByteBuf in) {
+    if (then != null) {
+      then.merge(in);
+    }
     groupsClosed |= in.readBoolean();
     if (in.readBoolean()) {
       groups().merge(in);
@@ -299,6 +337,9 @@ final class Results implements RowSink {
   RowBatch finish() {
     closeGroups();
     checkLimits();
+    if (then != null) {
+      return then.finish();
+    }
     if (sink != null) {
       drainTo(sink);
     }

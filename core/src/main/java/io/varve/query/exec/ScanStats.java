@@ -3,6 +3,7 @@ package io.varve.query.exec;
 import io.netty.buffer.ByteBuf;
 import io.varve.rpc.Wire;
 import io.varve.schema.Column;
+import io.varve.schema.Projection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,7 +27,12 @@ public record ScanStats(
     public String describe(List<Column> table) {
       return Duration.ofMillis(grainMillis)
           + " by "
-          + columns.stream().filter(c -> c != 0).map(c -> table.get(c).name()).toList();
+          + columns.stream()
+              .filter(c -> c != 0)
+              .map(c ->
+                  (Projection.isSample(c) ? "a sketch of " : "")
+                      + table.get(Projection.sourceOf(c)).name())
+              .toList();
     }
 
     private boolean sameShape(ProjectionUse other) {

@@ -46,8 +46,8 @@ final class TypeCheck {
       case WIDE_SUM, AVG, APPROX_QUANTILE, VAR_POP, VAR_SAMP ->
           require(argument.type() != ColumnType.STRING, aggregate);
       case EARLIEST, LATEST -> require(aggregate.order() != null, aggregate);
-      case STRING_AGG -> require(argument.type() == ColumnType.STRING, aggregate);
-      case COUNT, SUM, MIN, MAX, APPROX_COUNT_DISTINCT -> {}
+      case STRING_AGG, THETA_UNION -> require(argument.type() == ColumnType.STRING, aggregate);
+      case COUNT, SUM, MIN, MAX, APPROX_COUNT_DISTINCT, THETA -> {}
     }
   }
 

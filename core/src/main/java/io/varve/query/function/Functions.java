@@ -33,6 +33,7 @@ public final class Functions {
               Lookups.all(),
               RangeStarts.all(),
               OnlyMatch.all(),
+              ThetaSketches.all(),
               Failures.all())
           .flatMap(List::stream)
           .collect(groupingBy(Overload::name));

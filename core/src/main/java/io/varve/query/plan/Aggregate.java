@@ -1,9 +1,11 @@
 package io.varve.query.plan;
 
 import io.varve.schema.ColumnType;
+import io.varve.segment.rollup.Samples;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.datasketches.kll.KllSketch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     not be null in a row that is taken. For MIN or MAX of strings, it is a double that never
  *     falls where the argument rises, and spares computing most arguments.
  * @param separator what {@code STRING_AGG} puts between values
+ * @param size for a sketch: the logarithm of its registers or entries, or for quantiles its k
  */
 public record Aggregate(
     Kind kind,
@@ -25,7 +28,8 @@ public record Aggregate(
     @Nullable Expr filter,
     double fraction,
     @Nullable SortKey order,
-    String separator) {
+    String separator,
+    int size) {
   public enum Kind {
     COUNT,
     SUM,
@@ -35,6 +39,10 @@ public record Aggregate(
     MAX,
     AVG,
     APPROX_COUNT_DISTINCT,
+    /** Gives {@link ThetaText}. */
+    THETA,
+    /** The same, of values that are such text. */
+    THETA_UNION,
     APPROX_QUANTILE,
     EARLIEST,
     LATEST,
@@ -49,7 +57,15 @@ public record Aggregate(
       boolean distinct,
       @Nullable Expr filter,
       double fraction) {
-    this(kind, argument, distinct, filter, fraction, null, "");
+    this(kind, argument, distinct, filter, fraction, null, "", usualSize(kind));
+  }
+
+  public static int usualSize(Kind kind) {
+    return switch (kind) {
+      case APPROX_COUNT_DISTINCT, THETA, THETA_UNION -> Samples.LOG_SIZE;
+      case APPROX_QUANTILE -> KllSketch.DEFAULT_K;
+      default -> 0;
+    };
   }
 
   public static Aggregate countRows() {
@@ -62,16 +78,25 @@ public record Aggregate(
 
   /** Another aggregate of the same values. */
   public Aggregate as(Kind other) {
-    return new Aggregate(other, argument, distinct, filter, fraction, order, separator);
+    return new Aggregate(other, argument, distinct, filter, fraction, order, separator, size);
   }
 
   public Aggregate orderedBy(SortKey key) {
-    return new Aggregate(kind, argument, distinct, filter, fraction, key, separator);
+    return new Aggregate(kind, argument, distinct, filter, fraction, key, separator, size);
+  }
+
+  public Aggregate sized(int other) {
+    return new Aggregate(kind, argument, distinct, filter, fraction, order, separator, other);
+  }
+
+  /** Whether it is a sketch of its argument's distinct values. */
+  public boolean sketchesValues() {
+    return kind == Kind.APPROX_COUNT_DISTINCT || kind == Kind.THETA;
   }
 
   /** Whether a row that comes twice changes nothing. */
   public boolean ignoresRepeats() {
-    return distinct || kind == Kind.MIN || kind == Kind.MAX || kind == Kind.APPROX_COUNT_DISTINCT;
+    return distinct || kind == Kind.MIN || kind == Kind.MAX || sketchesValues();
   }
 
   /** Whether the same rows always give the very same result, in any order. */
@@ -86,8 +111,9 @@ public record Aggregate(
   /** Whether no pre-aggregate can stand for its rows. */
   public boolean needsRawRows() {
     return switch (kind) {
-      case COUNT, SUM, WIDE_SUM, MIN, MAX, AVG, APPROX_COUNT_DISTINCT -> false;
-      case APPROX_QUANTILE, EARLIEST, LATEST, VAR_POP, VAR_SAMP, STRING_AGG -> !distinct;
+      case COUNT, SUM, WIDE_SUM, MIN, MAX, AVG, APPROX_COUNT_DISTINCT, THETA -> false;
+      case THETA_UNION, APPROX_QUANTILE, EARLIEST, LATEST, VAR_POP, VAR_SAMP, STRING_AGG ->
+          !distinct;
     };
   }
 
@@ -107,7 +133,7 @@ public record Aggregate(
           argumentType() == ColumnType.DOUBLE || argumentType() == ColumnType.STRING
               ? argumentType()
               : ColumnType.LONG;
-      case WIDE_SUM -> ColumnType.STRING;
+      case WIDE_SUM, THETA, THETA_UNION -> ColumnType.STRING;
       case MIN, MAX, EARLIEST, LATEST, STRING_AGG -> argumentType();
     };
   }

@@ -69,7 +69,8 @@ public record TableDefinition(
       @Nullable String granularity,
       @Nullable List<String> dimensions,
       @Nullable List<String> measures,
-      @Nullable List<String> clusterBy) {}
+      @Nullable List<String> clusterBy,
+      @Nullable List<String> sketches) {}
 
   public static TableDefinition of(TableSchema schema) {
     Transform transform = requireNonNullElse(schema.transform(), Transform.NONE);
@@ -88,7 +89,8 @@ public record TableDefinition(
                     label(p.granularity()),
                     p.dimensions(),
                     p.measures(),
-                    p.clusterBy().isEmpty() ? null : p.clusterBy()))
+                    p.clusterBy().isEmpty() ? null : p.clusterBy(),
+                    p.sketches().isEmpty() ? null : p.sketches()))
             .toList(),
         schema.retention() == null ? null : spelled(schema.retention()),
         schema.undoFor().equals(TableSchema.DEFAULT_UNDO_FOR) ? null : spelled(schema.undoFor()));
@@ -214,7 +216,8 @@ public record TableDefinition(
         choice(Granularity.values(), rollup.granularity(), where + ".granularity"),
         namesOf(rollup.dimensions(), where + ".dimensions"),
         measures,
-        namesOf(rollup.clusterBy(), where + ".clusterBy"));
+        namesOf(rollup.clusterBy(), where + ".clusterBy"),
+        namesOf(rollup.sketches(), where + ".sketches"));
   }
 
   private static List<String> namesOf(@Nullable List<String> given, String where) {

@@ -6,6 +6,7 @@ import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.relation.LocalStages;
 import io.varve.query.sql.relation.PlanRunner;
 import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.Regrouping;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
 import io.varve.router.scatter.Answer;
@@ -93,7 +94,7 @@ final class CompoundQuery implements PlanRunner {
     Function<Answer, RowBatch> rest =
         first -> {
           parts.add(new Explanation.Part(plan, table.schema(), first, sent, System.nanoTime()));
-          return LocalStages.run(plan, 1, first.rows(), limits);
+          return LocalStages.run(Regrouping.of(plan), 1, first.rows(), limits);
         };
     return plan.stages().size() == 1 ? answer.thenApply(rest) : answer.thenApplyAsync(rest, cores);
   }

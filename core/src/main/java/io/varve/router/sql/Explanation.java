@@ -137,7 +137,7 @@ final class Explanation {
       ScanStats.ProjectionUse use, Projection projection, TableSchema table) {
     Set<String> dimensions =
         use.columns().stream()
-            .filter(column -> column != 0)
+            .filter(column -> column != 0 && !Projection.isSample(column))
             .map(column -> table.columns().get(column).name())
             .collect(Collectors.toSet());
     return use.grainMillis() == projection.granularity().millis()

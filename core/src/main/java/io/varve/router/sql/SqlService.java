@@ -14,6 +14,7 @@ import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.LocalStages;
 import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.Regrouping;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.relation.TimelineTables;
@@ -240,7 +241,9 @@ final class SqlService {
   /** Every scan of a table that a query makes is made here. */
   static TableScan scanOf(PlannedQuery plan) {
     return new TableScan(
-        ((Source.Table) plan.source()).name(), plan.stages().getFirst(), plan.params());
+        ((Source.Table) plan.source()).name(),
+        Regrouping.of(plan).stages().getFirst(),
+        plan.params());
   }
 
   private record Execution(
@@ -325,7 +328,7 @@ final class SqlService {
 
     private SqlResult finish(Answer answer) {
       long answeredNanos = plan.explain() ? System.nanoTime() : 0;
-      RowBatch rows = LocalStages.run(plan, 1, answer.rows(), execution.limits());
+      RowBatch rows = LocalStages.run(Regrouping.of(plan), 1, answer.rows(), execution.limits());
       SqlResult result =
           new SqlResult(
               plan.columns(),

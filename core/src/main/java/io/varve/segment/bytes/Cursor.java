@@ -1,5 +1,6 @@
 package io.varve.segment.bytes;
 
+import io.varve.schema.Projection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -57,6 +58,15 @@ public final class Cursor {
   /** Indexes of columns, of which there are so many. */
   public List<Integer> nextColumns(int width) {
     return nextInts().stream().map(column -> below(column, width)).toList();
+  }
+
+  /** The same, where samples of those columns may stand too. */
+  public List<Integer> nextDimensions(int width) {
+    List<Integer> columns = nextInts();
+    for (int column : columns) {
+      var _ = below(Projection.sourceOf(column), width);
+    }
+    return columns;
   }
 
   public List<Integer> nextInts() {

@@ -1,6 +1,7 @@
 package io.varve.segment.format;
 
 import io.varve.schema.ColumnType;
+import io.varve.schema.Projection;
 import io.varve.segment.bytes.Cursor;
 import io.varve.segment.bytes.WantedPages;
 import io.varve.segment.column.Block;
@@ -56,7 +57,7 @@ public final class RollupBlock extends StoredBlock implements Rollup {
     RollupShape stored =
         RollupShape.of(
             contents.nextLong(),
-            contents.nextColumns(raw.width()),
+            contents.nextDimensions(raw.width()),
             contents.nextColumns(raw.width()));
     shape = derived == null ? stored : derived;
     laneTable = contents.skip(shape.lanes() * LANE_BYTES);
@@ -143,7 +144,7 @@ public final class RollupBlock extends StoredBlock implements Rollup {
 
   @Override
   public boolean wantDictionary(int column, WantedPages pages) {
-    return raw.wantDictionary(column, pages);
+    return raw.wantDictionary(Projection.sourceOf(column), pages);
   }
 
   @Override
@@ -205,7 +206,7 @@ public final class RollupBlock extends StoredBlock implements Rollup {
   @Override
   public ColumnType type(int column) {
     if (column < ROW_COUNT) {
-      return raw.type(column);
+      return raw.type(Projection.sourceOf(column));
     }
     int measure = (column - Rollup.countOf(0)) / 4;
     return column == ROW_COUNT || column == Rollup.countOf(measure)
@@ -220,6 +221,6 @@ public final class RollupBlock extends StoredBlock implements Rollup {
 
   @Override
   public Dictionary dictionary(int column) {
-    return raw.dictionary(column);
+    return raw.dictionary(Projection.sourceOf(column));
   }
 }

@@ -1,6 +1,7 @@
 package io.varve.segment.rollup;
 
 import io.varve.schema.ColumnType;
+import io.varve.schema.Projection;
 import io.varve.segment.bytes.Bits;
 import io.varve.segment.bytes.HeapBudget;
 import io.varve.segment.column.Block;
@@ -24,7 +25,11 @@ final class RollupAggregator {
 
   private final Block block;
   private final long grain;
+  private final List<Integer> named;
+
+  /** The block's columns behind those that are {@link #named}. */
   private final List<Integer> groupedBy;
+
   private final List<Integer> measures;
   private final List<KeyPacking.Key> keys;
   private final KeyPacking packing;
@@ -34,6 +39,7 @@ final class RollupAggregator {
   private final HeapBudget openBudget;
 
   private final Chunk chunk;
+  private final @Nullable SampleSieve sieve;
   private final long[][] words;
   private final RowGroups rowGroups;
   private long[] openSizes = {};
@@ -50,11 +56,18 @@ final class RollupAggregator {
       Block block, long grain, List<Integer> groupedBy, List<Integer> measures, HeapBudget budget) {
     this.block = block;
     this.grain = grain;
-    this.groupedBy = groupedBy;
+    named = groupedBy;
+    this.groupedBy =
+        block instanceof Rollup ? groupedBy : groupedBy.stream().map(Projection::sourceOf).toList();
     this.measures = measures;
     this.budget = budget;
     openBudget = budget.scope();
-    keys = groupedBy.stream().map(this::keyOf).toList();
+    int last = this.groupedBy.getLast();
+    sieve =
+        Projection.isSample(named.getLast())
+            ? new SampleSieve(block.type(last), block.dictionary(last), budget.scope())
+            : null;
+    keys = this.groupedBy.stream().map(this::keyOf).toList();
     packing = new KeyPacking(keys, 0);
     index = new GroupIndex(packing.words(), followsSortOrder());
     totals = measures.stream().map(measure -> new MeasureTotals(block, measure)).toList();
@@ -71,7 +84,7 @@ final class RollupAggregator {
         block.type(column),
         Math.floorDiv(block.min(column), unit),
         Math.floorDiv(block.max(column), unit),
-        block.hasNulls(column));
+        block.hasNulls(column) || (sieve != null && column == groupedBy.getLast()));
   }
 
   /** Whether rows that differ in a column may share a group. */
@@ -136,6 +149,9 @@ final class RollupAggregator {
         if (groupedBy.get(key) == 0) {
           toGrains(chunk.values, count);
         }
+        if (sieve != null && key == keys.size() - 1) {
+          sieve.sift(chunk, words);
+        }
         packing.pack(key, chunk, words);
       }
     }
@@ -184,6 +200,9 @@ final class RollupAggregator {
     Arrays.fill(openSizes, 0, order.length, 0);
     totals.forEach(measure -> measure.finish(order));
     groups += order.length;
+    if (sieve != null) {
+      sieve.clear();
+    }
   }
 
   /** Groups to rows, of those read so far. */
@@ -216,7 +235,7 @@ final class RollupAggregator {
   /** The rollup, leaving out any measure whose sum would not be exact. It may be asked once. */
   RollupRows rollup() {
     Lanes lanes = lanes();
-    return new RollupRows(RollupShape.of(grain, groupedBy, lanes.measures), lanes.vectors);
+    return new RollupRows(RollupShape.of(grain, named, lanes.measures), lanes.vectors);
   }
 
   /** The groups' columns, their sizes, and then the count, sum, min and max of each measure. */

@@ -54,21 +54,26 @@ public final class RollupChooser {
   /** Computes the rollups of sorted rows, one at a time. */
   public static void choose(
       TableSchema schema, Supplier<Block> rows, HeapBudget budget, Consumer<RollupRows> sink) {
-    new RollupChooser(schema, rows, budget, sink).compute(MAX_IMPLICIT_SHARE);
+    new RollupChooser(schema, rows, budget, sink).compute(MAX_IMPLICIT_SHARE, true);
   }
 
   /** The same, for rollups that are never stored. Those with fewest rows come first. */
   public static List<RollupRows> chooseForHeap(TableSchema schema, RowBatch batch) {
     List<RollupRows> rollups = new ArrayList<>();
     new RollupChooser(schema, () -> batch, HeapBudget.unlimited(), rollups::add)
-        .compute(MAX_IMPLICIT_SHARE_ON_HEAP);
+        .compute(MAX_IMPLICIT_SHARE_ON_HEAP, false);
     rollups.sort(Comparator.comparingInt(RollupRows::rows));
     return rollups;
   }
 
-  private void compute(double maxImplicitShare) {
+  private void compute(double maxImplicitShare, boolean withSketches) {
     // The likely smallest come last, where a reader gets them with the table of contents.
-    List<Projection> projections = new ArrayList<>(schema.projections());
+    List<Projection> projections =
+        new ArrayList<>(
+            schema.projections().stream()
+                .flatMap(Projection::parts)
+                .filter(part -> withSketches || part.sketches().isEmpty())
+                .toList());
     projections.sort(Comparator.comparingInt(each -> -each.dimensions().size()));
     Map<Groups, List<String>> declared = new LinkedHashMap<>();
     for (Projection each : projections) {
@@ -100,6 +105,10 @@ public final class RollupChooser {
     RollupAggregator grouping =
         new RollupAggregator(block, groups.grain(), groups.groupedBy(), measures, scope);
     try {
+      if (Projection.isSample(groups.groupedBy().getLast()) && grouping.addUp(block.rows())) {
+        RollupRows sample = Samples.thinned(grouping.rollup());
+        return sample.rows() <= MAX_DECLARED_SHARE * block.rows() ? sample : null;
+      }
       boolean pays =
           grouping.addUp((long) (maxShare * block.rows()))
               && (grouping.share() <= MAX_DECLARED_SHARE

@@ -44,7 +44,7 @@ public record RollupRows(RollupShape shape, List<Vector> lanes) {
       lanes.add(
           source instanceof Rollup ? all.of(column, combining(column)) : fromRaw(all, column));
     }
-    return new RollupRows(shape, lanes);
+    return Samples.thinned(new RollupRows(shape, lanes));
   }
 
   /** Which of a measure's count, sum, min and max an aggregate's column is, from 0. */

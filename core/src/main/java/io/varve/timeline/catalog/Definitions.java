@@ -17,6 +17,7 @@ final class Definitions {
   private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.-]{0,127}");
   private static final int MAX_COLUMNS = 1_000;
   private static final int MAX_PROJECTIONS = 16;
+  private static final int MAX_SKETCHES = 4;
   private static final Duration MAX_RETENTION = Duration.ofDays(365_000);
 
   private Definitions() {}
@@ -32,6 +33,18 @@ final class Definitions {
 
   static void requireValid(TableSchema schema, Projection projection) {
     requireColumns(schema, "A projection's dimensions", projection.dimensions());
+    requireColumns(schema, "A projection's sketches", projection.sketches());
+    for (String name : projection.sketches()) {
+      ColumnType type = schema.columns().get(schema.indexOf(name)).type();
+      if ((type != ColumnType.LONG && type != ColumnType.STRING)
+          || projection.dimensions().contains(name)
+          || projection.sketches().size() > MAX_SKETCHES) {
+        throw Refusal.invalid(
+            "A projection's sketches are up to "
+                + MAX_SKETCHES
+                + " long or string columns that are not its dimensions");
+      }
+    }
     requireColumns(schema, "A projection's measures", projection.measures());
     if (projection.clusterBy().size() > 1
         || !projection.dimensions().containsAll(projection.clusterBy())) {

@@ -47,7 +47,9 @@ public record RollupPlan(List<Shape> shapes, int fingerprint) {
     }
 
     return new RollupPlan(
-        Stream.concat(schema.projections().stream(), chosenIn(table, span).stream())
+        Stream.concat(
+                schema.projections().stream().flatMap(Projection::parts),
+                chosenIn(table, span).stream())
             .flatMap(each ->
                 grainsOf(schema, each, length).map(grain -> shapeOf(schema, each, grain, length)))
             .distinct()

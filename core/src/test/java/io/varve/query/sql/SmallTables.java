@@ -15,6 +15,7 @@ import io.varve.query.sql.parse.Statement;
 import io.varve.query.sql.relation.LocalStages;
 import io.varve.query.sql.relation.PlanRunner;
 import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.Regrouping;
 import io.varve.query.sql.relation.ReplacePlan;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
@@ -192,7 +193,7 @@ final class SmallTables implements Schemas, PlanRunner {
     if (!(plan.source() instanceof Source.Table(String name))) {
       return CompletableFuture.completedFuture(LocalStages.runAll(plan, limits));
     }
-    Supplier<RowBatch> scan = () -> LocalStages.run(plan, 0, scanned(name), limits);
+    Supplier<RowBatch> scan = () -> LocalStages.run(Regrouping.of(plan), 0, scanned(name), limits);
     return CompletableFuture.completedFuture(
         lookup
             ? lookups.computeIfAbsent(List.of(name, plan.stages(), plan.params()), _ -> scan.get())

@@ -67,12 +67,14 @@ public final class Grouper {
           text
               ? new StringExtreme(workspace.strings(), max)
               : new NumberExtreme(type == ColumnType.DOUBLE, max);
-      case APPROX_COUNT_DISTINCT -> new Sketches.DistinctCount(text ? workspace.strings() : null);
+      case APPROX_COUNT_DISTINCT ->
+          new Sketches.DistinctCount(text ? workspace.strings() : null, aggregate.size());
+      case THETA, THETA_UNION -> new Sketches.Theta(aggregate, workspace.strings());
       case EARLIEST, LATEST ->
           new ValueAtExtreme(type, workspace.strings(), aggregate.kind() == Aggregate.Kind.LATEST);
       case VAR_POP, VAR_SAMP -> new Variance(type, aggregate.kind() == Aggregate.Kind.VAR_SAMP);
       case STRING_AGG -> new JoinedStrings(aggregate, workspace.strings());
-      case APPROX_QUANTILE -> new Sketches.Quantile(type, aggregate.fraction());
+      case APPROX_QUANTILE -> new Sketches.Quantile(type, aggregate.fraction(), aggregate.size());
     };
   }
 
@@ -87,7 +89,8 @@ public final class Grouper {
           aggregate.distinct()
               ? new Distinct(inner, text ? kept : null, workspace.scratch(), shortcuts)
               : inner;
-      case MIN, MAX, APPROX_COUNT_DISTINCT, EARLIEST, LATEST, STRING_AGG -> inner;
+      case MIN, MAX, APPROX_COUNT_DISTINCT, THETA, THETA_UNION, EARLIEST, LATEST, STRING_AGG ->
+          inner;
     };
   }
 

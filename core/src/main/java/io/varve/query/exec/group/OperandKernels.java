@@ -20,8 +20,7 @@ final class OperandKernels {
   private final Cells skipped;
 
   OperandKernels(Aggregate aggregate, AggregateInput input, Kernels kernels, Scratch scratch) {
-    boolean comparesBits =
-        aggregate.distinct() || aggregate.kind() == Aggregate.Kind.APPROX_COUNT_DISTINCT;
+    boolean comparesBits = aggregate.distinct() || aggregate.sketchesValues();
     Expr argument = input.value();
     value =
         comparesBits && argument != null

@@ -3,23 +3,32 @@ package io.varve.query.exec.group;
 import io.netty.buffer.ByteBuf;
 import io.varve.query.exec.kernel.Cells;
 import io.varve.query.exec.kernel.StringPool;
+import io.varve.query.plan.Aggregate;
+import io.varve.query.plan.ThetaText;
 import io.varve.schema.ColumnType;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.datasketches.common.ResizeFactor;
 import org.apache.datasketches.hll.HllSketch;
 import org.apache.datasketches.hll.HllUnion;
 import org.apache.datasketches.kll.KllDoublesSketch;
+import org.apache.datasketches.theta.ThetaSetOperation;
+import org.apache.datasketches.theta.ThetaUnion;
 import org.jspecify.annotations.Nullable;
 
 /** An approximate aggregate: one DataSketches sketch for each group that has a value. */
 abstract sealed class Sketches<S> implements Accumulator {
   private static final int EMPTY_SKETCH_BYTES = 400;
-  private static final int FULL_SKETCH_BYTES = 8192;
 
   private final List<@Nullable S> sketches = new ArrayList<>();
+  private final long fullBytes;
   private long created;
   private long offeredBytes;
+
+  Sketches(long fullBytes) {
+    this.fullBytes = fullBytes;
+  }
 
   abstract S create();
 
@@ -57,7 +66,7 @@ abstract sealed class Sketches<S> implements Accumulator {
         update(sketchOf(groupOfRow[row]), operands.values()[row]);
       }
     }
-    offeredBytes += (long) groups.rows() * Long.BYTES;
+    offeredBytes += (long) groups.rows() * 4 * Long.BYTES;
   }
 
   @Override
@@ -76,7 +85,7 @@ abstract sealed class Sketches<S> implements Accumulator {
       in.readBytes(bytes);
       if (bytes.length > 0) {
         mergeBytes(sketchOf(group), bytes);
-        offeredBytes += 2L * bytes.length;
+        offeredBytes += 4L * bytes.length;
       }
     }
   }
@@ -90,23 +99,24 @@ abstract sealed class Sketches<S> implements Accumulator {
 
   @Override
   public long bytes() {
-    return created * EMPTY_SKETCH_BYTES + Math.min(offeredBytes, created * FULL_SKETCH_BYTES);
+    return created * EMPTY_SKETCH_BYTES + Math.min(offeredBytes, created * fullBytes);
   }
 
-  /** HyperLogLog with 4,096 registers: a standard error of about 1.6%. */
+  /** HyperLogLog. */
   static final class DistinctCount extends Sketches<HllUnion> {
-    private static final int LOG_REGISTERS = 12;
-
+    private final int logRegisters;
     private final @Nullable StringPool strings;
 
     /** {@code strings} has the values if they are strings. */
-    DistinctCount(@Nullable StringPool strings) {
+    DistinctCount(@Nullable StringPool strings, int logRegisters) {
+      super(2L << logRegisters);
+      this.logRegisters = logRegisters;
       this.strings = strings;
     }
 
     @Override
     HllUnion create() {
-      return new HllUnion(LOG_REGISTERS);
+      return new HllUnion(logRegisters);
     }
 
     @Override
@@ -132,23 +142,79 @@ abstract sealed class Sketches<S> implements Accumulator {
 
     @Override
     void result(@Nullable HllUnion sketch, Cells out, int row) {
-      out.values[row] = sketch == null ? 0 : Math.round(sketch.getEstimate());
+      // The library's usual estimate counts the updates that it saw, so a sample would make it far
+      // too low.
+      out.values[row] = sketch == null ? 0 : Math.round(sketch.getCompositeEstimate());
     }
   }
 
-  /** A KLL sketch of the default size: a rank error of about 1.3%. */
+  /** A theta sketch of values, or of other such sketches. */
+  static final class Theta extends Sketches<ThetaUnion> {
+    private final Aggregate aggregate;
+    private final boolean text;
+    private final StringPool strings;
+
+    Theta(Aggregate aggregate, StringPool strings) {
+      super((2L * Long.BYTES) << aggregate.size());
+      this.aggregate = aggregate;
+      this.strings = strings;
+      text = aggregate.argumentType() == ColumnType.STRING;
+    }
+
+    @Override
+    ThetaUnion create() {
+      return ThetaSetOperation.builder()
+          .setLogNominalEntries(aggregate.size())
+          .setResizeFactor(ResizeFactor.X2)
+          .buildUnion();
+    }
+
+    @Override
+    void update(ThetaUnion sketch, long value) {
+      if (!text) {
+        sketch.update(value);
+      } else if (aggregate.kind() == Aggregate.Kind.THETA_UNION) {
+        sketch.union(ThetaText.read(strings.text(value)));
+      } else if (strings.text(value).isEmpty()) {
+        sketch.update(0L);
+      } else {
+        sketch.update(strings.text(value));
+      }
+    }
+
+    @Override
+    byte[] toBytes(ThetaUnion sketch) {
+      return sketch.getResult().toByteArray();
+    }
+
+    @Override
+    void mergeBytes(ThetaUnion sketch, byte[] other) {
+      sketch.union(MemorySegment.ofArray(other));
+    }
+
+    @Override
+    void result(@Nullable ThetaUnion sketch, Cells out, int row) {
+      out.values[row] =
+          strings.idOf(ThetaText.of(sketch == null ? ThetaText.EMPTY : sketch.getResult()));
+    }
+  }
+
+  /** KLL. */
   static final class Quantile extends Sketches<KllDoublesSketch> {
     private final boolean doubles;
     private final double fraction;
+    private final int size;
 
-    Quantile(ColumnType type, double fraction) {
+    Quantile(ColumnType type, double fraction, int size) {
+      super(5L * Double.BYTES * size);
+      this.size = size;
       this.doubles = type == ColumnType.DOUBLE;
       this.fraction = fraction;
     }
 
     @Override
     KllDoublesSketch create() {
-      return KllDoublesSketch.newHeapInstance();
+      return KllDoublesSketch.newHeapInstance(size);
     }
 
     @Override

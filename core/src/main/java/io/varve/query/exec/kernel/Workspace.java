@@ -11,4 +11,9 @@ public record Workspace(
     KeyIds keyStrings,
     Scratch scratch,
     Runnable checkIn,
-    SharedValues memory) {}
+    SharedValues memory) {
+  /** For a second table of groups in the same scan. */
+  public Workspace withOwnKeys() {
+    return new Workspace(bindings, strings, new KeyStrings(), scratch, checkIn, memory);
+  }
+}

@@ -36,12 +36,18 @@ public final class ProjectionVerdict {
       return "The query uses __time other than by flooring it or comparing it with a constant.";
     }
     long grain = projection.granularity().millis();
-    List<Integer> dimensions =
-        Stream.concat(
-                Stream.of(ExprShapes.TIME), projection.dimensions().stream().map(table::indexOf))
-            .toList();
+    List<Integer> dimensions = projection.sortOrder(table, true);
     List<Integer> measures = projection.measures().stream().map(table::indexOf).toList();
-    if (plan.of(RollupShape.of(grain, dimensions, measures, true, Slots.ALL)) == null) {
+    if (projection
+        .parts()
+        .noneMatch(part ->
+            plan.canRead(
+                RollupShape.of(
+                    grain,
+                    part.sortOrder(table, true),
+                    part.sketches().isEmpty() ? measures : List.of(),
+                    true,
+                    Slots.ALL)))) {
       return lacks(plan.need(), table, dimensions, measures);
     }
     return plan.floors().stream().allMatch(floor -> linesUp(floor, time, grain))

@@ -110,7 +110,7 @@ public final class ReadPlan {
     return fast;
   }
 
-  Reading raw() {
+  public Reading raw() {
     return raw;
   }
 

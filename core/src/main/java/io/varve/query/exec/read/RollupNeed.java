@@ -37,7 +37,7 @@ public record RollupNeed(
       Expr argument = aggregate.argument();
       Aggregate.Kind kind = aggregate.kind();
       boolean extreme = kind == Aggregate.Kind.MIN || kind == Aggregate.Kind.MAX;
-      boolean distinct = aggregate.distinct() || kind == Aggregate.Kind.APPROX_COUNT_DISTINCT;
+      boolean distinct = aggregate.distinct() || aggregate.sketchesValues();
       if (argument != null && distinct && !extreme) {
         onDimensions.add(argument);
       } else if (argument != null) {

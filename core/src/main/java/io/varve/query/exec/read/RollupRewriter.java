@@ -5,8 +5,10 @@ import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
 import io.varve.schema.ColumnType;
+import io.varve.schema.Projection;
 import io.varve.segment.rollup.Rollup;
 import io.varve.segment.rollup.RollupShape;
+import io.varve.segment.rollup.Samples;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -52,7 +54,13 @@ final class RollupRewriter {
     }
     Aggregate.Kind kind = aggregate.kind();
     boolean extreme = kind == Aggregate.Kind.MIN || kind == Aggregate.Kind.MAX;
-    if (!extreme && (aggregate.distinct() || kind == Aggregate.Kind.APPROX_COUNT_DISTINCT)) {
+    if (aggregate.sketchesValues()
+        && aggregate.size() <= Samples.LOG_SIZE
+        && argument instanceof Expr.ColumnRef(int index, ColumnType type)
+        && shape.has(Projection.sampleOf(index))) {
+      return new AggregateInput(column(Projection.sampleOf(index), type), null, null, filter);
+    }
+    if (!extreme && (aggregate.distinct() || aggregate.sketchesValues())) {
       return readsOnlyDimensions(argument) ? AggregateInput.of(aggregate) : null;
     }
     if (!qualifies(argument, extreme ? Rollup::minOf : Rollup::sumOf)) {
@@ -65,6 +73,8 @@ final class RollupRewriter {
       case COUNT -> new AggregateInput(sum(argument), null, count(argument), filter);
       case AVG -> new AggregateInput(sum(argument), factor(argument), count(argument), filter);
       case APPROX_COUNT_DISTINCT,
+          THETA,
+          THETA_UNION,
           APPROX_QUANTILE,
           EARLIEST,
           LATEST,

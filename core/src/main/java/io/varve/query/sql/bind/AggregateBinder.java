@@ -32,9 +32,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds calls of aggregate functions. */
 record AggregateBinder(ExprBinder exprs) {
-  /** Druid's further arguments size a sketch or a buffer. They are accepted, and have no effect. */
+  /** Druid's further arguments that size a buffer are accepted, and have no effect. */
   private record Signature(Kind kind, int least, int most) {}
 
+  private static final String THETA_COUNT = "APPROX_COUNT_DISTINCT_DS_THETA";
   private static final Map<String, Signature> SIGNATURES = signatures();
 
   private static Map<String, Signature> signatures() {
@@ -42,10 +43,12 @@ record AggregateBinder(ExprBinder exprs) {
     Stream.of(Kind.COUNT, Kind.SUM, Kind.MIN, Kind.MAX, Kind.AVG)
         .forEach(kind -> all.put(kind.name(), new Signature(kind, 1, 1)));
     all.put("ANY_VALUE", new Signature(Kind.MIN, 1, 2));
-    Stream.of("", "_BUILTIN", "_DS_HLL", "_DS_THETA")
+    Stream.of("", "_BUILTIN", "_DS_HLL")
         .forEach(suffix ->
             all.put(
                 "APPROX_COUNT_DISTINCT" + suffix, new Signature(Kind.APPROX_COUNT_DISTINCT, 1, 3)));
+    Stream.of("DS_THETA", THETA_COUNT)
+        .forEach(name -> all.put(name, new Signature(Kind.THETA, 1, 2)));
     Stream.of("APPROX_QUANTILE", "APPROX_QUANTILE_DS")
         .forEach(name -> all.put(name, new Signature(Kind.APPROX_QUANTILE, 2, 3)));
     for (Kind kind : List.of(Kind.EARLIEST, Kind.LATEST)) {
@@ -102,7 +105,12 @@ record AggregateBinder(ExprBinder exprs) {
     boolean distinct =
         isDistinct(call)
             && !EnumSet.of(
-                    Kind.MIN, Kind.MAX, Kind.APPROX_COUNT_DISTINCT, Kind.EARLIEST, Kind.LATEST)
+                    Kind.MIN,
+                    Kind.MAX,
+                    Kind.APPROX_COUNT_DISTINCT,
+                    Kind.THETA,
+                    Kind.EARLIEST,
+                    Kind.LATEST)
                 .contains(kind);
     Expr argument = argument(inside, operands.getFirst(), kind, distinct);
     Expr filter =
@@ -110,13 +118,18 @@ record AggregateBinder(ExprBinder exprs) {
             ? null
             : TimePredicates.simplify(
                 inside.coercion().condition(inside.bind(filterNode), "FILTER"));
+    boolean ofSketches = argument != null && Labels.isSketch(argument);
+    if (ofSketches && (distinct || kind == Kind.APPROX_COUNT_DISTINCT)) {
+      throw SqlErrors.invalid(name + " cannot count the values in sketches: use " + THETA_COUNT);
+    }
     Aggregate plain =
         new Aggregate(
-            kind,
-            argument,
-            distinct,
-            filter,
-            kind == Kind.APPROX_QUANTILE ? fraction(operands.get(1), name) : 0);
+                kind == Kind.THETA && ofSketches ? Kind.THETA_UNION : kind,
+                argument,
+                distinct,
+                filter,
+                kind == Kind.APPROX_QUANTILE ? fraction(operands.get(1), name) : 0)
+            .sized(new SketchBinder(exprs).sizeOf(name, kind, operands));
     Aggregate aggregate =
         switch (kind) {
           case EARLIEST, LATEST ->
@@ -134,6 +147,10 @@ record AggregateBinder(ExprBinder exprs) {
         };
     Expr result =
         typed(aggregate, sum -> exprs.coercion().decimals().sum(sum, grouping::add), grouping::add);
+    if (name.equals(THETA_COUNT)) {
+      Expr estimate = Exprs.call("$THETA_SKETCH_ESTIMATE", ColumnType.DOUBLE, Labels.bare(result));
+      return new Expr.Cast(Exprs.call("ROUND", ColumnType.DOUBLE, estimate), ColumnType.LONG);
+    }
     return name.startsWith("STDDEV") ? Exprs.call("SQRT", ColumnType.DOUBLE, result) : result;
   }
 
@@ -159,6 +176,7 @@ record AggregateBinder(ExprBinder exprs) {
     boolean decimal = Labels.isDecimal(argument);
     return switch (aggregate.kind()) {
       case MIN, MAX, EARLIEST, LATEST -> Labels.like(argument, place.apply(aggregate));
+      case THETA, THETA_UNION -> Labels.sketch(place.apply(aggregate));
       case SUM -> (decimal ? sum : place).apply(aggregate);
       case AVG ->
           decimal
@@ -201,7 +219,7 @@ record AggregateBinder(ExprBinder exprs) {
     Expr filter =
         aggregate.filter() == null ? timed : Exprs.and(List.of(aggregate.filter(), timed));
     return new Aggregate(
-        aggregate.kind(), aggregate.argument(), false, filter, 0, SortKey.of(time, false), "");
+        aggregate.kind(), aggregate.argument(), false, filter, 0, SortKey.of(time, false), "", 0);
   }
 
   private Aggregate joining(Aggregate aggregate, List<SqlNode> operands, List<SqlNode> order) {
@@ -230,7 +248,8 @@ record AggregateBinder(ExprBinder exprs) {
         aggregate.filter(),
         0,
         key == null ? null : withoutNulls(key),
-        separator);
+        separator,
+        0);
   }
 
   /** A key that sorts the same, with null as its type's lowest or highest value. */

@@ -57,6 +57,9 @@ record FunctionBinder(ExprBinder exprs) {
     if (special == null) {
       special = new NestedBinder(exprs).bind(name, operands);
     }
+    if (special == null) {
+      special = new SketchBinder(exprs).bind(name, operands);
+    }
     if (special != null) {
       return special;
     }

@@ -47,7 +47,7 @@ final class JoinBinder {
   private final Coercion coercion;
   private final SqlJoin join;
   private final boolean swapped;
-  private final Relation large;
+  private Relation large;
   private final Relation small;
   private final boolean keepsLarge;
   private final boolean keepsSmall;
@@ -93,13 +93,49 @@ final class JoinBinder {
     };
   }
 
-  Relation bind() {
+  Relation bind(@Nullable SqlNode where) {
     List<Expr> smallColumns = numbered(small.scope().reachable(), SMALL);
     // As a stage over the larger side's columns, which may be expressions over its input.
-    bindCondition(scope(numbered(large.scope().reachable(), 0), smallColumns));
+    Scope both = scope(numbered(large.scope().reachable(), 0), smallColumns);
+    bindCondition(both);
+    narrow(
+        KeyFilters.termsOf(
+            largeKeys.isEmpty() ? null : where, ExprBinder.ofRows(queries, "WHERE", both)));
     List<Expr> columns = small.scope().reachable();
     return Shortcut.orElse(
         () -> joinedWith(Deferred.nothing(columns)), () -> joinedWith(Deferred.ofSide(columns)));
+  }
+
+  /** Has each side read only the keys that the other's own filter, ON and WHERE leave of use. */
+  private void narrow(List<Expr> where) {
+    List<Expr> largeColumns = large.scope().reachable();
+    List<Expr> smallColumns = small.scope().reachable();
+    List<Expr> on = Stream.concat(conditions.stream(), smallFilters.stream()).toList();
+    List<Expr> largeFilters = new ArrayList<>(termsOf(large));
+    for (int i = 0; i < largeKeys.size(); i++) {
+      Expr largeKey = checked(Exprs.substitute(largeKeys.get(i), largeColumns::get));
+      Expr smallKey = smallKeys.get(i);
+      smallFilters.addAll(KeyFilters.carried(where, largeKeys.get(i), smallKey));
+      smallFilters.addAll(KeyFilters.carried(where, smallKey, smallKey));
+      largeFilters.addAll(KeyFilters.carried(where, smallKey, largeKey));
+      if (!keepsSmall) {
+        smallFilters.addAll(KeyFilters.carried(on, largeKeys.get(i), smallKey));
+        smallFilters.addAll(KeyFilters.carried(termsOf(large), largeKey, smallKey));
+      }
+      if (!keepsLarge) {
+        largeFilters.addAll(KeyFilters.carried(on, smallKey, largeKey));
+        largeFilters.addAll(
+            KeyFilters.carried(
+                termsOf(small),
+                checked(Exprs.substitute(smallKey, column -> smallColumns.get(column - SMALL))),
+                largeKey));
+      }
+    }
+    large = large.with(Exprs.andIfAny(largeFilters), large.scope());
+  }
+
+  private static List<Expr> termsOf(Relation side) {
+    return side.filter() == null ? List.of() : Exprs.conjuncts(side.filter());
   }
 
   private Relation joinedWith(Deferred side) {

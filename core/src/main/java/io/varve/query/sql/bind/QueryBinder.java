@@ -77,7 +77,7 @@ public record QueryBinder(
     BoundQuery bound =
         switch (query) {
           case SqlSelect select -> {
-            Relation from = from(select.getFrom());
+            Relation from = from(select.getFrom(), select.getWhere());
             yield new SelectBinder(
                     this, from, select.getWindowList(), ConstantKeys.of(select, from.scope()))
                 .bind(select, ending);
@@ -142,25 +142,27 @@ public record QueryBinder(
     return new QueryBinder(binding, schemas, named, true, around);
   }
 
-  private Relation from(@Nullable SqlNode from) {
+  /** Joins may use {@code where} to read less. */
+  private Relation from(@Nullable SqlNode from, @Nullable SqlNode where) {
     if (from == null) {
       return new Relation(new Source.Nothing(), List.of(), List.of(), null, Scope.EMPTY);
     }
     return switch (from.getKind()) {
       case IDENTIFIER -> table((SqlIdentifier) from);
       case AS -> aliased(((SqlCall) from).getOperandList());
-      case JOIN -> join((SqlJoin) from);
+      case JOIN -> join((SqlJoin) from, where);
       default -> ofFrom().bind(from).asRelation(List.of());
     };
   }
 
-  private Relation join(SqlJoin join) {
+  private Relation join(SqlJoin join, @Nullable SqlNode where) {
     requireOneMeaning(join);
     binding.size().enter();
     Relation joined =
         withoutAlias(join.getRight()) instanceof SqlCall call && call.getKind() == SqlKind.UNNEST
             ? unnest(join, call)
-            : new JoinBinder(this, join, from(join.getLeft()), from(join.getRight())).bind();
+            : new JoinBinder(this, join, from(join.getLeft(), where), from(join.getRight(), null))
+                .bind(where);
     binding.size().leave();
     return joined;
   }
@@ -179,7 +181,7 @@ public record QueryBinder(
         || alias.size() != 3) {
       throw SqlErrors.invalid("Expected CROSS JOIN UNNEST(array) AS name(column)");
     }
-    Relation rows = from(join.getLeft());
+    Relation rows = from(join.getLeft(), null);
     List<Expr> columns = rows.scope().reachable();
     Expr array =
         ExprBinder.ofRows(this, "UNNEST", rows.scope().with(Exprs.references(columns)))
@@ -240,7 +242,7 @@ public record QueryBinder(
   }
 
   private Relation aliased(List<SqlNode> operands) {
-    Relation inner = from(operands.getFirst());
+    Relation inner = from(operands.getFirst(), null);
     Scope scope =
         new Scope(
             ((SqlIdentifier) operands.get(1)).names,

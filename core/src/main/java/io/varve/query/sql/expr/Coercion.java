@@ -115,6 +115,9 @@ public record Coercion(String zone, Literals literals, boolean writes) {
     if (given.stream().allMatch(Labels::isUntyped)) {
       return given;
     }
+    if (all(given, Labels::isSketch)) {
+      return Exprs.map(given, value -> Labels.sketch(cast(value, STRING)));
+    }
     for (Nested type : Nested.values()) {
       if (all(given, value -> Labels.nestedOf(value) == type)) {
         return Exprs.map(given, value -> Labels.nested(cast(value, STRING), type));

@@ -207,7 +207,8 @@ public final class Exprs {
         mapIfAny(a.filter(), f),
         a.fraction(),
         a.order() == null ? null : mapOrder(List.of(a.order()), f).getFirst(),
-        a.separator());
+        a.separator(),
+        a.size());
   }
 
   public static List<Expr> map(List<Expr> exprs, UnaryOperator<Expr> f) {

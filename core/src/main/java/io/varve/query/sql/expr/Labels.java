@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The SQL types that the engine lacks. A DECIMAL or a quotient is {@link Decimals a long or a
- * string}, a DATE is a timestamp, JSON and arrays are strings, and a NULL of no type is a null
- * string, each wrapped in a call that only the binder sees. So is text that can only be a quoted
- * constant or null, to take the type beside it. A label counts only at the top of an expression.
+ * string}, a DATE is a timestamp, JSON, arrays and sketches are strings, and a NULL of no type is a
+ * null string, each wrapped in a call that only the binder sees. So is text that can only be a
+ * quoted constant or null, to take the type beside it. A label counts only at the top of an
+ * expression.
  */
 public final class Labels {
   private static final String DECIMAL = "$DECIMAL";
@@ -23,6 +24,7 @@ public final class Labels {
   private static final String QUOTIENT = "$QUOTIENT";
   private static final String QUOTED = "$QUOTED";
   private static final String NESTED = "$NESTED";
+  private static final String SKETCH = "$SKETCH";
   static final String UNTYPED = "$UNTYPED";
 
   private Labels() {}
@@ -57,6 +59,14 @@ public final class Labels {
             && parts.getLast() instanceof Expr.Literal(Value type)
         ? Nested.valueOf(Objects.requireNonNull(type.text()))
         : null;
+  }
+
+  public static Expr sketch(Expr text) {
+    return Exprs.call(SKETCH, ColumnType.STRING, bare(text));
+  }
+
+  public static boolean isSketch(Expr expr) {
+    return expr instanceof Expr.Call call && call.name().equals(SKETCH);
   }
 
   /** Text that is one of some quoted constants, or null. */
@@ -130,6 +140,7 @@ public final class Labels {
         || isUntyped(expr)
         || isQuoted(expr)
         || isQuotient(expr)
+        || isSketch(expr)
         || nestedOf(expr) != null;
   }
 
@@ -147,6 +158,9 @@ public final class Labels {
     }
     if (isQuotient(model)) {
       return quotient(value);
+    }
+    if (isSketch(model)) {
+      return sketch(value);
     }
     Nested nested = nestedOf(model);
     if (nested != null) {
