@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Memory for the checked pages of segments on disk. When it is full, the segment that is next in
- * the {@link EvictionOrder} loses the pages that are not in use. They come back from the disk when they are read.
+ * the {@link EvictionOrder} loses all its pages. They come back from the disk when they are read.
  */
 public final class PagePool {
   private final long capacityBytes;
@@ -54,14 +54,14 @@ public final class PagePool {
       if (victim == null) {
         return;
       }
-      victim.shrink();
+      victim.evict();
     }
   }
 
   synchronized void charge(PagedFile file, long bytes) {
-    readBytes.addAndGet(bytes); keep(file, bytes); }
-
-synchronized void keep(PagedFile file, long bytes) { if (bytes > 0) { residentBytes.addAndGet(bytes); resident.add(file, bytes, false); }
+    residentBytes.addAndGet(bytes);
+    readBytes.addAndGet(bytes);
+    resident.add(file, bytes, false);
   }
 
   synchronized void discharge(PagedFile file, long bytes) {

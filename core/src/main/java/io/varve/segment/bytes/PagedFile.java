@@ -22,10 +22,7 @@ final class PagedFile extends EvictionOrder.Item {
 
   private static final ThreadLocal<@Nullable MemorySegment> PRIVATE_MEMORY = new ThreadLocal<>();
 
-  /** A page that is in use leaves at one eviction in so many, to show whether it still is. */
-private static final int EVICTIONS_SPARED = 8;
-
-private static final BitSet NONE = new BitSet();
+  private static final BitSet NONE = new BitSet();
 
   private final PagePool pool;
   private final PageSource source;
@@ -38,11 +35,6 @@ private static final BitSet NONE = new BitSet();
 
   private long residentBytes;
   private BitSet evicted = NONE;
-
-/** What was in memory just before the last eviction. */
-private BitSet earlier = NONE;
-
-private int evictions;
   private volatile IntSupplier uses = () -> 0;
 
   PagedFile(PagePool pool, PageSource source, long length, PageChecksums checksums) {
@@ -213,31 +205,12 @@ private int evictions;
     residentBytes += bytes;
   }
 
-  /** Frees the pages that have not proved to be in use, by coming back after an eviction. */
-synchronized void shrink() {
-BitSet present = Presence.pages(presence);
-BitSet kept = new BitSet();
-evictions++;
-present.stream().filter(page -> earlier.get(page) && (page / EVICTIONS_SPARED + evictions) % EVICTIONS_SPARED != 0).forEach(kept::set);
-earlier = present;
-keepOnly(kept);
-}
-
-/** Frees all pages. */
-synchronized void evict() {
-keepOnly(NONE);
-}
-
-/** Frees the others, whoever is reading them. */
-private void keepOnly(BitSet kept) {
-long length = memory.byteSize();
-evicted = takePagesRead();
-Presence.keepOnly(presence, kept);
-for (PageSets.Run run : PageSets.runs(PageSets.minus(PageSets.all(length), kept), 0, Integer.MAX_VALUE)) {
-SparseMemory.clear(memory.asSlice(run.position(), run.bytes(length)));
-}
-pool.discharge(this, residentBytes);
-residentBytes = PageSets.bytes(kept, length);
-pool.keep(this, residentBytes);
-}
+  /** Frees all pages, whoever is reading them. */
+  synchronized void evict() {
+    evicted = takePagesRead();
+    Presence.clear(presence);
+    SparseMemory.clear(memory);
+    pool.discharge(this, residentBytes);
+    residentBytes = 0;
+  }
 }

@@ -65,12 +65,9 @@ public final class Presence {
     WORDS.setRelease(presence, 1 + (page >>> 6), presence[1 + (page >>> 6)] | 1L << page);
   }
 
-  /** Call before the other pages' memory goes. A reader that sees the new stamp sees none of them. */
-static void keepOnly(long[] presence, BitSet kept) {
-long[] words = Arrays.copyOf(kept.toLongArray(), presence.length - 1);
-for (int word = 0; word < words.length; word++) {
-WORDS.setOpaque(presence, 1 + word, presence[1 + word] & words[word]);
-}
+  /** Call before the memory goes. A reader that sees the new stamp sees no bit. */
+  static void clear(long[] presence) {
+    Arrays.fill(presence, 1, presence.length, 0);
     WORDS.setVolatile(presence, 0, presence[0] + 1);
   }
 }
