@@ -90,6 +90,8 @@ At full size the bursts cannot be served from S3 in this layout. They are 300 qu
 
 ## Left to do
 
+The policy and the sizes of requests [have since changed](month-cache.md).
+
 - Memory is still freed a file at a time, so a month's query in a small memory reads its pages from the disk again and again.
 - Dictionaries are fetched whole, which is dear for a column of unique strings.
 - An open segment takes some kilobytes of heap that no budget counts, and only the disk bounds their number.

@@ -16,7 +16,7 @@ public final class HedgedReads implements RangeReader {
   /**
    * The delay settles where this part of the reads outlast it, however slow the storage becomes.
    */
-  private static final double HEDGED_PART = 0.1;
+  private static final double HEDGED_PART = 0.25;
 
   /** By about how much one read moves the delay. */
   private static final double STEP = 0.05;
