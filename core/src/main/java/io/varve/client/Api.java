@@ -120,6 +120,7 @@ public final class Api {
             shown.get("clusterBy").list().stream().map(Json::text).toList(),
             List.of(),
             retention.value() == null ? null : Duration.parse(retention.text()))
+        .uniqueBy(shown.get("unique").list().stream().map(Json::text).toList())
         .transformedBy(Transform.of(unstored, derived, shown.get("where").textOrNull()));
   }
 

@@ -52,6 +52,7 @@ final class FileLoad {
       Progress progress,
       LongAdder added,
       LongAdder present,
+      LongAdder repeated,
       Map<String, Begun> byFirstRow) {}
 
   /** A file of which the table had nothing when this command came to it. */
@@ -318,6 +319,9 @@ final class FileLoad {
                   path(job, lane(producer, next.index() % LANES), next.index() / LANES),
                   next.batch().body());
       count(next.batch(), answer.get("duplicate").text().equals("true"));
+      if (answer.get("repeated").value() != null) {
+        job.repeated().add(answer.get("repeated").number());
+      }
       return true;
     } finally {
       job.requests().release();

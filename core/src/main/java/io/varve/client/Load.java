@@ -44,6 +44,7 @@ public final class Load {
     List<FileLoad.Loaded> loaded = new ArrayList<>();
     LongAdder added = new LongAdder();
     LongAdder present = new LongAdder();
+    LongAdder repeated = new LongAdder();
     try (var progress = new Progress(output, "Loading", FileBatches.size(real));
         var loading = new InFlight<FileLoad.Loaded>(FileBatches.filesAtATime(real), loaded::add)) {
       var job =
@@ -59,6 +60,7 @@ public final class Load {
               progress,
               added,
               present,
+              repeated,
               new ConcurrentHashMap<>());
       for (Path file : real) {
         loading.start(() -> FileLoad.run(job, file));
@@ -80,8 +82,12 @@ public final class Load {
             + table
             + (present.sum() == 0
                 ? ""
-                : ", and skipped " + Output.rows(present.sum()) + " loaded before"));
-    List<FileLoad.Loaded> gone = loaded.stream().filter(this::isGone).toList();
+                : ", and skipped " + Output.rows(present.sum()) + " loaded before")
+            + (repeated.sum() == 0
+                ? ""
+                : ". It is unique, and left out " + Output.rows(repeated.sum()) + " as repeated"));
+    List<FileLoad.Loaded> gone =
+        loaded.stream().filter(file -> isGone(file, repeated.sum())).toList();
     gone.forEach(each ->
         output.note(
             each.file() + " was loaded before, but " + table + " no longer has all its rows."));
@@ -97,10 +103,10 @@ public final class Load {
   }
 
   /** A replace may have removed what an earlier run added. Other rows can hide that. */
-  private boolean isGone(FileLoad.Loaded file) {
+  private boolean isGone(FileLoad.Loaded file, long repeated) {
     return file.skipped()
         && new TableQueries(api, table, TableNow.atLeast(TableNow.of(api, table).commit()))
                 .count(Filter.of(file.times()))
-            < file.rows();
+            < file.rows() - repeated;
   }
 }

@@ -47,7 +47,7 @@ public final class IngestRoutes {
 
     StreamEndpoints streams =
         new StreamEndpoints(
-            meta, node.streamKeys(), new StreamStatusReader(meta, node.rpc(), serving));
+            meta, node.streamKeys(), new StreamStatusReader(meta, node.rpc(), observe, serving));
     routes.add("GET", "/v1/streams", Access.READ, streams::listAll);
     routes.add("GET", STREAMS, Access.READ, streams::list);
     routes.add("GET", STREAM, Access.READ, streams::get);

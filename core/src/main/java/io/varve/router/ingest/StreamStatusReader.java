@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,7 @@ final class StreamStatusReader {
   static final String STARTING = "starting";
 
   private static final Duration WRITER_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration SHOWN_WAIT = Duration.ofSeconds(2);
   private static final TaskProgress UNKNOWN = new TaskProgress(Map.of(), Map.of());
 
   /** A stream as users see it. */
@@ -59,10 +62,19 @@ final class StreamStatusReader {
 
   private final MetaClient meta;
   private final Rpc rpc;
+  private final LongFunction<CompletableFuture<Void>> observe;
   private final Supplier<@Nullable Timeline> serving;
 
-  /** {@code serving} gives the timeline that this router's queries read. */
-  StreamStatusReader(MetaClient meta, Rpc rpc, Supplier<@Nullable Timeline> serving) {
+  /**
+   * {@code observe} waits until this router's queries see a commit, and {@code serving} gives the
+   * timeline that they read.
+   */
+  StreamStatusReader(
+      MetaClient meta,
+      Rpc rpc,
+      LongFunction<CompletableFuture<Void>> observe,
+      Supplier<@Nullable Timeline> serving) {
+    this.observe = observe;
     this.serving = serving;
     this.meta = meta;
     this.rpc = rpc;
@@ -79,8 +91,22 @@ final class StreamStatusReader {
           }
           List<Task> tasks = view.tasksOf(stream);
           return meta.progress(table, stream)
+              .thenCompose(progress -> shown(view).thenApply(_ -> progress))
               .thenCompose(progress -> askWriters(timeline, view, found, tasks, progress));
         });
+  }
+
+  /**
+   * A unique table's rows were never live, so the router's queries must catch up with the offsets
+   * that it gives. A stream's state is needed most when they can't, so the wait is short.
+   */
+  private CompletableFuture<?> shown(TableView table) {
+    return !table.schema().hasIdentity()
+        ? CompletableFuture.completedFuture(true)
+        : meta.latest()
+            .thenCompose(now -> observe.apply(now.requireTable(table.name()).inbox().changedAt()))
+            .handle((_, _) -> true)
+            .completeOnTimeout(true, SHOWN_WAIT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private CompletableFuture<Status> askWriters(

@@ -35,6 +35,9 @@ record InboxRules(State state, FileRules files) {
 
   private static final int MAX_ENTRIES = 30_000;
 
+  /** A batch is sealed whole, and its winners and spares must fit one command. */
+  private static final long MAX_SEGMENT_COLUMNS = 500_000;
+
   void addRead(String table, Task task, Command.CommitAppend command) {
     if (command.segments().isEmpty()) {
       return;
@@ -50,6 +53,10 @@ record InboxRules(State state, FileRules files) {
   }
 
   void addSent(String table, Command.Batch batch) {
+    if ((long) batch.segments().size() * state.table(table).schema().columns().size()
+        > MAX_SEGMENT_COLUMNS) {
+      throw Refusal.invalid("The batch has too many buckets for its width: split it by time");
+    }
     long ticket = Receipt.ticketOf(table, batch.producer(), batch.seq(), batch.sending());
     if (batch.segments().isEmpty()) {
       state.receipts = state.receipts.with(ticket, 0, state.done());
