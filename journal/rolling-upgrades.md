@@ -63,5 +63,8 @@ The first such build was finalized "at protocol 4" with old nodes running. Only 
 | Run | Queries in the rolls | Failed | Marked | p99 before | p99 during |
 | --- | --- | --- | --- | --- | --- |
 | 12 nodes with no warm-up, 2% of the load, six busy cores | 4,106 | 0 | 0 | 60 ms | 218 ms |
+| The same, to its end | 4,858 | 0 | 0 | 62 ms | 253 ms |
 
-That run ended early by a fault of the audit's own: its last restart used the old release, which refused to start.
+The first run ended early by a fault of the audit's own: its last restart used the old release, which refused to start.
+Both **missed the goal** that the p99 at most doubles, and the second held every other check. Their nodes joined cold, and started on the cores that served the queries.
+A run at 15% of the load, with warm-ups, ran out of its time before the first zone was done. So the roll has not been measured at the standard load.

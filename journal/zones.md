@@ -56,3 +56,20 @@ One run, with the cut in the log, and after a lost writer had been made to wait 
 
 - The table was quiet before the load, so the leader had narrowed it to two stores. It reached all six only 30 s after the load began. The same cold start on three stores, where no table is narrowed, had no failure. We did not run the two side by side.
 - The loss itself broke checks about 340 times, and none after its first 10 s. Nearly all other breaches came in the 30 s after the zone returned, when 21 JVMs started on the survivors' cores and the stores joined almost cold. Only separate machines can tell how much of that is the rig's.
+
+## The zone's return
+
+We had blamed cold stores that joined too soon. A record by the second showed otherwise: queries slowed as the start commands began, before any new node had joined.
+The launcher gave each starting JVM as much of the busy cores as the whole running cluster ([N930](bugs/N930-restarts-starve-the-cluster.md)).
+
+Each row is one run of `zone-kill` at half the load, on 16 cores of its own.
+
+| A restarted node | Refused on other routers | Over a second | Partial | p99 | Worst second's p99 | Its warm-up's queries | Zone ready after |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Has a full share, and warms up for 10 s | 291 | 555 | 2,471 | 969 ms | 3,423 ms | 356 to 644 | 20 s |
+| Has a 28th, and warms up for 30 s | 0 | 0 | 209, all at the loss | 44 ms | 537 ms | 19,411 to 20,003 | 40 s |
+
+The second passed every check. We did not time the two changes apart, and other work was merged between the two runs. The worst second is still that in which the launchers' own JVMs start.
+Neither change reaches `varve node`, which has a machine to itself and keeps its 10 s.
+
+Before the fault, 1,245 bytes crossed zones for each query, and 26 for each event. The first figure includes pushes that routers pass on, and the second all upkeep.
