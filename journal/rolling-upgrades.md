@@ -67,4 +67,6 @@ The first such build was finalized "at protocol 4" with old nodes running. Only 
 
 The first run ended early by a fault of the audit's own: its last restart used the old release, which refused to start.
 Both **missed the goal** that the p99 at most doubles, and the second held every other check. Their nodes joined cold, and started on the cores that served the queries.
-A run at 15% of the load, with warm-ups, ran out of its time before the first zone was done. So the roll has not been measured at the standard load.
+A run at 15% of the load, with warm-ups, ran out of its time before the first zone was done, and gave no verdict. It was unwell from its start:
+warm-ups timed out, and later writers lost their sessions. The machine's load was over 200, but we did not prove that to be the cause.
+So the roll has not been measured at the standard load.
