@@ -9,9 +9,11 @@ import io.varve.router.scatter.Answer;
 import io.varve.router.scatter.QueryOptions;
 import io.varve.router.scatter.TableScan;
 import io.varve.timeline.command.Command;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Whom a router asks, when a query does not name the table's key. */
@@ -105,6 +107,28 @@ final class WideQueriesTest {
         .isEqualTo(
             script.cluster.ledger.rows().stream().filter(row -> row.key != Row.NO_KEY).count());
     assertThat(answer.nodes()).hasSizeLessThan(4);
+  }
+
+  @Test
+  void storesThatWereNotAskedMayHaveLaterRowsSoSuchAnAnswerIsNotShared() {
+    Script many =
+        new Script(
+            2, new Shape(16, 2, 1, 1, 1, Table.clusteredBySource(Table.SCHEMA), false, true, 0));
+    many.commitLiveRows();
+    many.world.run(40_000);
+    TableScan scan =
+        Question.planOf(
+            "SELECT COUNT(*) FROM t WHERE src IN (0, 1, 2, 3, 4, 5) AND "
+                + Table.within(Script.THE_HOUR));
+    QueryOptions options = QueryOptions.within(RouterMember.TIMEOUT);
+
+    List<Answer> answers =
+        Stream.generate(() -> many.await(many.router(1).scatter.run(options, _ -> scan)))
+            .limit(4)
+            .toList();
+
+    assertThat(answers.getFirst().nodes()).hasSizeBetween(3, 6);
+    assertThat(answers).extracting(Answer::rows).doesNotHaveDuplicates();
   }
 
   private static Question until(long end) {

@@ -7,6 +7,7 @@ import io.varve.cluster.api.ScanRequest;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.plan.Params;
 import io.varve.schema.Granularity;
+import io.varve.schema.Slots;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
@@ -74,7 +75,9 @@ final class SharedAnswers {
   /** {@code ask} runs the query itself, if need be. */
   CompletableFuture<Answer> get(
       ScanPlan plan, CompletableFuture<?> cancellation, Supplier<CompletableFuture<Answer>> ask) {
-    if (Long.bitCount(plan.anchors()) < MIN_STORES
+    // A store that is not asked may have later rows, which a stored rollup covers.
+    if (plan.slots() != Slots.ALL
+        || Long.bitCount(plan.anchors()) < MIN_STORES
         || !plan.query().fastPaths()
         || !plan.select().select().grouped()
         || plan.range().start() >= plan.range().end()) {
