@@ -170,7 +170,8 @@ public final class TableReplica {
             tail.freeze(table.schema(), reach.lastChunks()),
             tail.coverage(),
             reach.coverage(),
-            reach.isShort());
+            reach.isShort(),
+            tail.arrivals());
     return latest;
   }
 
