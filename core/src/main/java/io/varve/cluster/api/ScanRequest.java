@@ -1,7 +1,6 @@
 package io.varve.cluster.api;
 
 import io.netty.buffer.ByteBuf;
-import io.varve.base.Mappers;
 import io.varve.query.plan.Params;
 import io.varve.rpc.Codec;
 import io.varve.rpc.Wire;
@@ -20,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 public record ScanRequest(Query query, ShardRange range, Want want, @Nullable View view) {
 
   private static final Codec<View> VIEW = Codec.of(View.class);
-
   private static final List<Want> WANTS = List.of(Want.values());
 
   /**
@@ -43,8 +41,7 @@ public record ScanRequest(Query query, ShardRange range, Want want, @Nullable Vi
       long timeoutMillis,
       String tenant,
       long key,
-      List<Long> lostRollups,
-      @Nullable News news) {
+      List<Long> lostRollups) {
     public Query(
         long id,
         long table,
@@ -67,32 +64,14 @@ public record ScanRequest(Query query, ShardRange range, Want want, @Nullable Vi
           timeoutMillis,
           tenant,
           key,
-          List.of(),
-          null);
+          List.of());
     }
 
     public Query without(List<Long> rollups) {
       return new Query(
-          id,
-          table,
-          commit,
-          select,
-          params,
-          live,
-          fastPaths,
-          timeoutMillis,
-          tenant,
-          key,
-          rollups,
-          news);
+          id, table, commit, select, params, live, fastPaths, timeoutMillis, tenant, key, rollups);
     }
   }
-
-  /** Restricts a query to the chunks that have come since a commit. */
-  public record News(long since, List<Chunks> chunks) {}
-
-  /** A task's chunks after one, up to and including another. */
-  public record Chunks(long task, long after, long through) {}
 
   /** What the store should send back. */
   public enum Want {
@@ -117,10 +96,6 @@ public record ScanRequest(Query query, ShardRange range, Want want, @Nullable Vi
     Wire.writeString(out, query.tenant);
     out.writeLong(query.key);
     writeCuts(query.lostRollups, out);
-    out.writeBoolean(query.news != null);
-    if (query.news != null) {
-      Wire.writeBytes(out, Mappers.BINARY.writeValueAsBytes(query.news));
-    }
     out.writeLong(range.slots()).writeByte(range.stripes()).writeByte(want.ordinal());
     out.writeBoolean(view != null);
     if (view != null) {
@@ -152,8 +127,7 @@ public record ScanRequest(Query query, ShardRange range, Want want, @Nullable Vi
             in.readLong(),
             Wire.readString(in),
             in.readLong(),
-            readCuts(in),
-            in.readBoolean() ? Mappers.BINARY.readValue(Wire.readBytes(in), News.class) : null);
+            readCuts(in));
     ShardRange range = new ShardRange(in.readLong(), in.readUnsignedByte());
     Want want = WANTS.get(in.readByte());
     return new ScanRequest(query, range, want, in.readBoolean() ? VIEW.read(in) : null);

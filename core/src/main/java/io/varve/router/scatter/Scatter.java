@@ -51,8 +51,6 @@ public final class Scatter implements QueryRunner {
   private final NamedSnapshots named;
   private final ScatterContext context;
   private final SharedAnswers shared;
-  private final Cache<TableSchema, List<LiveRollup>> liveRollups =
-      Caffeine.newBuilder().weakKeys().maximumSize(16).executor(Runnable::run).build();
   private final AtomicLong nextId;
   private final AskedSlots askedSlots = new AskedSlots();
   private final Cache<Select, Prepared> prepared =
@@ -97,8 +95,7 @@ public final class Scatter implements QueryRunner {
             start(
                 options,
                 () -> choose(first, options, deadline),
-                chosen -> plan(chosen, options, options.live(), planner, deadline, null),
-                true));
+                chosen -> plan(chosen, options, options.live(), planner, deadline)));
   }
 
   @Override
@@ -115,8 +112,7 @@ public final class Scatter implements QueryRunner {
             start(
                 options,
                 () -> chosen,
-                _ -> plan(chosen, options, live && options.live(), _ -> scan, deadline, null),
-                false),
+                _ -> plan(chosen, options, live && options.live(), _ -> scan, deadline)),
         options.readsThePast() ? () -> {} : context.stores().pin(chosen.snapshot().commit()));
   }
 
@@ -231,8 +227,7 @@ public final class Scatter implements QueryRunner {
   private CompletableFuture<Answer> start(
       QueryOptions options,
       Supplier<ChosenSnapshot> latest,
-      Function<ChosenSnapshot, ScanPlan> planner,
-      boolean anyCommit) {
+      Function<ChosenSnapshot, ScanPlan> planner) {
     CompletableFuture<?> cancellation = options.cancellation();
     Limits limits =
         QueryLimits.of(
@@ -251,53 +246,7 @@ public final class Scatter implements QueryRunner {
     }
     return options.readsThePast()
         ? query.start(plan, cancellation)
-        : shared.get(
-            plan,
-            cancellation,
-            () -> {
-              LiveRollup live = anyCommit ? liveRollupFor(plan) : null;
-              return live == null
-                  ? query.start(plan, cancellation)
-                  : live.answer(plan)
-                      .thenCompose(answer ->
-                          answer
-                              .map(CompletableFuture::completedFuture)
-                              .orElseGet(() -> query.start(plan, cancellation)));
-            });
-  }
-
-  private @Nullable LiveRollup liveRollupFor(ScanPlan plan) {
-    return liveRollups
-        .get(
-            plan.table().schema(),
-            schema ->
-                schema.projections().stream()
-                    .filter(each -> each.ownKey(schema) >= 0)
-                    .map(each ->
-                        new LiveRollup(
-                            plan.table(),
-                            each,
-                            this::gather,
-                            () -> Objects.requireNonNull(snapshots.serving()),
-                            context.mergers()))
-                    .toList())
-        .stream()
-        .filter(each -> each.suits(plan))
-        .findFirst()
-        .orElse(null);
-  }
-
-  private CompletableFuture<Answer> gather(
-      Snapshot snapshot, TableScan scan, ScanRequest.@Nullable News news) {
-    QueryOptions options = QueryOptions.within(Timeouts.PATIENCE);
-    long deadline = loop.nanos() + options.timeout().toNanos();
-    ChosenSnapshot chosen = new ChosenSnapshot(snapshot, false);
-    Limits limits =
-        QueryLimits.of(loop, options.timeout(), MERGE_BYTES, options.memory(), () -> false, true);
-    Function<ChosenSnapshot, ScanPlan> planner =
-        _ -> plan(chosen, options, true, _ -> scan, deadline, news);
-    return new RunningQuery(context, () -> chosen, planner, limits, false)
-        .start(planner.apply(chosen), options.cancellation());
+        : shared.get(plan, cancellation, () -> query.start(plan, cancellation));
   }
 
   private ChosenSnapshot choose(Snapshot first, QueryOptions options, long deadline) {
@@ -314,8 +263,7 @@ public final class Scatter implements QueryRunner {
       QueryOptions options,
       boolean live,
       Function<Timeline, TableScan> planner,
-      long deadline,
-      ScanRequest.@Nullable News news) {
+      long deadline) {
     long millisLeft = Duration.ofNanos(deadline - loop.nanos()).toMillis() + 1;
     if (millisLeft <= 0) {
       throw timedOut(options);
@@ -339,9 +287,7 @@ public final class Scatter implements QueryRunner {
             options.fastPaths(),
             millisLeft,
             options.tenant(),
-            select.keys.hash(scan.params(), select.shape),
-            List.of(),
-            news);
+            select.keys.hash(scan.params(), select.shape));
     Interval range = select.compiled.timeRange(scan.params());
     long slots = askedSlots.of(table, select.compiled, query, range);
     return new ScanPlan(

@@ -2,7 +2,6 @@ package io.varve.store.image;
 
 import io.varve.cluster.BucketArray;
 import io.varve.schema.TableSchema;
-import io.varve.store.tail.Arrival;
 import io.varve.store.tail.TailSlice;
 import io.varve.timeline.Rollups;
 import java.util.Collections;
@@ -24,20 +23,7 @@ public record TableImage(
     List<TailSlice> tail,
     long tailCoverage,
     long liveCoverage,
-    boolean isShort,
-    List<Arrival> arrivals) {
-  public TableImage(
-      TableSchema schema,
-      long slots,
-      BucketArray<BucketGroup> groups,
-      List<BucketArray<HeldRollup>> rollups,
-      List<TailSlice> tail,
-      long tailCoverage,
-      long liveCoverage,
-      boolean isShort) {
-    this(schema, slots, groups, rollups, tail, tailCoverage, liveCoverage, isShort, List.of());
-  }
-
+    boolean isShort) {
   public static final List<BucketArray<HeldRollup>> NO_ROLLUPS =
       Collections.nCopies(Rollups.LENGTHS.size(), BucketArray.empty());
 }

@@ -170,8 +170,7 @@ public final class TableReplica {
             tail.freeze(table.schema(), reach.lastChunks()),
             tail.coverage(),
             reach.coverage(),
-            reach.isShort(),
-            tail.arrivals());
+            reach.isShort());
     return latest;
   }
 

@@ -1,8 +1,6 @@
 package io.varve.store.scan;
 
-import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
-import io.varve.base.VarveException;
 import io.varve.cluster.FileShares;
 import io.varve.cluster.RollupCover;
 import io.varve.cluster.api.ScanReply;
@@ -20,15 +18,12 @@ import io.varve.store.image.HeldFile;
 import io.varve.store.image.TableImage;
 import io.varve.store.layout.Layout;
 import io.varve.store.layout.LayoutQuery;
-import io.varve.store.tail.Arrival;
 import io.varve.store.tail.TailBlock;
 import io.varve.store.tail.TailSlice;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What one request must read of an image, as pieces that can be scanned in any order. */
@@ -95,11 +90,6 @@ final class ScanWork {
             ? null
             : new Reuse(caching.cache, caching.question, caching.scans, summaries);
     List<FreshRead> fresh = visibleIn(image, request, times);
-    ScanRequest.News news = request.query().news();
-    if (news != null) {
-      addNews(news, image.arrivals());
-      return;
-    }
     boolean wide = request.want() == ScanRequest.Want.PARTIAL || request.slots() == Slots.ALL;
     if (reuse == null) {
       files.stretches.forEach(stretch -> summaries.add(stretch, Span.ALL, null));
@@ -142,26 +132,6 @@ final class ScanWork {
   /** See {@link ScanReply.Scanned#newest}. */
   long newest() {
     return newest;
-  }
-
-  private void addNews(ScanRequest.News news, List<Arrival> arrivals) {
-    Map<Long, ScanRequest.Chunks> byTask =
-        news.chunks().stream().collect(Collectors.toMap(ScanRequest.Chunks::task, each -> each));
-    long lacking = news.chunks().stream().mapToLong(each -> each.through() - each.after()).sum();
-    for (Arrival arrival : arrivals) {
-      ScanRequest.Chunks wanted = byTask.get(arrival.task());
-      if (wanted != null && wanted.after() < arrival.seq() && arrival.seq() <= wanted.through()) {
-        lacking--;
-        pieces.add(scan -> scan.add(arrival.rows()), null);
-      } else if (arrival.task() == 0 && arrival.seq() > news.since()) {
-        lacking++;
-      }
-    }
-    if (lacking != 0) {
-      throw new VarveException(
-          ErrorCode.CONFLICT,
-          "Not all the rows since commit " + news.since() + " are at hand as chunks");
-    }
   }
 
   private void addUncached(List<HeldFile> files, CompiledSelect select) {

@@ -172,10 +172,7 @@ final class Scanner {
 
   private @Nullable Layout layoutFor(ScanRequest request, CompiledSelect select, TableImage image) {
     RollupNeed need = select.rollupNeed();
-    if (need == null
-        || request.query().news() != null
-        || !request.query().fastPaths()
-        || request.view() != null) {
+    if (need == null || !request.query().fastPaths() || request.view() != null) {
       return null;
     }
     int key = image.schema().keyColumn();

@@ -9,9 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -33,9 +31,6 @@ public final class Tail {
   /** With more committed rows than this, merges are behind, and every query pays for it. */
   private static final int MAX_UNMERGED_ROWS = 3_000_000;
 
-  private static final int MAX_ARRIVALS = 1_024;
-
-  private final Deque<Arrival> arrivals = new ArrayDeque<>();
   private final TailMemory memory;
   private final TailBlocks blocks;
   private final Long2ObjectMap<FreshOrigin> mirrored = new Long2ObjectOpenHashMap<>();
@@ -104,20 +99,7 @@ public final class Tail {
     return coverage;
   }
 
-  /** The latest, whether or not their rows have been merged away. */
-  public List<Arrival> arrivals() {
-    return List.copyOf(arrivals);
-  }
-
-  private void note(Arrival arrival) {
-    arrivals.add(arrival);
-    if (arrivals.size() > MAX_ARRIVALS) {
-      arrivals.remove();
-    }
-  }
-
   public void addChunk(long task, LiveChunk chunk) {
-    note(new Arrival(task, chunk.seq(), chunk.rows()));
     List<TailBlock.Tag> tags = new ArrayList<>();
     for (int run = 0; run < chunk.origins().length; run++) {
       FreshOrigin copy = mirrorOf(chunk.origins()[run], task);
@@ -129,7 +111,6 @@ public final class Tail {
 
   /** Takes this store's rows of some committed origins: one run for each, up to its end. */
   public void addWhole(List<Entry> entries, RowBatch rows, int[] ends) {
-    note(new Arrival(0, entries.stream().mapToLong(Entry::lastCommit).max().orElse(0), rows));
     List<TailBlock.Tag> tags = new ArrayList<>();
     for (int run = 0; run < ends.length; run++) {
       Entry entry = entries.get(run);
