@@ -98,6 +98,19 @@ Three more were built, gained nothing in the paired run, and were dropped:
 
 Pairing stores would halve the legs. It was not tried, since a lost store's whole load would fall on one partner.
 
+## At full size
+
+Each row is one run on 32 idle cores, at 2,000 queries a second. No answer was wrong.
+
+| Build | Refused or failed | p50 and p99, ms | Cores | Legs a second |
+| --- | --- | --- | --- | --- |
+| `228d70bb`, before | 33% | | 27.9 | 11,024 |
+| `e7cefd3b`: own keys and shared answers | 6% | | 28.2 | 8,780 |
+| `86691d97`: lists of keys too, and [steadier widths](steady-widths.md) | None | 1.7, 10 | 9.3 | 3,861 |
+
+Most of the last step is probably not ours. The table had gone to a width of 32, and now stayed at 4. Queries on all keys get dearer with each store, so widening for their sake had fed itself.
+Our smaller runs pinned the full width, which a table of real size would have.
+
 ## What is left
 
 - A query on all keys still costs a leg on every store, and about 30 files in each, because the live hour has several runs of a file for each slot.

@@ -79,4 +79,4 @@ Summaries across buckets, and the result cache's runs, are the candidates for re
 
 ## Left for a projection's own key
 
-A file's summary names the column and the slots by which it is placed, and readers already share layers by that. Files without the table's key are now given to one arbitrary slot each, and never merge across groups of slots.
+A file's summary names the column and the slots by which it is placed, and readers already share layers by that. Files without the table's key are now given to one arbitrary slot each, and never merge across groups of slots. [Queries without the key](queries-without-the-key.md) builds on that.
