@@ -59,6 +59,11 @@ public abstract sealed class TimeBuckets {
     return next(Math.decrementExact(time));
   }
 
+  /** Whether every period is known to begin on a multiple of so many milliseconds. */
+  public boolean liesOnGrid(long millis) {
+    return false;
+  }
+
   /** Whether a later time never has an earlier floor. */
   public boolean ordered() {
     return true;
@@ -129,6 +134,11 @@ public abstract sealed class TimeBuckets {
     Elapsed(long length, long phase) {
       this.length = length;
       this.phase = phase;
+    }
+
+    @Override
+    public boolean liesOnGrid(long millis) {
+      return length % millis == 0 && phase % millis == 0;
     }
 
     @Override

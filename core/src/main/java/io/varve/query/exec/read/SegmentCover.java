@@ -56,9 +56,10 @@ public final class SegmentCover {
   private void coverWith(RollupSet segment, int index, long first, long last, Spans spans) {
     Rollup rollup = segment.projections().get(index);
     long grain = rollup.shape().grainMillis();
+    boolean uncut = cuts.lieOnGrid(grain);
     long at = first;
     while (at <= last) {
-      long alike = Math.min(last, cuts.after(at) - 1);
+      long alike = uncut ? last : Math.min(last, cuts.after(at) - 1);
       boolean startsBucket = at == segment.minTime() || at % grain == 0;
       long exact = alike == segment.maxTime() ? alike : alike - Math.floorMod(alike + 1, grain);
       if (startsBucket && exact >= at) {

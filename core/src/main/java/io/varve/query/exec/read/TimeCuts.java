@@ -79,6 +79,15 @@ final class TimeCuts {
     }
   }
 
+  /** Whether every cut is known to be a multiple of a grain. */
+  boolean lieOnGrid(long grain) {
+    boolean all = !everywhere && instants.isEmpty();
+    for (int i = 0; all && i < floors.size(); i++) {
+      all = floors.get(i).liesOnGrid(grain);
+    }
+    return all;
+  }
+
   /** The first cut after a time, or the greatest long. */
   long after(long time) {
     if (everywhere) {

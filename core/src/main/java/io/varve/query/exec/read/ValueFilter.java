@@ -55,6 +55,8 @@ abstract class ValueFilter extends ColumnFilter {
   final long[] listed() {
     if (members != null) {
       return members;
+    } else if (low == high) {
+      return new long[] {low};
     }
     boolean few = Long.compareUnsigned(high - low, MAX_KEYS_CHECKED) < 0;
     return few ? LongStream.rangeClosed(low, high).toArray() : new long[0];
