@@ -13,7 +13,6 @@ import java.nio.ByteOrder;
 public final class Bits {
   public static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   static final ValueLayout.OfInt INT =
@@ -43,5 +42,10 @@ public final class Bits {
 
   public static long mask(int width) {
     return width == 0 ? 0 : -1L >>> -width;
+  }
+
+  /** At least {@link #MAX_UNALIGNED_WIDTH} bits from a position, at the low end of a long. */
+  static long load(MemorySegment file, long bit) {
+    return file.get(LONG, bit >>> 3) >>> (bit & 7);
   }
 }

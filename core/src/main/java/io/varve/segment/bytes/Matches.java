@@ -43,7 +43,7 @@ public final class Matches {
    * compared at once. The bounds must fit a field. Bits from {@code count} on are arbitrary.
    */
   static void ofFields(
-      SegmentBytes file, long firstBit, int width, int count, long low, long high, long[] bits) {
+      MemorySegment file, long firstBit, int width, int count, long low, long high, long[] bits) {
     int perLoad = Bits.MAX_UNALIGNED_WIDTH / width;
     long ones = Bits.mask(perLoad * width) / Bits.mask(width);
     long tops = ones << (width - 1);
@@ -52,7 +52,7 @@ public final class Matches {
     long at = firstBit;
     long word = 0;
     for (int done = 0; done < count; done += perLoad) {
-      long fields = file.load(at);
+      long fields = Bits.load(file, at);
       long found = Long.compress(atLeast(fields, lows, tops) & atLeast(highs, fields, tops), tops);
       at += (long) perLoad * width;
       word |= found << done;

@@ -1,6 +1,5 @@
 package io.varve.segment.bytes;
 
-import java.util.Objects;
 import static io.varve.segment.column.Block.ZONE_ROWS;
 
 import io.varve.base.ErrorCode;
@@ -23,30 +22,14 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentBytes {
   private static final int CHECKSUM_CHUNK_BYTES = 1 << 16;
 
-  /**
-   * Once a process has read both kinds of memory as a {@link MemorySegment}, such reads take four
-   * times as long, unless the compiler knows the kind. See journal/reading-memory.md.
-   */
-  private static final Class<? extends MemorySegment> OFF_HEAP = MemorySegment.NULL.getClass();
-
   private final MemorySegment memory;
-
-  /** The array behind the memory, unless that is off the heap. */
-  private final byte @Nullable [] heap;
-
-  private final int heapStart;
-  private final long size;
   private final @Nullable PagedFile paged;
 
   /** The paged file's own array, held here to spare each read a cache miss. */
   private final long @Nullable [] presence;
 
-  /** Memory on the heap must be a writable part of an array of bytes. */
   public SegmentBytes(MemorySegment memory) {
     this.memory = memory;
-    heap = memory.isNative() ? null : (byte[]) memory.heapBase().orElseThrow();
-    heapStart = heap == null ? 0 : (int) memory.address();
-    size = memory.byteSize();
     paged = null;
     presence = null;
   }
@@ -54,9 +37,6 @@ public final class SegmentBytes {
   SegmentBytes(PagedFile paged) {
     this.paged = paged;
     memory = paged.memory();
-    heap = null;
-    heapStart = 0;
-    size = memory.byteSize();
     presence = paged.presence();
   }
 
@@ -83,7 +63,7 @@ public final class SegmentBytes {
   }
 
   public long byteSize() {
-    return size;
+    return memory.byteSize();
   }
 
   /** Whether all bytes agree with the checksum that ends them. A paged file is read anew. */
@@ -114,7 +94,7 @@ public final class SegmentBytes {
     int value;
     do {
       stamp = enter(at, at + Integer.BYTES - 1);
-      value = heap == null ? OFF_HEAP.cast(memory).get(Bits.INT, at) : (int) Bits.INTS.get(heap, indexOf(at, Integer.BYTES));
+      value = memory.get(Bits.INT, at);
     } while (evictedSince(stamp));
     return value;
   }
@@ -124,7 +104,7 @@ public final class SegmentBytes {
     long value;
     do {
       stamp = enter(at, at + Long.BYTES - 1);
-      value = word(at);
+      value = memory.get(Bits.LONG, at);
     } while (evictedSince(stamp));
     return value;
   }
@@ -137,7 +117,7 @@ public final class SegmentBytes {
     boolean readable =
         Long.compareUnsigned(at, byteSize() - Long.BYTES) <= 0
             && (presence == null || Presence.has(presence, Presence.pageOf(at)));
-    return readable ? word(at) : 0;
+    return readable ? memory.get(Bits.LONG, at) : 0;
   }
 
   public long getBits(long bit, int width) {
@@ -174,7 +154,7 @@ public final class SegmentBytes {
     do {
       stamp = enter(from, from + length);
       for (int done = 0; done < length; done += Long.BYTES) {
-        Bits.LONGS.set(out, at + done, word(from + done));
+        Bits.LONGS.set(out, at + done, memory.get(Bits.LONG, from + done));
       }
     } while (evictedSince(stamp));
   }
@@ -190,15 +170,8 @@ public final class SegmentBytes {
     do {
       stamp = enterFields(bit, stride, to - from);
       long at = bit;
-      int i = from;
-      for (int end = stride + width <= Bits.MAX_UNALIGNED_WIDTH ? to - 1 : i; i < end; i += 2) {
-        long two = load(at);
-        out[i] = base + (two & mask);
-        out[i + 1] = base + (two >>> stride & mask);
-        at += 2L * stride;
-      }
-      for (; i < to; i++) {
-        out[i] = base + (load(at) & mask);
+      for (int i = from; i < to; i++) {
+        out[i] = base + (Bits.load(memory, at) & mask);
         at += stride;
       }
     } while (evictedSince(stamp));
@@ -224,7 +197,7 @@ public final class SegmentBytes {
     do {
       stamp = enterFields(bit, stride, ZONE_ROWS);
       for (i = first; i < count && (selected[i] & -ZONE_ROWS) == start; i++) {
-        out[i] = base + (load(bit + (long) (selected[i] - start) * stride) & mask);
+        out[i] = base + (Bits.load(memory, bit + (long) (selected[i] - start) * stride) & mask);
       }
     } while (evictedSince(stamp));
     return i;
@@ -235,23 +208,8 @@ public final class SegmentBytes {
     long stamp;
     do {
       stamp = enterFields(bit, width, count);
-      Matches.ofFields(this, bit, width, count, low, high, bits);
+      Matches.ofFields(memory, bit, width, count, low, high, bits);
     } while (evictedSince(stamp));
-  }
-
-  /** At least {@link Bits#MAX_UNALIGNED_WIDTH} bits from a position whose page has been entered. */
-  long load(long bit) {
-    return word(bit >>> 3) >>> (bit & 7);
-  }
-
-  private long word(long at) {
-    return heap == null
-        ? OFF_HEAP.cast(memory).get(Bits.LONG, at)
-        : (long) Bits.LONGS.get(heap, indexOf(at, Long.BYTES));
-  }
-
-  private int indexOf(long at, int length) {
-    return heapStart + (int) Objects.checkFromIndexSize(at, length, size);
   }
 
   private long enterFields(long bit, int stride, int count) {
