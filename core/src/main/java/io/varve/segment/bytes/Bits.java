@@ -1,6 +1,5 @@
 package io.varve.segment.bytes;
 
-import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -44,8 +43,12 @@ public final class Bits {
     return width == 0 ? 0 : -1L >>> -width;
   }
 
-  /** At least {@link #MAX_UNALIGNED_WIDTH} bits from a position, at the low end of a long. */
-  static long load(MemorySegment file, long bit) {
-    return file.get(LONG, bit >>> 3) >>> (bit & 7);
+  /**
+   * At least {@link #MAX_UNALIGNED_WIDTH} bits from a position, given the long at its byte. Loops
+   * read that themselves: a method that did would be too large to inline, and five times slower.
+   * See journal/inlining.md.
+   */
+  static long from(long bit, long word) {
+    return word >>> (bit & 7);
   }
 }

@@ -52,7 +52,7 @@ public final class Matches {
     long at = firstBit;
     long word = 0;
     for (int done = 0; done < count; done += perLoad) {
-      long fields = Bits.load(file, at);
+      long fields = Bits.from(at, file.get(Bits.LONG, at >>> 3));
       long found = Long.compress(atLeast(fields, lows, tops) & atLeast(highs, fields, tops), tops);
       at += (long) perLoad * width;
       word |= found << done;

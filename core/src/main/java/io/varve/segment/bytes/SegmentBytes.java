@@ -171,7 +171,7 @@ public final class SegmentBytes {
       stamp = enterFields(bit, stride, to - from);
       long at = bit;
       for (int i = from; i < to; i++) {
-        out[i] = base + (Bits.load(memory, at) & mask);
+        out[i] = base + (Bits.from(at, memory.get(Bits.LONG, at >>> 3)) & mask);
         at += stride;
       }
     } while (evictedSince(stamp));
@@ -197,7 +197,8 @@ public final class SegmentBytes {
     do {
       stamp = enterFields(bit, stride, ZONE_ROWS);
       for (i = first; i < count && (selected[i] & -ZONE_ROWS) == start; i++) {
-        out[i] = base + (Bits.load(memory, bit + (long) (selected[i] - start) * stride) & mask);
+        long at = bit + (long) (selected[i] - start) * stride;
+        out[i] = base + (Bits.from(at, memory.get(Bits.LONG, at >>> 3)) & mask);
       }
     } while (evictedSince(stamp));
     return i;
