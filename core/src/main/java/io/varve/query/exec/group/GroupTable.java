@@ -189,21 +189,10 @@ final class GroupTable {
       tuples[size * width + position] = words[position][row];
     }
     if (++size == capacity) {
-      growTo(Math.multiplyExact(capacity, size < FAST_GROWTH_BELOW ? 4 : 2));
+      capacity = Math.multiplyExact(capacity, size < FAST_GROWTH_BELOW ? 4 : 2);
+      tuples = Arrays.copyOf(tuples, Math.multiplyExact(width, capacity));
     }
     return size - 1;
-  }
-
-  /** Grows in one step, for a caller that is about to bring so many distinct tuples. */
-  void expect(int distinct) {
-    if (distinct >= capacity) {
-      growTo(Math.multiplyExact(2, Integer.highestOneBit(distinct)));
-    }
-  }
-
-  private void growTo(int larger) {
-    capacity = larger;
-    tuples = Arrays.copyOf(tuples, Math.multiplyExact(width, capacity));
   }
 
   /** Hashes the appended tuples, in a table that has a free slot even after so many more. */
