@@ -105,6 +105,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Which store holds which rows](placement.md)
 - [A table on only the stores that it needs](table-widths.md)
 - [Widths that stay put](steady-widths.md)
+- [Lanes and the logged cut on separate machines](lanes-on-machines.md)
 - [Placement by weight, and keys that several stores share](split-keys.md)
 - [Zones](zones.md)
 - [Rolling upgrades](rolling-upgrades.md)

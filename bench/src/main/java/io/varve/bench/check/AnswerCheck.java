@@ -20,6 +20,9 @@ import java.util.stream.Stream;
  * is one exact value. The work is split by the values of one dimension, and runs on all cores.
  */
 final class AnswerCheck {
+  /** So the busiest key of a long run may have room for only one shape at a time. */
+  private static final long BYTES_FOR_A_ROW_AND_SHAPE = 32;
+
   private final Ledger ledger;
   private final Events events;
   private final ShapeCheck.Edges edges;
@@ -92,8 +95,9 @@ final class AnswerCheck {
       List<List<Answer>> shapes = List.copyOf(byShape.values());
       List<Folds> folds = shapes.stream().map(same -> Folds.of(same, ledger.backfills())).toList();
       shard.foldHistory(folds);
-      IntStream.range(0, shapes.size())
-          .parallel()
+      IntStream each = IntStream.range(0, shapes.size());
+      long bytes = BYTES_FOR_A_ROW_AND_SHAPE * shard.indexes.length * shapes.size();
+      (bytes > Runtime.getRuntime().maxMemory() / 4 ? each : each.parallel())
           .forEach(
               i -> new ShapeCheck(ledger, shard, number, folds.get(i), shapes.get(i)).run(edges));
     }
