@@ -70,6 +70,7 @@ public final class StoreNode implements RoleNode {
             pages(node),
             memory.bytes(Budget.SMALL_SEGMENTS));
     CoreShares cores = cores(memory, lanes);
+    StoreEnv.Bounds bounds = bounds(node, lanes);
     var env =
         new StoreEnv(
             cores.counted(Work.INGESTION, loop),
@@ -92,9 +93,9 @@ public final class StoreNode implements RoleNode {
             lanes,
             LivePace.of(config),
             new SlotMeter(
-                new SlotLoad.Room(Pools.CORES, bounds(node, lanes).tailBytes()),
+                new SlotLoad.Room(Pools.CORES, bounds.tailBytes()),
                 ManagementFactory.getThreadMXBean()::getThreadCpuTime),
-            bounds(node, lanes));
+            bounds);
     store = new Store(config.name(), env, layouts(memory, cores), node.rpcServer());
     store.export(node.metrics());
     FunctionCounter.builder("varve.store.pages.stalls", copies, DiskCopies::stalls)
