@@ -53,4 +53,8 @@ An export lacks the unstored columns, so computing again would store nulls, and 
 
 - "A given value wins", as with a SQL default, was the first idea. It fails for the commonest use: a derived `country` that cleans the event's own `country`.
 - Parquet's writer name alone is lost when DuckDB corrects the file.
-- So derived values have a place of their own in JSON, exports carry a mark as a column, and a row that names an unstored column is always a new event.
+- The second design gave every derived value a place of its own in JSON, and marked exports with a column. An independent tester, which was a model, broke it within minutes, before any release.
+  A query's result that was uploaded to a replace had no mark, so the filter dropped every row and the hour was emptied (N1000). A CSV header `country` filled the derived column and skipped its cleaning (N1001). A folder named like an unstored column made events of an export (N1002).
+- So each expression now asks whether the row names its own inputs, and a replace refuses a row that could be meant either way. `TransformTest` has each case.
+
+The same tester found that `JSON_VALUE(... RETURNING BIGINT ARRAY)` and arithmetic on arrays gave null (N1004). The first now works, and the second is refused.

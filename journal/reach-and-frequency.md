@@ -33,6 +33,8 @@ The second was taken. Its rows are ordinary ones, so late appends, edits, undo a
 
 On the same data, reach took 16 ms with the projection and 79 ms from raw rows. An overlap took 14 ms and 207 ms. Both ways gave the very same numbers. The nodes were not warmed up.
 
+An independent tester, which was a model, found two silent errors before any release. Sketches of a `long` and of a `string` had no overlap (N1007), and a sketch that a job had stored as text counted as one value (N1008). Both statements are now refused.
+
 The goal of 50 ms over 30 days of `month` was not measured, because that benchmark repeats one hour's users.
 
 ## Filters on join keys

@@ -24,6 +24,7 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
 
   private final RowAssembler row;
   private final CsvHeader header;
+  private final int[] columns;
   private final long firstLine;
   private final Runnable onRow;
   private boolean blank;
@@ -34,7 +35,14 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
     this.firstLine = firstLine;
     this.row = row;
     this.header = header;
-    IntStream.of(header.columns()).filter(column -> column != CsvHeader.UNKNOWN).forEach(row::name);
+    columns =
+        IntStream.of(header.columns())
+            .map(column ->
+                row.meantBy(
+                    column,
+                    other -> IntStream.of(header.columns()).anyMatch(each -> each == other)))
+            .toArray();
+    IntStream.of(columns).filter(column -> column != CsvHeader.UNKNOWN).forEach(row::name);
   }
 
   static void read(InputStream input, RowAssembler row) throws IOException {
@@ -113,7 +121,7 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
     if (cell >= header.columns().length) {
       return;
     }
-    int column = header.columns()[cell];
+    int column = columns[cell];
     if (column != CsvHeader.UNKNOWN && badCell == null) {
       try {
         row.setText(column, text, offset, length);

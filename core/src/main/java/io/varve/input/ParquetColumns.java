@@ -187,7 +187,7 @@ final class ParquetColumns {
   private void settleDerived(TableSchema schema, boolean export) {
     for (int column = 0; column < schema.columns().size(); column++) {
       SchemaNode node = byName.get(column);
-      if (Transform.isDerived(schema.columns().get(column)) && byPath.containsValue(node)) {
+      if (Transform.isNamesake(schema.columns().get(column)) && byPath.containsValue(node)) {
         (export ? byPath : byName).values().remove(node);
       }
     }

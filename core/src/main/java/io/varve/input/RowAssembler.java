@@ -32,6 +32,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -80,6 +81,7 @@ final class RowAssembler {
 
   private long chars;
   private char[] ascii = {};
+  private int[] partitionColumns = {};
   private List<Partitions.Value> partitions = List.of();
 
   RowAssembler(TableSchema schema, TimeWindow window) {
@@ -119,7 +121,7 @@ final class RowAssembler {
     transformer =
         table.transform() == null
             ? null
-            : new RowTransformer(table, fieldNames, builder, this::isNamed);
+            : new RowTransformer(table, fieldNames, builder, this::isNamed, window.replaces());
   }
 
   void setWindow(TimeWindow window) {
@@ -130,14 +132,21 @@ final class RowAssembler {
   /** Each row gets these where it has no value of its own. */
   void setPartitions(List<Partitions.Value> values) {
     partitions = values;
+    partitionColumns =
+        values.stream().mapToInt(value -> meantBy(value.column(), _ -> false)).toArray();
   }
 
   private void putPartitions() {
-    for (Partitions.Value value : partitions) {
-      name(value.column());
+    for (int i = 0; i < partitionColumns.length; i++) {
+      Partitions.Value value = partitions.get(i);
+      boolean exported = transformer != null && transformer.isExported();
+      int column = exported ? value.column() : partitionColumns[i];
+      if (!exported || column < storedWidth) {
+        claimedBy[column] = attempt;
+      }
       try {
-        if (value.text() != null && !builder.isPut(value.column())) {
-          setText(value.column(), value.text());
+        if (value.text() != null && !builder.isPut(column)) {
+          setText(column, value.text());
         }
       } catch (BadValue bad) {
         throw new BadValue(
@@ -230,6 +239,23 @@ final class RowAssembler {
   /** True, false, or a number that no long holds. */
   void setLiteral(int column, String literal) {
     parse(column, literal);
+  }
+
+  /**
+   * The column that a header's or a folder's name fills. Outside an export, a derived column's name
+   * means the field that it is made from.
+   */
+  int meantBy(int column, IntPredicate present) {
+    FieldPaths field =
+        transformer == null
+                || column < 0
+                || present.test(storedWidth)
+                || !transformer.derives(column, _ -> true)
+            ? null
+            : paths.member(fieldNames.get(column));
+    return field == null || field.column() == FieldPaths.NO_COLUMN || present.test(field.column())
+        ? column
+        : field.column();
   }
 
   private boolean isNamed(int column) {

@@ -11,15 +11,14 @@ import io.varve.schema.ColumnType;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatchBuilder;
 import io.varve.values.BadValue;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
- * Applies a table's {@code expr} and {@code where} to one row at a time. A row that names an
- * unstored column is a new event. Any other keeps the derived values that it brings, and passes the
- * filter if it is marked as exported.
+ * Applies a table's {@code expr} and {@code where} to one row at a time. A row that comes back from
+ * the table lacks the unstored columns, and must be neither computed again nor dropped for that.
  */
 final class RowTransformer {
   /** Budgets of memory follow the input's size, so a derived string may not be far longer. */
@@ -27,36 +26,47 @@ final class RowTransformer {
 
   private static final int SPARE_CHARS = 1_024;
 
-  private record Step(int column, BitSet inputs, RowEvaluator evaluator) {}
+  /** {@code unstored} are those columns that it reads, also through other steps. */
+  private record Step(int column, BitSet inputs, BitSet unstored, RowEvaluator evaluator) {}
 
-  private final Step[] steps;
+  private final List<Step> steps = new ArrayList<>();
   private final List<String> names;
   private final RowBatchBuilder row;
   private final IntPredicate isNamed;
+  private final boolean replacing;
   private final int mark;
 
-  RowTransformer(TableSchema table, List<String> names, RowBatchBuilder row, IntPredicate isNamed) {
+  RowTransformer(
+      TableSchema table,
+      List<String> names,
+      RowBatchBuilder row,
+      IntPredicate isNamed,
+      boolean replacing) {
     this.names = names;
     this.row = row;
     this.isNamed = isNamed;
+    this.replacing = replacing;
     mark = table.columns().size();
-    steps =
-        SqlPlanner.planTransform(table).stream()
-            .map(step ->
-                new Step(
-                    step.column(),
-                    Exprs.columnsOf(step.expr()),
-                    new RowEvaluator(
-                        step.expr(),
-                        new Bindings(step.params(), Functions.LIBRARY),
-                        Exprs.columnsOf(step.expr()).stream().toArray(),
-                        names.size())))
-            .toArray(Step[]::new);
+    for (TransformStep step : SqlPlanner.planTransform(table)) {
+      BitSet inputs = Exprs.columnsOf(step.expr());
+      BitSet unstored = (BitSet) inputs.clone();
+      steps.stream()
+          .filter(earlier -> earlier.column >= 0 && inputs.get(earlier.column))
+          .forEach(earlier -> unstored.or(earlier.unstored));
+      unstored.clear(0, mark + 1);
+      var bindings = new Bindings(step.params(), Functions.LIBRARY);
+      steps.add(
+          new Step(
+              step.column(),
+              inputs,
+              unstored,
+              new RowEvaluator(step.expr(), bindings, inputs.stream().toArray(), names.size())));
+    }
   }
 
   /** Whether a column is computed, and only from those that some input has. */
   boolean derives(int column, IntPredicate given) {
-    return Arrays.stream(steps)
+    return steps.stream()
         .anyMatch(step ->
             step.column == column
                 && step.inputs.stream()
@@ -64,11 +74,11 @@ final class RowTransformer {
   }
 
   boolean isExported() {
-    return isNamed.test(mark) && !isNew();
+    return isNamed.test(mark);
   }
 
-  private boolean isNew() {
-    for (int column = mark + 1; column < names.size(); column++) {
+  private boolean namesAny(BitSet columns) {
+    for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
       if (isNamed.test(column)) {
         return true;
       }
@@ -76,14 +86,39 @@ final class RowTransformer {
     return false;
   }
 
+  private boolean bringsValue(Step step) {
+    return step.column >= 0
+        && isNamed.test(step.column)
+        && (step.unstored.isEmpty() ? isExported() || replacing : !namesAny(step.unstored));
+  }
+
+  private boolean passes(Step where) {
+    boolean unfed = !namesAny(where.unstored);
+    if ((unfed && isExported())
+        || (where.evaluator.evaluate(row) && where.evaluator.value() != 0)) {
+      return true;
+    }
+    if (!replacing || !unfed) {
+      return false;
+    }
+    boolean restated = steps.stream().anyMatch(this::bringsValue);
+    if (!restated && !where.unstored.isEmpty()) {
+      throw new BadValue(
+          "the table's 'where' would drop it for lack of %s. Give that as null if this is a new event, or add the field %s if the row comes from the table"
+              .formatted(BadValue.quote(names.get(where.unstored.nextSetBit(0))), names.get(mark)));
+    }
+    return restated;
+  }
+
   /** Fills the row's derived cells, and says whether it is kept. It may throw {@link BadValue}. */
   boolean apply() {
     for (Step step : steps) {
       try {
         if (step.column != TransformStep.WHERE) {
-          derive(step.column, step.evaluator);
-        } else if (!isExported()
-            && !(step.evaluator.evaluate(row) && step.evaluator.value() != 0)) {
+          if (!bringsValue(step)) {
+            derive(step.column, step.evaluator);
+          }
+        } else if (!passes(step)) {
           return false;
         }
       } catch (VarveException failure) {
@@ -97,9 +132,6 @@ final class RowTransformer {
   }
 
   private void derive(int column, RowEvaluator evaluator) {
-    if (isNamed.test(column) && !isNew()) {
-      return;
-    }
     if (!evaluator.evaluate(row)) {
       row.putNull(column);
     } else if (row.types().get(column) != ColumnType.STRING) {

@@ -16,7 +16,9 @@ public record Transform(List<Column> unstored, List<Derived> derived, @Nullable 
   /** The field that tells an exported row from a new event. */
   public static final Column EXPORT_MARK = new Column("__varve_export", ColumnType.BOOLEAN);
 
-  /** A record has derived values only here, so that their names may be those of its own fields. */
+  /**
+   * Where a record has a derived value whose name is that of a field which another column reads.
+   */
   private static final String DERIVED_PATH = "$.__derived";
 
   /** A column whose value some SQL gives. */
@@ -48,8 +50,8 @@ public record Transform(List<Column> unstored, List<Derived> derived, @Nullable 
     return widened(table, true);
   }
 
-  /** For a column of {@link #asInput}. */
-  public static boolean isDerived(Column column) {
+  /** Whether a column of {@link #asInput} is derived, and has the name of another's field. */
+  public static boolean isNamesake(Column column) {
     return column.input() != null && pathOf(column).equals(column.input().path());
   }
 
@@ -62,6 +64,14 @@ public record Transform(List<Column> unstored, List<Derived> derived, @Nullable 
     if (own == null) {
       return table;
     }
+    List<Column> given =
+        Stream.concat(table.columns().stream(), own.unstored.stream())
+            .filter(column -> own.sqlOf(column.name()) == null)
+            .toList();
+    FieldPaths read =
+        FieldPaths.of(
+            new TableSchema(
+                table.time(), given, table.segmentGranularity(), List.of(), List.of(), null));
     List<Column> columns =
         Stream.of(
                 table.columns(),
@@ -69,7 +79,7 @@ public record Transform(List<Column> unstored, List<Derived> derived, @Nullable 
                 withUnstored ? own.unstored : List.<Column>of())
             .flatMap(List::stream)
             .map(column ->
-                own.sqlOf(column.name()) == null
+                own.sqlOf(column.name()) == null || read.member(column.name()) == null
                     ? column
                     : column.readFrom(
                         new InputField(

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.base.Interval;
 import io.varve.input.BatchReader;
 import io.varve.input.InputFormat;
+import io.varve.input.Partitions;
 import io.varve.input.RecordReader;
 import io.varve.input.RowFile;
 import io.varve.input.TimeWindow;
@@ -133,6 +135,56 @@ final class TransformTest {
   void soDoesTheExportOfAQuery() throws SQLException {
     Path file = write("SELECT 5::BIGINT AS __time, 'de' AS country, 2.5 AS spend", "q.parquet");
     assertThat(spelled(read(file, TABLE))).isEqualTo("5 null null de 2.50");
+  }
+
+  private static String replacing(TableSchema table, InputFormat format, String text) {
+    return spelled(
+        BatchReader.read(
+                text.getBytes(UTF_8),
+                format,
+                table,
+                TimeWindow.replacing(new Interval(0, 10)),
+                _ -> {})
+            .rows());
+  }
+
+  @Test
+  void aQuerysRowsReplaceTheirOwnUnchangedOrAreRefused() {
+    TableSchema table = table(SPEND, "micros > 0");
+    assertThat(replacing(table, InputFormat.CSV, "ts,country,spend\n5,DE,2.5"))
+        .isEqualTo("5 null null DE 2.50");
+    assertThat(replacing(table, InputFormat.NDJSON, "{\"ts\":5,\"country\":\"DE\",\"spend\":2.5}"))
+        .isEqualTo("5 null null DE 2.50");
+    assertThat(replacing(table, InputFormat.CSV, "ts,country,micros\n5,DE,")).isEmpty();
+    assertThatThrownBy(() -> replacing(table, InputFormat.CSV, "ts,country\n5,DE"))
+        .hasMessageContaining("for lack of 'micros'");
+  }
+
+  private static String readIn(String folder, Path file) {
+    List<RowBatch> slices = new ArrayList<>();
+    RowFile.slice(
+        file,
+        Partitions.in(folder + "/a"),
+        TABLE,
+        TimeWindow.ANY,
+        5,
+        _ -> {},
+        (slice, _) -> slices.add(slice.get().batch()));
+    return spelled(RowBatch.concat(slices));
+  }
+
+  @Test
+  void aHeaderOrAFolderWithADerivedColumnsNameMeansTheField() throws SQLException {
+    String event = "SELECT 5 AS ts, 10000 AS micros, 1 AS clicks";
+    assertThat(readIn("x", write(event + ", 'de' AS country", "a.csv")))
+        .isEqualTo("5 null null DE 0.01");
+    assertThat(readIn("country=de", write(event, "a.json"))).isEqualTo("5 null null DE 0.01");
+  }
+
+  @Test
+  void aFoldersNameDoesNotMakeEventsOfAnExport() throws SQLException {
+    Path file = write("SELECT 5::BIGINT AS __time, 'de' AS country, 2.5 AS spend", "q.parquet");
+    assertThat(readIn("micros=0", file)).isEqualTo("5 null null de 2.50");
   }
 
   @Test

@@ -45,6 +45,7 @@ final class NestedSqlTest {
           JSON_VALUE(JSON_QUERY(j, '$."a.b"'), '$.n')       | 9007199254740993; null
           JSON_VALUE(TRY_PARSE_JSON(s), '$[-1]')            | 7; null
           JSON_VALUE('{ "a" : 1 }', '$.a')                  | 1; 1
+          JSON_VALUE('[[1]]', '$[0]' RETURNING BIGINT ARRAY) | [1]; [1]
           ARRAY_CONTAINS(tags, NULL)                        | true; false
           ARRAY_CONTAINS(tags, 'a","a')                     | false; false
           ids = ARRAY[1, 2]                                 | true; null
@@ -68,6 +69,8 @@ final class NestedSqlTest {
           SELECT JSON_QUERY(j, '$.a' WITH ARRAY WRAPPER) FROM t     | Expected JSON_QUERY
           SELECT ARRAY_CONTAINS(ids, '1') FROM t                    | add a CAST
           SELECT ARRAY_CONTAINS(ids, 1.5) FROM t                    | not a DECIMAL
+          SELECT SUM(ids) FROM t                                    | needs a number
+          SELECT CONCAT(ids, ids) FROM t                            | Concatenating
           SELECT ARRAY_LENGTH(s) FROM t                             | needs an array
           SELECT 1 FROM t WHERE tags = 'a'                          | ARRAY_CONTAINS
           SELECT 1 FROM t WHERE tags NOT IN ('a', 'b')              | ARRAY_CONTAINS

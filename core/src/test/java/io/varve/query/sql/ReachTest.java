@@ -90,10 +90,22 @@ final class ReachTest {
           SELECT THETA_SKETCH_ESTIMATE(name) FROM c | needs a sketch
           SELECT APPROX_COUNT_DISTINCT(s) FROM (SELECT DS_THETA(u) s FROM c GROUP BY ad) | cannot count
           SELECT APPROX_COUNT_DISTINCT_DS_HLL(u, 22) FROM c | from 4 to 21
+          SELECT THETA_SKETCH_INTERSECT(DS_THETA(u), DS_THETA(name)) FROM c | same type
+          SELECT THETA_SKETCH_UNION(DS_THETA(u), DS_THETA(u * 1.0)) FROM c | same type
+          SELECT DS_THETA(u) FROM c UNION ALL SELECT DS_THETA(name) FROM c | same type
+          SELECT COALESCE(DS_THETA(u), '') FROM c | same type
           SELECT DS_THETA(u, ad) FROM c | must be a constant
           """)
   void refused(String sql, String why) {
     assertThatThrownBy(() -> TABLES.select(sql)).hasMessageContaining(why);
+  }
+
+  @Test
+  void aJobCannotStoreASketchAsText() {
+    assertThatThrownBy(() ->
+            TABLES.write(
+                "REPLACE INTO c OVERWRITE ALL SELECT MIN(__time) AS __time, DS_THETA(u) AS name FROM c"))
+        .hasMessageContaining("cannot keep a sketch");
   }
 
   @Test

@@ -175,8 +175,11 @@ record AggregateBinder(ExprBinder exprs) {
     }
     boolean decimal = Labels.isDecimal(argument);
     return switch (aggregate.kind()) {
-      case MIN, MAX, EARLIEST, LATEST -> Labels.like(argument, place.apply(aggregate));
-      case THETA, THETA_UNION -> Labels.sketch(place.apply(aggregate));
+      case MIN, MAX, EARLIEST, LATEST, THETA_UNION -> Labels.like(argument, place.apply(aggregate));
+      case THETA ->
+          Labels.sketch(
+              place.apply(aggregate),
+              Labels.typeOf(argument) + " " + argument.type() + " " + Decimals.scaleOf(argument));
       case SUM -> (decimal ? sum : place).apply(aggregate);
       case AVG ->
           decimal
@@ -201,6 +204,7 @@ record AggregateBinder(ExprBinder exprs) {
           Decimals.isFractional(argument)
               ? Decimals.toDouble(argument)
               : coercion.number(argument, kind.name());
+      case THETA -> Decimals.shown(argument);
       case STRING_AGG -> coercion.cast(argument, ColumnType.STRING);
       case COUNT, APPROX_COUNT_DISTINCT ->
           plainCount && argument instanceof Expr.Param ? null : Decimals.shown(argument);

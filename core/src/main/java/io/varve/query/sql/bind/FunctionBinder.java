@@ -83,6 +83,12 @@ record FunctionBinder(ExprBinder exprs) {
           throw SqlErrors.unsupported("The function " + name);
         }
         List<Expr> arguments = exprs.bindAll(operands);
+        if (function.equals("CONCAT")
+            && arguments.stream()
+                .map(Labels::nestedOf)
+                .anyMatch(type -> type != null && type.isArray())) {
+          throw SqlErrors.unsupported("Concatenating an array");
+        }
         Expr exact = arguments.isEmpty() ? null : ofDecimal(function, arguments);
         yield exact != null ? exact : call(function, arguments);
       }

@@ -12,6 +12,7 @@ import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.Nested;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.calcite.sql.SqlCollectionTypeNameSpec;
 import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlJsonQueryEmptyOrErrorBehavior;
 import org.apache.calcite.sql.SqlJsonQueryWrapperBehavior;
@@ -54,7 +55,14 @@ record NestedBinder(ExprBinder exprs) {
       return atPath("JSON_VALUE", operands);
     }
     if (operands.size() == 4 && operands.getLast() instanceof SqlDataTypeSpec type) {
-      return new OperatorBinder(exprs).cast(atPath("JSON_VALUE", operands), type);
+      return new OperatorBinder(exprs)
+          .cast(
+              atPath(
+                  type.getTypeNameSpec() instanceof SqlCollectionTypeNameSpec
+                      ? "JSON_QUERY"
+                      : "JSON_VALUE",
+                  operands),
+              type);
     }
     throw SqlErrors.invalid("Expected JSON_VALUE(json, path [RETURNING type])");
   }

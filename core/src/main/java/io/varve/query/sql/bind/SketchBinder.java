@@ -44,9 +44,9 @@ record SketchBinder(ExprBinder exprs) {
                     ? 1
                     : 0,
                 given.size());
-        yield Labels.sketch(
-            new Expr.Call(
-                "$" + name, Exprs.map(sketches, each -> sketch(name, each)), ColumnType.STRING));
+        List<Expr> texts = Exprs.map(sketches, each -> sketch(name, each));
+        yield Labels.like(
+            Labels.commonSketch(sketches), new Expr.Call("$" + name, texts, ColumnType.STRING));
       }
       default -> null;
     };

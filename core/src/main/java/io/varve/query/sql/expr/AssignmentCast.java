@@ -20,6 +20,12 @@ public final class AssignmentCast {
     if (Exprs.isNull(value)) {
       return coercion.cast(value, to);
     }
+    if (Labels.isSketch(value)) {
+      throw SqlErrors.invalid(
+          "Column "
+              + column.name()
+              + " cannot keep a sketch: give a projection 'sketches' instead");
+    }
     if (column.nested() != null && Labels.isText(value)) {
       return Labels.asNested(value, column.nested());
     }

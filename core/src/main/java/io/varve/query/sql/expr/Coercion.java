@@ -115,8 +115,10 @@ public record Coercion(String zone, Literals literals, boolean writes) {
     if (given.stream().allMatch(Labels::isUntyped)) {
       return given;
     }
-    if (all(given, Labels::isSketch)) {
-      return Exprs.map(given, value -> Labels.sketch(cast(value, STRING)));
+    if (given.stream().anyMatch(Labels::isSketch)) {
+      Expr model =
+          Labels.commonSketch(given.stream().filter(value -> !Labels.isUntyped(value)).toList());
+      return Exprs.map(given, value -> Labels.like(model, cast(value, STRING)));
     }
     for (Nested type : Nested.values()) {
       if (all(given, value -> Labels.nestedOf(value) == type)) {
@@ -154,6 +156,9 @@ public record Coercion(String zone, Literals literals, boolean writes) {
   public Expr number(Expr expr, String use) {
     if (Labels.isUntyped(expr)) {
       return cast(expr, LONG);
+    }
+    if (Labels.isSketch(expr) || Labels.nestedOf(expr) != null) {
+      throw SqlErrors.invalid(use + " needs a number, not a " + Labels.typeName(expr));
     }
     return switch (Labels.typeOf(expr)) {
       case LONG, DOUBLE -> expr;

@@ -2,6 +2,7 @@ package io.varve.query.sql.expr;
 
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Value;
+import io.varve.query.sql.parse.SqlErrors;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
@@ -61,8 +62,19 @@ public final class Labels {
         : null;
   }
 
-  public static Expr sketch(Expr text) {
-    return Exprs.call(SKETCH, ColumnType.STRING, bare(text));
+  /** {@code hashed} names the type of its values, since equal ones of two types hash apart. */
+  public static Expr sketch(Expr text, String hashed) {
+    return Exprs.call(SKETCH, ColumnType.STRING, bare(text), Exprs.of(hashed));
+  }
+
+  /** Refuses values that are not all sketches of one type, and gives one of them. */
+  public static Expr commonSketch(List<Expr> values) {
+    if (!values.stream().allMatch(Labels::isSketch)
+        || values.stream().map(each -> each.children().getLast()).distinct().count() > 1) {
+      throw SqlErrors.invalid(
+          "A sketch can meet only sketches of the same type of value: CAST the arguments of DS_THETA to one type");
+    }
+    return values.getFirst();
   }
 
   public static boolean isSketch(Expr expr) {
@@ -160,7 +172,7 @@ public final class Labels {
       return quotient(value);
     }
     if (isSketch(model)) {
-      return sketch(value);
+      return Exprs.call(SKETCH, ColumnType.STRING, bare(value), model.children().getLast());
     }
     Nested nested = nestedOf(model);
     if (nested != null) {
@@ -199,6 +211,8 @@ public final class Labels {
     if (nested != null) {
       return nested.spelling();
     }
-    return isDate(expr) ? "DATE" : SqlTypes.name(column("", Decimals.shown(expr)));
+    return isSketch(expr)
+        ? "sketch"
+        : isDate(expr) ? "DATE" : SqlTypes.name(column("", Decimals.shown(expr)));
   }
 }
