@@ -51,9 +51,11 @@ public record Sieve(WorkerContext context, WorkerPool pool, TableSchema schema, 
   public CompletableFuture<List<Verdict>> sift(List<Segment> segments, Rivals rivals) {
     Capacity capacity = context.capacity();
     int rows = (int) Math.ceil(sliceRows / capacity.bulk(schema, segments));
-    return pool.supply(() -> new IdentitySlices(schema, segments, rows, capacity.heapBytes()))
+    // Each thread reads another slice while stores search for its last.
+ WorkerPool inFlight = new WorkerPool(pool.executor(), 2 * pool.width());
+return pool.supply(() -> new IdentitySlices(schema, segments, rows, capacity.heapBytes()))
         .thenCompose(all ->
-            pool.forEachAsync(
+            inFlight.forEachAsync(
                     all.slices(),
                     slice ->
                         CompletableFuture.completedFuture(slice)
