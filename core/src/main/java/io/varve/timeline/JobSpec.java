@@ -37,6 +37,9 @@ public record JobSpec(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaitsStreams) {
   public static final int MAX_STATEMENT_CHARS = 4_096;
 
+  /** The request of a unique table's undo that is to do without the files that are lost. */
+  public static final String ACCEPT_LOSS = "acceptLoss";
+
   /** What a job makes of its input. */
   public enum Kind {
     COMPACT,

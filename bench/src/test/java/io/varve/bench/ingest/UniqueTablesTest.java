@@ -11,12 +11,14 @@ import io.varve.bench.rig.Processes;
 import io.varve.bench.rig.VarveClient;
 import io.varve.bench.rig.VarveClient.Reply;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -117,6 +119,33 @@ class UniqueTablesTest {
 
     succeed(post(table + "/undo", "'commit': " + succeed(task(update)).path("commit")));
     assertThat(totals()).containsExactly(2L, 3L);
+  }
+
+  @Test
+  void anUndoGivesUpLostFilesOnlyIfItIsToldTo() throws IOException {
+    push(0, rows(0, 5, 1).replace("\"e", "\"doomed")).orThrow();
+    succeed(task("UPDATE " + name + " SET spend = 2 WHERE spend = 1")); // No merge crosses its cut.
+    push(1, rows(0, 10, 1)).orThrow();
+    String lock = lock("");
+    part(lock, 0, rows(20, 30, 100).replace("\"e", "\"doomed"));
+    String undo = "'commit': " + post(lock + "/commit", "").orThrow().json().path("commit");
+    assertThat(repeated(push(2, rows(20, 25, 1).replace("\"e", "\"doomed")))).isEqualTo(5);
+    push(3, rows(9, 12, 1)).orThrow();
+    try (Stream<Path> objects = Files.list(cluster.objects().resolve("data"))) {
+      objects.filter(object -> holds(object, "doomed")).forEach(object -> object.toFile().delete());
+    }
+
+    refused(post(table + "/undo", undo), 409, "acceptLoss");
+    succeed(post(table + "/undo", undo + ", 'acceptLoss': true"));
+    assertThat(totals()).containsExactly(12L, 12L);
+  }
+
+  private static boolean holds(Path object, String text) {
+    try {
+      return Files.readString(object, StandardCharsets.ISO_8859_1).contains(text);
+    } catch (IOException _) {
+      return false; // The cluster has deleted it meanwhile.
+    }
   }
 
   @Test

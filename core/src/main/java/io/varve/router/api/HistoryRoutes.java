@@ -65,10 +65,11 @@ record HistoryRoutes(CatalogLink catalog, MetaClient meta) {
             request.path("table"),
             commit,
             request.askedBy(),
-            request.access().includes(Access.ADMIN));
+            request.access().includes(Access.ADMIN),
+            Boolean.TRUE.equals(asked.acceptLoss()));
     return meta.lossInUndo(undo.table(), commit)
         .thenCompose(loss ->
-            loss.isEmpty() || Boolean.TRUE.equals(asked.acceptLoss())
+            loss.isEmpty() || undo.acceptsLoss()
                 ? carryOut(undo, loss.orElse(null))
                 : undoIfDrop(undo, loss.get()));
   }
@@ -83,7 +84,7 @@ record HistoryRoutes(CatalogLink catalog, MetaClient meta) {
             throw new VarveException(
                 ErrorCode.CONFLICT,
                 loss
-                    + " Nothing was undone. With \"acceptLoss\": true, queries on their hours fail until those are replaced.");
+                    + " Nothing was undone. With \"acceptLoss\": true, queries on their hours fail until those are replaced, and a unique table gives up their rows.");
           }
           return carryOut(undo, loss);
         });

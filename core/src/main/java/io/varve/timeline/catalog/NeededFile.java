@@ -4,6 +4,7 @@ import io.varve.segment.SegmentSummary;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
+import io.varve.timeline.Inbox;
 import io.varve.timeline.Job;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
@@ -12,6 +13,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +84,19 @@ public record NeededFile(
     for (TableHistory history : image.thaw().histories) {
       TableHistory.Revision revision = history.revisionIndex().find(commit);
       if (revision != null && history.name().equals(table)) {
-        return in(history, revision);
+        Inbox inbox =
+            Optional.ofNullable(image.timeline().table(table))
+                .filter(now -> now.id() == history.table())
+                .map(TableView::inbox)
+                .orElse(Inbox.NONE);
+        List<Bucket> spares =
+            revision.before().stream()
+                .map(bucket -> inbox.sparesOf(bucket.start()))
+                .map(all -> all.withEntries(all.committedAfter(revision.cut()), List.of()))
+                .toList();
+        return Stream.concat(
+                in(history, revision).stream(), in("spare rows of " + table, spares).stream())
+            .toList();
       }
     }
     return List.of();

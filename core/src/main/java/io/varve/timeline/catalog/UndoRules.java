@@ -72,7 +72,7 @@ final class UndoRules {
         new JobSpec(
             past.name(),
             revision.change().interval(),
-            null,
+            command.acceptsLoss() ? JobSpec.ACCEPT_LOSS : null,
             null,
             JobSpec.Kind.UNDO,
             JobSpec.Mode.COMMIT,
@@ -94,13 +94,13 @@ final class UndoRules {
       state.histories = state.histories.without(past.table());
       past = past.revivedAs(state.commit);
     }
-    jobs.recordDone(spec, takeBack(past, revision));
+    jobs.recordDone(spec, takeBack(past, revision, revision.before()));
     return state.done();
   }
 
-  private Job.Figures takeBack(TableHistory rest, Revision revision) {
+  private Job.Figures takeBack(TableHistory rest, Revision revision, List<Bucket> wanted) {
     history.put(regain(rest, revision));
-    Job.Figures figures = restore(rest, revision);
+    Job.Figures figures = restore(rest, revision, wanted);
     history.release(revision);
     return figures;
   }
@@ -120,13 +120,17 @@ final class UndoRules {
     return revision;
   }
 
-  /** Commits such a job. */
+  /** Commits such a job. Its output is the revision, less any lost files that it has given up. */
   Outcome finish(Job job, ReplaceLock lock) {
     Revision revision = revisionOf(job);
     TableHistory rest = historyWith(lock.table(), revision.commit()).without(revision);
     locks.discardOutput(lock);
     locks.release(lock, state.done());
-    jobs.succeed(job, takeBack(rest, revision));
+    List<Bucket> readable =
+        revision.before().stream()
+            .map(bucket -> bucket.withEntries(lock.output(bucket.start()), List.of()))
+            .toList();
+    jobs.succeed(job, takeBack(rest, revision, readable));
     SpareRules spares = new SpareRules(state, files);
     revision.before().forEach(bucket -> spares.dropUnneeded(lock.table(), bucket.start()));
     return state.done();
@@ -178,12 +182,12 @@ final class UndoRules {
     }
   }
 
-  private Job.Figures restore(TableHistory rest, Revision revision) {
+  private Job.Figures restore(TableHistory rest, Revision revision, List<Bucket> wanted) {
     Set<Long> undoable = rest.revisions().stream().map(Revision::cut).collect(Collectors.toSet());
     List<Entry> hidden = new ArrayList<>();
     List<Entry> restored = new ArrayList<>();
     BucketEditor buckets = new BucketEditor(state, rest.name());
-    for (Bucket before : revision.before()) {
+    for (Bucket before : wanted) {
       long start = before.start();
       Bucket now = buckets.open(start).through(revision.cut());
       List<Entry> gone = lacking(before, now);

@@ -533,8 +533,18 @@ public sealed interface Command {
    * Takes back the replace, retention step or drop of a commit. The commit of {@link Outcome.Done}
    * is the id of the job that records it, also on a repeat.
    */
-  record Undo(long request, String table, long commit, String askedBy, boolean mayCreateTable)
-      implements Identified {}
+  record Undo(
+      long request,
+      String table,
+      long commit,
+      String askedBy,
+      boolean mayCreateTable,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean acceptsLoss)
+      implements Identified {
+    public Undo(long request, String table, long commit, String askedBy, boolean mayCreateTable) {
+      this(request, table, commit, askedBy, mayCreateTable, false);
+    }
+  }
 
   /** Names the committed rows. {@link Outcome.Done}, with the commit that the name stands for. */
   record PutSnapshot(long request, String name, @Nullable List<String> tables)

@@ -106,7 +106,9 @@ final class CarryRounds {
             .toList();
     TableView table = at.requireTable(spec.table());
     return switch (spec.kind()) {
-      case UNDO -> CompletableFuture.completedFuture(true);
+      case UNDO ->
+          givenUp(table, Bucket.committedOf(lockIn(at).staged()))
+              .thenCompose(lost -> sifter.drop(table, lost));
       case REPLACE -> sifter.requireNoRepeats(table, output);
       default -> sifter.dropRepeats(table, output);
     };
@@ -134,8 +136,18 @@ final class CarryRounds {
     List<Entry> staying =
         Stream.concat(output.stream(), between(buckets, carry.cut(), carry.through()).stream())
             .toList();
-    return carried.thenCompose(
-        _ -> sifter.revive(table, between(spares, after, carry.through()), staying));
+    List<Entry> arrived = between(spares, after, carry.through());
+    return carried
+        .thenCompose(_ -> givenUp(table, arrived))
+        .thenApply(lost -> arrived.stream().filter(spare -> !lost.contains(spare)).toList())
+        .thenCompose(readable -> sifter.revive(table, readable, staying));
+  }
+
+  /**
+   * The entries that an undo does without. Unless its user has accepted that, a lost file fails it.
+   */
+  private CompletableFuture<List<Entry>> givenUp(TableView table, List<Entry> entries) {
+    return sifter.findLost(table, JobSpec.ACCEPT_LOSS.equals(spec.sql()) ? entries : List.of());
   }
 
   private static boolean hasUndoCut(TableView table, Entry entry) {

@@ -22,6 +22,7 @@ import io.varve.worker.unique.Prober;
 import io.varve.worker.unique.Sieve;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -128,6 +129,28 @@ final class CarrySifter {
                 all.stream().filter(hasWinners).toList(),
                 _ -> false,
                 segment -> revived.add(new Entry(0, 0, Entry.Source.SEAL, 0, segment, 0, 0))));
+  }
+
+  /** Reads some entries' files, and gives the entries whose files are lost. */
+  CompletableFuture<List<Entry>> findLost(TableView table, List<Entry> entries) {
+    List<Entry> lost = new CopyOnWriteArrayList<>();
+    return passes()
+        .run(
+            new InputSplit(List.copyOf(byBucket(table, entries).values()), Slots.ALL),
+            (pass, fetched, _) ->
+                CompletableFuture.completedFuture(
+                    lost.addAll(pass.entries().stream().filter(fetched::isLost).toList())))
+        .thenApply(_ -> lost);
+  }
+
+  /** Takes some entries out of the output, whole. */
+  CompletableFuture<?> drop(TableView table, List<Entry> entries) {
+    List<Command.Sift> sifts = new ArrayList<>();
+    for (Entry entry : entries) {
+      long bucket = Run.bucketOf(table.schema(), List.of(entry));
+      sifts.add(new Command.Sift(entry.key(), new Command.Sifted(bucket, List.of(), List.of())));
+    }
+    return staging.stage(List.of(), part -> new Command.StageCarry(work.lock(), part, sifts));
   }
 
   private List<Entry> andRevived(List<Entry> entries) {

@@ -65,6 +65,14 @@ public final class Inputs {
     return damage.get(entry.origin());
   }
 
+  /** Whether its file is missing or damaged. Storage that only refuses a read may still have it. */
+  public boolean isLost(Entry entry) {
+    VarveException failure = damageOf(entry);
+    return failure != null
+        && failure.getCause() instanceof VarveException cause
+        && (cause.code() == ErrorCode.NOT_FOUND || cause.code() == ErrorCode.DAMAGED);
+  }
+
   /** The entry's segment, or {@code DAMAGED}. */
   public Segment get(Entry entry) {
     Segment segment = segments.get(entry.origin());

@@ -1,6 +1,5 @@
 package io.varve.worker.unique;
 
-import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.cluster.api.Probe;
 import io.varve.schema.Slots;
@@ -105,7 +104,7 @@ final class SealTask {
   private CompletableFuture<Outcome> seal(Inputs fetched) {
     for (Entry input : inputs) {
       VarveException damage = fetched.damageOf(input);
-      if (damage != null && isGone(damage)) {
+      if (damage != null && fetched.isLost(input)) {
         LOG.error(
             "Table {} takes back rows that it had not sealed. {}",
             table.name(),
@@ -125,12 +124,6 @@ final class SealTask {
             verdicts ->
                 write(verdicts).thenComposeAsync(rows -> commit(verdicts, rows), context.loop()),
             pool.executor());
-  }
-
-  /** Storage that only refuses a read may still have the file. */
-  private static boolean isGone(VarveException damage) {
-    return damage.getCause() instanceof VarveException cause
-        && (cause.code() == ErrorCode.NOT_FOUND || cause.code() == ErrorCode.DAMAGED);
   }
 
   /** An object with a repeat in it is not kept, since an erasure could not find that copy. */

@@ -52,10 +52,11 @@ public record Sieve(WorkerContext context, WorkerPool pool, TableSchema schema, 
     Capacity capacity = context.capacity();
     int rows = (int) Math.ceil(sliceRows / capacity.bulk(schema, segments));
     // Each thread reads another slice while stores search for its last.
- WorkerPool inFlight = new WorkerPool(pool.executor(), 2 * pool.width());
-return pool.supply(() -> new IdentitySlices(schema, segments, rows, capacity.heapBytes()))
+    WorkerPool inFlight = new WorkerPool(pool.executor(), 2 * pool.width());
+    return pool.supply(() -> new IdentitySlices(schema, segments, rows, capacity.heapBytes()))
         .thenCompose(all ->
-            inFlight.forEachAsync(
+            inFlight
+                .forEachAsync(
                     all.slices(),
                     slice ->
                         CompletableFuture.completedFuture(slice)
