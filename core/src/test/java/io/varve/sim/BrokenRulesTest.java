@@ -198,18 +198,12 @@ final class BrokenRulesTest {
         "router/scatter/SharedAnswers",
         "answer.newest() < Math.min(own, end)",
         "true"),
-    SHARED_ANSWERS_REACH_INTO_ANOTHER_BUCKET(
-        Promise.ACKNOWLEDGED_ROWS_ARE_KEPT,
+    SHARED_ANSWERS_REACH_INTO_ANOTHER_BUCKET(Promise.ONE_COMMIT_GIVES_ONE_ANSWER,
         "router/scatter/SharedAnswers",
         "bucket.floor(own - 1) == bucket.floor(end - 1)",
         "true"),
     RULE_3_A_FRESH_FILE_IS_READ_WHOLE_BESIDE_OTHERS_TAILS(
         Promise.NO_ROW_COUNTS_TWICE, "cluster/FileShares", "return fresh", "return false"),
-    OWN_KEY_EVERY_HOLDER_READS_A_FILE(
-        Promise.NO_ROW_COUNTS_TWICE,
-        "store/scan/RollupRead",
-        "(readerOf(file) & share.slots) == 0",
-        "false"),
     OWN_KEY_A_QUERY_ON_THE_TABLES_KEY_READS_THE_LAYER(
         Promise.ACKNOWLEDGED_ROWS_ARE_KEPT, "cluster/RollupCover", "slots() == Slots.ALL", "true"),
     OWN_KEY_A_STORE_CUTS_A_TOP_LIST_SHORT(
@@ -298,9 +292,18 @@ final class BrokenRulesTest {
     }
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void theSimulationNotices(Break broken, @TempDir Path folder)
+  @Test
+void itNoticesThatEveryHolderReadsAFileWithAKeyOfItsOwn(@TempDir Path folder) throws IOException, ReflectiveOperationException {
+ assertThat(SharedRollupFile.play()).isEqualTo("from the rollup");
+ var patch = new Mutant.Patch("store/scan/RollupRead", "(readerOf(file) & share.slots) == 0", "false");
+ try (Mutant mutant = Mutant.of(patch, folder)) {
+  assertThat(mutant.loadClass(SharedRollupFile.class.getName()).getMethod("play").invoke(null)).isEqualTo(Promise.NO_ROW_COUNTS_TWICE.name());
+ }
+}
+
+@ParameterizedTest
+@EnumSource
+void theSimulationNotices(Break broken, @TempDir Path folder)
       throws IOException, ReflectiveOperationException {
     try (Mutant mutant =
         Mutant.of(new Mutant.Patch(broken.type, broken.original, broken.replacement), folder)) {

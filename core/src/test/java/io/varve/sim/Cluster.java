@@ -52,6 +52,11 @@ final class Cluster {
   }
 
   Cluster(World world, Shape shape, boolean hastyRollups) {
+this(world, shape, hastyRollups, List.of(400, 1_600, 24_000_000));
+}
+
+/** Workers' outputs have one of {@code outputSizes} cells. */
+Cluster(World world, Shape shape, boolean hastyRollups, List<Integer> outputSizes) {
     this.hastyRollups = hastyRollups;
     this.world = world;
     this.shape = shape;
@@ -87,7 +92,7 @@ final class Cluster {
     clientMetadata = new MetadataLink(client, network, meta);
     broker = new Broker(ledger, network, shape.partitions());
     network.attach(new Host(Broker.NAME, world, network));
-    outputCells = world.oneOf(List.of(400, 1_600, 24_000_000));
+    outputCells = world.oneOf(outputSizes);
     apply(new Command.PutTable(world.random.nextLong(), Table.NAME, shape.schema()));
     startAll(Node.WRITER, shape.writers());
     startAll(Node.STORE, shape.stores());

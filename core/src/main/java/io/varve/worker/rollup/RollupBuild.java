@@ -1,5 +1,6 @@
 package io.varve.worker.rollup;
 
+import java.util.function.ToIntFunction;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.schema.Slots;
@@ -136,7 +137,7 @@ final class RollupBuild {
   }
 
   CompletableFuture<Outcome.Done> run() {
-    return pool.supply(() -> slotGroups(inputs(rawIn(Slots.ALL), Slots.ALL), schema.keyColumn()))
+    return pool.supply(() -> slotGroups(inputs(rawIn(Slots.ALL), Slots.ALL), each -> Long.bitCount(slotsOf(each))))
         .thenCompose(groups -> pool.forEachAsync(groups, this::build))
         .thenCompose(_ ->
             WorkerPool.inTurn(wanted().filter(layer -> layer.shape.ownKey()).toList(), this::sweep))
@@ -172,11 +173,11 @@ final class RollupBuild {
   }
 
   /** Slots are divided as finely as the inputs are, so that few inputs are fetched twice. */
-  private static List<Long> slotGroups(List<Entry> inputs, int key) {
+  private static List<Long> slotGroups(List<Entry> inputs, ToIntFunction<Entry> slotCount) {
     double spread =
         inputs.stream()
             .mapToDouble(
-                each -> (double) Run.rowsOf(each) * Long.bitCount(InputSplitter.slotsOf(each, key)))
+                each -> (double) Run.rowsOf(each) * slotCount.applyAsInt(each))
             .sum();
     long usual = Math.round(1.4 * spread / (double) Math.max(1, Run.rowsOf(inputs)));
     int size = Integer.highestOneBit(Math.clamp(usual, 1, Slots.COUNT));
@@ -303,7 +304,7 @@ final class RollupBuild {
                         sources))
                 .thenComposeAsync(this::stage, context.loop());
     return pool.forEachAsync(
-        slotGroups(all, key),
+        slotGroups(all, RollupBuild::slotsSpanned),
         slots -> {
           List<Entry> inputs =
               all.stream().filter(each -> (InputSplitter.slotsOf(each, key) & slots) != 0).toList();
@@ -313,7 +314,12 @@ final class RollupBuild {
         });
   }
 
-  private List<Layer> addUp(Pass pass, Shape shape, List<Rolled> sources) {
+  /** A key with few values has few slots, but they lie far apart, and need no file each. */
+private static int slotsSpanned(Entry file) {
+return Long.bitCount(KeyCells.slotsOf(file.stored().summary().cells()));
+}
+
+private List<Layer> addUp(Pass pass, Shape shape, List<Rolled> sources) {
     RollupFileWriter writer = writerOf(shape, shape.groupedBy().getFirst());
     sources.forEach(rolled -> open(rolled, pass).forEach(file -> writer.add(file, pass.slots)));
     Packer packer = new Packer(context);
