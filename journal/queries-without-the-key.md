@@ -28,7 +28,7 @@ The counts include what cached results stood for. Layouts took as much of the st
 | How do legs share a file? | By a filter on the second key's slot, which every scan would need beside the first | One leg reads it whole. |
 | Whom does a router ask? | Every store, of which most find nothing | It runs the stores' own choice of rollups, and asks the slots that have something to read. |
 
-Two traps were seen before the code was written, and each is now a deliberate break that the simulation finds at seed 7. A query on one advertiser must not choose such a layer, since it asks other stores than the layer's.
+Two traps were seen before the code was written, and each is now a deliberate break that the simulation must notice. A query on one advertiser must not choose such a layer, since it asks other stores than the layer's.
 And a store that reads one no longer has its advertisers' groups whole, so it must not cut a top list short.
 
 Two tables on five stores held the same 96 hours of 25,000 rows. Each got four batches of 300 queries in turn, for one publisher by hour. The machine was busy, and nodes had only the quick compiler. All 2,400 answers were right.
@@ -70,7 +70,7 @@ A tuned version would probably use less CPU than asking every store. But it fall
 ## Shared answers
 
 An earlier prototype shared answers whatever the window's end, and gave 70 wrong ones under overload, where a query waits until there are rows after its end.
-Now each store bounds the times of its rows in the last bucket, and both ends must lie after every bound. With that check patched out, the simulation fails at seed 8. [One more case](bugs/N850.md) was found by reading.
+Now each store bounds the times of its rows in the last bucket, and both ends must lie after every bound. With that check patched out, 10 of 200 seeds of the simulation fail. [One more case](bugs/N850.md) was found by reading.
 
 A query waits for a running one only if the same question's last answer could be shared. So a heavy report, or a table with events from the future, costs nobody a second wait.
 It never waits beyond its own deadline, and runs by itself if the other fails or is cancelled.

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Breaks each of the protocol's ten rules in a copy of the source. The simulation must notice. */
@@ -193,24 +194,9 @@ final class BrokenRulesTest {
         ".limit(0)"),
     ROLLUPS_OVERLAP_IN_A_PLAN(
         Promise.NOTHING_BREAKS_DOWN, "cluster/RollupCover", "at = span.end();", ""),
-    SHARED_ANSWERS_IGNORE_THE_WINDOWS_END(
-        Promise.ONE_COMMIT_GIVES_ONE_ANSWER,
-        "router/scatter/SharedAnswers",
-        "answer.newest() < Math.min(own, end)",
-        "true"),
-    SHARED_ANSWERS_REACH_INTO_ANOTHER_BUCKET(Promise.ONE_COMMIT_GIVES_ONE_ANSWER,
-        "router/scatter/SharedAnswers",
-        "bucket.floor(own - 1) == bucket.floor(end - 1)",
-        "true"),
     RULE_3_A_FRESH_FILE_IS_READ_WHOLE_BESIDE_OTHERS_TAILS(
-        Promise.NO_ROW_COUNTS_TWICE, "cluster/FileShares", "return fresh", "return false"),
-    OWN_KEY_A_QUERY_ON_THE_TABLES_KEY_READS_THE_LAYER(
-        Promise.ACKNOWLEDGED_ROWS_ARE_KEPT, "cluster/RollupCover", "slots() == Slots.ALL", "true"),
-    OWN_KEY_A_STORE_CUTS_A_TOP_LIST_SHORT(
-        Promise.ONE_COMMIT_GIVES_ONE_ANSWER,
-        "store/scan/ScanWork",
-        "read.layer().ownKey()",
-        "false"),
+        Promise.ANSWERS_ARE_PREFIXES, "cluster/FileShares", "return fresh", "return false"),
+
     UNIQUE_A_SEAL_IGNORES_A_LATER_SWITCH(
         Promise.NO_ROW_COUNTS_TWICE,
         "timeline/catalog/InboxRules",
@@ -293,17 +279,32 @@ final class BrokenRulesTest {
   }
 
   @Test
-void itNoticesThatEveryHolderReadsAFileWithAKeyOfItsOwn(@TempDir Path folder) throws IOException, ReflectiveOperationException {
- assertThat(SharedRollupFile.play()).isEqualTo("from the rollup");
- var patch = new Mutant.Patch("store/scan/RollupRead", "(readerOf(file) & share.slots) == 0", "false");
- try (Mutant mutant = Mutant.of(patch, folder)) {
-  assertThat(mutant.loadClass(SharedRollupFile.class.getName()).getMethod("play").invoke(null)).isEqualTo(Promise.NO_ROW_COUNTS_TWICE.name());
- }
-}
+  void wideQuestionsGetRightAnswers() {
+    assertThat(WideQuestions.play()).isEqualTo("right");
+  }
 
-@ParameterizedTest
-@EnumSource
-void theSimulationNotices(Break broken, @TempDir Path folder)
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "NO_ROW_COUNTS_TWICE; store/scan/RollupRead; (readerOf(file) & share.slots) == 0; false",
+        "ONE_COMMIT_GIVES_ONE_ANSWER; cluster/RollupCover; slots() == Slots.ALL; true",
+        "ONE_COMMIT_GIVES_ONE_ANSWER; store/scan/ScanWork; read.layer().ownKey(); false",
+        "ONE_COMMIT_GIVES_ONE_ANSWER; router/scatter/SharedAnswers; answer.newest() < Math.min(own, end); true",
+        "ONE_COMMIT_GIVES_ONE_ANSWER; router/scatter/SharedAnswers; bucket.floor(own - 1) == bucket.floor(end - 1); true"
+      })
+  void wideQuestionsNotice(
+      Promise promise, String type, String original, String replacement, @TempDir Path folder)
+      throws IOException, ReflectiveOperationException {
+    try (Mutant mutant = Mutant.of(new Mutant.Patch(type, original, replacement), folder)) {
+      assertThat(mutant.loadClass(WideQuestions.class.getName()).getMethod("play").invoke(null))
+          .isEqualTo(promise.name());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theSimulationNotices(Break broken, @TempDir Path folder)
       throws IOException, ReflectiveOperationException {
     try (Mutant mutant =
         Mutant.of(new Mutant.Patch(broken.type, broken.original, broken.replacement), folder)) {

@@ -52,11 +52,11 @@ final class Cluster {
   }
 
   Cluster(World world, Shape shape, boolean hastyRollups) {
-this(world, shape, hastyRollups, List.of(400, 1_600, 24_000_000));
-}
+    this(world, shape, hastyRollups, List.of(400, 1_600, 24_000_000));
+  }
 
-/** Workers' outputs have one of {@code outputSizes} cells. */
-Cluster(World world, Shape shape, boolean hastyRollups, List<Integer> outputSizes) {
+  /** Workers' outputs have one of {@code outputSizes} cells. */
+  Cluster(World world, Shape shape, boolean hastyRollups, List<Integer> outputSizes) {
     this.hastyRollups = hastyRollups;
     this.world = world;
     this.shape = shape;

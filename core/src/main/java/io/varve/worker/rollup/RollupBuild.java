@@ -1,6 +1,5 @@
 package io.varve.worker.rollup;
 
-import java.util.function.ToIntFunction;
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
 import io.varve.schema.Slots;
@@ -46,6 +45,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -137,7 +137,8 @@ final class RollupBuild {
   }
 
   CompletableFuture<Outcome.Done> run() {
-    return pool.supply(() -> slotGroups(inputs(rawIn(Slots.ALL), Slots.ALL), each -> Long.bitCount(slotsOf(each))))
+    return pool.supply(() ->
+            slotGroups(inputs(rawIn(Slots.ALL), Slots.ALL), each -> Long.bitCount(slotsOf(each))))
         .thenCompose(groups -> pool.forEachAsync(groups, this::build))
         .thenCompose(_ ->
             WorkerPool.inTurn(wanted().filter(layer -> layer.shape.ownKey()).toList(), this::sweep))
@@ -176,8 +177,7 @@ final class RollupBuild {
   private static List<Long> slotGroups(List<Entry> inputs, ToIntFunction<Entry> slotCount) {
     double spread =
         inputs.stream()
-            .mapToDouble(
-                each -> (double) Run.rowsOf(each) * slotCount.applyAsInt(each))
+            .mapToDouble(each -> (double) Run.rowsOf(each) * slotCount.applyAsInt(each))
             .sum();
     long usual = Math.round(1.4 * spread / (double) Math.max(1, Run.rowsOf(inputs)));
     int size = Integer.highestOneBit(Math.clamp(usual, 1, Slots.COUNT));
@@ -315,11 +315,11 @@ final class RollupBuild {
   }
 
   /** A key with few values has few slots, but they lie far apart, and need no file each. */
-private static int slotsSpanned(Entry file) {
-return Long.bitCount(KeyCells.slotsOf(file.stored().summary().cells()));
-}
+  private static int slotsSpanned(Entry file) {
+    return Long.bitCount(KeyCells.slotsOf(file.stored().summary().cells()));
+  }
 
-private List<Layer> addUp(Pass pass, Shape shape, List<Rolled> sources) {
+  private List<Layer> addUp(Pass pass, Shape shape, List<Rolled> sources) {
     RollupFileWriter writer = writerOf(shape, shape.groupedBy().getFirst());
     sources.forEach(rolled -> open(rolled, pass).forEach(file -> writer.add(file, pass.slots)));
     Packer packer = new Packer(context);
