@@ -10,7 +10,7 @@ This is arithmetic, for one copy of the full month. A giant key's segments are c
 | Queries | Pages that they keep reading |
 | --- | --- |
 | Charts, campaigns and top lists, from rollups | Under 1 GB |
-| `places`: 24 hours' and 6 days' rollups, in five of their eight columns | About 12 GB |
+| `places`: 24 hours' and 6 days' rollups, in the five columns that it reads | About 12 GB |
 | Five sliding starts, three minutes ahead for 10,000 keys | About 6 GB |
 | The current hour, and its next version while it is rewritten | 4 to 14 GB on each copy |
 | `publishers`: four raw columns of 6.4 hours | 41 GB |
@@ -40,7 +40,7 @@ Each fetched 43 to 61 MB a second. The first three changes were not run apart, b
 | Layouts needed whole files, and a full cache keeps almost none whole. | A ragged top list searched every key of an hour. | They are derived from open files. A keyed layout waits until its queries have read a file 16 times over, so the largest keys get the memory. | The ragged top list's median, over the aligned one's: 48 times before, 1.5 after. `publishers` on cached pages: 29 ms to 1.3, on a machine whose other queries also became 8 times quicker. |
 | A key's `places` lacked five pages in each of 30 files, and 100,000 campaigns took turns to miss. | 25% of them still fetched after 75 s. | The third miss in a MiB fetches all of it. Misses fade with the cache's laps, so a cache that churns reads ahead less. | 2.4% fetched. |
 | Fetching ahead began after eight queries, and knew only their slots for a minute. | A log of misses: whole files had none ahead. | A new slot starts a new round. | Ragged `campaigns` that fetched: 11% to 0.4%. |
-| Holes were punched and files deleted under the cache's lock. | In a cluster, 80% of the fetching threads' samples waited for it. | Pages leave outside it. | About 5% of the trial's samples. |
+| Holes were punched and files deleted under the cache's lock. | In a cluster, 80% of the fetching threads' samples waited for it. | Pages leave outside it. | About 5% of the trial's samples still wait. |
 | Rollups were promised half of the disk. | Read in the code: 720 hours of `places` fill that, and 24 are read. | One queue, in which rollups earn their place as other pages do. | Not measured |
 | Both copies of a slot cached the same pages. A leg that waits for storage counts as load, so queries kept changing sides. | Read in the code | While stores fetch, a slot keeps to one copy until that is 64 legs behind. | Up to twice the cache. Not measured: the trial assumes it. |
 
@@ -51,7 +51,7 @@ The last has a price. When a store is lost, its slots' other copies are cold, an
 Three queues became one. Each page has a byte of credit, which a use raises and its segment's turn lowers. A run of pages shares a use's credit, since a miss costs one request however short it is.
 Counting uses by the page would have kept the raw columns of middling keys, each of which spares one rare query, in place of rollups' pages that spare many.
 
-Three wrong guesses, each caught by `SmallCacheTest`:
+`SmallCacheTest` caught three wrong guesses. The first two were mended together.
 
 - A lap that freed little makes trusted pages pay. But probation lasts two laps, so under a scan every other lap freed nothing. Two laps are now judged together.
 - Pages that had left were forgotten turn by turn. A closed file takes no turns, so the second of two scans found all its pages "in use". They are now forgotten as the cache turns over.
