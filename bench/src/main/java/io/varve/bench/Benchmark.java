@@ -8,6 +8,7 @@ import io.varve.bench.load.Retries;
 import io.varve.bench.load.RunClock;
 import io.varve.bench.load.SmallTables;
 import io.varve.bench.load.Span;
+import io.varve.bench.month.RolledUpDays;
 import io.varve.bench.report.DiskWatch;
 import io.varve.bench.report.Latency;
 import io.varve.bench.report.MergeCpu;
@@ -149,6 +150,10 @@ final class Benchmark {
     seen.history = new Report.History(rows, (System.nanoTime() - start) / 1e9);
     out.printf(
         "loaded %d rows of history in %.1f s; %s%n", rows, seen.history.seconds(), disk.now());
+    if (schedule.variant() == Variant.COLD) {
+      RolledUpDays.await(rig.cluster().orElseThrow(), tables.getFirst());
+      out.printf("its days were rolled up after %.1f s%n", (System.nanoTime() - start) / 1e9);
+    }
   }
 
   private List<Checker> drive(List<Load.Plan> plans, SmallTables small) {

@@ -13,10 +13,15 @@ import io.varve.worker.env.Team;
 import io.varve.worker.env.WorkerContext;
 import io.varve.worker.env.WorkerPool;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * Decides when this worker builds a rollup. Everything runs on the loop, and nothing here is needed
  * for safety.
  *
- * <p>It goes round one cycle: find a span that is due, begin its build, carry that out, and wait
- * until the feed shows the result.
+ * <p>Each build is begun, carried out, and awaited until the feed shows its result. One of small
+ * buckets has work for one thread and mostly waits for storage, so several of those run at once.
  */
 public final class RollupScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(RollupScheduler.class);
@@ -35,15 +40,18 @@ public final class RollupScheduler {
   private static final int SWEEPS_PER_QUIET = 4;
   private static final Duration RETRY_FAULTY_AFTER = Duration.ofMinutes(1);
 
+  /** A {@code large} one can use all the threads. */
+  private record Job(long table, Interval span, boolean large) {}
+
   private final WorkerContext context;
   private final Loop loop;
   private final WorkerPool pool;
   private final Duration quiet;
   private Map<Long, TableRollups> tables = Map.of();
   private Timeline timeline = Timeline.EMPTY;
-  private @Nullable RollupBuild running;
-  private long awaitedCommit;
-  private CompletableFuture<Void> shown = new CompletableFuture<>();
+  private final List<Job> underWay = new ArrayList<>();
+  private final Map<Job, RollupBuild> running = new LinkedHashMap<>();
+  private final NavigableMap<Long, CompletableFuture<Void>> awaited = new TreeMap<>();
 
   /** An hour gets its rollup once it has been {@code quiet} so long. */
   public RollupScheduler(WorkerContext context, WorkerPool threads, Duration quiet) {
@@ -54,24 +62,34 @@ public final class RollupScheduler {
   }
 
   public void start() {
-    loop.schedule(quiet.dividedBy(SWEEPS_PER_QUIET), this::sweep);
+    loop.schedule(
+        quiet.dividedBy(SWEEPS_PER_QUIET),
+        () -> {
+          start();
+          sweep();
+        });
   }
 
   public void onTimeline(Timeline next) {
     timeline = next;
-    if (running != null) {
-      running.onTimeline(next);
-    }
-    if (next.commit() >= awaitedCommit) {
-      shown.complete(null);
+    running.values().forEach(build -> build.onTimeline(next));
+    while (!awaited.isEmpty() && awaited.firstKey() <= next.commit()) {
+      awaited.pollFirstEntry().getValue().complete(null);
     }
   }
 
+  private boolean hasRoom() {
+    return underWay.size() < pool.width() && underWay.stream().noneMatch(Job::large);
+  }
+
   private void sweep() {
+    record Due(TableView table, TableRollups spans, Interval span) {}
+    if (!hasRoom()) {
+      return;
+    }
     Team team = Team.of(timeline, context.session().id());
     Map<Long, TableRollups> followed = new HashMap<>();
-    Runnable next = this::start;
-    long newest = Long.MIN_VALUE;
+    List<Due> due = new ArrayList<>();
     for (TableView table : timeline.tables()) {
       if (table.schema().projections().isEmpty() && table.rollups().chosen().isEmpty()) {
         table.rollups().built().stream()
@@ -83,25 +101,31 @@ public final class RollupScheduler {
       TableRollups spans =
           known != null ? known : new TableRollups(table, context.capacity(), quiet);
       followed.put(table.id(), spans);
-      for (Interval span : spans.due(table, loop.nanos())) {
-        if (span.start() > newest && isFree(table, span, team)) {
-          newest = span.start();
-          next = () -> build(table, spans, span);
-        }
-      }
+      spans.due(table, loop.nanos()).forEach(span -> due.add(new Due(table, spans, span)));
     }
     tables = followed;
-    next.run();
+    due.sort(Comparator.comparingLong((Due each) -> each.span.start()).reversed());
+    for (Due each : due) {
+      if (hasRoom() && isFree(each.table, each.span, team)) {
+        build(each.table, each.spans, each.span);
+      }
+    }
   }
 
   /** Whether a span is this worker's, and neither a replace nor another build is at work in it. */
   private boolean isFree(TableView table, Interval span, Team team) {
     return team.isSelf(team.ownerOf(table.id(), span.start() + span.end()))
         && timeline.lockOver(table.name(), span) == null
+        && underWay.stream().noneMatch(job -> job.table == table.id() && job.span.overlaps(span))
         && table.rollups().builds().stream().noneMatch(build -> build.span().overlaps(span));
   }
 
   private void build(TableView table, TableRollups spans, Interval span) {
+    boolean large =
+        table.buckets(span).stream()
+            .anyMatch(bucket -> context.capacity().isLarge(table.schema(), bucket.committed()));
+    Job job = new Job(table.id(), span, large);
+    underWay.add(job);
     int plan = RollupPlan.of(table, span).fingerprint();
     long request = context.random().nextLong();
     var begin = new Command.BeginRollup(request, table.name(), context.session().id(), span, plan);
@@ -109,28 +133,29 @@ public final class RollupScheduler {
     loop.await(
         begun
             .thenComposeAsync(this::onceShown, loop)
-            .thenCompose(_ -> carryOut(table.name(), span, begun.resultNow().commit()))
+            .thenCompose(_ -> carryOut(table.name(), job, begun.resultNow().commit()))
             .thenComposeAsync(this::onceShown, loop),
         _ -> {
           context.metrics().rollupsBuilt().increment();
-          finish(spans, span, Duration.ZERO);
+          finish(spans, job, Duration.ZERO);
         },
         failure -> {
           if (!begun.isCompletedExceptionally()) {
             drop(table, span, begun.resultNow().commit());
           }
-          finish(spans, span, report(table, span, failure));
+          finish(spans, job, report(table, span, failure));
         });
   }
 
   private CompletableFuture<Void> onceShown(Outcome.Done done) {
-    awaitedCommit = done.commit();
-    shown = new CompletableFuture<>();
+    CompletableFuture<Void> shown =
+        awaited.computeIfAbsent(done.commit(), _ -> new CompletableFuture<>());
     onTimeline(timeline);
     return shown;
   }
 
-  private CompletableFuture<Outcome.Done> carryOut(String name, Interval span, long cut) {
+  private CompletableFuture<Outcome.Done> carryOut(String name, Job job, long cut) {
+    Interval span = job.span;
     TableView table = timeline.requireTable(name);
     StoredRollup build = table.rollups().buildIndex().find(span);
     if (build == null
@@ -138,8 +163,9 @@ public final class RollupScheduler {
         || build.plan() != RollupPlan.of(table, span).fingerprint()) {
       throw new VarveException(ErrorCode.CANCELLED, "The rows or the projections have changed");
     }
-    running = new RollupBuild(context, pool, table, build);
-    return running.run();
+    RollupBuild work = new RollupBuild(context, pool, table, build);
+    running.put(job, work);
+    return work.run();
   }
 
   /** Tells how long the span should rest. */
@@ -164,9 +190,10 @@ public final class RollupScheduler {
     var _ = context.settle(new Command.DropRollup(table.name(), span, cut));
   }
 
-  private void finish(TableRollups spans, Interval span, Duration rest) {
-    running = null;
-    spans.ended(span, loop.nanos(), rest);
+  private void finish(TableRollups spans, Job job, Duration rest) {
+    running.remove(job);
+    underWay.remove(job);
+    spans.ended(job.span, loop.nanos(), rest);
     sweep();
   }
 }
