@@ -50,6 +50,8 @@ Cutting at Spark's offsets would need each row's offset, which merges do not kee
 Each old segment is hashed, and probed with only those new rows that have its keys and times, which are ranges of the sorted new segments.
 Restating 10 million of 40 million rows took 11 s on four cores, in one run, and kept 449 appended rows. One worker does this, so a real hour would take minutes.
 
+This code and its `matchOn` have since been removed. Only a [unique table](unique-tables.md) keeps unmatched rows, by the carry that its other replaces use.
+
 ## Faults
 
 Two workers read and wrote 40 million rows on SeaweedFS, beside a producer and a query ten times a second.

@@ -9,6 +9,6 @@ SQL takes the two for equal, and puts them in one group.
 
 **Fix.** Both zeros count as one value. If the key is a `double`, both are looked up.
 
-**Test.** `LakeJobsTest.bothZerosAreOneIdentity`.
+**Test.** `LakeJobsTest.bothZerosAreOneIdentity`, which was removed with `matchOn`. A [unique table's](../unique-tables.md) identity cannot hold a `double`.
 
 **Cost.** One more comparison for each value. No release had the bug.

@@ -6,8 +6,10 @@ import static io.varve.timeline.catalog.World.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.varve.known.KnownBug;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
+import io.varve.timeline.Job;
 import io.varve.timeline.Node;
 import io.varve.timeline.Receipt;
 import io.varve.timeline.command.Command;
@@ -140,8 +142,7 @@ final class InboxRulesTest {
     long outside = world.lock(World.THE_HOUR);
     world.stage(outside, 0, H, ids(0, 5));
     world.refuses(new Command.CommitReplace(outside, 1), Reason.NOT_READY);
-    long lock =
-        world.done(new Command.ClaimJob(world.request(), world.follower.commit(), world.worker));
+    long lock = claim(world.follower.commit());
     world.done(new Command.AdvanceCarry(lock, 0, false, 0));
     world.done(new Command.AdvanceCarry(lock, 1, false, 0));
     push("p", 0, ids(4, 6));
@@ -156,6 +157,66 @@ final class InboxRulesTest {
     world.refuses(sealOfAll(), Reason.CONFLICT);
     world.pass(Duration.ofSeconds(3));
     world.done(sealOfAll());
+  }
+
+  @Test
+  void anUndoKeepsItsCutBetweenAttempts() {
+    long outside = world.lock(World.THE_HOUR);
+    world.stage(outside, 0, H, ids(0, 5));
+    world.refuses(new Command.CommitReplace(outside, 1), Reason.NOT_READY);
+    long lock = claim(world.follower.commit());
+    world.done(new Command.AdvanceCarry(lock, 0, false, 0));
+    world.done(new Command.AdvanceCarry(lock, 1, false, 0));
+    world.submit(new Command.CommitReplace(lock, 0, null, 1));
+    long replaced = world.follower.commit();
+
+    long undo = world.done(new Command.Undo(world.request(), TABLE, replaced, "admin", true));
+    long first = claim(undo);
+    world.done(new Command.AbortReplace(first, "its worker stops", true));
+    world.pass(Duration.ofSeconds(10));
+    assertThat(claim(undo)).isGreaterThan(first);
+    assertThat(world.follower.jobs())
+        .filteredOn(job -> job.id() == undo)
+        .extracting(Job::shownLock)
+        .containsExactly(first);
+  }
+
+  @KnownBug(id = "N1006", failsWith = "the count of rejected records")
+  void aRecordThatIsReadAgainIsRejectedOnce() {
+    world.join("writer", Node.WRITER);
+    world.startStream(1);
+    commitRowsAndABadRecord();
+    world.done(
+        new Command.DiscardAppend(TABLE, world.table().inbox().appends().getFirst().firstOrigin()));
+    commitRowsAndABadRecord();
+
+    assertThat(world.catalog.image().progress(TABLE, World.STREAM).rejected())
+        .as("the count of rejected records")
+        .isEqualTo(1);
+  }
+
+  private void commitRowsAndABadRecord() {
+    FakeWriter writer = new FakeWriter(world, 0);
+    writer.read(H, 10);
+    writer.skip(1);
+    Command.CommitAppend rows = writer.prepare();
+    writer.send(
+        new Command.CommitAppend(
+            rows.task(),
+            rows.seq(),
+            rows.segments(),
+            rows.unused(),
+            rows.advances(),
+            1,
+            null,
+            rows.successors(),
+            rows.flushed(),
+            rows.lastChunk(),
+            0));
+  }
+
+  private long claim(long job) {
+    return world.done(new Command.ClaimJob(world.request(), job, world.worker));
   }
 
   private void define(@Nullable Duration retention, Duration undoFor) {
