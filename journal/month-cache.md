@@ -57,6 +57,22 @@ Counting uses by the page would have kept the raw columns of middling keys, each
 - Pages that had left were forgotten turn by turn. A closed file takes no turns, so the second of two scans found all its pages "in use". They are now forgotten as the cache turns over.
 - Trusting short runs at their first use let a scan of narrow columns flush the cache. Only scans that lack eight files or fewer get that now. It made no difference to the trial's `past-day`, which it was meant for.
 
+## What regions cost
+
+With a cache of a fifth of the pages in use, and queries on a sixteenth of the keys in each page, reading ahead is a loss. The trial's form of `cold` then fetched 31 MB a second in place of 13, with 567 requests in place of 468.
+Trusting the extra pages an eighth as long gave 27 MB and 488. But with that and a quicker fading of misses, 20% of the month's `places` fetched again. The month won.
+
+## Clusters
+
+**A cold start on 16 cores,** with the first three changes and copies kept apart, but pages still leaving under the lock. It had a quarter of the rows, 4 GB disks, 1,500 queries and 75,000 events a second, and 45 s of warm-up.
+In the next 40 s, 14% were refused or failed, and the cores were full. None of 105,546 answers was wrong. Fetching took 31% of a store's time, scans 22% and deriving 20%. Layouts then began after 4 reads, and now after 16.
+
+**`cold` at full size** on 32 idle cores, one run, before copies were kept apart. The timed part had no failure, but a p99 of 635 ms, and 364 among the queries that fetched nothing. In each burst about a fifth of the last day's queries were refused or timed out.
+None of 202,410 answers was wrong. Charts of a month took 42 ms at the median, against 2 in the trial, which suggests that the days had no rollups yet. That was not checked.
+A worker built one rollup at a time, though an hour of 2 million rows has work for one thread and waits for three commits. It now builds several, and `cold` waits for its days' rollups. That makes the benchmark easier, so its figures before and after do not compare.
+
+In the trial, a first burst on an empty cache needs 25,000 requests and 5.5 GB for its first five seconds. A link of 10 Gbit/s takes over 4 s for that, so the goal of 2 s needs a smaller layout of those rows.
+
 ## What lost
 
 **Freeing memory by the page** (the commit "Try freeing only the pages of memory that are not in use"). In the trial's form of `cold`, a burst of old weeks makes a store reload 1.6 GB of pages a second, since every file is busy and memory holds a ninth of the disk.
