@@ -1,5 +1,6 @@
 package io.varve.http;
 
+import java.util.function.BooleanSupplier;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.varve.base.VarveException;
 import java.util.HashMap;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class HttpRoutes {
   private final List<Route> routes = new CopyOnWriteArrayList<>();
   private final Map<String, Supplier<HttpResponse>> refusals = new ConcurrentHashMap<>();
-  private volatile boolean complete;
+  private final CompletableFuture<Boolean> complete = new CompletableFuture<>();
+  private volatile BooleanSupplier refusesAtStart = () -> false;
 
   /** Answers a whole request. */
   public interface Handler extends Function<HttpRequest, CompletableFuture<HttpResponse>> {}
@@ -122,11 +124,21 @@ public final class HttpRoutes {
 
   /** Until this is called, an unknown path gets 503 and not 404: its route may be yet to come. */
   public void markComplete() {
-    complete = true;
+    complete.complete(true);
+  }
+
+  /** Queries get 503 while a condition holds, until {@link #markComplete} ends the result. */
+  public CompletableFuture<?> refuseQueriesAtStart(BooleanSupplier condition) {
+    refusesAtStart = condition;
+    return complete.copy();
+  }
+
+  boolean refusesForNow(Route route) {
+    return !complete() && route.access() == Access.TENANT && refusesAtStart.getAsBoolean();
   }
 
   boolean complete() {
-    return complete;
+    return complete.isDone();
   }
 
   @Nullable Route find(String verb, String[] path) {
