@@ -15,3 +15,6 @@ the full load, nor at a quarter without the fix.
 
 **Cost.** A flow that is slow by nature may have 16 calls waiting beyond its first burst of 48, where it had 48 plus 2 s of answers. A quick flow that turns heavy
 queues more before it is refused, and is then [refused late](K18-timeouts-in-a-flood.md).
+
+**Again, with every store wiped.** The audit later got 380 refusals in the same episode. They came after quorum had returned, when [the streams' backlog](../gradual-backlogs.md) reached the stores all at once.
+`FollowersTest.underManyQueriesABacklogGathersSpeedGradually` and `CoreSharesTest.itYieldsToManyScansEvenWithinItsShare` test the two changes.
