@@ -41,10 +41,6 @@ record Admission(HttpRoutes routes, Tokens tokens, Semaphore bodyBudget) {
     if (route == null) {
       throw unknown(verb, uri.rawPath(), path);
     }
-    if (routes.refusesForNow(route)) {
-      throw new VarveException(
-          ErrorCode.UNAVAILABLE, "This router is still warming up. Try another.");
-    }
     Map<String, String> headers = new HashMap<>();
     head.headers().forEach(h -> headers.put(h.getKey().toLowerCase(Locale.ROOT), h.getValue()));
     refuseOtherSites(verb, headers);

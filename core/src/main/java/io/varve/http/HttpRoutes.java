@@ -1,6 +1,5 @@
 package io.varve.http;
 
-import java.util.function.BooleanSupplier;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.varve.base.VarveException;
 import java.util.HashMap;
@@ -19,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class HttpRoutes {
   private final List<Route> routes = new CopyOnWriteArrayList<>();
   private final Map<String, Supplier<HttpResponse>> refusals = new ConcurrentHashMap<>();
-  private final CompletableFuture<Boolean> complete = new CompletableFuture<>();
-  private volatile BooleanSupplier refusesAtStart = () -> false;
+  private volatile boolean complete;
 
   /** Answers a whole request. */
   public interface Handler extends Function<HttpRequest, CompletableFuture<HttpResponse>> {}
@@ -124,21 +122,11 @@ public final class HttpRoutes {
 
   /** Until this is called, an unknown path gets 503 and not 404: its route may be yet to come. */
   public void markComplete() {
-    complete.complete(true);
-  }
-
-  /** Queries get 503 while a condition holds, until {@link #markComplete} ends the result. */
-  public CompletableFuture<?> refuseQueriesAtStart(BooleanSupplier condition) {
-    refusesAtStart = condition;
-    return complete.copy();
-  }
-
-  boolean refusesForNow(Route route) {
-    return !complete() && route.access() == Access.TENANT && refusesAtStart.getAsBoolean();
+    complete = true;
   }
 
   boolean complete() {
-    return complete.isDone();
+    return complete;
   }
 
   @Nullable Route find(String verb, String[] path) {

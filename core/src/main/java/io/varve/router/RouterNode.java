@@ -1,11 +1,5 @@
 package io.varve.router;
 
-import io.varve.timeline.Timeline;
-import org.jspecify.annotations.Nullable;
-import io.varve.cluster.api.Timeouts;
-import io.varve.cluster.metadata.TimelineFeed;
-import io.varve.timeline.Node;
-import java.util.List;
 import io.varve.base.Pools;
 import io.varve.base.ThreadLoop;
 import io.varve.cluster.link.MetaClient;
@@ -42,32 +36,11 @@ public final class RouterNode implements RoleNode {
             RandomGenerator.getDefault(),
             node.metrics());
     queries.fallBackOn(meta::gone);
-    deferToWarmPeers(node);
     IngestRoutes.register(node, meta, queries::awaitVisible, queries::serving);
     var unread = new UnreadRecords(meta, node.rpc());
     ApiRoutes.install(node, meta, queries, unread);
     ConsoleRoutes.install(node.routes(), meta.feed());
     SqlRoutes.install(node, queries, meta.feed(), meta.metadata(), meta.session(), unread);
-  }
-
-  private void deferToWarmPeers(NodeContext node) {
-    var peers = new WarmPeers(node.config().name(), loop, node.rpc(), this::currentNodes);
-    CompletableFuture<?> warm = node.routes().refuseQueriesAtStart(peers::likely);
-    peers.askUntil(warm::isDone);
-    var _ =
-        warm.thenRun(
-            () -> node.rpcServer().serve(WarmPeers.WARM, CompletableFuture::completedFuture));
-  }
-
-  /** A router's first timeline may be older than its peers' sessions. */
-  private @Nullable List<Node> currentNodes() {
-    TimelineFeed feed = meta.feed();
-    boolean current = loop.nanos() - feed.confirmedAtNanos() < Timeouts.STALE_AFTER.toNanos();
-    Timeline known = feed.current();
-    if (!current && !feed.leaderless()) {
-      return null;
-    }
-    return known == null ? List.of() : known.nodes();
   }
 
   public static RoleNode start(NodeContext node, StoredLog log) {
