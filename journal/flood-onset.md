@@ -2,7 +2,7 @@
 
 **Problem.** [Floods and faults missed their goals](brake-repairs.md) for latency. At ten times the capacity the p99 was worse than 0.3.0's, and a paused leader seemed to stall queries for two seconds.
 
-**The paused leader is explained. `overload` still misses its goal, and no change here has been shown to help it.** No checked answer was wrong.
+**The paused leader is explained, but not mended. `overload` still misses its goal, and no change here has been shown to help it.** No checked answer was wrong.
 
 ## Floods
 
@@ -53,7 +53,9 @@ and held some for 3 s.
 | Rehearse before answering anything | Reasoned. A cluster's only router would be down for 10 s longer. |
 | Forward queries to a warm router | Reasoned. The peer may be at a later commit than this router's first own answer. |
 | 503 whenever another router is warm (`1a166345`) | On 32 idle cores, the p99 of that fault fell from 1,869 ms to 19. **It failed `RollingRestartTest`,** and was undone. |
-| **The same, but never again once it has answered, and peers are sought only in a current timeline** | Built. We infer that the first version answered a query and then went back to 503, which a client takes for a failure. |
+| The same, but never again once it has answered, and peers are sought only in a current timeline | We infer that the first version answered a query and then went back to 503, which a client takes for a failure. This one passed that test twice. It failed a third run, on ten cores with a load of 180, by timeouts and 429s and with no 503. **It was undone too,** until the test has run on quiet cores. Its commit is "Keep a router starting while another is warm". |
+
+So a restarted router still answers while it is cold. A load balancer that waits for `/health` sends it nothing meanwhile.
 
 In that run of `1a166345`, every other fault but a killed router had a p99 of at most 23 ms. Nothing was refused or timed out, and the cold start was late for 10 s, by up to 5.
 
