@@ -63,9 +63,9 @@ public final class Tail {
     return shortOfRoom() || blocks.rowsMerging() > MAX_ROWS_MERGING;
   }
 
-  /** Whether no more rows are being sorted than one merge takes. */
+  /** Whether few rows are being sorted. On a busy store, some merges are always under way. */
   public boolean sorted() {
-    return blocks.rowsMerging() <= TailBlocks.MERGE_ROWS;
+    return blocks.rowsMerging() <= Math.max(TailBlocks.MERGE_ROWS, blocks.rowsSorted() / 2);
   }
 
   /** How many more bytes of rows it can take, beside those on their way to any tail. */

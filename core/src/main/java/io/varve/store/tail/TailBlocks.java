@@ -64,6 +64,10 @@ public final class TailBlocks {
     return rowsOf(merging);
   }
 
+  long rowsSorted() {
+    return rowsOf(idle);
+  }
+
   void add(TailBlock block) {
     if (block.size() > 0) {
       arrived.add(new ResidentBlock(block));
