@@ -142,6 +142,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [An audit that shares nothing with the product](the-audit.md)
 - [Checking every answer of a benchmark](checker.md)
 - [Benchmarks for large clusters, backlogs and cold data](benchmarks-at-scale.md)
+- [The large variants at full size](large-runs.md)
 - [Random SQL is compared with DuckDB](sql-oracle.md)
 - [Workloads that the release fails](hard-workloads.md)
 - [Every workload at full size](at-full-size.md)
