@@ -67,6 +67,18 @@ Trusting the extra pages an eighth as long gave 27 MB and 488. But with that and
 **A cold start on 16 cores,** with the first three changes and copies kept apart, but pages still leaving under the lock. It had a quarter of the rows, 4 GB disks, 1,500 queries and 75,000 events a second, and 45 s of warm-up.
 In the next 40 s, 14% were refused or failed, and the cores were full. None of 105,546 answers was wrong. Fetching took 31% of a store's time, scans 22% and deriving 20%. Layouts then began after 4 reads, and now after 16.
 
+**Three eighths of the month on 32 idle cores misses every goal of latency,** with all the changes to the cache. One run of `--history-rows 405000000 --filled 5 --warmup 60 --duration 60 --surge 40 --calm 5`. None of 333,016 answers was wrong.
+
+| Part | Queries | Refused | Failed or timed out | p50, ms |
+| --- | --- | --- | --- | --- |
+| Warm-up | 88,241 | 2,438 | 21,925 | |
+| Timed | 90,080 | 19,697 | 292 | 74 |
+| A restart | About 60,000 | 2,653 | 44 | 18 |
+| An empty disk | About 60,000 | 6,661 | 2,415 | 17 |
+
+Rows showed 27 s late, and replicas logged 16 times that storage did not answer. Only 23 cores were busy. Stores fetched 441 MB a second, twice what the trial's quarter suggests, and wrote it to the disk that also held the mock's objects, Kafka and the replicas' logs.
+That disk is the likely limit, but it was not measured. `--store-dir` would tell. If so, pages on probation should stay in memory, and reach the disk only once they are used again.
+
 **`cold` at full size** on 32 idle cores, one run, before copies were kept apart. The timed part had no failure, but a p99 of 635 ms, and 364 among the queries that fetched nothing. In each burst about a fifth of the last day's queries were refused or timed out.
 None of 202,410 answers was wrong. Charts of a month took 42 ms at the median, against 2 in the trial, which suggests that the days had no rollups yet. That was not checked.
 A worker built one rollup at a time, though an hour of 2 million rows has work for one thread and waits for three commits. It now builds several, and `cold` waits for its days' rollups. That makes the benchmark easier, so its figures before and after do not compare.
