@@ -107,12 +107,16 @@ Each row is one run on 32 idle cores, at 2,000 queries a second. No answer was w
 | `228d70bb`, before | 33% | | 27.9 | 11,024 |
 | `e7cefd3b`: own keys and shared answers | 6% | | 28.2 | 8,780 |
 | `86691d97`: lists of keys too, and [steadier widths](steady-widths.md) | None | 1.7, 10 | 9.3 | 3,861 |
+| `07f97eb1`: whole files too | None | 1.8, 10 | 9.2 | |
 
-Most of the last step is probably not ours. The table had gone to a width of 32, and now stayed at 4. Queries on all keys get dearer with each store, so widening for their sake had fed itself.
+The last build also held 5,000 queries a second for 30 s, at a p99 of 14 ms. Only 8 of its 16 stores had work, and whole files gained nothing there.
+
+Most of the third row's gain is probably that of widths. The table had gone to a width of 32, and now stayed at 4. Queries on all keys get dearer with each store, so widening for their sake had fed itself.
 Our smaller runs pinned the full width, which a table of real size would have.
 
 ## What is left
 
 - A query on all keys still costs a leg on every store, and about 30 files in each, because the live hour has several runs of a file for each slot.
 - The top publishers send 5,000 groups from each store, and the router merges them on one thread. Each store could send its first few hundred with a bound on the rest.
-- Sixteen new stores spend their first minute compiling, and queries time out meanwhile.
+- The goals were met at a width of 4. A table that needs all 16 stores has not been run at full size since the second row.
+- New stores are still compiling in the first 15 s of load, which have a p99 of 3 to 7 s.
