@@ -55,6 +55,8 @@ An export lacks the unstored columns, so computing again would store nulls, and 
 - Parquet's writer name alone is lost when DuckDB corrects the file.
 - The second design gave every derived value a place of its own in JSON, and marked exports with a column. An independent tester, which was a model, broke it within minutes, before any release.
   A query's result that was uploaded to a replace had no mark, so the filter dropped every row and the hour was emptied (N1000). A CSV header `country` filled the derived column and skipped its cleaning (N1001). A folder named like an unstored column made events of an export (N1002).
-- So each expression now asks whether the row names its own inputs, and a replace refuses a row that could be meant either way. `TransformTest` has each case.
+- The third design guessed from the names that a row has. An event's own field then overrode an expression (N1009), and a cleaned column was cleaned twice (N1010).
+- So only the mark makes a row an export. Names serve only to refuse, in a replace, a row that could be meant either way. `TransformTest` has each case.
+- One case cannot be told by names (N1011): a table with just a `where` on stored columns. An unmarked row that a correction had moved outside the filter is dropped when it is uploaded again, as any such event is.
 
 The same tester found that `JSON_VALUE(... RETURNING BIGINT ARRAY)` and arithmetic on arrays gave null (N1004). The first now works, and the second is refused.

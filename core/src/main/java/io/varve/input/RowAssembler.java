@@ -121,7 +121,8 @@ final class RowAssembler {
     transformer =
         table.transform() == null
             ? null
-            : new RowTransformer(table, fieldNames, builder, this::isNamed, window.replaces());
+            : new RowTransformer(
+                table, fieldNames, paths, builder, this::isNamed, window.replaces());
   }
 
   void setWindow(TimeWindow window) {

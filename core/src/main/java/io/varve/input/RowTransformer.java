@@ -7,8 +7,11 @@ import io.varve.query.function.Functions;
 import io.varve.query.plan.TransformStep;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.expr.Exprs;
+import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
+import io.varve.schema.FieldPaths;
 import io.varve.schema.TableSchema;
+import io.varve.schema.Transform;
 import io.varve.segment.column.RowBatchBuilder;
 import io.varve.values.BadValue;
 import java.util.ArrayList;
@@ -36,9 +39,18 @@ final class RowTransformer {
   private final boolean replacing;
   private final int mark;
 
+  /** The unstored columns that read a field with a derived column's name. */
+  private final BitSet namesakes = new BitSet();
+
+  /** The stored columns of those names. */
+  private final BitSet hidden = new BitSet();
+
+  private final BitSet otherUnstored = new BitSet();
+
   RowTransformer(
       TableSchema table,
       List<String> names,
+      FieldPaths paths,
       RowBatchBuilder row,
       IntPredicate isNamed,
       boolean replacing) {
@@ -47,6 +59,16 @@ final class RowTransformer {
     this.isNamed = isNamed;
     this.replacing = replacing;
     mark = table.columns().size();
+    List<Column> input = Transform.asInput(table).columns();
+    for (int column = 1; column < mark; column++) {
+      FieldPaths field = paths.member(names.get(column));
+      if (field != null && field.column() > mark && Transform.isNamesake(input.get(column))) {
+        namesakes.set(field.column());
+        hidden.set(column);
+      }
+    }
+    otherUnstored.set(mark + 1, names.size());
+    otherUnstored.andNot(namesakes);
     for (TransformStep step : SqlPlanner.planTransform(table)) {
       BitSet inputs = Exprs.columnsOf(step.expr());
       BitSet unstored = (BitSet) inputs.clone();
@@ -74,7 +96,7 @@ final class RowTransformer {
   }
 
   boolean isExported() {
-    return isNamed.test(mark);
+    return isNamed.test(mark) && (!row.isPut(mark) || row.valuePut(mark) != 0);
   }
 
   private boolean namesAny(BitSet columns) {
@@ -87,9 +109,7 @@ final class RowTransformer {
   }
 
   private boolean bringsValue(Step step) {
-    return step.column >= 0
-        && isNamed.test(step.column)
-        && (step.unstored.isEmpty() ? isExported() || replacing : !namesAny(step.unstored));
+    return step.column >= 0 && isNamed.test(step.column) && !namesAny(step.unstored);
   }
 
   private boolean passes(Step where) {
@@ -98,24 +118,45 @@ final class RowTransformer {
         || (where.evaluator.evaluate(row) && where.evaluator.value() != 0)) {
       return true;
     }
-    if (!replacing || !unfed) {
-      return false;
+    if (unfed && !where.unstored.isEmpty() && replacing && !isNamed.test(mark)) {
+      throw unclear();
     }
-    boolean restated = steps.stream().anyMatch(this::bringsValue);
-    if (!restated && !where.unstored.isEmpty()) {
+    return false;
+  }
+
+  /** Computing a row of the table again would change or drop it. */
+  private void requireClearOrigin() {
+    boolean onlyNamesakes = namesAny(namesakes) && !namesAny(otherUnstored);
+    if (replacing
+        && !isNamed.test(mark)
+        && (onlyNamesakes || steps.stream().anyMatch(this::bringsValue))) {
+      throw unclear();
+    }
+    if (isNamed.test(mark) && !isExported() && namesAny(hidden)) {
       throw new BadValue(
-          "the table's 'where' would drop it for lack of %s. Give that as null if this is a new event, or add the field %s if the row comes from the table"
-              .formatted(BadValue.quote(names.get(where.unstored.nextSetBit(0))), names.get(mark)));
+          "beside a column "
+              + names.get(mark)
+              + ", a derived column's name cannot mean a field: give the mark in a folder's name");
     }
-    return restated;
+    if (onlyNamesakes && isExported()) {
+      throw new BadValue(
+          "in exported JSON, a derived column with the name of a field lies under __derived: move it there, or use CSV");
+    }
+  }
+
+  private BadValue unclear() {
+    return new BadValue(
+        "it may come from the table, whose 'expr' and 'where' must not apply twice. Give it %s, as a field or in a folder's name: true if so, and false for a new event"
+            .formatted(names.get(mark)));
   }
 
   /** Fills the row's derived cells, and says whether it is kept. It may throw {@link BadValue}. */
   boolean apply() {
+    requireClearOrigin();
     for (Step step : steps) {
       try {
         if (step.column != TransformStep.WHERE) {
-          if (!bringsValue(step)) {
+          if (!isExported() || !bringsValue(step)) {
             derive(step.column, step.evaluator);
           }
         } else if (!passes(step)) {

@@ -11,6 +11,7 @@ import io.varve.input.Partitions;
 import io.varve.input.RecordReader;
 import io.varve.input.RowFile;
 import io.varve.input.TimeWindow;
+import io.varve.known.KnownBug;
 import io.varve.query.sql.bind.TransformBinder;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
@@ -149,15 +150,38 @@ final class TransformTest {
   }
 
   @Test
-  void aQuerysRowsReplaceTheirOwnUnchangedOrAreRefused() {
+  void aReplaceRefusesRowsThatMayComeFromTheTableUntilTheyAreMarked() {
     TableSchema table = table(SPEND, "micros > 0");
-    assertThat(replacing(table, InputFormat.CSV, "ts,country,spend\n5,DE,2.5"))
-        .isEqualTo("5 null null DE 2.50");
-    assertThat(replacing(table, InputFormat.NDJSON, "{\"ts\":5,\"country\":\"DE\",\"spend\":2.5}"))
-        .isEqualTo("5 null null DE 2.50");
-    assertThat(replacing(table, InputFormat.CSV, "ts,country,micros\n5,DE,")).isEmpty();
-    assertThatThrownBy(() -> replacing(table, InputFormat.CSV, "ts,country\n5,DE"))
-        .hasMessageContaining("for lack of 'micros'");
+    for (String csv : List.of("ts,country,spend\n5,de,2.5", "ts,country\n5,de", "ts\n5")) {
+      assertThatThrownBy(() -> replacing(table, InputFormat.CSV, csv))
+          .hasMessageContaining("may come from the table");
+    }
+    assertThatThrownBy(() ->
+            replacing(
+                table, InputFormat.NDJSON, "{\"ts\":5,\"country\":\"de\",\"__varve_export\":true}"))
+        .hasMessageContaining("__derived");
+    assertThat(replacing(table, InputFormat.CSV, "ts,country,spend,__varve_export\n5,de,2.5,true"))
+        .isEqualTo("5 null null de 2.50");
+    assertThat(replacing(table, InputFormat.CSV, "ts,country,micros\n5,de,")).isEmpty();
+    assertThat(
+            replacing(table, InputFormat.NDJSON, "{\"ts\":5,\"spend\":1,\"__varve_export\":false}"))
+        .isEmpty();
+  }
+
+  @KnownBug(id = "N1011", failsWith = "the corrected row")
+  void aCorrectedRowSurvivesAnUnmarkedUpload() {
+    TableSchema table = TABLE.transformedBy(Transform.of(List.of(), List.of(), "spend > 0"));
+    assertThat(replacing(table, InputFormat.CSV, "ts,country,spend\n5,DE,-5"))
+        .as("the corrected row")
+        .isNotEmpty();
+  }
+
+  @Test
+  void anEventsOwnFieldNeverOverridesAnExpression() {
+    RecordReader reader = new RecordReader(table("COALESCE(micros, 0)", null));
+    assertThat(reader.add("{\"ts\":5,\"country\":\"de\",\"spend\":999}".getBytes(UTF_8), null))
+        .isNull();
+    assertThat(spelled(reader.finish())).isEqualTo("5 null null DE 0.00");
   }
 
   private static String readIn(String folder, Path file) {
