@@ -14,8 +14,8 @@ final class GroupCounts {
   /** Rows of about 100 bytes wait up to 6 s for a merge, in two thirds of the tail. */
   private static final double TAIL_BYTES_FOR_A_ROW_A_SECOND = 1_000;
 
-  /** Groups that are this share of the mean store's load can be dealt out evenly enough. */
-  private static final double EVEN_ENOUGH = 0.75;
+  /** A group within this many times the mean store's load is not worth a change of width. */
+  private static final double EVEN_ENOUGH = 1.4;
 
   /**
    * A table is spread by its size until it is on every store, so that all can share a long scan.

@@ -181,7 +181,7 @@ final class Planner {
     for (Part part : parts) {
       boolean light = weightOf(part) < lighterThan - LEAST_STEP * mean;
       String taker = light && part.holders.contains(giver) ? idlestTaker(part, giver, 0) : null;
-      if (taker != null) {
+      if (taker != null && !wouldHoard(part, giver, taker)) {
         double spare = loadOf(giver) - loadOf(taker) - weightOf(part);
         double gain = Math.min(weightOf(part), spare);
         if (spare > LEAST_STEP * mean && gain > bestGain) {
@@ -191,6 +191,15 @@ final class Planner {
       }
     }
     return best;
+  }
+
+  /** Slots that no table's group lies at weigh next to nothing, but only until a table widens. */
+  private boolean wouldHoard(Part part, String giver, String taker) {
+    return weightOf(part) < LEAST_STEP * mean / 2 && partsOf(taker) + 1 >= partsOf(giver);
+  }
+
+  private long partsOf(String store) {
+    return parts.stream().filter(part -> part.holders.contains(store)).count();
   }
 
   /** For a store that stays well above the mean, although none of its parts fits elsewhere. */

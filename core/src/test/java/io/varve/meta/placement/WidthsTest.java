@@ -68,17 +68,17 @@ final class WidthsTest implements Rpc {
 
     Arrays.fill(rowsASecond, 12_000);
     loop.run(8_000);
-    assertThat(groups()).isEqualTo(16);
+    assertThat(groups()).isEqualTo(8);
     loop.run(600_000);
-    assertThat(groups()).isEqualTo(16);
+    assertThat(groups()).isEqualTo(8);
     assertThat(catalog.timeline().placement())
-        .as("each store has two whole groups")
+        .as("each store has one whole group")
         .allMatch(
             store -> Long.bitCount(shareOf(store.followed()).slotsInAll(Shards.ALL_STRIPES)) == 8);
 
     Arrays.fill(rowsASecond, 0);
     loop.run(100_000);
-    assertThat(groups()).isEqualTo(16);
+    assertThat(groups()).isEqualTo(8);
     loop.run(60_000);
     assertThat(groups()).isEqualTo(4);
   }
@@ -103,7 +103,7 @@ final class WidthsTest implements Rpc {
     Arrays.fill(rowsASecond, 0);
     loop.run(600_000);
 
-    assertThat(catalog.timeline().requireTable("t").width().stored()).isEqualTo(16);
+    assertThat(catalog.timeline().requireTable("t").width().stored()).isEqualTo(8);
   }
 
   @Test
@@ -165,6 +165,18 @@ final class WidthsTest implements Rpc {
   }
 
   @Test
+  void eveningOutGroupsPilesTheOtherSlotsOnNoStore() {
+    start(20);
+    Arrays.fill(rowsASecond, 40_000);
+    rowsASecond[7] = 200_000;
+    loop.run(100_000);
+
+    assertThat(groups()).isLessThan(Slots.COUNT);
+    assertThat(catalog.timeline().placement())
+        .allMatch(store -> store.wanted().size() <= 12 * Shards.STRIPES);
+  }
+
+  @Test
   void theWidthStaysUntilStoresArePrepared() {
     start(16);
     storesPrepare = false;
@@ -174,7 +186,7 @@ final class WidthsTest implements Rpc {
 
     storesPrepare = true;
     loop.run(2_000);
-    assertThat(groups()).isEqualTo(16);
+    assertThat(groups()).isEqualTo(8);
   }
 
   @Test
