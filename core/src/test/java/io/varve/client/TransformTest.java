@@ -168,6 +168,7 @@ final class TransformTest {
         .isEmpty();
   }
 
+  @Test
   @KnownBug(id = "N1011", failsWith = "the corrected row")
   void aCorrectedRowSurvivesAnUnmarkedUpload() {
     TableSchema table = TABLE.transformedBy(Transform.of(List.of(), List.of(), "spend > 0"));

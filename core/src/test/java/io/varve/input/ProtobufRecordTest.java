@@ -291,6 +291,7 @@ class ProtobufRecordTest {
     assertThat(read(writer, ByteString.EMPTY)).asString().contains("the time is missing");
   }
 
+  @Test
   @KnownBug(id = "N671", failsWith = "the complaint about the absent number")
   void aRequiredColumnRejectsAProto3NumberThatWasNeverSet() throws Exception {
     assertThat(complaintWithoutSpend("")).as("the complaint about the absent number").isNotNull();

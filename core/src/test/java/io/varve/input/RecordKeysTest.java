@@ -36,6 +36,7 @@ final class RecordKeysTest {
         .contains("has 'UserID' but no");
   }
 
+  @Test
   @KnownBug(id = "N963", failsWith = "the complaint about the slip")
   void aKeyWithAWrongLetterIsRejected() {
     assertThat(complaint("\"prize\": 1")).as("the complaint about the slip").isNotNull();

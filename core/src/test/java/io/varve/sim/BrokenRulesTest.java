@@ -303,9 +303,12 @@ final class BrokenRulesTest {
   }
 
   @ParameterizedTest
-  @EnumSource
-  void theSimulationNotices(Break broken, @TempDir Path folder)
-      throws IOException, ReflectiveOperationException {
+  @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = BrokenWorkerRulesTest.BREAKS)
+  void theSimulationNotices(Break broken, @TempDir Path folder) throws IOException, ReflectiveOperationException {
+requireNoticed(broken, folder);
+}
+
+static void requireNoticed(Break broken, Path folder) throws IOException, ReflectiveOperationException {
     try (Mutant mutant =
         Mutant.of(new Mutant.Patch(broken.type, broken.original, broken.replacement), folder)) {
       String violation =

@@ -58,29 +58,11 @@ final class LakeUser {
                     .collect(Collectors.joining("\n")))
             .limit(world.between(1, 8))
             .toList();
-    load(source, reading(cluster, "load" + source, files, Interval.NONE, 0));
-  }
-
-  private void load(int source, JobSpec spec) {
     submit(
         cluster,
         cluster.ledger.intendLoad(source),
-        spec,
-        outcome -> repeatIfItFails(outcome.expect(Outcome.Done.class).commit(), source, spec));
-  }
-
-  /** Faults can use up a job's ten attempts. {@link Simulation} allows no other failure. */
-  private void repeatIfItFails(long id, int source, JobSpec spec) {
-    Job job =
-        cluster.meta.timeline().jobs().stream()
-            .filter(each -> each.id() == id)
-            .findAny()
-            .orElse(null);
-    if (job != null && !job.finished()) {
-      world.after(500 * World.MILLI, () -> repeatIfItFails(id, source, spec));
-    } else if (job != null && job.state() == Job.State.FAILED) {
-      load(source, spec);
-    }
+        reading(cluster, "load" + source, files, Interval.NONE, 0),
+        _ -> {});
   }
 
   /** Writes the files, and gives the job that reads them. */

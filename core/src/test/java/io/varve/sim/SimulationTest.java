@@ -124,6 +124,12 @@ final class SimulationTest {
     new Simulation(new World(seed)).run();
   }
 
+@Test
+  @KnownBug(id = "N1030", failsWith = "too many queries waiting", needs = KnownBug.Needs.LUCK)
+void noQueryIsRefusedJustAfterTheOnlyStoreReturns() {
+new Simulation(new World(-1688849933463008L)).run();
+}
+
   @Test
   void aSeedReplaysExactly() {
     for (long seed = 0; seed < 20; seed++) {

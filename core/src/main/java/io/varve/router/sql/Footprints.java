@@ -1,4 +1,5 @@
 package io.varve.router.sql;
+import io.varve.query.sql.expr.Stages;
 
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
@@ -49,7 +50,7 @@ final class Footprints {
     Select stage = plan.query().stages().getFirst();
     return plan.query().source().equals(new Source.Table(plan.target()))
         && !plan.readsTargetElsewhere()
-        && !stage.grouped()
+        && !stage.grouped() && !Stages.repeatsRows(stage)
         && stage.offset() == 0
         && stage.limit() == Select.NO_LIMIT;
   }

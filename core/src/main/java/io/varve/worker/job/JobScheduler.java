@@ -176,14 +176,14 @@ public final class JobScheduler {
     context.loop().await(attempt.run(team().others()), _ -> ended.run(), _ -> ended.run());
   }
 
-  /** The pause keeps a brief outage from using up all of a job's attempts. */
+  /** The pause grows, so that an outage of half a minute cannot use up a job's attempts. */
   private void letGo(Job job) {
     context
         .loop()
         .schedule(
-            RECLAIM_AFTER,
-            () -> {
-              takenJobs.remove(job.id());
+RECLAIM_AFTER.multipliedBy(Math.max(1, job.attempts() - 1)),
+() -> {
+takenJobs.remove(job.id());
               claimWhatIsFree();
             });
   }

@@ -143,6 +143,7 @@ final class ErasureRulesTest {
     assertThat(world.catalog.image().erasuresDue()).hasSize(1);
   }
 
+  @Test
   @KnownBug(id = "N231", failsWith = "the erasure beside a job that cannot start")
   void anErasureDoesNotWaitForAJobThatALockHoldsUp() {
     world.push(H, List.of(ID, 1L));

@@ -181,6 +181,7 @@ final class InboxRulesTest {
         .containsExactly(first);
   }
 
+  @Test
   @KnownBug(id = "N1006", failsWith = "the count of rejected records")
   void aRecordThatIsReadAgainIsRejectedOnce() {
     world.join("writer", Node.WRITER);
