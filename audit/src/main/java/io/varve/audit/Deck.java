@@ -295,7 +295,7 @@ final class Deck {
   private void regroup() {
     for (JsonNode stream : cluster.router().get("/v1/streams").json().path("streams")) {
       String table = stream.path("table").asString();
-      String path = "/v1/tables/" + table + Appends.STREAM;
+      String path = "/v1/tables/" + table + "/streams/" + stream.path("name").asString();
       JsonNode status = cluster.router().get(path).json();
       int tasks = status.path("tasks").asInt();
       saboteur.note("fewer tasks for", table);

@@ -304,11 +304,13 @@ final class BrokenRulesTest {
 
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = BrokenWorkerRulesTest.BREAKS)
-  void theSimulationNotices(Break broken, @TempDir Path folder) throws IOException, ReflectiveOperationException {
-requireNoticed(broken, folder);
-}
+  void theSimulationNotices(Break broken, @TempDir Path folder)
+      throws IOException, ReflectiveOperationException {
+    requireNoticed(broken, folder);
+  }
 
-static void requireNoticed(Break broken, Path folder) throws IOException, ReflectiveOperationException {
+  static void requireNoticed(Break broken, Path folder)
+      throws IOException, ReflectiveOperationException {
     try (Mutant mutant =
         Mutant.of(new Mutant.Patch(broken.type, broken.original, broken.replacement), folder)) {
       String violation =

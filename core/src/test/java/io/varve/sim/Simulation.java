@@ -120,7 +120,10 @@ final class Simulation {
       // A unique table's undo is a job, and one ahead of it may change the same hours.
       boolean overtaken =
           job.spec().kind() == JobSpec.Kind.UNDO
-              && String.valueOf(job.error()).matches("Commit [0-9]+ (has changed those hours|of table t cannot be undone).*|" + Job.ERASED_ERROR);
+              && String.valueOf(job.error())
+                  .matches(
+                      "Commit [0-9]+ (has changed those hours|of table t cannot be undone).*|"
+                          + Job.ERASED_ERROR);
       if (job.state() == Job.State.FAILED && job.attempts() < 10 && !revoked && !overtaken) {
         world.broken(Promise.APPENDS_AND_REPLACES_COEXIST, "job failed: " + job);
       }

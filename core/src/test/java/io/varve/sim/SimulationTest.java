@@ -124,11 +124,11 @@ final class SimulationTest {
     new Simulation(new World(seed)).run();
   }
 
-@Test
+  @Test
   @KnownBug(id = "N1030", failsWith = "too many queries waiting", needs = KnownBug.Needs.LUCK)
-void noQueryIsRefusedJustAfterTheOnlyStoreReturns() {
-new Simulation(new World(-1688849933463008L)).run();
-}
+  void noQueryIsRefusedJustAfterTheOnlyStoreReturns() {
+    new Simulation(new World(-1688849933463008L)).run();
+  }
 
   @Test
   void aSeedReplaysExactly() {

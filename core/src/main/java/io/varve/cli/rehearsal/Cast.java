@@ -12,6 +12,7 @@ import io.varve.http.Tokens;
 import io.varve.timeline.StreamSpec;
 import io.varve.transport.ClusterKey;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -37,6 +38,7 @@ final class Cast implements AutoCloseable {
 
   private static final Duration POLL = Duration.ofMillis(10);
   private static final Duration FETCH_TIME = Duration.ofMillis(40);
+  private static final int PAIR_TRIES = 200;
   private static final int PORT_TRIES = 20;
 
   /** Long leases, since the JVM is busy and cold, and a quick pace, since time is short. */
@@ -94,12 +96,26 @@ final class Cast implements AutoCloseable {
     return new Caller(Objects.requireNonNull(ports.get(role)), token);
   }
 
-  /** A node needs two ports in a row, and the system offers only one. */
+  /**
+   * A node needs two ports in a row. The system offers one, and connections often hold the next.
+   */
+  private static int freePair() throws IOException {
+    for (int tries = 1; ; tries++) {
+      try (var first = new ServerSocket(0, 1, HOST);
+          var _ = new ServerSocket(first.getLocalPort() + 1, 1, HOST)) {
+        return first.getLocalPort();
+      } catch (BindException taken) {
+        if (tries == PAIR_TRIES) {
+          throw taken;
+        }
+      }
+    }
+  }
+
+  /** Another process may take a port between its test and its use. */
   private void startNode(Role role) throws IOException {
     for (int tries = 1; ; tries++) {
-      try (var free = new ServerSocket(0, 1, HOST)) {
-        ports.put(role, free.getLocalPort());
-      }
+      ports.put(role, freePair());
       try {
         nodes.push(NodeServer.start(configOf(role), secrets, startRole));
         return;

@@ -1,8 +1,8 @@
 package io.varve.router.sql;
-import io.varve.query.sql.expr.Stages;
 
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
+import io.varve.query.sql.expr.Stages;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.relation.ReplacePlan;
 import io.varve.query.sql.relation.Source;
@@ -50,7 +50,8 @@ final class Footprints {
     Select stage = plan.query().stages().getFirst();
     return plan.query().source().equals(new Source.Table(plan.target()))
         && !plan.readsTargetElsewhere()
-        && !stage.grouped() && !Stages.repeatsRows(stage)
+        && !stage.grouped()
+        && !Stages.repeatsRows(stage)
         && stage.offset() == 0
         && stage.limit() == Select.NO_LIMIT;
   }

@@ -181,9 +181,9 @@ public final class JobScheduler {
     context
         .loop()
         .schedule(
-RECLAIM_AFTER.multipliedBy(Math.max(1, job.attempts() - 1)),
-() -> {
-takenJobs.remove(job.id());
+            RECLAIM_AFTER.multipliedBy(Math.max(1, job.attempts() - 1)),
+            () -> {
+              takenJobs.remove(job.id());
               claimWhatIsFree();
             });
   }

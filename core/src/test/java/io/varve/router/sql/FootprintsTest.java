@@ -13,10 +13,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A statement with a footprint is trusted to add no row, so a unique table does not check it. */
 final class FootprintsTest {
   @ParameterizedTest
-  @CsvSource(delimiter = '|', value = {"t | true", "t CROSS JOIN UNNEST(ARRAY[amount, wide]) u(e) | false"})
+  @CsvSource(
+      delimiter = '|',
+      value = {"t | true", "t CROSS JOIN UNNEST(ARRAY[amount, wide]) u(e) | false"})
   void aReplaceThatRepeatsRowsHasNone(String from, boolean hasOne) {
-    var query = new SqlQuery("REPLACE INTO t OVERWRITE ALL SELECT t.* FROM " + from, List.of(), SqlQuery.DEFAULT_ZONE, 0);
-    var plan = SqlPlanner.planReplace(query, _ -> SampleRows.schema(List.of("key")), QueryMemory.UNCOUNTED);
+    var query =
+        new SqlQuery(
+            "REPLACE INTO t OVERWRITE ALL SELECT t.* FROM " + from,
+            List.of(),
+            SqlQuery.DEFAULT_ZONE,
+            0);
+    var plan =
+        SqlPlanner.planReplace(
+            query, _ -> SampleRows.schema(List.of("key")), QueryMemory.UNCOUNTED);
     assertThat(Footprints.of(plan) != null).isEqualTo(hasOne);
   }
 }

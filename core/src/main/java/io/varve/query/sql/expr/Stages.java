@@ -1,6 +1,6 @@
 package io.varve.query.sql.expr;
-import io.varve.query.exec.kernel.Repeater;
 
+import io.varve.query.exec.kernel.Repeater;
 import io.varve.query.plan.Aggregate;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Select;
@@ -99,10 +99,13 @@ public final class Stages {
         Select.NO_LIMIT);
   }
 
-/** Whether it may give several rows for one, as UNNEST does. */
-public static boolean repeatsRows(Select stage) {
-return stage.filter() != null && Exprs.contains(stage.filter(), part -> part instanceof Expr.Call call && call.name().equals(Repeater.POSITION));
-}
+  /** Whether it may give several rows for one, as UNNEST does. */
+  public static boolean repeatsRows(Select stage) {
+    return stage.filter() != null
+        && Exprs.contains(
+            stage.filter(),
+            part -> part instanceof Expr.Call call && call.name().equals(Repeater.POSITION));
+  }
 
   /** The input's columns that a stage reads. */
   public static BitSet columnsRead(Select stage) {
