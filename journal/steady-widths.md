@@ -9,6 +9,21 @@ The [first rules for widths](table-widths.md) had been tried only on thin histor
 - **The load of history filled the disk.** With 720 hours of 250,000 rows, 32 stores held 40 GiB after the load and `fleet`'s 45 held 34 GiB, for under 9 GB of segments.
   A third to two thirds of the warm-up's queries were refused or failed, and both runs were stopped. That was at `228d70bb`, on 32 idle cores.
 
+## Results
+
+Each row is one run on 32 idle cores, with `--warmup 60 --duration 40`. Thin history has 20,000 rows an hour. No answer was wrong. Two stores took 7.8 cores at `228d70bb`, with `--warmup 40 --duration 45`.
+
+| Run | Commit, history | p99 | Cores | Rows show, p99 | Copies on disk | Timed part | Refused or timed out in the warm-up |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `sharded` | `e7cefd3b`, thin | 6.9 ms | 8.7 | 390 ms | 3.8 | Counts | None refused |
+| On 32 stores | `e7cefd3b`, thin | 8.1 ms | 10.1 | 390 ms | 4.7 | Counts | 2,857 |
+| On 32 stores | `86691d97`, full | 6.7 ms | 9.0 | 370 ms | 2.5 | Counts | None refused |
+| `fleet` | `e7cefd3b`, thin | 27 ms | 11.9 | 2,720 ms | 2.6 | 1,096 partial | 403 refused |
+| `fleet` | `cb7c1c9f`, full | 51 ms | 15.5 | 1,000 ms | 2.6 | Counts | **24,174 of 89,718,** all in the first 35 s |
+
+In the last two full runs, 16 of the 32 stores had work, and all 300 of `fleet`'s processes. Segments took 45 bytes a row on 32 stores, since thin hours cost more when divided.
+300 processes with one table were not run.
+
 ## Causes
 
 We read these from the leader's log and the code. They were fixed within an hour of each other, and not timed apart.
@@ -18,7 +33,7 @@ We read these from the leader's log and the code. They were fixed within an hour
 | Standby replicas' rows, with their 6 s of backlog, counted as the table's load. So a change more than doubled the rate that had caused it. | Only serving replicas count. |
 | Scans were capped by the whole process's CPU time, of which a cold store spends most on compiling and loading. | The cap is the time of the threads that scan. |
 | The limit for scans was 0.4 cores on any machine, averaged over 8 s. One total over all history widened a table, which narrowed again two minutes later. | It is 35% of the store's cores, over 10 s. |
-| A key above the limit took its table to 64 groups, even on six stores. | Groups under three quarters of the mean store's share are not divided. |
+| A key above the limit took its table to 64 groups, even on six stores. | Groups within 1.4 times the mean store's load are not divided. It was [0.75 at first](lanes-on-machines.md#a-change-of-width-that-never-ended). |
 | The busy stores had to take their smaller share in again, beside the old one, before the switch could relieve them. | A replica gives up slots in place. That also serves moves of shards. |
 | Anchors were hashed, so tables collided, and a move had to follow. | The leader picks the anchor with the emptiest stores. |
 | Old hours kept the groups that the table's size called for, so a widened table had 4.8 copies. | They follow a width that has lasted two minutes, and are never joined again. A daily peak costs one rewrite. |

@@ -19,3 +19,5 @@ A store is stalled only while a request to storage has failed or is taking long.
 
 **Still open.** `sharded` was not run again. Its 16 s were counted from Kafka, so they may have been a stream that waited for [cold stores](K16-ready-before-warm.md), which the promise allows.
 A starved leader still makes answers stale. For slow storage see [N246](N246-slow-storage-gives-late-answers.md).
+
+**Since then** `sharded` has [shown rows within 390 ms](../steady-widths.md#results) at p99, once on 16 stores and twice on 32. Only the starved leader remains.

@@ -15,3 +15,5 @@ Since then, [thin merges go at the stores' pace](../merge-pace.md), which took t
 The test keeps its tables on all six stores.
 
 **Test.** `CollapseTest.theyAlsoShowInTimeWhenMergesAloneAreTooMuchForStores`, which is expected to fail.
+
+**Since then** `fleet` has [carried the full load](../steady-widths.md#results) on 300 processes, after a bad first 35 s. One table on as many was not run, and the test still fails, with lags of 5 to 7 s.

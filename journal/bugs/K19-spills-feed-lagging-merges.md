@@ -13,3 +13,5 @@ and the collapse was never reproduced, so the change went.
 oldest, so a thin stream's merges reset nothing. `TailSpillerTest` has the three cases. The run on 32 machines was not repeated, so this stays open.
 
 **Test.** `FullLoadTest`, marked.
+
+**Since then** 32 machines have [read 480 partitions in 8 tasks](../lanes-on-machines.md), four times without a collapse. Storage stalled in one run, which cost freshness and no query. The marked test was not run.
