@@ -1,6 +1,6 @@
 # Three million events and 15,000 queries a second
 
-The machines and the runs that count are in [docs/scale.md](../docs/scale.md). The target was missed. This is what stood in the way, in the order in which we met it.
+The machines are those of [docs/scale.md](../docs/scale.md), which now has [later runs](lanes-on-machines.md). The target was missed. This is what stood in the way, in the order in which we met it.
 
 ## Runs at the target
 
@@ -50,3 +50,15 @@ The next run had two, and collapsed for the other reason.
 - That polls would be the cost at 480 tasks. They were 4 to 5% of a store.
 - That the stores' CPU was the limit. They averaged 4.5 of 8 cores, and tunnels took another 1.2.
 - That the rig's object store was big enough, twice.
+
+## The figures that the manual gave
+
+Each row is one run on a new cluster, with eight volume servers and stores of 14 GiB.
+
+| Machines | Commit | Events a second, tasks | Queries a second | p99 | Refused, timed out |
+| --- | --- | --- | --- | --- | --- |
+| 8 | `2a567fa1` | 750,000, 120 | 10,000, the top step | 45 ms | None |
+| 16 | `d6ff5ae0` | 1,500,000, 240 | 15,000; 20,000 | 27 ms; 237 ms | None |
+| 32 | `d5ed1e24` | 3,000,000, 480 | 15,000 | 1.3 s | 0.1%, none |
+| 32 | `30e7c30e` | The same | The same | | 9%, 0.6% |
+| 32 | `52df8a4e` | The same | The same | | 13%, 14% |
