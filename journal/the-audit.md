@@ -185,3 +185,12 @@ stays. The cold start failed and marked nothing, at a p99 of 112 ms. The only fa
 It is one run, and no other seed was tried.
 
 A wide run of the same commit played all 16 episodes, and the cluster was healthy within 15 s of each. I stopped it three minutes after its final blackout, before it had checked anything, so **it has no verdict.**
+
+### With a unique table and gradual backlogs
+
+At `a11e1db2`, `audit/run --seed 1` **failed** on an idle machine. Nothing was lost, doubled or mixed in 578,685 answers. But 5,690 queries got 429, nearly all within six seconds late in the quorum-loss episode, where an earlier run had 380.
+Another 129 were refused half a minute later. The run ended early, because the `regroup` episode assumed that every stream has the same name.
+
+Two stores had each skipped a warm-up, one of them in that episode, apparently since connections held the second port of all 20 pairs that they tried. I took that for the cause, and made them test both ports.
+**That guess was wrong, or not enough:** at `48608918` every warm-up finished, and the episode still had 4,189 refusals. A build ran beside that second run.
+So [gradual backlogs](gradual-backlogs.md) have not cured K14. Whether they, the new cache or the unique table's extra load made it worse is not known.
