@@ -28,6 +28,7 @@ Thin history had hidden that. With 20,000 rows an hour, stores' disks peaked at 
 | `e7cefd3b` | 24, none | 5,147 and 0 of 80,541 | 28.2 | 8,780 | 3,258 served a second |
 | `86691d97` | 1.7, 10 | None | 9.3 | 3,861 | Not tried |
 | `07f97eb1` | 1.8, 10 | None, but 5 refused in the warm-up | 9.2 | 3,898 | Held for 30 s, at a p99 of 14 ms |
+| `7d13c929` | 1.7, 10 | None, but **5,525 refused in the warm-up** | | | Our time limit ended the run, so its answers were **not checked**. |
 
 In the first two, scans took about eight cores and layouts four to six. In the third they took half a core each, and the table stayed on 8 of the 16 stores.
 [Queries without the key](queries-without-the-key.md) has the changes.
@@ -80,6 +81,26 @@ The cluster was not normal within the 8 s after any burst.
 Queries caused 2,168 requests and 441 MB a second. The cluster used 19 cores and the generator 4, so cores were not the limit. Replicas logged 16 times that storage did not answer.
 Our guess is that the stores' caches saturated the one disk, which the mock of S3 shares. We did not measure the disk.
 
+## Full
+
+`--variant full --store-dir /dev/shm/s --warmup 50 --duration 40 --ladder 15000,20000,30000,45000 --every-step --step 10`, at `7d13c929`. **The host withheld 2.9 cores** on average.
+At 1,500 queries a second, p50 was 1.6 ms and p99 9.8 ms, on 9.7 cores. Nothing was refused in the warm-up.
+
+| Rate | Served a second | Refused | The generator's lag at p99, ms |
+| --- | --- | --- | --- |
+| 15,000 | All, at a p99 of 523 ms | 0 | 160 |
+| 20,000 | 8,359 | 125,422, and 2,646 failed | 8,067 |
+| 30,000 | 9,436 | 206,661 | 2 |
+| 45,000 | 9,360 | 362,526 | 4,330 |
+
+Earlier versions held 30,000, so **this may be a regression**. At 30,000 the generator was on time and cores were spare, so the host's stalls may not be the whole cause.
+Our guess is that a stall made the router refuse, and that it did not recover under the higher rates. It needs a quiet run beside 0.3.0.
+
+## Catch-up
+
+`--variant catch-up --history-rows 10000 --warmup 25 --calm 5 --duration 215`, at `7d13c929`. Two minutes' backlog of 36 million events cleared 45 s after the restart.
+The p99 was 3.7 ms during the stop, 382 ms while it cleared, and 5.9 ms afterwards. Nothing was refused.
+
 ## Faults and overload
 
 `--variant faults --stores 4 --queries 6000 --history-rows 10000 --warmup 25 --duration 50`, at `e7cefd3b`: no dashboard query was refused or failed, but the first 10 s had a p99 of 4 to 5 s.
@@ -91,3 +112,6 @@ Our guess is that the stores' caches saturated the one disk, which the mock of S
 
 `--variant overload --history-rows 10000 --query-capacity 20000 --warmup 20 --duration 5 --surge 8 --calm 5 --overload queries`, at `86691d97`: at twice the capacity it served 26,448 a second at a p99 of 828 ms.
 At ten times it served 15,379 at 7.2 s, and was not normal within 5 s. The generator was itself 6.9 s late there. Nothing timed out.
+That generator ran short of file descriptors, which `a99ead7b` mended.
+
+At `7d13c929`, the same command served 30,979 a second at a p99 of 545 ms, and then 19,653 at 2.1 s, with the generator 2.0 s late. The cluster was normal within 1 s and 2 s, and nothing timed out.
