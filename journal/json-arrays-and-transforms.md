@@ -58,5 +58,8 @@ An export lacks the unstored columns, so computing again would store nulls, and 
 - The third design guessed from the names that a row has. An event's own field then overrode an expression (N1009), and a cleaned column was cleaned twice (N1010).
 - So only the mark makes a row an export. Names serve only to refuse, in a replace, a row that could be meant either way. `TransformTest` has each case.
 - One case cannot be told by names (N1011): a table with just a `where` on stored columns. An unmarked row that a correction had moved outside the filter is dropped when it is uploaded again, as any such event is.
+- A second tester mixed exported rows and events in one file. The exported ones were dropped (N1061), and a null mark counted as true (N1063). A stored column could also read a derived value (N1062). Those are fixed.
+  Three remain: a text export from before the table's first expression has no mark (N1060), a query's JSON lacks columns' paths (N1064), and a folder's mark comes too late for a CSV header (N1065).
+  After three rounds of such finds, the likely cure is that a request says whether its rows are events, and files do not. That is not built.
 
-The same tester found that `JSON_VALUE(... RETURNING BIGINT ARRAY)` and arithmetic on arrays gave null (N1004). The first now works, and the second is refused.
+The first tester also found that `JSON_VALUE(... RETURNING BIGINT ARRAY)` and arithmetic on arrays gave null (N1004). The first now works, and the second is refused.

@@ -128,8 +128,9 @@ final class ParquetSlicer {
   /** The export of a query has no column to mark it. */
   private static RowFile.Decoders marked(
       RowFile.Decoders slices, FileMetaData footer, TableSchema schema) {
-    int mark = schema.indexOf(Transform.EXPORT_MARK.name());
-    if (mark < 0
+    String mark = Transform.EXPORT_MARK.name();
+    if (schema.indexOf(mark) < 0
+        || footer.schema().stream().anyMatch(column -> mark.equals(column.name()))
         || !(isOwn(footer)
             || ParquetColumns.isExport(
                 FileSchema.fromSchemaElements(footer.schema()).getRootNode(), schema))) {
@@ -138,7 +139,7 @@ final class ParquetSlicer {
     return (decoder, rows, share) ->
         slices.accept(
             row -> {
-              row.name(mark);
+              row.takeAllAsExported();
               decoder.decode(row);
             },
             rows,

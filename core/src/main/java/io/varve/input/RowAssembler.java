@@ -259,6 +259,12 @@ final class RowAssembler {
         : field.column();
   }
 
+  void takeAllAsExported() {
+    if (transformer != null) {
+      transformer.takeAllAsExported();
+    }
+  }
+
   private boolean isNamed(int column) {
     return namedAlways[column] || claimedBy[column] == attempt;
   }

@@ -38,8 +38,9 @@ final class RowTransformer {
   private final IntPredicate isNamed;
   private final boolean replacing;
   private final int mark;
+  private boolean wholeFileExported;
 
-  /** The unstored columns that read a field with a derived column's name. */
+  /** The columns that read a field with a derived column's name. */
   private final BitSet namesakes = new BitSet();
 
   /** The stored columns of those names. */
@@ -62,7 +63,7 @@ final class RowTransformer {
     List<Column> input = Transform.asInput(table).columns();
     for (int column = 1; column < mark; column++) {
       FieldPaths field = paths.member(names.get(column));
-      if (field != null && field.column() > mark && Transform.isNamesake(input.get(column))) {
+      if (field != null && field.column() > 0 && Transform.isNamesake(input.get(column))) {
         namesakes.set(field.column());
         hidden.set(column);
       }
@@ -96,7 +97,23 @@ final class RowTransformer {
   }
 
   boolean isExported() {
-    return isNamed.test(mark) && (!row.isPut(mark) || row.valuePut(mark) != 0);
+    return row.isPut(mark) ? row.valuePut(mark) != 0 : wholeFileExported;
+  }
+
+  /** For a file that is known to be an export, and has no column to say so. */
+  void takeAllAsExported() {
+    wholeFileExported = true;
+  }
+
+  private boolean isUnmarkedInAReplace() {
+    return replacing && !wholeFileExported && !row.isPut(mark);
+  }
+
+  /** Beside new events in one file, a marked row has their columns too, as nulls. */
+  private boolean feeds(Step step) {
+    return (row.isPut(mark) && isExported())
+        ? step.unstored.stream().anyMatch(row::isPut)
+        : namesAny(step.unstored);
   }
 
   private boolean namesAny(BitSet columns) {
@@ -109,16 +126,16 @@ final class RowTransformer {
   }
 
   private boolean bringsValue(Step step) {
-    return step.column >= 0 && isNamed.test(step.column) && !namesAny(step.unstored);
+    return step.column >= 0 && isNamed.test(step.column) && !feeds(step);
   }
 
   private boolean passes(Step where) {
-    boolean unfed = !namesAny(where.unstored);
+    boolean unfed = !feeds(where);
     if ((unfed && isExported())
         || (where.evaluator.evaluate(row) && where.evaluator.value() != 0)) {
       return true;
     }
-    if (unfed && !where.unstored.isEmpty() && replacing && !isNamed.test(mark)) {
+    if (unfed && !where.unstored.isEmpty() && isUnmarkedInAReplace()) {
       throw unclear();
     }
     return false;
@@ -126,10 +143,8 @@ final class RowTransformer {
 
   /** Computing a row of the table again would change or drop it. */
   private void requireClearOrigin() {
-    boolean onlyNamesakes = namesAny(namesakes) && !namesAny(otherUnstored);
-    if (replacing
-        && !isNamed.test(mark)
-        && (onlyNamesakes || steps.stream().anyMatch(this::bringsValue))) {
+    boolean onlyNamesakes = namesAny(namesakes) && !namesAny(hidden) && !namesAny(otherUnstored);
+    if (isUnmarkedInAReplace() && (onlyNamesakes || steps.stream().anyMatch(this::bringsValue))) {
       throw unclear();
     }
     if (isNamed.test(mark) && !isExported() && namesAny(hidden)) {

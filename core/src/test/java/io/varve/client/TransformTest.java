@@ -177,6 +177,79 @@ final class TransformTest {
         .isNotEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "csv", "parquet"})
+  void aFileMayMixExportedRowsAndNewEvents(String format) throws SQLException {
+    TableSchema table =
+        TABLE.transformedBy(
+            Transform.of(
+                List.of(new Column("micros", ColumnType.LONG)),
+                List.of(new Transform.Derived("spend", "micros")),
+                "micros > 0"));
+    Path file =
+        write(
+            "SELECT 5::BIGINT AS ts, 'DE' AS country, 2.5 AS spend, TRUE AS __varve_export UNION ALL BY NAME FROM (VALUES (6, 'FR', 3), (7, 'FR', NULL)) t(ts, country, micros)",
+            "mixed." + format);
+    assertThat(spelled(read(file, table))).isEqualTo("5 null null DE 2.50; 6 null null FR 3.00");
+  }
+
+  private static TableSchema withCountryAt(String path) {
+    List<Column> columns = new ArrayList<>(TABLE.columns());
+    columns.set(3, columns.get(3).readFrom(new InputField(path, false)));
+    return new TableSchema(TABLE.time(), columns, Granularity.HOUR, List.of(), List.of(), null);
+  }
+
+  @Test
+  void aStoredColumnDoesNotReadTheDerivedValueOfItsFieldsName() {
+    TableSchema table =
+        withCountryAt("$.spend")
+            .transformedBy(
+                Transform.of(
+                    List.of(), List.of(new Transform.Derived("spend", "LENGTH(country)")), null));
+    assertThatThrownBy(() ->
+            replacing(
+                table,
+                InputFormat.NDJSON,
+                "{\"ts\":5,\"country\":\"DE\",\"spend\":2,\"__varve_export\":true}"))
+        .hasMessageContaining("__derived");
+    assertThat(replacing(table, InputFormat.CSV, "ts,country,spend,__varve_export\n5,DE,7,true"))
+        .isEqualTo("5 null null DE 7.00");
+  }
+
+  @Test
+  @KnownBug(id = "N1060", failsWith = "the exported rows")
+  void anExportFromBeforeTheFirstFilterLoadsBack() throws SQLException {
+    Path exported = dir.resolve("export.csv");
+    try (ExportFile file = new ExportFile(exported, TABLE.transformedBy(null))) {
+      file.add(file.encode(read(write(EVENTS, "events.json"), TABLE)));
+      file.publish();
+    }
+    TableSchema later = TABLE.transformedBy(Transform.of(List.of(), List.of(), "spend > 1"));
+    assertThat(spelled(read(exported, later))).as("the exported rows").isEqualTo(ROWS);
+  }
+
+  @Test
+  @KnownBug(id = "N1064", failsWith = "the query's row")
+  void aQuerysJsonFillsAColumnThatHasAPath() {
+    assertThat(
+            replacing(
+                withCountryAt("$.geo.country"),
+                InputFormat.NDJSON,
+                "{\"ts\":5,\"country\":\"DE\"}"))
+        .as("the query's row")
+        .contains("DE");
+  }
+
+  @Test
+  @KnownBug(id = "N1065", failsWith = "use CSV")
+  void aFolderCanMarkCsvAsExported() throws SQLException {
+    assertThat(
+            readIn(
+                "__varve_export=true",
+                write("SELECT 5 AS ts, 'de' AS country, 2.5 AS spend", "q.csv")))
+        .isEqualTo("5 null null de 2.50");
+  }
+
   @Test
   void anEventsOwnFieldNeverOverridesAnExpression() {
     RecordReader reader = new RecordReader(table("COALESCE(micros, 0)", null));
