@@ -20,6 +20,7 @@ final class ManualTest {
   private static final Pattern CODE = Pattern.compile("```.*?```", Pattern.DOTALL);
   private static final Pattern LINK = Pattern.compile("]\\(([^#): ]*)(?:#([^) ]+))?\\)");
   private static final Pattern HEADING = Pattern.compile("^#+ (.*)", Pattern.MULTILINE);
+  private static final Pattern RUNBOOK = Pattern.compile("runbook: docs/runbooks\\.md#(.*)");
 
   @Test
   void everyLinkLeadsToAFileAndAHeading() throws IOException {
@@ -36,6 +37,17 @@ final class ManualTest {
 
     assertThat(pages()).contains(Path.of("../README.md"));
     assertThat(broken).isEmpty();
+  }
+
+  @Test
+  void everyAlertNamesARunbook() throws IOException {
+    String alerts = Files.readString(Path.of("../monitoring/alerts.yml"));
+    List<String> named =
+        RUNBOOK.matcher(alerts).results().map(runbook -> runbook.group(1)).toList();
+
+    assertThat(named)
+        .hasSameSizeAs(alerts.lines().filter(line -> line.contains("- alert:")).toList())
+        .isSubsetOf(anchors(Path.of("../docs/runbooks.md")));
   }
 
   private static List<Path> pages() throws IOException {
