@@ -16,7 +16,9 @@ public enum Rules {
   V2,
   /** Release 0.3.0. */
   V3,
-  V4;
+  /** Release 0.4.0. */
+  V4,
+  V5;
 
   /** The rules of the entries that this release writes, once its upgrade is finalized. */
   public static final Rules CURRENT = values()[Version.PROTOCOL - 1];
