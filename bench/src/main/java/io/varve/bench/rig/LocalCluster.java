@@ -144,7 +144,12 @@ public final class LocalCluster implements AutoCloseable {
 
   /** A handle on the cluster in {@code dir}, which may or may not be running. */
   public static LocalCluster at(Path dir) {
-    return new LocalCluster(dir, null, null);
+    return at(dir, _ -> {});
+  }
+
+  /** The same, with changes to every command's environment. */
+  public static LocalCluster at(Path dir, Consumer<Map<String, String>> environment) {
+    return new LocalCluster(dir, null, null, environment);
   }
 
   public Path dir() {

@@ -1,4 +1,5 @@
 package io.varve.bench.frozen;
+import java.util.HashMap;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -21,8 +22,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
- * Writes a folder for {@link FrozenClusterTest} with today's formats. Run it with the new folder
- * and a first port when a format's version changes, and keep the older folders.
+ * Writes a folder for {@link FrozenClusterTest} with today's formats, as {@code kill -9} of every
+ * node leaves it. {@code bin/freeze} runs it with the new folder and a first port.
  */
 final class Freeze {
   static final String TABLE = "visits";
@@ -52,7 +53,9 @@ final class Freeze {
           "writer.commitMillis",
           "3600000",
           "meta.snapshotBytes",
-          "131072",
+          "229376",
+          "worker.rollupQuietSeconds",
+          "1",
           "meta.leaseMillis",
           "3600000");
 
@@ -71,10 +74,14 @@ final class Freeze {
     Path scratch = Files.createTempDirectory("varve-freeze").toRealPath();
     Path dir = scratch.resolve("cluster");
     int port = Integer.parseInt(arguments[1]);
-    var shape = new LocalCluster.Shape(1, 1, 1, 1, 1, SETTINGS);
-    try (var kafka = KafkaBroker.start(scratch.resolve("kafka"), port + shape.ports());
-        var cluster = LocalCluster.up(dir, port, shape)) {
-      new Freeze(cluster, kafka).write();
+    try (var lake = new FrozenLake(scratch.resolve("lake"))) {
+      Map<String, String> settings = new HashMap<>(SETTINGS);
+      settings.putAll(lake.settings());
+      var shape = new LocalCluster.Shape(1, 1, 1, 1, 1, settings);
+      try (var kafka = KafkaBroker.start(scratch.resolve("kafka"), port + shape.ports());
+          var cluster = LocalCluster.up(dir, port, shape, List.of(), lake::admit)) {
+        new Freeze(cluster, kafka).write(lake);
+      }
     }
     assertThat(FrozenFolder.snapshots(dir)).hasSize(1);
     FrozenFolder.save(dir, Path.of(arguments[0]));
@@ -85,21 +92,26 @@ final class Freeze {
     return new Interval(Visit.START + hour * Visit.HOUR, Visit.START + (hour + 1) * Visit.HOUR);
   }
 
-  private void write() {
+  private void write(FrozenLake lake) {
     varve.putTable(TABLE, DEFINITION.formatted(""));
     varve.putTable("dropped", DEFINITION.formatted(""));
     varve.send("DELETE", "/v1/tables/dropped", "").orThrow();
     runJobs();
     keepHistory();
+    NewerTables.fill(cluster);
     varve.putTable(TABLE, LATER_DEFINITION);
     InFlight.lockAnHour(varve);
     replaceBesideAppends();
     InFlight.queueBehindTheLock(varve);
     InFlight.stream(varve, kafka);
+    NewerTables.leaveARowUnsealed(varve);
+    lake.queueExport(varve);
     snapshot();
     varve.send("DELETE", "/v1/tables/" + TABLE + "/streams/live", "").orThrow();
     cluster.varve("backup");
     push(Visit.range(50_000, 50_001));
+    // A writer that is stopped would commit its live rows.
+    cluster.nodes().forEach(node -> cluster.kill(node.name()));
   }
 
   /** Hour 0 is compacted, and hour 1 loses its odd ids. */

@@ -34,7 +34,7 @@ import tools.jackson.databind.JsonNode;
  * no longer open: teach the code to read the old format, and leave the folder as it is.
  */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
 class FrozenClusterTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -50,17 +50,20 @@ class FrozenClusterTest {
 
   @Parameter String release;
   @TempDir Path dir;
+  private FrozenLake lake;
   private LocalCluster cluster;
 
   @BeforeEach
   void thaw() throws IOException {
+    lake = new FrozenLake(dir.resolve("lake"));
     cluster =
-        FrozenFolder.thaw(Path.of("src/test/frozen", release), dir.toRealPath().resolve("cluster"));
+        FrozenFolder.thaw(Path.of("src/test/frozen", release), dir.toRealPath().resolve("cluster"), lake);
   }
 
   @AfterEach
   void stop() {
     cluster.close();
+    lake.close();
   }
 
   @Test
@@ -82,6 +85,10 @@ class FrozenClusterTest {
     assertAnswers(varve, with(ALL, Visit.of(3_000)));
     if (!isFirst() && !release.equals("0.2.0")) {
       InFlight.finish(varve);
+    }
+    if (hasNewerTables()) {
+      lake.assertExported(varve);
+      NewerTables.finish(varve);
     }
   }
 
@@ -120,6 +127,10 @@ class FrozenClusterTest {
     return release.equals("0.1.0");
   }
 
+  private boolean hasNewerTables() {
+    return !List.of("0.1.0", "0.2.0", "0.3.0").contains(release);
+  }
+
   private static void assertHistory(VarveClient varve) {
     String total = "SELECT SUM(amount) AS total FROM " + Freeze.LEDGER;
     assertThat(varve.sql(total, Map.of()).body()).contains("1.25");
@@ -152,6 +163,9 @@ class FrozenClusterTest {
     cluster.start("store-1");
     String sum = "SELECT SUM(id) FROM " + TABLE;
     Processes.await("the store", PATIENCE, () -> varve.sql(sum, Map.of()).status() != 503);
+    if (hasNewerTables()) {
+      NewerTables.assertAnswers(varve);
+    }
     return varve;
   }
 

@@ -1,4 +1,5 @@
 package io.varve.bench.frozen;
+import java.util.Map;
 
 import io.varve.base.Mappers;
 import io.varve.bench.rig.LocalCluster;
@@ -31,18 +32,32 @@ final class FrozenFolder {
     JsonNode manifest = Mappers.JSON.readTree(text.replace(cluster.toString(), NEUTRAL_DIR));
     manifest.path("nodes").forEach(node -> ((ObjectNode) node).put("pid", 0));
     ((ObjectNode) manifest).putObject("settings");
+    ((ObjectNode) manifest).remove("profile");
     Files.writeString(frozen.resolve(MANIFEST), manifest.toPrettyString() + "\n");
   }
 
   /** A stopped cluster on a copy of the folder, moved to free ports. */
   static LocalCluster thaw(Path frozen, Path cluster) throws IOException {
+    unpack(frozen, cluster, Map.of());
+    return LocalCluster.at(cluster);
+  }
+
+  /** The same, with a lake. */
+  static LocalCluster thaw(Path frozen, Path cluster, FrozenLake lake) throws IOException {
+    unpack(frozen, cluster, lake.settings());
+    return LocalCluster.at(cluster, lake::admit);
+  }
+
+  private static void unpack(Path frozen, Path cluster, Map<String, String> settings)
+      throws IOException {
     copy(frozen, cluster, LASTING);
     String text = Files.readString(frozen.resolve(MANIFEST));
     int shift = Processes.freePorts(PORTS) - Mappers.JSON.readTree(text).path("port").asInt();
-    Files.writeString(
-        cluster.resolve(MANIFEST),
-        PORT.matcher(text).replaceAll(port -> "" + (Integer.parseInt(port.group()) + shift)));
-    return LocalCluster.at(cluster);
+    String moved =
+        PORT.matcher(text).replaceAll(port -> "" + (Integer.parseInt(port.group()) + shift));
+    ObjectNode manifest = (ObjectNode) Mappers.JSON.readTree(moved);
+    settings.forEach(manifest.putObject("settings")::put);
+    Files.writeString(cluster.resolve(MANIFEST), manifest.toPrettyString());
   }
 
   static List<Path> snapshots(Path cluster) {

@@ -27,8 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one version of the rules made of the logs of this package's tests, as its release ran them.
- * {@code bin/test -pl core -Dtest='io.varve.timeline.catalog.*Test' -Dvarve.seeds=6
- * -Dvarve.freeze=src/test/frozen/rules-N.gz} records the current version.
+ * {@code bin/freeze} records the current version.
  *
  * @param constants the package's numbers, durations and patterns, many too large for a log to reach
  */
