@@ -1,4 +1,5 @@
 package io.varve.timeline.catalog;
+import io.varve.base.Since;
 
 import io.varve.base.Version;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ public enum Rules {
   V3,
   /** Release 0.4.0. */
   V4,
+  @Since(5)
   V5;
 
   /** The rules of the entries that this release writes, once its upgrade is finalized. */
