@@ -1,4 +1,5 @@
 package io.varve.meta.log;
+import java.util.Optional;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,8 +25,7 @@ class LostMarkTest extends OnThreeReplicas {
   @Test
   void severalMakeItACopyUntilAnEmptyObjectOverrulesThat() throws InterruptedException {
     long acknowledged = commitAndStop();
-    List<String> newest = chain.list().reversed().stream().limit(5).map(ObjectInfo::key).toList();
-    newest.forEach(objects::delete);
+    loseFiveMarksUpTo(acknowledged);
     List<ObjectInfo> left = chain.list();
 
     startAll();
@@ -39,8 +39,7 @@ class LostMarkTest extends OnThreeReplicas {
 
   @Test
   void aCopyWhoseOwnLastMarkIsDamagedIsStillACopy() throws InterruptedException {
-    commitAndStop();
-    chain.list().reversed().stream().limit(5).map(ObjectInfo::key).forEach(objects::delete);
+    loseFiveMarksUpTo(commitAndStop());
     objects.put(chain.list().getLast().key(), new byte[7]);
     List<ObjectInfo> left = chain.list();
 
@@ -62,15 +61,35 @@ class LostMarkTest extends OnThreeReplicas {
     return named.getFirst();
   }
 
-  /** Every replica hears of the last mark. */
+  /** The later ones go too. Two replicas may have written some while the third was stopping. */
+  private void loseFiveMarksUpTo(long commit) {
+    while (chain.end().mark().commit() > commit) {
+      objects.delete(chain.list().getLast().key());
+    }
+    long left = marksOfCommits() - 5;
+    while (marksOfCommits() > left) {
+      objects.delete(chain.list().getLast().key());
+    }
+  }
+
+  /** Followers are not told of the other marks, which candidates write. */
+  private long marksOfCommits() {
+    return chain.readEach(chain.list()).stream()
+        .flatMap(Optional::stream)
+        .filter(stored -> stored.mark().kind() == Mark.Kind.PROGRESS)
+        .count();
+  }
+
+  /** Returns a commit of whose mark every replica has heard. */
   private long commitAndStop() throws InterruptedException {
-    commitUntil(() -> chain.list().size() > 10);
-    while (!members.values().stream()
-        .allMatch(member -> member.revealed.get() == chain.end().mark().commit())) {
+    commitUntil(() -> marksOfCommits() >= 10);
+    while (true) {
+      long acknowledged = chain.end().mark().commit();
+      if (members.values().stream().allMatch(member -> member.revealed.get() == acknowledged)) {
+        stopAll();
+        return acknowledged;
+      }
       Thread.sleep(20);
     }
-    long acknowledged = revealed();
-    stopAll();
-    return acknowledged;
   }
 }
