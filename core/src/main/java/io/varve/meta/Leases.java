@@ -12,9 +12,11 @@ import java.util.Set;
 
 /**
  * When the leader last heard from each session. It is never replicated: a new leader starts every
- * lease afresh, and so does one that could not have heard.
+ * lease afresh. Time in which the leader could not have heard is not counted.
  */
 final class Leases {
+  static final Duration CHECK_EVERY = Duration.ofMillis(50);
+
   /** A longer gap between checks means that the silence was ours. */
   static final Duration MAX_CHECK_GAP = Duration.ofMillis(400);
 
@@ -23,8 +25,11 @@ final class Leases {
   private Map<Long, Long> heardNanos = new HashMap<>();
   private final Map<Long, String> problems = new HashMap<>();
 
-  /** The sessions that have sent a heartbeat since their leases were last started afresh. */
+  /** The sessions that have sent a heartbeat since the last gap or election. */
   private final Set<Long> inTouch = new HashSet<>();
+
+  /** The sessions that were given a fresh lease after a gap, and have not been heard since. */
+  private final Set<Long> excused = new HashSet<>();
 
   private long checkedNanos;
 
@@ -44,6 +49,7 @@ final class Leases {
   synchronized void heard(long session, long nanos) {
     heardNanos.put(session, nanos);
     inTouch.add(session);
+    excused.remove(session);
   }
 
   synchronized Contact contactWith(long session, long nanos) {
@@ -66,12 +72,23 @@ final class Leases {
   synchronized void renewAll() {
     heardNanos.clear();
     inTouch.clear();
+    excused.clear();
+  }
+
+  /**
+   * A node may have to find the leader again, so it gets one whole lease for that. Further gaps
+   * excuse only their own length, or a leader that keeps pausing would never end a session.
+   */
+  private void excuse(long gapNanos, long nanos) {
+    heardNanos.replaceAll(
+        (session, heard) -> excused.add(session) ? nanos : Math.min(nanos, heard + gapNanos));
+    inTouch.clear();
   }
 
   /** The nodes whose leases have run out. Each gets another, in case closing its session fails. */
   synchronized List<Node> expire(List<Node> open, long nanos) {
     if (nanos - checkedNanos > MAX_CHECK_GAP.toNanos()) {
-      renewAll();
+      excuse(nanos - checkedNanos - CHECK_EVERY.toNanos(), nanos);
     }
     checkedNanos = nanos;
     Map<Long, Long> kept = new HashMap<>();
@@ -86,6 +103,7 @@ final class Leases {
     }
     heardNanos = kept;
     inTouch.retainAll(kept.keySet());
+    excused.retainAll(kept.keySet());
     problems.keySet().retainAll(kept.keySet());
     return expired;
   }

@@ -16,7 +16,6 @@ import org.slf4j.LoggerFactory;
 /** Turns the passing of time on the leader into commands: ticks, and the end of silent sessions. */
 final class Timekeeper {
   private static final Logger LOG = LoggerFactory.getLogger(Timekeeper.class);
-  private static final Duration CHECK_EVERY = Duration.ofMillis(50);
   private static final Duration TICK_EVERY = Duration.ofMillis(250);
 
   /** Each tick is a commit, which every store and router must follow. */
@@ -61,7 +60,7 @@ final class Timekeeper {
   }
 
   private void check() {
-    loop.schedule(CHECK_EVERY, this::check);
+    loop.schedule(Leases.CHECK_EVERY, this::check);
     Log.Reign reign = log.reign();
     if (reign != null && !reign.equals(checkedIn)) {
       LOG.info("Leading in term {} from commit {}", reign.term(), feed.commit());
@@ -70,7 +69,7 @@ final class Timekeeper {
       LOG.info("No longer leading, after term {}", checkedIn.term());
     }
     checkedIn = reign;
-    // A leader that is cut off hears no heartbeats either. Skipping checks renews the leases.
+    // A leader that is cut off hears no heartbeats either. Skipping checks stops the leases.
     OptionalLong confirmed = log.confirmedAtNanos();
     long now = loop.nanos();
     if (confirmed.isPresent() && now - confirmed.getAsLong() < Leases.MAX_CHECK_GAP.toNanos()) {
@@ -93,7 +92,7 @@ final class Timekeeper {
   private void tick() {
     Log.Reign reign = log.reign();
     if (reign == null) {
-      loop.schedule(CHECK_EVERY, this::tick);
+      loop.schedule(Leases.CHECK_EVERY, this::tick);
       return;
     }
     // Neither in an election nor while commits failed could a lock's holder renew it.

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TimekeeperTest {
@@ -74,6 +75,22 @@ class TimekeeperTest {
     leader.contactAgeMillis = 0;
 
     assertThat(openAfter(1900)).containsExactly(writer, store);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"450, 1550", "450, 50", "3000, 1000", "60000, 300"})
+  void aLeaderThatKeepsPausingEndsOnlyTheSessionsOfTheDead(long awayMillis, long awakeMillis) {
+    start();
+
+    for (long awake = 0; awake < 10_000; awake += awakeMillis) {
+      leader.contactAgeMillis = 1000;
+      leader.loop.run(awayMillis);
+      leader.contactAgeMillis = 0;
+      leader.loop.run(awakeMillis);
+      leases.heard(store, leader.loop.nanos());
+    }
+
+    assertThat(openAfter(0)).containsExactly(store);
   }
 
   @ParameterizedTest

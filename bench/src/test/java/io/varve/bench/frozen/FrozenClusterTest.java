@@ -57,7 +57,8 @@ class FrozenClusterTest {
   void thaw() throws IOException {
     lake = new FrozenLake(dir.resolve("lake"));
     cluster =
-        FrozenFolder.thaw(Path.of("src/test/frozen", release), dir.toRealPath().resolve("cluster"), lake);
+        FrozenFolder.thaw(
+            Path.of("src/test/frozen", release), dir.toRealPath().resolve("cluster"), lake);
   }
 
   @AfterEach

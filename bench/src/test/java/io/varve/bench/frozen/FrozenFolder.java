@@ -1,5 +1,4 @@
 package io.varve.bench.frozen;
-import java.util.Map;
 
 import io.varve.base.Mappers;
 import io.varve.bench.rig.LocalCluster;
@@ -9,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;

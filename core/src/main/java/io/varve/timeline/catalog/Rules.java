@@ -1,6 +1,6 @@
 package io.varve.timeline.catalog;
-import io.varve.base.Since;
 
+import io.varve.base.Since;
 import io.varve.base.Version;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package io.varve.meta.log;
-import java.util.Optional;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.objects.ObjectStore.ObjectInfo;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** Replicas with whole logs, on storage that lacks its newest marks. */
