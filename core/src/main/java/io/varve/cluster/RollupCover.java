@@ -151,7 +151,10 @@ public final class RollupCover<R extends RollupCover.Candidate<L>, L extends Rol
     }
   }
 
-  /** A query on some of the table's keys asks only their stores, and others may have the layer. */
+  /**
+   * A query on some of the table's slots asks only their stores, and others may have the layer. One
+   * that asks all slots may still filter on the key.
+   */
   private boolean canRead(L layer) {
     return select.canRead(layer.shape()) && (!layer.ownKey() || slots() == Slots.ALL);
   }

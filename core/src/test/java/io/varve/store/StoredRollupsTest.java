@@ -1,5 +1,6 @@
 package io.varve.store;
 
+import java.util.stream.Collectors;
 import static io.varve.segment.SampleRows.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -191,6 +192,27 @@ final class StoredRollupsTest {
     assertThat(fetchedBy("SELECT flag, SUM(amount) FROM t WHERE text = 'ab' GROUP BY 1"))
         .hasSize(1)
         .isSubsetOf(rollupObjects());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"key", "text"})
+  void aListOfKeysInEverySlotFindsAllItsRowsInALayerWithItsOwnKey(String key) {
+    var byFlag =
+        new Projection(Granularity.HOUR, List.of(key, "flag"), List.of("amount"), List.of("flag"));
+    rig.define(SampleRows.schema(List.of(key), byFlag));
+    rig.append(20_000, 0, 1);
+    rig.startWorker().buildRollups();
+    rig.loop.run(60_000);
+    String list =
+        IntStream.range(0, 1_000)
+            .mapToObj(i -> key.equals("key") ? "" + 2 * i : "'" + Integer.toString(i, 36) + "'")
+            .collect(Collectors.joining(", "));
+    String sql = "SELECT COUNT(*), SUM(amount) FROM t WHERE %s IN (%s)".formatted(key, list);
+    assertThat(fetchedBy(sql)).isNotEmpty().isSubsetOf(rollupObjects());
+    List<ShardRange> legs =
+        IntStream.range(0, 4).mapToObj(i -> ShardRange.whole(0x1111111111111111L << i)).toList();
+    store.publish(legs, false);
+    assertThat(store.ask(sql, legs)).isEqualTo(store.truth(sql));
   }
 
   @Test

@@ -17,4 +17,9 @@ public interface RollupSet {
   default long slots() {
     return Slots.ALL;
   }
+
+  /** Whether one scan owes all its rows, even those outside the slots that it is restricted to. */
+  default boolean hasOneReader() {
+    return false;
+  }
 }

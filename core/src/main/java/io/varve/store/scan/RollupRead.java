@@ -1,5 +1,7 @@
 package io.varve.store.scan;
 
+import io.varve.segment.rollup.RollupSet;
+import io.varve.segment.rollup.Rollup;
 import io.varve.base.Interval;
 import io.varve.cluster.FileShares;
 import io.varve.query.exec.read.Span;
@@ -41,6 +43,24 @@ record RollupRead(
     }
   }
 
+  /** One file of the layer, and how the query's requests share it. */
+  private record Groups(RollupFile file, long slots, boolean hasOneReader) implements RollupSet {
+    @Override
+    public long minTime() {
+      return file.minTime();
+    }
+
+    @Override
+    public long maxTime() {
+      return file.maxTime();
+    }
+
+    @Override
+    public List<Rollup> projections() {
+      return file.projections();
+    }
+  }
+
   /** A name for the rows of some reads. It is negative, unlike those of other sources. */
   static long nameOf(List<RollupRead> reads) {
     long name = 0;
@@ -67,21 +87,19 @@ record RollupRead(
     if (layer.ownKey()) {
       files.removeIf(file -> (readerOf(file) & share.slots) == 0);
     }
-    RollupShape shape = layer.shape();
-    // A scan takes every row of a shape that has its very slots.
-    RollupShape unfiltered = shape.inSlots(share.scanned);
-
     Span span = new Span(times.start(), times.end() - 1);
     for (HeldFile file : files) {
 
-      boolean whole = !share.divides(layer) || (file.slots() & ~share.slots) == 0;
-      RollupShape read = whole ? unfiltered : shape;
       pieces.open(
           file,
-          segment -> new RollupFile(segment.raw(), read, rollup.stored().span()),
+          segment ->
+              new Groups(
+                  new RollupFile(segment.raw(), layer.shape(), rollup.stored().span()),
+                  share.divides(layer) ? file.slots() : Slots.ALL,
+                  !share.divides(layer)),
           span,
           into,
-          groups -> pieces.read(groups, groups, span, into));
+          groups -> pieces.read(groups, groups.file, span, into));
     }
   }
 

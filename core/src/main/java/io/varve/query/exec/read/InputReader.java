@@ -44,7 +44,14 @@ public final class InputReader {
   private final Prefetcher prefetcher = new Prefetcher();
   private final long slots;
   private final int slotColumn;
+
+  /** The part of the query's list of keys that lies in the slots, if it has others too. */
+  private final @Nullable ValueFilter ourKeys;
+
+  /** The bit of the filter that keeps to the slots, and of the whole list if that is part of one. */
   private final int slotFilter;
+
+  private final int allKeysFilter;
   private final int filters;
   private final BlockReader reader;
   private final TimeCuts cuts;
@@ -80,7 +87,7 @@ public final class InputReader {
     }
   }
 
-  /** It reads only the rows whose {@code keyColumn} lies in {@code slots}. */
+  /** It reads the rows whose {@code keyColumn} lies in {@code slots}. See {@link #owed}. */
   public InputReader(ReadPlan plan, Workspace workspace, RowSink sink, int keyColumn, long slots) {
     this.plan = plan;
     this.workspace = workspace;
@@ -95,16 +102,15 @@ public final class InputReader {
       all.add(cutoff);
     }
     ValueFilter keys = slots == Slots.ALL ? null : filterOf(keyColumn);
-    if (keys != null) {
-      // Other stores take the rest of a list, which then need not be looked up here.
-      keys.keepTo(slots);
-    }
-    boolean restricted = ((keys == null ? Slots.ALL : keys.slots()) & ~slots) != 0;
-    slotColumn = restricted ? keyColumn : -1;
+    boolean restricted = keys == null ? slots != Slots.ALL : (keys.slots() & ~slots) != 0;
+    // Other stores take the rest of a list, which then need not be looked up here.
+    ourKeys = restricted && keys != null ? keys.within(slots) : null;
+    allKeysFilter = ourKeys == null ? 0 : 1 << all.indexOf(keys);
+    slotColumn = restricted && ourKeys == null ? keyColumn : -1;
     this.slots = slots;
     slotFilter = restricted ? 1 << all.size() : 0;
     if (restricted) {
-      all.add(new SlotFilter(keyColumn, slots));
+      all.add(ourKeys != null ? ourKeys : new SlotFilter(keyColumn, slots));
     }
     filters = (1 << all.size()) - 1;
     reader =
@@ -169,12 +175,18 @@ public final class InputReader {
     return null;
   }
 
+  /** The filter on what a block is sorted by, if readers share its rows by their slots. */
+  private @Nullable ValueFilter keysSoughtIn(Block block) {
+    int column = block.sortColumn(0);
+    return ourKeys != null && ourKeys.column == column ? ourKeys : filterOf(column);
+  }
+
   private boolean canRead(RollupSet set, Rollup rollup) {
     Source source = sourceOf(rollup);
     RollupShape shape = rollup.shape();
     boolean tellsSlots =
-        (slots & set.slots() & ~shape.slots()) == 0
-            && (slotColumn < 0 || shape.has(slotColumn) || hasOnlyOurSlots(set, rollup));
+        set.hasOneReader() || ((slots & set.slots() & ~shape.slots()) == 0
+            && (slotColumn < 0 || shape.has(slotColumn) || hasOnlyOurSlots(set, rollup)));
     if (source.reading == null || !tellsSlots) {
       return false;
     }
@@ -187,7 +199,7 @@ public final class InputReader {
     if (rollup.minKeyRows() == 0) {
       return true;
     }
-    ValueFilter keys = filterOf(rollup.sortColumn(0));
+    ValueFilter keys = keysSoughtIn(rollup);
     return keys != null
         && keys.isExact()
         && keys.passesOnlyKeysWith(rollup.minKeyRows(), ((RowSet) set).raw());
@@ -236,7 +248,7 @@ public final class InputReader {
         return true;
       }
     }
-    return false;
+    return ourKeys != null && ourKeys.isEquality();
   }
 
   private void prefetch(List<Block> blocks, int[] columns) {
@@ -245,10 +257,9 @@ public final class InputReader {
     }
     int keyColumn = blocks.getFirst().sortColumn(0);
     blocks.removeIf(block -> block.sortColumn(0) != keyColumn);
-    for (ValueFilter filter : valueFilters) {
-      if (filter.column == keyColumn && filter.isEquality()) {
-        prefetcher.touch(blocks, filter, columns);
-      }
+    ValueFilter keys = keysSoughtIn(blocks.getFirst());
+    if (keys != null && keys.isEquality()) {
+      prefetcher.touch(blocks, keys, columns);
     }
   }
 
@@ -297,7 +308,7 @@ public final class InputReader {
   /** {@link #canRead} looks keys up in the raw rows, if a rollup leaves out small ones. */
   private boolean canChooseAmong(RowSet set, WantedPages pages) {
     for (Rollup rollup : set.projections()) {
-      ValueFilter keys = rollup.minKeyRows() == 0 ? null : filterOf(rollup.sortColumn(0));
+      ValueFilter keys = rollup.minKeyRows() == 0 ? null : keysSoughtIn(rollup);
       if (keys != null && keys.isExact()) {
         return PageFinder.wantKeys(set.raw(), keys, pages);
       }
@@ -347,7 +358,7 @@ public final class InputReader {
   /** Aims the time filter at a span, and returns the filters that its rows need. */
   private int filtersFor(RollupSet set, @Nullable Rollup rollup, long first, long last) {
 
-    int needed = hasOnlyOurSlots(set, rollup) ? filters & ~slotFilter : filters;
+    int needed = owed(set, rollup);
     if (first == set.minTime() && last == set.maxTime()) {
       return needed & ~TIME_FILTER;
     }
@@ -356,16 +367,29 @@ public final class InputReader {
     return needed;
   }
 
+  /**
+   * The filters that pass the rows which this reader owes of a set. Only this decides whether the
+   * slots apply, and the query's own filters are never changed for them.
+   */
+  private int owed(RollupSet set, @Nullable Rollup rollup) {
+    boolean whole = set.hasOneReader() || (ourKeys == null && hasOnlyOurSlots(set, rollup));
+    return whole ? filters & ~slotFilter : inOurSlots();
+  }
+
+  private int inOurSlots() {
+    return filters & ~allKeysFilter;
+  }
+
   private boolean hasOnlyOurSlots(RollupSet set, @Nullable Rollup rollup) {
     return (set.slots() & (rollup == null ? Slots.ALL : rollup.shape().slots()) & ~slots) == 0;
   }
 
   private int filtersForWindow() {
     if (window == null) {
-      return filters & ~TIME_FILTER;
+      return inOurSlots() & ~TIME_FILTER;
     }
     timeFilter.setRange(window.low(), window.high());
-    return filters;
+    return inOurSlots();
   }
 
   private Source sourceOf(@Nullable Rollup rollup) {

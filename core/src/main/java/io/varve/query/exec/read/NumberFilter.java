@@ -64,10 +64,13 @@ final class NumberFilter extends ValueFilter {
   }
 
   @Override
-  void keepTo(long wanted) {
-    if (members != null) {
-      setMembers(keep(members, value -> Slots.contains(wanted, Slots.of(value))));
+  @Nullable ValueFilter within(long slots) {
+    if (members == null) {
+      return null;
     }
+    NumberFilter part = new NumberFilter(column, Span.ALL);
+    part.setMembers(keep(members, value -> Slots.contains(slots, Slots.of(value))));
+    return part;
   }
 
   @Override

@@ -44,6 +44,11 @@ final class TextFilter extends ValueFilter {
     texts = allowed == null ? null : allowed.toArray(String[]::new);
   }
 
+  private TextFilter(int column, String[] texts) {
+    super(column);
+    this.texts = texts;
+  }
+
   /** Whether the filter applies a term exactly. */
   static boolean settles(Expr term) {
     return !(term instanceof Expr.Compare compare) || compare.op() == Expr.Compare.Op.EQ;
@@ -135,13 +140,14 @@ final class TextFilter extends ValueFilter {
   }
 
   @Override
-  void keepTo(long wanted) {
-    if (texts != null) {
-      texts =
-          Arrays.stream(texts)
-              .filter(text -> Slots.contains(wanted, Slots.of(text)))
-              .toArray(String[]::new);
-    }
+  @Nullable ValueFilter within(long slots) {
+    return texts == null
+        ? null
+        : new TextFilter(
+            column,
+            Arrays.stream(texts)
+                .filter(text -> Slots.contains(slots, Slots.of(text)))
+                .toArray(String[]::new));
   }
 
   @Override

@@ -45,8 +45,8 @@ abstract class ValueFilter extends ColumnFilter {
   /** The slots of the values that can pass. */
   abstract long slots();
 
-  /** From now on it passes only those of its listed values that lie in some slots. */
-  abstract void keepTo(long wanted);
+  /** A filter that lists only those of its values that lie in some slots, or null without a list. */
+  abstract @Nullable ValueFilter within(long slots);
 
   /** The {@link KeyCells cells} of the values that can pass, or null if it does not list those. */
   abstract @Nullable BitSet cells();
