@@ -170,7 +170,7 @@ final class PartitionedSource implements JobSource {
   private void group(Region region, Inputs fetched, RowWriter result, List<Region> crowded) {
     Span times = new Span(region.times().start(), region.times().end() - 1);
     RowBatch rows =
-        groupsIfTheyFit(scan -> {
+        groupsIfTheyFit(grouping, scan -> {
           scan.restrictTo(region.axes().keyColumn(), region.slots());
           region.entries().forEach(entry -> scan.add(fetched.get(entry), times, 0, 1));
         });
@@ -210,24 +210,24 @@ final class PartitionedSource implements JobSource {
 
   private void group(Spill spill, Spill.Range range, RowWriter result) {
     Consumer<Scan> input = scan -> spill.read(range, scan::add);
-    RowBatch rows = groupsIfTheyFit(input);
+    RowBatch rows = groupsIfTheyFit(spill.rest(), input);
     if (rows != null) {
       result.addPacked(rows);
     } else if (range.size() > 1) {
       range.parts(2).forEach(half -> group(spill, half, result));
     } else {
-      addLargeGroups(input, result);
+      addLargeGroups(spill.rest(), input, result);
     }
   }
 
   /** One thread at a time may use the memory that the worker keeps for a query. */
-  private synchronized void addLargeGroups(Consumer<Scan> input, RowWriter result) {
-    result.addPacked(groups(input, whole));
+  private synchronized void addLargeGroups(CompiledSelect stage, Consumer<Scan> input, RowWriter result) {
+    result.addPacked(groups(stage, input, whole));
   }
 
-  private @Nullable RowBatch groupsIfTheyFit(Consumer<Scan> input) {
+  private @Nullable RowBatch groupsIfTheyFit(CompiledSelect stage, Consumer<Scan> input) {
     try {
-      return groups(input, share);
+      return groups(stage, input, share);
     } catch (VarveException failure) {
       if (failure.code() != ErrorCode.TOO_LARGE) {
         throw failure;
@@ -236,8 +236,8 @@ final class PartitionedSource implements JobSource {
     }
   }
 
-  private RowBatch groups(Consumer<Scan> input, Limits limits) {
-    Scan scan = grouping.open(params, limits);
+  private RowBatch groups(CompiledSelect stage, Consumer<Scan> input, Limits limits) {
+    Scan scan = stage.open(params, limits);
     input.accept(scan);
     return query.rest().apply(scan.finish(), limits);
   }

@@ -98,8 +98,14 @@ final class RowMapping {
     /** The rows that the scan's row numbers refer to. */
     private BlockView step = BlockView.of(ROW_NUMBERS);
 
-    /** How many of them have been written or filtered out. They come in order. */
-    private int done;
+    /** The last of them that gave output. They come in order, so those before it are done. */
+    private int last;
+
+    /** How many rows of the result that one has given. With UNNEST, more may follow. */
+    private long given;
+
+    /** How many of those a new scan has yet to give again. */
+    private long repeats;
 
     private boolean writing;
 
@@ -112,10 +118,12 @@ final class RowMapping {
     /** Returns how many rows it got through: not all, if their strings were too long at once. */
     int step(BlockView rows) {
       step = rows;
-      done = 0;
+      last = 0;
+      repeats = given;
       try {
         scan.add(rows.beside(ROW_NUMBERS));
         scan.drain();
+        given = 0;
         return rows.rows();
       } catch (VarveException failure) {
         if (writing || failure.code() != ErrorCode.TOO_LARGE || rows.rows() == 1) {
@@ -123,25 +131,36 @@ final class RowMapping {
         }
         stepRows = rows.rows() / 2;
         scan = changes.stream(params, limits, this::join);
-        return done;
+        return last;
       }
     }
 
     private void join(RowBatch changed) {
       long[] numbers = changed.column(computed).values();
+      int from = (int) Math.min(repeats, numbers.length);
+      repeats -= from;
+      if (from == numbers.length) {
+        return;
+      }
       int[] passed = new int[numbers.length];
-      for (int i = 0; i < passed.length; i++) {
+      for (int i = from; i < passed.length; i++) {
         passed[i] = (int) numbers[i];
       }
       RowBatch values =
           RowBatch.of(
               passed.length, IntStream.range(0, computed).mapToObj(changed::column).toList());
+      BlockView rows = step.take(passed).beside(values).project(places);
       writing = true;
       result.accept(
-          step.take(passed).beside(values).project(places),
+          from == 0 ? rows : rows.slice(from, passed.length),
           values.heapBytes() + (long) passed.length * Integer.BYTES);
       writing = false;
-      done = passed[passed.length - 1] + 1;
+      int end = passed[passed.length - 1];
+      given = end == last ? given : 0;
+      last = end;
+      for (int i = passed.length - 1; i >= from && passed[i] == last; i--) {
+        given++;
+      }
     }
   }
 }

@@ -1,5 +1,11 @@
 package io.varve.worker.job;
 
+import io.varve.query.sql.expr.Stages;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.function.Functions;
+import io.varve.query.exec.kernel.Repeater;
+import io.varve.query.exec.CompiledSelect;
+import java.util.BitSet;
 import io.varve.base.Interval;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.read.ExprShapes;
@@ -42,6 +48,9 @@ import java.util.stream.LongStream;
  * Rows in the scratch folder, partitioned by a hash of a query's groups. Each file is a segment
  * that is clustered by one more column, the partition, so a range of partitions is one slice of
  * each. Columns that the query does not read are left null.
+ *
+ * <p>The rows have passed the query's filter, so UNNEST has repeated them. Each copy keeps its
+ * positions in further columns, and {@link #rest} reads those in place of repeating it again.
  */
 final class Spill {
   private static final int PARTITIONS = 1 << 16;
@@ -72,11 +81,13 @@ final class Spill {
   private final TaskBuffers buffers;
   private final TableSchema source;
   private final TableSchema schema;
+  private final List<ColumnType> types;
   private final int width;
+  private final CompiledSelect rest;
   private final Range kept;
   private final Limits limits;
   private final RowMapping withKeys;
-  private final Set<Integer> read;
+  private final BitSet read;
   private final List<Segment> files = new CopyOnWriteArrayList<>();
   private final AtomicLongArray sizes = new AtomicLongArray(PARTITIONS);
 
@@ -93,8 +104,12 @@ final class Spill {
     this.kept = kept;
     this.limits = limits;
     buffers = new TaskBuffers(context);
-    width = source.columns().size();
+    Select grouping = query.scan().stages().getFirst();
+    List<Expr> positions = Repeater.positionsIn(grouping.filter());
     List<Column> columns = new ArrayList<>(source.columns());
+    positions.forEach(_ -> columns.add(new Column(" position" + columns.size(), ColumnType.LONG)));
+    types = columns.stream().map(Column::type).toList();
+    width = columns.size();
     columns.add(PARTITION);
     schema =
         new TableSchema(
@@ -104,22 +119,33 @@ final class Spill {
             List.of(PARTITION.name()),
             List.of(),
             null);
-    Select grouping = query.scan().stages().getFirst();
     withKeys =
         new RowMapping(
             withKeys(grouping, query.keys(), times), source.types(), query.scan().params());
-    List<Expr> exprs =
-        new ArrayList<>(grouping.grouped() ? grouping.groupBy() : grouping.outputs());
-    exprs.add(TIME);
-    Optional.ofNullable(grouping.filter()).ifPresent(exprs::add);
-    grouping.aggregates().forEach(aggregate -> exprs.addAll(aggregate.exprs()));
-    read = ExprShapes.columns(exprs).keySet();
+    Select after =
+        Stages.mapInput(Stages.withFilter(grouping, null), expr -> stored(expr, positions));
+    rest = CompiledSelect.compile(after, types, Functions.LIBRARY);
+    read = Stages.columnsRead(after);
+    read.or(Exprs.columnsOf(TIME));
   }
 
-  /** The source's columns, followed by the keys. */
+  private Expr stored(Expr expr, List<Expr> positions) {
+    int index = Repeater.indexAmong(positions, expr);
+    return index < 0
+        ? Exprs.mapChildren(expr, child -> stored(child, positions))
+        : new Expr.ColumnRef(source.columns().size() + index, ColumnType.LONG);
+  }
+
+  /** What is left of the query's first stage, for the rows that {@link #read} gives. */
+  CompiledSelect rest() {
+    return rest;
+  }
+
+  /** The source's columns, followed by the positions and the keys. */
   private Select withKeys(Select grouping, List<Expr> keys, Interval times) {
     List<Expr> outputs = new ArrayList<>();
     source.types().forEach(type -> outputs.add(new Expr.ColumnRef(outputs.size(), type)));
+    outputs.addAll(Repeater.positionsIn(grouping.filter()));
     outputs.addAll(keys);
     List<Expr> terms = new ArrayList<>();
     terms.add(new Expr.Compare(Op.GE, TIME, new Expr.Literal(Value.ofTimestamp(times.start()))));
@@ -183,11 +209,11 @@ final class Spill {
     }
 
     private BlockView readColumns(BlockView rows) {
-      BlockView nulls = BlockView.of(RowBatch.of(rows.rows(), List.of()), source.types());
+      BlockView nulls = BlockView.of(RowBatch.of(rows.rows(), List.of()), types);
       return rows.beside(nulls)
           .project(
               IntStream.range(0, width)
-                  .map(i -> read.contains(i) ? i : rows.width() + i)
+                  .map(i -> read.get(i) ? i : rows.width() + i)
                   .toArray());
     }
 

@@ -1,5 +1,6 @@
 package io.varve.query.sql;
 
+import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.query.exec.Limits;
 import io.varve.query.plan.Rational;
@@ -61,6 +62,7 @@ final class SmallTables implements Schemas, PlanRunner {
   boolean rotates;
 
   int scans;
+  Tenant tenant;
 
   /**
    * Adds a table whose rows are a millisecond apart.
@@ -107,7 +109,7 @@ final class SmallTables implements Schemas, PlanRunner {
   /** A query's rows, spelled as {@link #with} takes them. */
   String select(String sql, Value... parameters) {
     Lexed query =
-        Lexed.of(new SqlQuery(sql, List.of(parameters), zone, SampleSql.NOW)).within(limits);
+        Lexed.of(new SqlQuery(sql, List.of(parameters), zone, SampleSql.NOW), tenant).within(limits);
     try {
       return select(wide ? query.widened() : query);
     } catch (VarveException failure) {

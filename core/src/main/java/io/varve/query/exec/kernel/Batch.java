@@ -6,12 +6,16 @@ import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The input columns of some kernels, and the filter that rows pass before they reach them. */
+/**
+ * The input columns of some kernels, and the filter that rows pass before they reach them. The
+ * arrays of UNNEST are no exception: each term of the filter applies as soon as it can.
+ */
 public final class Batch {
   private final Cells[] byIndex;
   private final List<Cells> columns = new ArrayList<>();
   private final Workspace workspace;
   private final List<Expr> positions;
+  private final List<Expr> terms;
   private final Kernels kernels;
   private final @Nullable Kernel filter;
   private final int[] selected;
@@ -25,7 +29,8 @@ public final class Batch {
     }
     kernels = new Kernels(workspace, byIndex);
     this.workspace = workspace;
-    positions = filter == null ? List.of() : List.copyOf(Repeater.positionsIn(filter));
+    positions = Repeater.positionsIn(filter);
+    terms = filter == null ? List.of() : filter instanceof Expr.And ? filter.children() : List.of(filter);
     for (Expr position : positions) {
       columns.add(workspace.scratch().cells());
       kernels.supply(position, columns.getLast());
@@ -56,17 +61,25 @@ public final class Batch {
           }
         };
     int width = columns.size();
-    for (Expr position : positions.reversed()) {
+    for (int depth = positions.size() - 1; depth >= 0; depth--) {
       width--;
       next =
           new Repeater(
-              kernels.build(position.children().getFirst()),
+              kernels.buildEarlyFilter(termsBefore(depth)),
+ kernels.build(positions.get(depth).children().getFirst()),
               columns.get(width),
               columns.subList(0, width),
               workspace.scratch(),
               next.andThen(_ -> between.run()));
     }
     return next;
+  }
+
+  /** The filter's terms that need only so many of the positions. A tenant's filter needs none. */
+  private List<Expr> termsBefore(int depth) {
+    return terms.stream()
+        .filter(term -> Repeater.positionsIn(term).stream().allMatch(each -> Repeater.indexAmong(positions, each) < depth))
+        .toList();
   }
 
   /** Moves the rows that pass the filter to the front, and returns how many there are. */

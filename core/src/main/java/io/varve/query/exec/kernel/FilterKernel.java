@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A term that fails goes last, since a later one may exclude the row. So the order in which
  * terms are written, or in which a reader applies them, does not decide whether a query fails.
+ *
+ * @param early whether the filter is applied again later. Terms that still fail are left for then.
  */
-record FilterKernel(List<Kernel> terms, Cells out, boolean[] dropped) implements Kernel {
+record FilterKernel(List<Kernel> terms, Cells out, boolean[] dropped, boolean early) implements Kernel {
   @Override
   public Cells evaluate(int rows, boolean @Nullable [] skip) {
     Masks.copy(skip, dropped, rows);
@@ -23,8 +25,12 @@ record FilterKernel(List<Kernel> terms, Cells out, boolean[] dropped) implements
         done++;
         failures = 0;
       } catch (VarveException failure) {
-        if (!failure.code().isOfValues() || ++failures == terms.size() - done) {
+        boolean allFail = ++failures == terms.size() - done;
+        if (!failure.code().isOfValues() || (allFail && !early)) {
           throw failure;
+        }
+        if (allFail) {
+          break;
         }
         terms.add(terms.remove(done));
       }

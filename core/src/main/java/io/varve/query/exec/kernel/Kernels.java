@@ -64,9 +64,15 @@ public final class Kernels {
     List<Kernel> terms = condition.children().stream().map(this::buildFilter).toList();
     Kernel kernel =
         condition instanceof Expr.And
-            ? new FilterKernel(new ArrayList<>(terms), scratch.cells(), scratch.mask())
+            ? new FilterKernel(new ArrayList<>(terms), scratch.cells(), scratch.mask(), false)
             : logic(1, terms);
     return foldedIfConstant(kernel, ColumnType.BOOLEAN, terms);
+  }
+
+  /** The same for some terms of a filter, of which it applies those that raise no error. */
+  Kernel buildEarlyFilter(List<Expr> terms) {
+    List<Kernel> kernels = new ArrayList<>(terms.stream().map(this::buildFilter).toList());
+    return new FilterKernel(kernels, scratch.cells(), scratch.mask(), true);
   }
 
   public List<Kernel> buildAll(List<Expr> exprs) {

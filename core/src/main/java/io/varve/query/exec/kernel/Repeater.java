@@ -1,5 +1,6 @@
 package io.varve.query.exec.kernel;
 
+import org.jspecify.annotations.Nullable;
 import io.varve.query.plan.Expr;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -16,29 +17,43 @@ public final class Repeater implements IntConsumer {
    */
   public static final String POSITION = "$POSITION";
 
+  private final Kernel filter;
   private final Kernel times;
   private final Cells position;
   private final List<Cells> columns;
   private final List<Cells> originals;
+  private final boolean[] excluded;
   private final int[] counts;
   private final int[] sources;
   private final IntConsumer next;
 
-  Repeater(Kernel times, Cells position, List<Cells> columns, Scratch scratch, IntConsumer next) {
+  /** {@code times} is computed only for the rows that pass the {@code filter}. */
+  Repeater(Kernel filter, Kernel times, Cells position, List<Cells> columns, Scratch scratch, IntConsumer next) {
+    this.filter = filter;
     this.times = times;
     this.position = position;
     this.columns = columns;
     this.next = next;
     originals = columns.stream().map(_ -> scratch.cells()).toList();
+    excluded = scratch.mask();
     counts = scratch.ints();
     sources = scratch.ints();
   }
 
   /** Each comes after those that it depends on. */
-  static Collection<Expr> positionsIn(Expr expr) {
+  public static List<Expr> positionsIn(@Nullable Expr expr) {
     Map<Expr, Expr> found = new LinkedHashMap<>();
-    collect(expr, found);
-    return found.values();
+    if (expr != null) {
+      collect(expr, found);
+    }
+    return List.copyOf(found.values());
+  }
+
+  /** Which of some positions an expression is, or -1. */
+  public static int indexAmong(List<Expr> positions, Expr expr) {
+    return expr instanceof Expr.Call call && call.name().equals(POSITION)
+        ? positions.stream().map(each -> each.children().getLast()).toList().indexOf(call.arguments().getLast())
+        : -1;
   }
 
   private static void collect(Expr expr, Map<Expr, Expr> found) {
@@ -52,9 +67,10 @@ public final class Repeater implements IntConsumer {
 
   @Override
   public void accept(int rows) {
-    Cells wanted = times.evaluate(rows, null);
+    filter.evaluate(rows, null).flagUntrue(null, rows, excluded);
+    Cells wanted = times.evaluate(rows, excluded);
     for (int row = 0; row < rows; row++) {
-      counts[row] = wanted.isNull(row) ? 0 : (int) wanted.values[row];
+      counts[row] = excluded[row] || wanted.isNull(row) ? 0 : (int) wanted.values[row];
       sources[row] = row;
     }
     copy(columns, originals, rows);

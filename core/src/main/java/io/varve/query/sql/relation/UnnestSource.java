@@ -54,6 +54,7 @@ public record UnnestSource(Relation rows, Expr array, ColumnType type) implement
     }
     Expr length = Exprs.call("$ARRAY_LENGTH", LONG, own);
     Expr filter = rows.filter();
+    // A store of protocol 4 counts the elements before it applies any of the filter.
     Expr times =
         filter == null || !Exprs.mayFail(own)
             ? length
