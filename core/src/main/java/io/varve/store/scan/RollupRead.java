@@ -1,13 +1,12 @@
 package io.varve.store.scan;
 
-import io.varve.segment.rollup.RollupSet;
-import io.varve.segment.rollup.Rollup;
 import io.varve.base.Interval;
 import io.varve.cluster.FileShares;
 import io.varve.query.exec.read.Span;
 import io.varve.schema.Slots;
 import io.varve.segment.RollupFile;
-import io.varve.segment.rollup.RollupShape;
+import io.varve.segment.rollup.Rollup;
+import io.varve.segment.rollup.RollupSet;
 import io.varve.store.image.HeldFile;
 import io.varve.store.image.HeldRollup;
 import it.unimi.dsi.fastutil.HashCommon;

@@ -170,10 +170,12 @@ final class PartitionedSource implements JobSource {
   private void group(Region region, Inputs fetched, RowWriter result, List<Region> crowded) {
     Span times = new Span(region.times().start(), region.times().end() - 1);
     RowBatch rows =
-        groupsIfTheyFit(grouping, scan -> {
-          scan.restrictTo(region.axes().keyColumn(), region.slots());
-          region.entries().forEach(entry -> scan.add(fetched.get(entry), times, 0, 1));
-        });
+        groupsIfTheyFit(
+            grouping,
+            scan -> {
+              scan.restrictTo(region.axes().keyColumn(), region.slots());
+              region.entries().forEach(entry -> scan.add(fetched.get(entry), times, 0, 1));
+            });
     if (rows != null) {
       result.addPacked(rows);
     } else if (region.halves().isEmpty()) {
@@ -221,7 +223,8 @@ final class PartitionedSource implements JobSource {
   }
 
   /** One thread at a time may use the memory that the worker keeps for a query. */
-  private synchronized void addLargeGroups(CompiledSelect stage, Consumer<Scan> input, RowWriter result) {
+  private synchronized void addLargeGroups(
+      CompiledSelect stage, Consumer<Scan> input, RowWriter result) {
     result.addPacked(groups(stage, input, whole));
   }
 

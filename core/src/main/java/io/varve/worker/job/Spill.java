@@ -1,18 +1,16 @@
 package io.varve.worker.job;
 
-import io.varve.query.sql.expr.Stages;
-import io.varve.query.sql.expr.Exprs;
-import io.varve.query.function.Functions;
-import io.varve.query.exec.kernel.Repeater;
-import io.varve.query.exec.CompiledSelect;
-import java.util.BitSet;
 import io.varve.base.Interval;
+import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
-import io.varve.query.exec.read.ExprShapes;
+import io.varve.query.exec.kernel.Repeater;
+import io.varve.query.function.Functions;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Expr.Compare.Op;
 import io.varve.query.plan.Select;
 import io.varve.query.plan.Value;
+import io.varve.query.sql.expr.Exprs;
+import io.varve.query.sql.expr.Stages;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.TableSchema;
@@ -34,9 +32,9 @@ import io.varve.worker.rewrite.Rewriter;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -212,9 +210,7 @@ final class Spill {
       BlockView nulls = BlockView.of(RowBatch.of(rows.rows(), List.of()), types);
       return rows.beside(nulls)
           .project(
-              IntStream.range(0, width)
-                  .map(i -> read.get(i) ? i : rows.width() + i)
-                  .toArray());
+              IntStream.range(0, width).map(i -> read.get(i) ? i : rows.width() + i).toArray());
     }
 
     void flush() {

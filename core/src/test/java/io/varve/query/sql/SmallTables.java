@@ -109,7 +109,8 @@ final class SmallTables implements Schemas, PlanRunner {
   /** A query's rows, spelled as {@link #with} takes them. */
   String select(String sql, Value... parameters) {
     Lexed query =
-        Lexed.of(new SqlQuery(sql, List.of(parameters), zone, SampleSql.NOW), tenant).within(limits);
+        Lexed.of(new SqlQuery(sql, List.of(parameters), zone, SampleSql.NOW), tenant)
+            .within(limits);
     try {
       return select(wide ? query.widened() : query);
     } catch (VarveException failure) {

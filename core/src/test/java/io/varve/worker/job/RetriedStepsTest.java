@@ -15,9 +15,9 @@ import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.relation.Schemas;
 import io.varve.query.sql.relation.Source;
 import io.varve.schema.TableSchema;
+import io.varve.segment.SampleRows;
 import io.varve.segment.column.BlockView;
 import io.varve.segment.column.RowBatch;
-import io.varve.segment.SampleRows;
 import io.varve.timeline.Job;
 import io.varve.worker.Rig;
 import java.nio.file.Path;
@@ -76,20 +76,23 @@ class RetriedStepsTest {
     checks = 0;
     steps.clear();
     Limits limits =
-        Limits.NONE.withMaxBytes(200_000).cancelledBy(() -> {
-          if (fails.test(checks++)) {
-            throw new VarveException(ErrorCode.TOO_LARGE, "Forced");
-          }
-          return false;
-        });
+        Limits.NONE
+            .withMaxBytes(200_000)
+            .cancelledBy(() -> {
+              if (fails.test(checks++)) {
+                throw new VarveException(ErrorCode.TOO_LARGE, "Forced");
+              }
+              return false;
+            });
     List<String> result = new ArrayList<>();
     new RowMapping(plan.stages().getFirst(), SCHEMA.types(), plan.params())
         .run(
             List.of(BlockView.of(rows)),
             limits,
             (part, _) -> {
-steps.add(checks);
-result.addAll(bag(RowBatch.concat(List.of(part))));});
+              steps.add(checks);
+              result.addAll(bag(RowBatch.concat(List.of(part))));
+            });
     return result.stream().sorted().toList();
   }
 
@@ -112,7 +115,11 @@ result.addAll(bag(RowBatch.concat(List.of(part))));});
       String query =
           "SELECT t AS __time, 1 AS \"key\", 'x' AS text, CAST(NULL AS DOUBLE) AS \"real\", TRUE AS flag, a AS amount, n AS wide, 'y' AS unset FROM (%s)"
               .formatted(select);
-      long job = rig.submit(Rig.hours(0, 2), "REPLACE INTO t OVERWRITE WHERE __time >= TIMESTAMP '1970-01-01 00:00:00' AND __time < TIMESTAMP '1970-01-01 02:00:00' " + query);
+      long job =
+          rig.submit(
+              Rig.hours(0, 2),
+              "REPLACE INTO t OVERWRITE WHERE __time >= TIMESTAMP '1970-01-01 00:00:00' AND __time < TIMESTAMP '1970-01-01 02:00:00' "
+                  + query);
       rig.startWorker();
       assertThat(rig.await(job).state()).as("%s", rig.await(job)).isEqualTo(Job.State.SUCCEEDED);
       RowBatch rows = RowBatch.concat(rig.appended);
@@ -125,11 +132,18 @@ result.addAll(bag(RowBatch.concat(List.of(part))));});
   private static PlannedQuery plan(String sql, RowBatch rows) {
     Lexed query = Lexed.of(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0));
     Schemas schemas = _ -> SCHEMA.columns();
-    PlanRunner parts = new PlanRunner() {
- @Override public CompletableFuture<RowBatch> run(PlannedQuery part, boolean lookup) { return CompletableFuture.completedFuture(RetriedStepsTest.run(part, rows)); }
+    PlanRunner parts =
+        new PlanRunner() {
+          @Override
+          public CompletableFuture<RowBatch> run(PlannedQuery part, boolean lookup) {
+            return CompletableFuture.completedFuture(RetriedStepsTest.run(part, rows));
+          }
 
- @Override public Limits limits() { return Limits.NONE; }
-};
+          @Override
+          public Limits limits() {
+            return Limits.NONE;
+          }
+        };
     return new SqlPlanner().resolve(query, schemas, parts);
   }
 

@@ -30,7 +30,10 @@ public final class Batch {
     kernels = new Kernels(workspace, byIndex);
     this.workspace = workspace;
     positions = Repeater.positionsIn(filter);
-    terms = filter == null ? List.of() : filter instanceof Expr.And ? filter.children() : List.of(filter);
+    terms =
+        filter == null
+            ? List.of()
+            : filter instanceof Expr.And ? filter.children() : List.of(filter);
     for (Expr position : positions) {
       columns.add(workspace.scratch().cells());
       kernels.supply(position, columns.getLast());
@@ -66,7 +69,7 @@ public final class Batch {
       next =
           new Repeater(
               kernels.buildEarlyFilter(termsBefore(depth)),
- kernels.build(positions.get(depth).children().getFirst()),
+              kernels.build(positions.get(depth).children().getFirst()),
               columns.get(width),
               columns.subList(0, width),
               workspace.scratch(),
@@ -78,7 +81,9 @@ public final class Batch {
   /** The filter's terms that need only so many of the positions. A tenant's filter needs none. */
   private List<Expr> termsBefore(int depth) {
     return terms.stream()
-        .filter(term -> Repeater.positionsIn(term).stream().allMatch(each -> Repeater.indexAmong(positions, each) < depth))
+        .filter(term ->
+            Repeater.positionsIn(term).stream()
+                .allMatch(each -> Repeater.indexAmong(positions, each) < depth))
         .toList();
   }
 

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param early whether the filter is applied again later. Terms that still fail are left for then.
  */
-record FilterKernel(List<Kernel> terms, Cells out, boolean[] dropped, boolean early) implements Kernel {
+record FilterKernel(List<Kernel> terms, Cells out, boolean[] dropped, boolean early)
+    implements Kernel {
   @Override
   public Cells evaluate(int rows, boolean @Nullable [] skip) {
     Masks.copy(skip, dropped, rows);

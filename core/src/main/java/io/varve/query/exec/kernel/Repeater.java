@@ -1,12 +1,11 @@
 package io.varve.query.exec.kernel;
 
-import org.jspecify.annotations.Nullable;
 import io.varve.query.plan.Expr;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Refills a batch with copies of its rows, for UNNEST. */
 public final class Repeater implements IntConsumer {
@@ -28,7 +27,13 @@ public final class Repeater implements IntConsumer {
   private final IntConsumer next;
 
   /** {@code times} is computed only for the rows that pass the {@code filter}. */
-  Repeater(Kernel filter, Kernel times, Cells position, List<Cells> columns, Scratch scratch, IntConsumer next) {
+  Repeater(
+      Kernel filter,
+      Kernel times,
+      Cells position,
+      List<Cells> columns,
+      Scratch scratch,
+      IntConsumer next) {
     this.filter = filter;
     this.times = times;
     this.position = position;
@@ -52,7 +57,10 @@ public final class Repeater implements IntConsumer {
   /** Which of some positions an expression is, or -1. */
   public static int indexAmong(List<Expr> positions, Expr expr) {
     return expr instanceof Expr.Call call && call.name().equals(POSITION)
-        ? positions.stream().map(each -> each.children().getLast()).toList().indexOf(call.arguments().getLast())
+        ? positions.stream()
+            .map(each -> each.children().getLast())
+            .toList()
+            .indexOf(call.arguments().getLast())
         : -1;
   }
 

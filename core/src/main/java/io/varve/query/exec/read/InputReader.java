@@ -48,7 +48,9 @@ public final class InputReader {
   /** The part of the query's list of keys that lies in the slots, if it has others too. */
   private final @Nullable ValueFilter ourKeys;
 
-  /** The bit of the filter that keeps to the slots, and of the whole list if that is part of one. */
+  /**
+   * The bit of the filter that keeps to the slots, and of the whole list if that is part of one.
+   */
   private final int slotFilter;
 
   private final int allKeysFilter;
@@ -185,8 +187,9 @@ public final class InputReader {
     Source source = sourceOf(rollup);
     RollupShape shape = rollup.shape();
     boolean tellsSlots =
-        set.hasOneReader() || ((slots & set.slots() & ~shape.slots()) == 0
-            && (slotColumn < 0 || shape.has(slotColumn) || hasOnlyOurSlots(set, rollup)));
+        set.hasOneReader()
+            || ((slots & set.slots() & ~shape.slots()) == 0
+                && (slotColumn < 0 || shape.has(slotColumn) || hasOnlyOurSlots(set, rollup)));
     if (source.reading == null || !tellsSlots) {
       return false;
     }

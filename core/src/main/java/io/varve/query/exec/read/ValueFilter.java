@@ -45,7 +45,9 @@ abstract class ValueFilter extends ColumnFilter {
   /** The slots of the values that can pass. */
   abstract long slots();
 
-  /** A filter that lists only those of its values that lie in some slots, or null without a list. */
+  /**
+   * A filter that lists only those of its values that lie in some slots, or null without a list.
+   */
   abstract @Nullable ValueFilter within(long slots);
 
   /** The {@link KeyCells cells} of the values that can pass, or null if it does not list those. */
