@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.services.s3.S3Client;
 
 /** The lake as the setting {@code lake.locations} allows it, without the cluster's own files. */
 public final class LakeLocations implements Lake {
@@ -27,7 +26,7 @@ public final class LakeLocations implements Lake {
   private final List<Path> folders = new ArrayList<>();
   private final @Nullable S3Location ownBucket;
   private final List<Path> ownFolders;
-  private final Map<S3Location, S3Client> clients = new ConcurrentHashMap<>();
+  private final Map<S3Location, S3Calls> clients = new ConcurrentHashMap<>();
 
   /**
    * @param objects the location of the cluster's storage
@@ -98,11 +97,10 @@ public final class LakeLocations implements Lake {
         && (folder.startsWith(pathOf(ownBucket)) || pathOf(ownBucket).startsWith(folder))) {
       throw own(uri);
     }
-    S3Client s3 =
+    S3Calls s3 =
         clients.computeIfAbsent(
-            location, _ -> S3ObjectStore.client(location, location.credentials()));
-    return new S3LakeFolder(
-        s3, location.bucket(), folder.substring(location.bucket().length() + 1), onlyAFolder);
+            location, _ -> new S3Calls(location, location.credentials(), S3Deadlines.USUAL));
+    return new S3LakeFolder(s3, folder.substring(location.bucket().length() + 1), onlyAFolder);
   }
 
   private static String pathOf(S3Location location) {

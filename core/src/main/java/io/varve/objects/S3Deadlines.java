@@ -1,6 +1,7 @@
 package io.varve.objects;
 
 import io.varve.base.Clock;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.function.Function;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
@@ -8,9 +9,9 @@ import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 
 /**
- * Repeats a request that takes too long. A socket's timeout would not do: it covers only reads, and
- * must allow for the slowest. Each try gets twice the slack of the last, so that one lost request
- * costs little and a slow server still gets through.
+ * Repeats a request whose reply proves nothing, or that takes too long. A socket's timeout would
+ * not do: it covers only reads, and must allow for the slowest. Each try gets twice the slack of
+ * the last, so that one lost request costs little and a slow server still gets through.
  *
  * @param slack what the first try may take beyond its bytes' time at the slowest speed
  */
@@ -21,6 +22,15 @@ record S3Deadlines(Duration slack, long slowestBytesASecond) {
   /** They add up to 30 s. SeaweedFS holds writes for 15 s after it starts. */
   private static final int TRIES = 4;
 
+  /** Thrown for a reply that looks like a success, and does not show one. */
+  static final class Unproven extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Unproven(String how) {
+      super("The reply " + how);
+    }
+  }
+
   /** Makes a request, which must pass on the configuration that it is given. */
   <T> T send(long bytes, Function<AwsRequestOverrideConfiguration, T> request) {
     for (int tries = 1; ; tries++) {
@@ -30,7 +40,11 @@ record S3Deadlines(Duration slack, long slowestBytesASecond) {
       try {
         return request.apply(
             AwsRequestOverrideConfiguration.builder().apiCallTimeout(limit).build());
-      } catch (SdkClientException | IllegalStateException e) {
+      } catch (Unproven e) {
+        if (tries == TRIES) {
+          throw e;
+        }
+      } catch (SdkClientException | IllegalStateException | UncheckedIOException e) {
         // The SDK ends a request by interrupting it, and what that throws depends on where it was.
         boolean timedOut =
             e instanceof ApiCallTimeoutException

@@ -102,8 +102,7 @@ final class LakeLocationsTest {
       S3Location location = server.location("lake");
       checkContract(
           new S3LakeFolder(
-              S3ObjectStore.client(location, SeaweedFs.CREDENTIALS),
-              location.bucket(),
+              new S3Calls(location, SeaweedFs.CREDENTIALS, S3Deadlines.USUAL),
               "lake/a b/at=10%3A00/",
               false));
     }

@@ -80,11 +80,9 @@ final class S3FailureTest {
     try (exchange) {
       exchange.getRequestBody().readAllBytes();
       URI key = exchange.getRequestURI();
-      boolean done =
-          exchange.getRequestMethod().equals("DELETE")
-              ? probes.remove(key)
-              : probes.add(key) || ignoresConditions;
-      (done ? reply(200, "") : error(412, "PreconditionFailed")).handle(exchange);
+      boolean deletes = exchange.getRequestMethod().equals("DELETE");
+      boolean done = deletes ? probes.remove(key) : probes.add(key) || ignoresConditions;
+      (done ? reply(deletes ? 204 : 200, "") : error(412, "PreconditionFailed")).handle(exchange);
     }
   }
 
@@ -139,7 +137,7 @@ final class S3FailureTest {
     script.addAll(List.of(error(500, "InternalError"), error(412, "PreconditionFailed")));
     script.add(exchange -> {
       exchange.getResponseHeaders().add(CREATOR, creator);
-      exchange.sendResponseHeaders(200, -1);
+      reply(200, "x").handle(exchange);
     });
 
     assertThat(store.putIfAbsent("key", bytes("x"))).isTrue();
@@ -154,7 +152,7 @@ final class S3FailureTest {
     script.add(exchange -> {
       repeated.complete(true);
       exchange.getResponseHeaders().add(CREATOR, creator);
-      exchange.sendResponseHeaders(200, -1);
+      reply(200, "x").handle(exchange);
     });
 
     assertThat(store.putIfAbsent("key", bytes("x"))).isTrue();
@@ -249,6 +247,7 @@ final class S3FailureTest {
 
   private static HttpHandler reply(int status, String body) {
     return exchange -> {
+      exchange.getResponseHeaders().add("ETag", "tag");
       exchange.sendResponseHeaders(status, body.isEmpty() ? -1 : body.length());
       if (!body.isEmpty()) {
         exchange.getResponseBody().write(bytes(body));

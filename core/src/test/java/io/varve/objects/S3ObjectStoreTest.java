@@ -45,7 +45,7 @@ final class S3ObjectStoreTest extends ObjectStoreContract {
   @Test
   void findsAndAbortsAnUploadThatWasNeverEnded() {
     S3Location location = server.location("killed");
-    try (S3Client s3 = S3ObjectStore.client(location, SeaweedFs.CREDENTIALS)) {
+    try (S3Client s3 = S3Calls.client(location, SeaweedFs.CREDENTIALS)) {
       s3.createMultipartUpload(r -> r.bucket(location.bucket()).key("killed/data/a"));
       s3.createMultipartUpload(r -> r.bucket(location.bucket()).key("another/data/b"));
     }

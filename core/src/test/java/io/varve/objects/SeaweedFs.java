@@ -86,7 +86,7 @@ final class SeaweedFs implements AutoCloseable {
 
   private void createBucket(Path log) throws IOException, InterruptedException {
     Instant deadline = Instant.now().plus(Duration.ofMinutes(2));
-    try (S3Client s3 = S3ObjectStore.client(location(""), CREDENTIALS)) {
+    try (S3Client s3 = S3Calls.client(location(""), CREDENTIALS)) {
       while (true) {
         try {
           s3.createBucket(request -> request.bucket(BUCKET));

@@ -42,6 +42,7 @@ final class WebIdentityTest {
             String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
             boolean toSts = exchange.getRequestMethod().equals("POST");
             requests.add(toSts ? body : exchange.getRequestHeaders().getFirst("Authorization"));
+            exchange.getResponseHeaders().add("ETag", "tag");
             exchange.sendResponseHeaders(200, 0);
             exchange.getResponseBody().write((toSts ? ROLE : "").getBytes(UTF_8));
           }
