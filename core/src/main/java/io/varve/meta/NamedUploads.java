@@ -25,7 +25,7 @@ record NamedUploads(ObjectStore objects) {
             .filter(bytes -> bytes.length > 0)
             .flatMap(bytes -> Stream.ofNullable(LogEntry.decode(bytes)))
             .flatMap(entry -> entry.commands().stream())
-            .flatMap(command -> filesOf(CatalogMachine.decode(command)))
+            .flatMap(command -> filesOf(CatalogMachine.decode(command).bare()))
             .map(FileRef::key)
             .distinct()
             .gather(Gatherers.mapConcurrent(PARALLEL_READS, this::ifMissing))

@@ -162,7 +162,17 @@ public record TableSchema(
     return columns.stream().map(Column::type).toList();
   }
 
-  /** Whether a record that gave a row under an earlier definition gives the same values now. */
+  /**
+   * Whether a record that gave a row under an earlier definition gives the same row now. A new
+   * column may read a field that was ignored, and get its record rejected.
+   */
+  public boolean keepsRowsOf(TableSchema earlier) {
+    return columns.size() == earlier.columns.size() && keepsValuesOf(earlier);
+  }
+
+  /**
+   * Whether the columns of an earlier definition are read as before, and no new one is required.
+   */
   public boolean keepsValuesOf(TableSchema earlier) {
     if (!Objects.equals(transform, earlier.transform)) {
       return false;

@@ -77,7 +77,8 @@ record RollupRequests(
         .filter(each -> layout.isServedBy(each, table.schema()))
         .findFirst()
         .or(() -> Optional.of(wanted).filter(_ -> reachesFar))
-        .map(each -> new Command.ChooseProjection(table.name(), each, layout.from()))
+        .map(
+            each -> new Command.ChooseProjection(table.name(), each, layout.from()).meantFor(table))
         .ifPresent(command -> {
           var _ = catalog.submit(command);
         });

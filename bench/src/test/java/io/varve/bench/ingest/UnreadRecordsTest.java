@@ -7,11 +7,14 @@ import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.VarveClient.Reply;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.Producer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Snapshots and locks do not pass over what a stream has yet to read. */
 class UnreadRecordsTest extends OnStreams {
@@ -74,10 +77,7 @@ class UnreadRecordsTest extends OnStreams {
   void aStreamThatStartsAtTheEndHasCaughtUp() {
     kafka.createTopic(name, 1);
     produce(0, 10);
-    var spec =
-        Map.of(
-            "topic", name, "startAt", "latest", "consumer", Map.of("bootstrap.servers", brokers()));
-    varve.send("PUT", stream(), Mappers.JSON.writeValueAsString(spec)).orThrow();
+    startStreamAt("latest");
 
     assertThat(rowsOfSnapshot("latest")).isZero();
   }
@@ -98,6 +98,74 @@ class UnreadRecordsTest extends OnStreams {
     lock(", \"caughtUp\": false").orThrow();
     Reply taken = varve.send("PUT", path, "{\"caughtUp\": false}").orThrow();
     assertThat(varve.send("PUT", path, "").json()).as("a repeat").isEqualTo(taken.json());
+  }
+
+  @Test
+  void whatLiesBehindAnOpenTransactionIsLagUntilThatEnds() {
+    kafka.createTopic(name, 1);
+    startStream();
+    try (Producer<String, String> hung = withOpenTransaction("hung")) {
+      produce(0, 100);
+
+      Reply check = varve.send("POST", "/v1/tables/" + name + "/catch-up", "");
+      assertThat(check.status()).isEqualTo(409);
+      assertThat(check.json().toString())
+          .contains("101 offsets behind", "transaction", "offset 0 of partition 0");
+      await("the lag", status -> status.at("/partitions/0/end").asLong() == 101);
+
+      hung.abortTransaction();
+      assertThat(rowsOfSnapshot("aborted")).isEqualTo(100);
+    }
+  }
+
+  @Test
+  void aStreamCatchesUpThoughSomeTransactionIsAlwaysOpen() {
+    kafka.createTopic(name, 1);
+    startStream();
+    try (Producer<String, String> one = withOpenTransaction("one");
+        Producer<String, String> other = withOpenTransaction("other")) {
+      produce(0, 100);
+      var rows = CompletableFuture.supplyAsync(() -> rowsOfSnapshot("overlapping"));
+      for (int turn = 0; !rows.isDone(); turn++) {
+        Producer<String, String> older = turn % 2 == 0 ? one : other;
+        older.commitTransaction();
+        older.beginTransaction();
+        send(older, 0, 1);
+      }
+      assertThat(rows.join()).isGreaterThanOrEqualTo(102);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStreamStartsPastAnOpenTransactionIfItIsToldTo(boolean byOffset) {
+    kafka.createTopic(name, 1);
+    try (Producer<String, String> hung = withOpenTransaction("hung")) {
+      produce(0, 10);
+      expected.clear();
+      startStreamAt(byOffset ? Map.of("0", 11) : "latest");
+      awaitState("running");
+      send(hung, 0, 1);
+      produce(0, 5);
+      hung.abortTransaction();
+      assertThat(rowsOfSnapshot(name)).isEqualTo(5);
+      awaitExactRows();
+    }
+  }
+
+  private Producer<String, String> withOpenTransaction(String id) {
+    Producer<String, String> producer =
+        producer(Map.of("transactional.id", name + id, "transaction.timeout.ms", 600_000));
+    producer.initTransactions();
+    producer.beginTransaction();
+    send(producer, 0, 1);
+    return producer;
+  }
+
+  private void startStreamAt(Object start) {
+    var spec =
+        Map.of("topic", name, "startAt", start, "consumer", Map.of("bootstrap.servers", brokers()));
+    varve.send("PUT", stream(), Mappers.JSON.writeValueAsString(spec)).orThrow();
   }
 
   private Reply lock(String more) {

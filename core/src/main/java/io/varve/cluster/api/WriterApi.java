@@ -23,7 +23,11 @@ public final class WriterApi {
 
   /** Answers once the batch is committed. */
   public static final Method<Append, Appended> APPEND =
-      Method.bulk("writer.append", Codec.of(Append::write, Append::read), Codec.of(Appended.class));
+      Method.bulk(
+          "writer.append",
+          Codec.of(Append::write, Append::read)
+              .changedIn(5, Codec.of(Append::writeWithId, Append::readWithId)),
+          Codec.of(Appended.class));
 
   /** Reads the next few of a stream's rejected records again. {@code CONFLICT} if a merge won. */
   public static final Method<Replay, Replayed> REPLAY =
@@ -54,6 +58,7 @@ public final class WriterApi {
    * @param producer null for a batch that is always new
    * @param sending as in {@code Command.Batch}
    * @param body as the client sent it, perhaps gzipped
+   * @param tableId which table of that name it is for, or 0 for the one that its writer finds
    */
   public record Append(
       String table,
@@ -61,9 +66,24 @@ public final class WriterApi {
       long seq,
       long sending,
       InputFormat format,
-      byte[] body) {
+      byte[] body,
+      long tableId) {
 
     private static final Set<String> ENCODINGS = Set.of("gzip", "x-gzip", "identity");
+
+    public Append(
+        String table,
+        @Nullable String producer,
+        long seq,
+        long sending,
+        InputFormat format,
+        byte[] body) {
+      this(table, producer, seq, sending, format, body, 0);
+    }
+
+    public Append meantFor(long id) {
+      return new Append(table, producer, seq, sending, format, body, id);
+    }
 
     public static Append of(HttpRequest request) {
 
@@ -97,6 +117,15 @@ public final class WriterApi {
       Wire.writeBytes(out, body);
     }
 
+    void writeWithId(ByteBuf out) {
+      write(out);
+      out.writeLong(tableId);
+    }
+
+    static Append readWithId(ByteBuf in) {
+      return read(in).meantFor(in.readLong());
+    }
+
     static Append read(ByteBuf in) {
       String table = Wire.readString(in);
       String producer = Wire.readString(in);
@@ -127,8 +156,18 @@ public final class WriterApi {
   public record Replayed(
       long rows, long rejected, long through, long commit, @Nullable String damage) {}
 
-  /** The next offset of each partition that holds records, before any open transaction. */
-  public record TopicEnds(String topicId, Map<Integer, Long> offsets) {}
+  /**
+   * The high watermark of each partition that holds records.
+   *
+   * @param openFrom where their first open transactions begin. It is null from release 0.4.0, whose
+   *     offsets end there.
+   */
+  public record TopicEnds(
+      String topicId, Map<Integer, Long> offsets, @Nullable Map<Integer, Long> openFrom) {
+    public boolean hadOpenTransactionBy(int partition, long offset) {
+      return openFrom != null && openFrom.getOrDefault(partition, Long.MAX_VALUE) <= offset;
+    }
+  }
 
   /** The acknowledgement, exactly as the client gets it. */
   public record Appended(
@@ -152,6 +191,12 @@ public final class WriterApi {
 
   /** By partition: the offset below which rows are visible, and the end of the log. */
   public record TaskProgress(Map<Integer, Long> read, Map<Integer, Long> ends) {
+    public long lag() {
+      return ends.entrySet().stream()
+          .mapToLong(end -> Math.max(0, end.getValue() - read.getOrDefault(end.getKey(), 0L)))
+          .sum();
+    }
+
     void write(ByteBuf out) {
       writeOffsets(read, out);
       writeOffsets(ends, out);

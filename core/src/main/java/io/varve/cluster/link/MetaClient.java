@@ -214,7 +214,8 @@ public final class MetaClient implements Metadata, AutoCloseable {
 
   @Override
   public CompletableFuture<Outcome> submit(Command command) {
-    byte[] bytes = Mappers.BINARY.writerFor(Command.class).writeValueAsBytes(command);
+    Command known = node.identity().protocols().finalized() >= 5 ? command : command.bare();
+    byte[] bytes = Mappers.BINARY.writerFor(Command.class).writeValueAsBytes(known);
     if (bytes.length > MetaApi.MAX_COMMAND_BYTES) {
       String message =
           "A metadata command takes %d bytes, and the limit is %d"

@@ -1,11 +1,15 @@
 package io.varve.cluster.metadata;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a change of a table or its streams, so that a copy which arrives long after its client has
@@ -24,23 +28,41 @@ public record DefinitionChange(Metadata metadata, TimelineFeed feed, String tabl
     return submit(change, MAX_ROUNDS).thenApply(done -> done.expect(Outcome.Done.class).commit());
   }
 
+  /** A change that fails rather than go to a later table of the same name. */
+  public static Function<Timeline, Command> onlyOf(
+      @Nullable TableView meant, Function<Timeline, Command> change) {
+    if (meant == null) {
+      return change;
+    }
+    String name = meant.name();
+    long id = meant.id();
+    return timeline -> {
+      TableView found = timeline.table(name);
+      if (found != null && found.id() != id) {
+        throw new VarveException(
+            ErrorCode.CONFLICT,
+            "Table " + name + " was dropped and created again during the change");
+      }
+      return change.apply(timeline);
+    };
+  }
+
   private CompletableFuture<Outcome> submit(Function<Timeline, Command> change, int rounds) {
     return metadata
         .latest(feed)
-        .thenComposeAsync(
-            seen ->
-                metadata.submit(
-                    new Command.Define(
-                        ThreadLocalRandom.current().nextLong(),
-                        table,
-                        seen.commit(),
-                        change.apply(seen))),
-            Thread::startVirtualThread)
+        .thenComposeAsync(seen -> submit(change, seen, rounds), Thread::startVirtualThread);
+  }
+
+  private CompletableFuture<Outcome> submit(
+      Function<Timeline, Command> change, Timeline seen, int rounds) {
+    long request = ThreadLocalRandom.current().nextLong();
+    return metadata
+        .submit(new Command.Define(request, table, seen.commit(), change.apply(seen)))
         .thenCompose(outcome ->
             rounds > 1
                     && outcome instanceof Outcome.Refused refused
                     && refused.reason() == Outcome.Reason.FENCED
-                ? submit(change, rounds - 1)
+                ? submit(onlyOf(seen.table(table), change), rounds - 1)
                 : CompletableFuture.completedFuture(outcome));
   }
 }

@@ -24,7 +24,10 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
-/** Waits until streams have committed what Kafka holds now, for requests that need all rows. */
+/**
+ * Waits until streams have committed all that Kafka has acknowledged by now, for requests that need
+ * all rows. That goal stays fixed, so later records and transactions prolong no wait.
+ */
 public final class UnreadRecords {
   /** A stream that commits nothing for this long is not just moving to another writer. */
   private static final Duration STANDSTILL = Duration.ofSeconds(6);
@@ -137,29 +140,38 @@ public final class UnreadRecords {
       if (ends == null || !ends.topicId().equals(stream.topicId())) {
         return behind("may be behind. " + whyNoEnds, false);
       }
-      return unreadBefore(ends);
+      return unreadBefore(ends, table);
     }
 
-    private Optional<Behind> unreadBefore(TopicEnds target) {
+    private Optional<Behind> unreadBefore(TopicEnds target, TableView table) {
       Map<Integer, Long> committed = meta.progress(name.table(), name.stream()).join().committed();
       long unread = 0;
+      String transaction = "";
       for (Map.Entry<Integer, Long> end : target.offsets().entrySet()) {
-        unread +=
-            Math.max(0, end.getValue() - Math.max(0, committed.getOrDefault(end.getKey(), 0L)));
+        long at = Math.max(0, committed.getOrDefault(end.getKey(), 0L));
+        unread += Math.max(0, end.getValue() - at);
+        if (at < end.getValue() && target.hadOpenTransactionBy(end.getKey(), at)) {
+          transaction =
+              " A producer's open transaction may be holding it up at offset %d of partition %d."
+                  .formatted(at, end.getKey());
+        }
       }
       if (unread == 0) {
         return Optional.empty();
       }
-      if (unread < leastUnread) {
+      // A stream that waits for a transaction has not come to a standstill.
+      if (unread < leastUnread || !transaction.isEmpty()) {
         leastUnread = unread;
         advancedNanos = clock.nanos();
       }
       if (hasPassed(FLUSH_EVERY, flushedNanos)) {
         flushedNanos = clock.nanos();
         long request = ThreadLocalRandom.current().nextLong();
-        var _ = meta.submit(new Command.RequestFlush(request, name.table(), Interval.ALL));
+        var _ =
+            meta.submit(
+                new Command.RequestFlush(request, name.table(), Interval.ALL).meantFor(table));
       }
-      return behind("is %d offsets behind Kafka.".formatted(unread), false);
+      return behind("is %d offsets behind Kafka.".formatted(unread) + transaction, false);
     }
 
     private @Nullable TopicEnds askForEnds() {

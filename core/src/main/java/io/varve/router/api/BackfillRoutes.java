@@ -117,15 +117,17 @@ record BackfillRoutes(
             () ->
                 catalog
                     .latest()
-                    .thenApplyAsync(
-                        timeline ->
-                            specOf(asked, timeline, timeline.requireTable(table), http.askedBy()),
-                        CatalogLink.SLOW)
-                    .thenCompose(spec -> catchUp(spec, asked).thenApply(_ -> spec))
-                    .thenCompose(spec ->
-                        catalog.write(
-                            new Command.SubmitJob(
-                                CatalogLink.newRequest(), spec, contents, List.of()))));
+                    .thenComposeAsync(
+                        timeline -> {
+                          TableView meant = timeline.requireTable(table);
+                          JobSpec spec = specOf(asked, timeline, meant, http.askedBy());
+                          var submit =
+                              new Command.SubmitJob(
+                                  CatalogLink.newRequest(), spec, contents, List.of());
+                          return catchUp(spec, asked)
+                              .thenCompose(_ -> catalog.write(submit.meantFor(meant)));
+                        },
+                        CatalogLink.SLOW));
     return job.thenApply(id -> HttpResponse.json(Map.of("job", id)));
   }
 

@@ -14,6 +14,7 @@ import io.varve.http.HttpRoutes;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Positions;
+import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
@@ -64,8 +65,15 @@ record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread) {
   }
 
   private CompletableFuture<HttpResponse> lock(HttpRequest request) {
-    String table = request.path("table");
     LockRequest asked = request.json(LockRequest.class);
+    return catalog
+        .latest()
+        .thenCompose(
+            timeline -> lock(timeline.requireTable(request.path("table")), asked, request));
+  }
+
+  private CompletableFuture<HttpResponse> lock(
+      TableView table, LockRequest asked, HttpRequest request) {
     Interval interval = Intervals.parse(asked.interval());
     boolean keepsUnmatched = asked.keepsUnmatched();
     // An earlier export's input is fixed already, so no flush could add to it.
@@ -80,13 +88,13 @@ record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread) {
         .thenApply(flush ->
             new Command.LockReplace(
                 CatalogLink.newRequest(),
-                table,
+                table.name(),
                 interval,
                 asked.exportedAt(),
                 asked.lease(),
                 flush,
                 keepsUnmatched))
-        .thenCompose(command -> take(command, request))
+        .thenCompose(command -> take(command, table, request))
         .thenApply(HttpResponse::json);
   }
 
@@ -95,13 +103,13 @@ record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread) {
    * twice. Only a client that cuts its source at the lock's positions, or that keeps unmatched
    * rows, can do without the wait.
    */
-  private CompletableFuture<?> catchUp(String table, boolean wanted) {
+  private CompletableFuture<?> catchUp(TableView table, boolean wanted) {
     if (!wanted) {
       return completedFuture(true);
     }
     return catalog
         .latest()
-        .thenApply(timeline -> List.of(timeline.requireTable(table)))
+        .thenApply(timeline -> List.of(timeline.requireTable(table.name())))
         .thenCompose(unread::awaitAll)
         .thenAccept(found ->
             found.ifPresent(behind -> {
@@ -113,9 +121,10 @@ record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread) {
   }
 
   /** A lock whose id never reaches the client would only block its next attempt. */
-  private CompletableFuture<Locked> take(Command.LockReplace command, HttpRequest request) {
+  private CompletableFuture<Locked> take(
+      Command.LockReplace command, TableView table, HttpRequest request) {
     return catalog
-        .write(command)
+        .write(command.meantFor(table))
         .thenCompose(id ->
             catalog
                 .metadata()
@@ -144,14 +153,16 @@ record ReplaceRoutes(CatalogLink catalog, UnreadRecords unread) {
   }
 
   /** Lets writers commit the rows that the user could already see, so that the lock covers them. */
-  private CompletableFuture<Long> flush(String table, Interval interval) {
+  private CompletableFuture<Long> flush(TableView table, Interval interval) {
     return catalog
         .metadata()
         .submit(
-            new Command.RequestFlush(CatalogLink.newRequest(), table, interval), Outcome.Done.class)
+            new Command.RequestFlush(CatalogLink.newRequest(), table.name(), interval)
+                .meantFor(table),
+            Outcome.Done.class)
         .thenCompose(done ->
             catalog
-                .waitWhile(table, done.commit(), view -> view.flushing(done.commit()))
+                .waitWhile(table.name(), done.commit(), view -> view.flushing(done.commit()))
                 .thenApply(_ -> done.commit()));
   }
 

@@ -9,6 +9,7 @@ import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
 import io.varve.timeline.NamedSnapshot;
+import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
 import java.util.List;
 import java.util.Map;
@@ -72,17 +73,21 @@ record SnapshotRoutes(CatalogLink catalog, UnreadRecords unread) {
         .thenCompose(all ->
             all.snapshots().stream().anyMatch(each -> each.name().equals(put.name()))
                 ? write(put)
-                : catchUp(put.tables()).thenCompose(_ -> write(put)));
+                : catchUp(put.tables()).thenCompose(tables -> write(put.meantFor(tables))));
   }
 
-  private CompletableFuture<?> catchUp(@Nullable List<String> tables) {
+  /** Gives the tables that have caught up. */
+  private CompletableFuture<List<TableView>> catchUp(@Nullable List<String> names) {
     return catalog
         .latest()
-        .thenCompose(timeline ->
-            unread.awaitAll(
-                tables == null
-                    ? timeline.tables()
-                    : tables.stream().map(timeline::requireTable).toList()))
+        .thenApply(timeline ->
+            names == null ? timeline.tables() : names.stream().map(timeline::requireTable).toList())
+        .thenCompose(tables -> requireCaughtUp(tables).thenApply(_ -> tables));
+  }
+
+  private CompletableFuture<?> requireCaughtUp(List<TableView> tables) {
+    return unread
+        .awaitAll(tables)
         .thenAccept(found ->
             found.ifPresent(behind -> {
               throw new VarveException(

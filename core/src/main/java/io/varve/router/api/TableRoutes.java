@@ -2,6 +2,7 @@ package io.varve.router.api;
 
 import io.varve.base.Futures;
 import io.varve.base.Tenant;
+import io.varve.cluster.metadata.DefinitionChange;
 import io.varve.http.Access;
 import io.varve.http.HttpRequest;
 import io.varve.http.HttpResponse;
@@ -71,9 +72,10 @@ record TableRoutes(CatalogLink catalog) {
         .latest()
         .thenCompose(timeline -> {
           var _ = change.apply(timeline); // A request that is refused should pause no stream.
-          return handOverIfNeeded(timeline.table(name), schema);
+          TableView meant = timeline.table(name);
+          return handOverIfNeeded(meant, schema)
+              .thenCompose(_ -> catalog.define(name, DefinitionChange.onlyOf(meant, change)));
         })
-        .thenCompose(_ -> catalog.define(name, change))
         .thenCompose(commit ->
             catalog
                 .waitWhile(name, commit, TableRoutes::mayReadByOldDefinition)
@@ -82,13 +84,14 @@ record TableRoutes(CatalogLink catalog) {
 
   /** Has the tasks commit what they have shown, if nobody will read it that way again. */
   private CompletableFuture<?> handOverIfNeeded(@Nullable TableView table, TableSchema next) {
-    if (table == null || next.keepsValuesOf(table.schema())) {
+    if (table == null || next.keepsRowsOf(table.schema())) {
       return CompletableFuture.completedFuture(null);
     }
     return Futures.allOf(
         table.streams().stream()
             .map(stream ->
-                new Command.HandOver(CatalogLink.newRequest(), table.name(), stream.name()))
+                new Command.HandOver(CatalogLink.newRequest(), table.name(), stream.name())
+                    .meantFor(table))
             .map(command ->
                 catalog
                     .write(command)

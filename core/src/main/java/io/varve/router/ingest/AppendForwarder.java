@@ -8,23 +8,38 @@ import io.varve.cluster.RoleCalls;
 import io.varve.cluster.api.WriterApi;
 import io.varve.cluster.api.WriterApi.Append;
 import io.varve.cluster.api.WriterApi.Appended;
+import io.varve.cluster.metadata.Metadata;
 import io.varve.cluster.metadata.TimelineFeed;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Rpc;
 import io.varve.timeline.Node;
+import io.varve.timeline.TableView;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 
-/** Hands each batch to a writer, and to another when that is sure not to count it twice. */
+/**
+ * Hands each batch to a writer, and to another when that is sure not to count it twice. A copy may
+ * stay in a lost writer's socket for any time, so each names the id of its table.
+ */
 final class AppendForwarder {
   private static final Duration PING_TIMEOUT = Duration.ofMillis(500);
   private static final Duration APPEND_TIMEOUT = Duration.ofMinutes(2);
 
+  /** Sends a batch again whose table a writer has not found, or fails. */
+  private interface IfDropped extends Function<Throwable, CompletableFuture<Appended>> {}
+
+  private final Metadata metadata;
+  private final TimelineFeed feed;
   private final RoleCalls calls;
   private final AppendWindows windows = new AppendWindows(Clock.SYSTEM);
 
-  AppendForwarder(Rpc rpc, TimelineFeed feed) {
+  AppendForwarder(Rpc rpc, Metadata metadata, TimelineFeed feed) {
+    this.metadata = metadata;
+    this.feed = feed;
     calls = new RoleCalls(Node.WRITER, feed, rpc);
   }
 
@@ -33,46 +48,78 @@ final class AppendForwarder {
     windows.check(table, bytes);
   }
 
-  CompletableFuture<Appended> forward(Append append) {
+  /** {@code abandoned} completes if the client stops waiting. */
+  CompletableFuture<Appended> forward(Append append, Future<?> abandoned) {
     List<Node> writers = calls.candidates();
     if (writers.isEmpty()) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE,
           "No writer is registered: start one, or check the metadata quorum");
     }
-    return windows.pass(append.table(), append.body().length, () -> attempt(append, writers));
+    return windows.pass(
+        append.table(), append.body().length, () -> begin(append, writers, abandoned));
+  }
+
+  /** This router may not have heard yet of a table that its client has just created. */
+  private CompletableFuture<Appended> begin(
+      Append append, List<Node> writers, Future<?> abandoned) {
+    TableView known = Objects.requireNonNull(feed.current()).table(append.table());
+    return known == null
+        ? toLatestTable(append, writers)
+        : attempt(
+            append.meantFor(known.id()),
+            writers,
+            failure ->
+                abandoned.isDone()
+                    ? CompletableFuture.failedFuture(failure)
+                    : toLatestTable(append, writers));
+  }
+
+  private CompletableFuture<Appended> toLatestTable(Append append, List<Node> writers) {
+    return metadata
+        .latest(feed)
+        .thenApply(timeline -> append.meantFor(timeline.requireTable(append.table()).id()))
+        .thenCompose(meant -> attempt(meant, writers, CompletableFuture::failedFuture));
   }
 
   /**
    * A batch without a producer can't be sent again once it may have arrived, so its writer must
    * first show that it is there.
    */
-  private CompletableFuture<Appended> attempt(Append append, List<Node> writers) {
+  private CompletableFuture<Appended> attempt(
+      Append append, List<Node> writers, IfDropped ifDropped) {
     Node writer = writers.getFirst();
     List<Node> others = writers.subList(1, writers.size());
-    if (others.isEmpty()) {
-      return send(append, writer);
-    }
+
     CompletableFuture<Boolean> present =
-        append.producer() != null
+        append.producer() != null || others.isEmpty()
             ? CompletableFuture.completedFuture(true)
             : calls
                 .call(writer, WriterApi.PING, Empty.INSTANCE, PING_TIMEOUT)
                 .handle((_, failure) -> failure == null);
     return present.thenCompose(there ->
         !there
-            ? attempt(append, others)
-            : send(append, writer).exceptionallyCompose(failure -> retry(append, others, failure)));
+            ? attempt(append, others, ifDropped)
+            : send(append, writer)
+                .exceptionallyCompose(failure -> retry(append, others, failure, ifDropped)));
   }
 
   /** If two writers are overloaded then most are, and the others should be spared the batch. */
-  private CompletableFuture<Appended> retry(Append append, List<Node> others, Throwable failure) {
+  private CompletableFuture<Appended> retry(
+      Append append, List<Node> others, Throwable failure, IfDropped ifDropped) {
     ErrorCode code = VarveException.of(failure).code();
-    if (code == ErrorCode.OVERLOADED) {
-      return attempt(append, others.subList(0, 1));
+    if (code == ErrorCode.NOT_FOUND) {
+      return ifDropped.apply(failure);
     }
+    if (others.isEmpty()) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    if (code == ErrorCode.OVERLOADED) {
+      return attempt(append, others.subList(0, 1), ifDropped);
+    }
+    // Once a copy may have reached its table, the batch goes to no other.
     return code == ErrorCode.UNAVAILABLE && append.producer() != null
-        ? attempt(append, others)
+        ? attempt(append, others, CompletableFuture::failedFuture)
         : CompletableFuture.failedFuture(failure);
   }
 

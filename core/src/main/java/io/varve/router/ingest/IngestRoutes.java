@@ -31,7 +31,7 @@ public final class IngestRoutes {
       LongFunction<CompletableFuture<Void>> observe,
       Supplier<@Nullable Timeline> serving) {
     HttpRoutes routes = node.routes();
-    AppendForwarder appends = new AppendForwarder(node.rpc(), meta.feed());
+    AppendForwarder appends = new AppendForwarder(node.rpc(), meta, meta.feed());
     routes.addUpload(
         "POST",
         WriterApi.APPEND_PATH,
@@ -40,7 +40,7 @@ public final class IngestRoutes {
           appends.expect(head.path("table"), head.declaredBytes());
           return request ->
               appends
-                  .forward(WriterApi.Append.of(request))
+                  .forward(WriterApi.Append.of(request), request.abandoned())
                   .thenCompose(
                       ack -> observe.apply(ack.commit()).thenApply(_ -> HttpResponse.json(ack)));
         });

@@ -107,24 +107,29 @@ final class StreamEndpoints {
     return meta.latest()
         .thenCompose(timeline -> {
           StreamView current = checked.apply(timeline);
+          TableView meant = timeline.requireTable(table);
           return current == null || current.spec().readsLike(spec)
-              ? CompletableFuture.completedFuture(null)
-              : handOver(table, name);
+              ? CompletableFuture.completedFuture(meant)
+              : handOver(meant, name).thenApply(_ -> meant);
         })
-        .thenCompose(_ ->
+        .thenCompose(meant ->
             define(
                 table,
-                timeline -> {
-                  var _ = checked.apply(timeline);
-                  return new Command.PutStream(random.nextLong(), table, name, spec);
-                }))
+                DefinitionChange.onlyOf(
+                    meant,
+                    timeline -> {
+                      var _ = checked.apply(timeline);
+                      return new Command.PutStream(random.nextLong(), table, name, spec);
+                    })))
         .thenCompose(_ -> statusOnceStarted(request, MAX_START_CHECKS));
   }
 
   /** Has the tasks commit what they have shown, since the change ends them. */
-  private CompletableFuture<Void> handOver(String table, String stream) {
-    return meta.submit(new Command.HandOver(random.nextLong(), table, stream), Outcome.Done.class)
-        .thenCompose(flush -> awaitFlush(table, flush.commit()));
+  private CompletableFuture<Void> handOver(TableView table, String stream) {
+    return meta.submit(
+            new Command.HandOver(random.nextLong(), table.name(), stream).meantFor(table),
+            Outcome.Done.class)
+        .thenCompose(flush -> awaitFlush(table.name(), flush.commit()));
   }
 
   private CompletableFuture<Void> awaitFlush(String table, long flush) {

@@ -80,10 +80,20 @@ record ExportEndpoint(
                 metadata
                     .latest(feed)
                     .thenApplyAsync(
-                        timeline -> tablesOf(request, admitting(http, body, timeline)),
+                        timeline ->
+                            tablesOf(request, admitting(http, body, timeline)).stream()
+                                .map(timeline::requireTable)
+                                .toList(),
                         cores.poolOf(http.tenant()))
                     .thenApplyAsync(
-                        tables -> commandOf(request, tables, requestId, contents, http.askedBy()),
+                        tables ->
+                            commandOf(
+                                    request,
+                                    tables.stream().map(TableView::name).toList(),
+                                    requestId,
+                                    contents,
+                                    http.askedBy())
+                                .meantFor(tables),
                         Thread::startVirtualThread)
                     .thenCompose(command -> metadata.submit(command, Outcome.Done.class))
                     .thenApply(Outcome.Done::commit))

@@ -39,6 +39,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a REPLACE, a DELETE or an UPDATE against the current tables, and queues it as a job. */
@@ -56,7 +57,13 @@ record TaskEndpoint(
 
   /** A statement, the tables it names, and those it may read beyond the interval it changes. */
   private record Planned(
-      Timeline timeline, ReplacePlan plan, List<String> sources, List<String> reads) {}
+      Timeline timeline, ReplacePlan plan, List<String> sources, List<String> reads) {
+    List<TableView> tables() {
+      return Stream.concat(Stream.of(plan.target()), sources.stream())
+          .map(timeline::requireTable)
+          .toList();
+    }
+  }
 
   CompletableFuture<HttpResponse> submit(HttpRequest http) {
     SqlRequest request = SqlRequest.ofWrite(http);
@@ -79,10 +86,11 @@ record TaskEndpoint(
         .thenApplyAsync(
             planned ->
                 new Command.SubmitJob(
-                    ThreadLocalRandom.current().nextLong(),
-                    job(planned, query, request.queryContext(), requestId, http.askedBy()),
-                    contents,
-                    planned.reads()),
+                        ThreadLocalRandom.current().nextLong(),
+                        job(planned, query, request.queryContext(), requestId, http.askedBy()),
+                        contents,
+                        planned.reads())
+                    .meantFor(planned.tables()),
             Thread::startVirtualThread)
         .thenCompose(command -> metadata.submit(command, Outcome.Done.class))
         .thenApply(Outcome.Done::commit)

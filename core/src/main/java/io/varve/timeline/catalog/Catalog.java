@@ -119,7 +119,9 @@ public final class Catalog {
     for (Command command : commands) {
       state.commit++;
       outcomes.add(
-          command instanceof Command.Identified identified ? once(identified) : attempt(command));
+          command.bare() instanceof Command.Identified identified
+              ? once(identified.request(), command)
+              : attempt(command));
     }
     image = new CatalogImage(state);
     return new Applied(outcomes, Delta.between(before, timeline()), timeline());
@@ -136,14 +138,14 @@ public final class Catalog {
     }
   }
 
-  private Outcome once(Command.Identified command) {
-    Memory.Memo first = state.requests.find(command.request());
+  private Outcome once(long request, Command command) {
+    Memory.Memo first = state.requests.find(request);
     if (first != null) {
       return first.outcome();
     }
     Outcome outcome = attempt(command);
     long bytes = state.rules.since(Rules.V2) ? Sizes.of(outcome) : 0;
-    state.requests = state.requests.with(command.request(), 0, outcome, bytes);
+    state.requests = state.requests.with(request, 0, outcome, bytes);
     return outcome;
   }
 
@@ -153,6 +155,8 @@ public final class Catalog {
 
   private Outcome decide(Command command) {
     return switch (command) {
+      case Command.ForTables meant ->
+          tables.unlessRecreated(meant.ids(), () -> decide(meant.bare()));
       case Command.Define define -> tables.unlessOvertaken(define, () -> decide(define.change()));
       case Command.PutTable put -> tables.define(() -> tables.put(put.table(), put.schema()));
       case Command.DropTable drop -> tables.drop(drop.table());

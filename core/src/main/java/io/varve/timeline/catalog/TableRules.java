@@ -13,7 +13,9 @@ import io.varve.timeline.command.Outcome;
 import io.varve.timeline.index.Index;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** Creating, altering and dropping tables, and retention. */
@@ -66,6 +68,18 @@ final class TableRules {
     return outcome;
   }
 
+  Outcome unlessRecreated(Map<String, Long> ids, Supplier<Outcome> change) {
+    new TreeMap<>(ids)
+        .forEach((name, id) -> {
+          TableView table = state.tables.find(name);
+          if (table != null && table.id() != id) {
+            throw Refusal.conflict(
+                "Table " + name + " was dropped and created again during the request");
+          }
+        });
+    return change.get();
+  }
+
   private static long bytesOf(List<TableView> tables) {
     return tables.stream().mapToLong(Sizes::of).sum();
   }
@@ -96,7 +110,7 @@ final class TableRules {
       state.put(TableBook.empty(name));
     } else {
       TableSchema schema = Definitions.alter(old.schema(), wanted);
-      if (state.rules.since(Rules.V4) && !schema.keepsValuesOf(old.schema())) {
+      if (mayChangeShownRows(old.schema(), schema)) {
         streams.replaceTasks(name);
         requireNothingOwed(state.table(name));
       }
@@ -113,16 +127,25 @@ final class TableRules {
     return state.done();
   }
 
+  private boolean mayChangeShownRows(TableSchema old, TableSchema schema) {
+    return state.rules.since(Rules.V5)
+        ? !schema.keepsRowsOf(old)
+        : state.rules.since(Rules.V4) && !schema.keepsValuesOf(old);
+  }
+
   /**
    * Rows that were shown would be read again by the new definition. Call it once the old tasks have
    * ended, since that may be what leaves rows owed.
    */
-  private static void requireNothingOwed(TableView table) {
+  private void requireNothingOwed(TableView table) {
+    String change =
+        state.rules.since(Rules.V5) ? "The new definition" : "A new path or required column";
     for (Task task : table.tasks()) {
       if (task.inherits()) {
         throw new Refusal(
             Outcome.Reason.NOT_READY,
-            "A new path or required column would change rows that are to be read again. Repeat this once they are committed, or delete the stream. "
+            change
+                + " would change rows that are to be read again. Repeat this once they are committed, or delete the stream. "
                 + task.whyUnflushed());
       }
     }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.varve.base.Digests;
 import io.varve.base.Interval;
+import io.varve.base.Since;
 import io.varve.schema.Projection;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Assignment;
@@ -17,11 +18,13 @@ import io.varve.timeline.RejectFile;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.StreamSpec;
+import io.varve.timeline.TableView;
 import io.varve.timeline.Width;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,26 @@ public sealed interface Command {
   sealed interface Identified extends Command {
     long request();
   }
+
+  /** The command that this stands for, whichever tables have the names in it. */
+  default Command bare() {
+    return this;
+  }
+
+  default Command meantFor(TableView table) {
+    return meantFor(List.of(table));
+  }
+
+  /** This command, for these very tables and for no later ones of their names. */
+  default Command meantFor(List<TableView> tables) {
+    Map<String, Long> ids = new TreeMap<>();
+    tables.forEach(table -> ids.put(table.name(), table.id()));
+    return new ForTables(ids, this);
+  }
+
+  /** Carries out a command, unless one of the names now belongs to a table with another id. */
+  @Since(5)
+  record ForTables(Map<String, Long> ids, Command bare) implements Command {}
 
   // Tables and streams
 

@@ -129,7 +129,8 @@ public final class RollupScheduler {
     int plan = RollupPlan.of(table, span).fingerprint();
     long request = context.random().nextLong();
     var begin = new Command.BeginRollup(request, table.name(), context.session().id(), span, plan);
-    CompletableFuture<Outcome.Done> begun = context.settle(begin, Outcome.Done.class);
+    CompletableFuture<Outcome.Done> begun =
+        context.settle(begin.meantFor(table), Outcome.Done.class);
     loop.await(
         begun
             .thenComposeAsync(this::onceShown, loop)

@@ -120,6 +120,11 @@ public final class KafkaSource implements RecordSource {
     return ends.ask(partitions);
   }
 
+  @Override
+  public Map<Integer, Long> heardEnds() {
+    return ends.heard();
+  }
+
   /** Whether some broker failed to answer when last asked. Any thread may call it. */
   public boolean struggles() {
     return struggling;

@@ -5,10 +5,12 @@ import io.varve.timeline.StreamSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ final class LogEnds implements AutoCloseable {
 
   private final ExecutorService thread;
   private final List<Question> waiting = new ArrayList<>();
+  private final Map<Integer, Long> heard = new ConcurrentHashMap<>();
   private long busyUntilNanos = System.nanoTime();
   private int busyPartitions;
   private boolean closed;
@@ -62,12 +65,22 @@ final class LogEnds implements AutoCloseable {
    * @param busy whether more fetches will be answered soon
    */
   void hear(List<PartitionCursor> cursors, boolean busy) {
+    for (PartitionCursor cursor : cursors) {
+      if (cursor.highWatermark() >= 0) {
+        heard.put(cursor.partition(), cursor.highWatermark());
+      }
+    }
     for (Question question :
         takeAnswerable(cursors, busy && cursors.stream().allMatch(PartitionCursor::readsLeader))) {
       Map<Integer, Long> ends = new HashMap<>();
-      cursors.forEach(cursor -> ends.put(cursor.partition(), cursor.end()));
+      cursors.forEach(cursor -> ends.put(cursor.partition(), cursor.highWatermark()));
       question.answer().complete(ends);
     }
+  }
+
+  /** What the latest fetches have brought, however long ago. */
+  Map<Integer, Long> heard() {
+    return Collections.unmodifiableMap(heard);
   }
 
   private synchronized List<Question> takeAnswerable(List<PartitionCursor> cursors, boolean busy) {

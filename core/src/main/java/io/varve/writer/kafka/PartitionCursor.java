@@ -66,6 +66,7 @@ final class PartitionCursor implements AutoCloseable {
   private long retryAtNanos = System.nanoTime();
   private @Nullable Long unservedSinceNanos;
   private long end = UNKNOWN;
+  private long highWatermark = UNKNOWN;
   private long endAskedAtNanos;
 
   PartitionCursor(
@@ -111,9 +112,14 @@ final class PartitionCursor implements AutoCloseable {
     return fetched;
   }
 
-  /** Negative until a fetch has told it. */
+  /** How far it can be read. Negative until a fetch has told it. */
   long end() {
     return end;
+  }
+
+  /** The end of all that Kafka has acknowledged, which is later behind an open transaction. */
+  long highWatermark() {
+    return highWatermark;
   }
 
   boolean knowsEndSince(long nanos) {
@@ -235,7 +241,12 @@ final class PartitionCursor implements AutoCloseable {
       }
       if (answer.lastStableOffset() >= 0) {
         end = answer.lastStableOffset();
+        highWatermark = Math.max(end, answer.highWatermark());
         endAskedAtNanos = askedAtNanos;
+        if (end < position.offset() && position.offset() <= highWatermark) {
+          // The position was chosen within an open transaction. A broker holds no such fetch.
+          retryAtNanos = System.nanoTime() + KafkaLink.RETRY.toNanos();
+        }
       }
       keep(answer);
     }

@@ -42,12 +42,20 @@ record TopicWatch(KafkaLink link) {
     Uuid id = link.topicId();
     List<Integer> partitions = IntStream.range(0, link.partitionCount()).boxed().toList();
     Map<Integer, OffsetRange> found = ranges(partitions);
+    Map<Integer, LogPosition> stable =
+        offsets(found.keySet(), ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_COMMITTED);
+    found.keySet().retainAll(stable.keySet());
+    Map<Integer, Long> openFrom = new TreeMap<>();
+    stable.forEach((partition, end) -> {
+      if (end.offset() < found.getOrDefault(partition, OffsetRange.UNKNOWN).latest()) {
+        openFrom.put(partition, end.offset());
+      }
+    });
     Topic topic =
         new Topic(
             id.toString(),
-            partitions.stream()
-                .map(each -> found.getOrDefault(each, OffsetRange.UNKNOWN))
-                .toList());
+            partitions.stream().map(each -> found.getOrDefault(each, OffsetRange.UNKNOWN)).toList(),
+            openFrom);
     link.awaitRefresh();
     if (!matches(topic)) {
       throw new IllegalStateException("it is being changed.");
@@ -75,7 +83,7 @@ record TopicWatch(KafkaLink link) {
     return ranges;
   }
 
-  /** A partition ends before its first open transaction, which is as far as a stream can read. */
+  /** The high watermarks. A stream cannot reach one while a transaction before it is open. */
   Map<Integer, Long> ends(Collection<Integer> partitions) {
     Map<Integer, Long> ends = new TreeMap<>();
     offsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP)
@@ -124,6 +132,11 @@ record TopicWatch(KafkaLink link) {
   }
 
   private Map<Integer, LogPosition> offsets(Collection<Integer> partitions, long which) {
+    return offsets(partitions, which, IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  private Map<Integer, LogPosition> offsets(
+      Collection<Integer> partitions, long which, IsolationLevel level) {
     long deadline = System.nanoTime() + KafkaLink.TIMEOUT.toNanos();
     Map<Integer, LogPosition> found = new TreeMap<>();
     List<Integer> missing = new ArrayList<>(partitions);
@@ -135,7 +148,7 @@ record TopicWatch(KafkaLink link) {
       if (late) {
         throw new KafkaException(link.whyUnserved(missing.getFirst()));
       }
-      for (var answer : ask(missing, which)) {
+      for (var answer : ask(missing, which, level)) {
         while (!answer.isDone() && System.nanoTime() - deadline <= 0) {
           link.poll(KafkaLink.RETRY);
         }
@@ -157,7 +170,8 @@ record TopicWatch(KafkaLink link) {
   }
 
   /** Asks those leaders that can be reached now. */
-  private List<CompletableFuture<ClientResponse>> ask(List<Integer> partitions, long which) {
+  private List<CompletableFuture<ClientResponse>> ask(
+      List<Integer> partitions, long which, IsolationLevel level) {
     Map<Node, ListOffsetsTopic> requests = new HashMap<>();
     for (int partition : partitions) {
       LeaderAndEpoch leader = link.leaderOf(partition);
@@ -179,7 +193,7 @@ record TopicWatch(KafkaLink link) {
         .map(each ->
             link.send(
                 each.getKey(),
-                ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_COMMITTED)
+                ListOffsetsRequest.Builder.forConsumer(false, level)
                     .setTargetTimes(List.of(each.getValue())),
                 0))
         .toList();

@@ -187,6 +187,11 @@ public final class Appender {
   private CompletableFuture<Appended> append(
       Append append, Timeline timeline, MemoryBudget.Share share, Elsewhere other) {
     TableView table = timeline.requireTable(append.table());
+    if (append.tableId() != 0 && append.tableId() != table.id()) {
+      throw new VarveException(
+          ErrorCode.NOT_FOUND,
+          "Table " + table.name() + " was dropped during the append, and another has its name");
+    }
     throttle.admit(table, append.body().length, timeline);
     CompletableFuture<Long> now =
         table.schema().retention() == null
@@ -208,7 +213,7 @@ public final class Appender {
                 return commitAlone(batch, table, share);
               }
               return other
-                  .offer(append, table.id(), timeline)
+                  .offer(append.meantFor(table.id()), table.id(), timeline)
                   .thenCompose(done ->
                       done.map(CompletableFuture::completedFuture)
                           .orElseGet(() -> commitShared(batch, table, share)));

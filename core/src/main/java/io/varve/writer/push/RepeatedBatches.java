@@ -7,7 +7,7 @@ import io.varve.cluster.api.WriterApi.Appended;
 import io.varve.cluster.metadata.CommandSink;
 import io.varve.cluster.metadata.Repeats;
 import io.varve.input.BatchReader;
-import io.varve.schema.TableSchema;
+import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
 import java.util.concurrent.CompletableFuture;
@@ -22,17 +22,20 @@ record RepeatedBatches(CommandSink metadata, Executor decoders) {
     if (producer == null || (code != ErrorCode.BAD_INPUT && code != ErrorCode.TOO_LARGE)) {
       return CompletableFuture.failedFuture(failure);
     }
-    TableSchema schema = timeline.requireTable(append.table()).schema();
+    TableView table = timeline.requireTable(append.table());
     return CompletableFuture.supplyAsync(() -> BatchReader.digest(append.body()), decoders)
         .thenCompose(hash ->
             Repeats.recall(
                 metadata,
                 failure,
-                new Command.RecallBatch(append.table(), producer, append.seq(), hash)))
+                new Command.RecallBatch(append.table(), producer, append.seq(), hash)
+                    .meantFor(table)))
         .thenApplyAsync(
             commit ->
                 new Appended(
-                    BatchReader.count(append.body(), append.format(), schema), commit, true),
+                    BatchReader.count(append.body(), append.format(), table.schema()),
+                    commit,
+                    true),
             decoders);
   }
 }

@@ -25,8 +25,21 @@ public interface RecordSource extends AutoCloseable {
     return Math.clamp(partitions, 1, MAX_BREADTH);
   }
 
-  /** A topic's identity, and the offsets that each of its partitions holds. */
-  record Topic(String id, List<OffsetRange> ranges) {}
+  /**
+   * A topic's identity, and the offsets that each of its partitions has acknowledged.
+   *
+   * @param openFrom where a partition's first open transaction begins, if it has one
+   */
+  record Topic(String id, List<OffsetRange> ranges, Map<Integer, Long> openFrom) {
+    public Topic(String id, List<OffsetRange> ranges) {
+      this(id, ranges, Map.of());
+    }
+
+    /** How far a partition can be read. Negative if that is not known. */
+    public long readableEnd(int partition) {
+      return openFrom.getOrDefault(partition, ranges.get(partition).latest());
+    }
+  }
 
   /**
    * One record.
@@ -80,7 +93,7 @@ public interface RecordSource extends AutoCloseable {
    * Records, in order within each partition. There may be none.
    *
    * @param next where to go on in the partitions that moved, which may lie past a gap
-   * @param ends the partitions' ends, as far as they are known
+   * @param ends how far the partitions can be read, where that is known
    */
   record Records(
       List<SourceRecord> records, Map<Integer, LogPosition> next, Map<Integer, Long> ends)
@@ -135,6 +148,14 @@ public interface RecordSource extends AutoCloseable {
    * that other tasks may read in the rest. The next fetch means that it holds none.
    */
   default void holdOnly(long bytes) {}
+
+  /**
+   * Where partitions ended at their latest fetches, with what open transactions hold back. Any
+   * thread may call it.
+   */
+  default Map<Integer, Long> heardEnds() {
+    return Map.of();
+  }
 
   @Override
   void close();

@@ -4,6 +4,7 @@ import io.varve.timeline.StreamSpec;
 import io.varve.timeline.command.LogPosition;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -48,6 +49,11 @@ public final class SourceWithSchemas implements RecordSource {
   @Override
   public void holdOnly(long bytes) {
     source.holdOnly(bytes);
+  }
+
+  @Override
+  public Map<Integer, Long> heardEnds() {
+    return source.heardEnds();
   }
 
   @Override

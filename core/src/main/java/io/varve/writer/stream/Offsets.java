@@ -146,17 +146,19 @@ final class Offsets {
                     || each.records >= MAX_UNCOMMITTED_RECORDS + RecordSource.MAX_RECORDS);
   }
 
+  /** The offsets that could be read now. */
   synchronized long lag() {
     return partitions.values().stream()
         .mapToLong(partition -> Math.max(0, partition.end - partition.published.offset()))
         .sum();
   }
 
-  synchronized TaskProgress progress() {
+  /** It takes the later of its own ends and these, which count open transactions too. */
+  synchronized TaskProgress progress(Map<Integer, Long> heardEnds) {
     TaskProgress progress = new TaskProgress(new TreeMap<>(), new TreeMap<>());
     partitions.forEach((number, partition) -> {
       progress.read().put(number, partition.published.offset());
-      progress.ends().put(number, partition.end);
+      progress.ends().put(number, Math.max(partition.end, heardEnds.getOrDefault(number, 0L)));
     });
     return progress;
   }

@@ -90,9 +90,14 @@ final class PartitionReader {
     onPositions.accept(started);
   }
 
-  /** The partition's end when the topic was last looked up. Negative if it was not told. */
+  /** How far it could be read when the topic was last looked up. Negative if that was not told. */
   long knownEnd(int partition) {
-    return partition < topic.ranges().size() ? topic.ranges().get(partition).latest() : 0;
+    return partition < topic.ranges().size() ? topic.readableEnd(partition) : 0;
+  }
+
+  /** For any thread. */
+  Map<Integer, Long> heardEnds() {
+    return source.heardEnds();
   }
 
   boolean canRead(int partition) {

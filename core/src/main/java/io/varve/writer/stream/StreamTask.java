@@ -202,7 +202,7 @@ public final class StreamTask {
   }
 
   public TaskProgress progress() {
-    return offsets.progress();
+    return offsets.progress(reader.heardEnds());
   }
 
   /** Whether it has stopped hearing where its partitions end. */
@@ -265,13 +265,25 @@ public final class StreamTask {
     }
     long cells = (long) records.records().size() * schema.columns().size();
     DecodedRecords chunk =
-        cells > MAX_CHUNK_CELLS ? null : decoder.decode(records.records(), retentionClock.millis());
+        cells > MAX_CHUNK_CELLS ? null : decoder.decode(records.records(), readingMillis());
     if (chunk != null && chunk.rows().buckets().length <= bucketRoom()) {
       allocateAndPublish(chunk, records);
     } else {
       splitInHalves(records);
       readOn();
     }
+  }
+
+  /**
+   * The time that retention is judged by. The horizon may have passed a row since a predecessor
+   * showed it, so an heir takes all rows of the buckets that retention has yet to drop.
+   */
+  private long readingMillis() {
+    long now = retentionClock.millis();
+    Duration retention = schema.retention();
+    return caughtUp || retention == null
+        ? now
+        : schema.segmentGranularity().floor(now - retention.toMillis()) + retention.toMillis();
   }
 
   private void splitInHalves(Records records) {
@@ -447,7 +459,7 @@ public final class StreamTask {
   private void account() {
     live.trim(memoryBytes() - uncommittedBytes());
     meters.setUncommittedBytes(uncommittedBytes());
-    meters.setLag(offsets.lag());
+    meters.setLag(progress().lag());
   }
 
   private long uncommittedBytes() {

@@ -67,6 +67,7 @@ final class CatalogTest extends RaceSetting {
 
   @Test
   void aTableGainsColumnsAtItsEndAndLosesNone() {
+    writer.commit();
     long lock = world.lock(THE_HOUR);
     world.done(put(World.schema(null, NAME, ID)));
     assertThat(world.table().schema().columns()).containsExactly(Column.TIME, ID, NAME);

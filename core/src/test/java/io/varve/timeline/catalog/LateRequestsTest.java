@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.timeline.JobSpec;
+import io.varve.timeline.TableView;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome.Reason;
 import java.time.Duration;
@@ -118,6 +119,26 @@ final class LateRequestsTest {
 
     assertThat(world.rows()).hasSize(10);
     assertThat(world.table().schema()).isEqualTo(World.SCHEMA);
+  }
+
+  @Test
+  void aCommandForADroppedTableLeavesItsNamesakeAlone() {
+    TableView old = world.table();
+    Command carriedOut = submit("early").meantFor(old);
+    long job = world.done(carriedOut);
+    define(new Command.DropTable(0, TABLE));
+    world.refuses(submit("between").meantFor(old), Reason.NOT_FOUND);
+    define(new Command.PutTable(0, TABLE, World.SCHEMA));
+
+    for (Command late :
+        List.of(
+            submit("late"),
+            world.lockOf(THE_HOUR, null),
+            new Command.PutSnapshot(world.request(), "close"))) {
+      assertThat(world.refuses(late.meantFor(old), Reason.CONFLICT)).contains("created again");
+    }
+    assertThat(world.done(carriedOut)).as("a repeat").isEqualTo(job);
+    world.done(submit("new").meantFor(world.table()));
   }
 
   private void define(Command change) {

@@ -36,13 +36,12 @@ class StreamRulesTest extends RaceSetting {
   private static final Map<Integer, Long> COMMITTED = Map.of(0, 10L, 1, 0L);
 
   static Stream<TableSchema> otherReadings() {
-    return Stream.of(
-        World.schema(null, ID, new Column("added", ColumnType.LONG)),
-        World.schema(Duration.ofDays(1), ID));
+    return Stream.of(World.schema(Duration.ofDays(1), ID));
   }
 
   static Stream<TableSchema> stricterReadings() {
     return Stream.of(
+        World.schema(null, ID, new Column("added", ColumnType.LONG)),
         World.schema(null, ID.readFrom(new InputField("$.moved", false))),
         World.schema(null, ID.readFrom(new InputField(null, true))));
   }

@@ -67,6 +67,20 @@ class AppenderTest {
   }
 
   @Test
+  void aBatchForADroppedTableStaysOutOfItsNamesake() {
+    var batch = new Append(TABLE, "p", 0, 1, InputFormat.NDJSON, row(0, 1).getBytes(UTF_8));
+    long old = rig.meta.timeline().requireTable(TABLE).id();
+    acknowledged(appender.append(batch.meantFor(old)));
+    rig.meta.done(new Command.DropTable(rig.request(), TABLE));
+    rig.putTable();
+
+    assertThat(refused(appender.append(batch.meantFor(old)))).isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(refused(appender.gather(batch.meantFor(old)))).isEqualTo(ErrorCode.NOT_FOUND);
+    acknowledged(send("p", 0, row(0, 2)));
+    assertThat(rig.committed()).containsExactly(2L);
+  }
+
+  @Test
   void aUsedNumberWithOtherRowsIsRefused() {
     for (int seq = 0; seq < 3; seq++) {
       acknowledged(send("p", seq, row(0, seq)));

@@ -11,6 +11,7 @@ import io.varve.timeline.Positions;
 import io.varve.timeline.StreamProgress;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.catalog.Catalog;
+import io.varve.timeline.catalog.Rules;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
 import java.time.Duration;
@@ -32,6 +33,7 @@ public final class FakeMetadata implements Metadata {
   public Function<Command, Fate> network = _ -> Fate.PROMPT;
   boolean refusesAllocations;
   long clockAheadMillis;
+  Rules rules = Rules.CURRENT;
   int maxCommandBytes = MetaApi.MAX_COMMAND_BYTES;
   Runnable afterEach = () -> {};
 
@@ -48,7 +50,10 @@ public final class FakeMetadata implements Metadata {
     }
     applied.add(command);
     Outcome outcome =
-        catalog.apply(loop.wallMillis() + clockAheadMillis, List.of(command)).outcomes().getFirst();
+        catalog
+            .apply(rules, loop.wallMillis() + clockAheadMillis, List.of(command))
+            .outcomes()
+            .getFirst();
     afterEach.run();
     return outcome;
   }

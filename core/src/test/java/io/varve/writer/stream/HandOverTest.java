@@ -4,6 +4,7 @@ import static io.varve.writer.stream.WriterRig.STREAM;
 import static io.varve.writer.stream.WriterRig.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
@@ -69,6 +70,21 @@ final class HandOverTest {
     produce(5);
 
     assertThat(rig.visible()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bid", "BID"})
+  void aShownRowOutlivesANewColumnThatItsRecordDoesNotFit(String key) {
+    rig.topic.add(0, "{\"ts\":0,\"id\":7,\"" + key + "\":\"n/a\"}");
+    rig.loop.run(200);
+    assertThat(rig.visible()).containsExactly(7L);
+
+    Throwable refusal = catchThrowable(() -> rig.putTable(new Column("bid", ColumnType.LONG)));
+    rig.restartWriter();
+    rig.loop.run(10_000);
+    assertThat(rig.committed()).containsExactly(7L);
+    assertThat(refusal).hasMessageContaining("once they are committed");
+    rig.putTable(new Column("bid", ColumnType.LONG));
   }
 
   private void produce(int chunks) {

@@ -15,6 +15,7 @@ import io.varve.schema.ColumnType;
 import io.varve.schema.Slots;
 import io.varve.segment.column.RowBatch;
 import io.varve.timeline.TableView;
+import io.varve.timeline.catalog.Rules;
 import io.varve.timeline.command.Command;
 import io.varve.writer.stream.FakeMetadata.Fate;
 import java.util.ArrayList;
@@ -203,8 +204,10 @@ class StreamTaskTest {
     assertThat(new String(kept.get(1).value(), UTF_8)).contains("9223372036854775807");
   }
 
+  /** Later rules replace the task instead. */
   @Test
   void aColumnAddedBetweenTwoChunksIsNullInTheEarlierOne() {
+    rig.meta.rules = Rules.V4;
     rig.topic.add(0, "{\"ts\":0,\"id\":0,\"tag\":\"early\"}");
     rig.loop.run(200);
     rig.feedLags = true;
