@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -21,11 +22,13 @@ class ChaosTest {
 
     int exit = new CommandLine(new Chaos()).execute((options + dir).split(" ", 11));
 
-    String report;
+    Path run;
     try (Stream<Path> runs = Files.list(dir)) {
-      report = Files.readString(runs.findFirst().orElseThrow().resolve("report.log"));
+      run = runs.findFirst().orElseThrow();
     }
-    assertThat(exit).as("%s", report).isZero();
+    String report = Files.readString(run.resolve("report.log"));
+    List<String> breaches = Files.readAllLines(run.resolve("breaches.log"));
+    assertThat(exit).as("%s%n%s", breaches.stream().limit(3).toList(), report).isZero();
     assertThat(report)
         .contains("QUORUM_LOSS")
         .containsPattern("NEVER_LOST .* held")

@@ -3,9 +3,9 @@ package io.varve.cli.launch;
 import io.varve.base.Pools;
 import io.varve.cli.node.NodeMain;
 import io.varve.cli.rehearsal.Rehearsal;
+import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
 
 /**
  * The JDK's ahead-of-time cache of loaded and linked classes. One is made for each build, JDK and
@@ -72,7 +73,8 @@ enum ClassCache {
     }
     try (var makers = Pools.fixed("class-cache", values().length)) {
       for (ClassCache cache : values()) {
-        makers.execute(() -> cache.file().ifPresent(cache::make));
+        makers.execute(
+            () -> cache.file().ifPresent(file -> cache.make(file, NodeProcess.classPath())));
       }
     }
   }
@@ -102,12 +104,8 @@ enum ClassCache {
         "%s-%s-%08x.aot".formatted(name().toLowerCase(Locale.ROOT), Runtime.version(), build));
   }
 
-  /**
-   * A log is the sign that a failed try need not be repeated. It cannot be the lock as well, since
-   * handing a file to a process closes it here, which gives up any lock on it.
-   */
-  private void make(Path file) {
-    Path log = Path.of(file + ".log");
+  /** Whoever finds it missing tries, whatever became of earlier tries. */
+  void make(Path file, String classPath) {
     if (!isDue(file)) {
       return;
     }
@@ -115,8 +113,12 @@ enum ClassCache {
         FileChannel.open(
             Path.of(file + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       var _ = lock.lock();
-      if (log.toFile().length() == 0) {
-        train(file, log);
+      if (isDue(file)) {
+        Path drafts = Files.createDirectories(Path.of(file + ".drafts"));
+        try (Closeable _ = () -> FileUtils.deleteFully(drafts)) {
+          // The training of a launcher that was killed may still be writing its own draft.
+          train(file, classPath, Files.createTempDirectory(drafts, null));
+        }
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -125,8 +127,10 @@ enum ClassCache {
     }
   }
 
-  private void train(Path file, Path log) throws IOException, InterruptedException {
-    Path draft = Path.of(file + ".draft");
+  private void train(Path file, String classPath, Path scratch)
+      throws IOException, InterruptedException {
+    Path log = Path.of(file + ".log");
+    Path draft = scratch.resolve("draft");
     List<String> command = new ArrayList<>(List.of(NodeProcess.jdkTool("java"), collector));
     command.addAll(JvmFlags.COMMON);
     command.addAll(
@@ -135,13 +139,13 @@ enum ClassCache {
             "-XX:TieredStopAtLevel=1",
             "-XX:AOTCacheOutput=" + draft,
             "-cp",
-            NodeProcess.classPath(),
+            classPath,
             ClassCache.class.getName(),
-            file + ".scratch"));
+            scratch.resolve("cluster").toString()));
     Process training =
         new ProcessBuilder(command)
             .redirectInput(new File("/dev/null"))
-            .redirectOutput(Redirect.appendTo(log.toFile()))
+            .redirectOutput(log.toFile())
             .redirectErrorStream(true)
             .start();
     if (!training.waitFor(MAKING_LIMIT) || training.exitValue() != 0) {

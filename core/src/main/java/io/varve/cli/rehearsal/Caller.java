@@ -4,33 +4,53 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
 import java.io.EOFException;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
-/** One HTTP connection. The JDK's clients would take as much compiling as the server does. */
+/**
+ * One HTTP connection. The JDK's clients would take as much compiling as the server does. It bears
+ * with a slow or refusing node until the rehearsal's time is up, since a busy machine makes those.
+ */
 final class Caller implements AutoCloseable {
-  private static final int TIMEOUT_MILLIS = 10_000;
+  private static final int POLL_MILLIS = 50;
+  private static final Set<Integer> PASSING_REFUSALS = Set.of(429, 503, 504);
   private static final String LENGTH = "content-length: ";
   private static final String STATUS = "HTTP/1.1 ";
 
   record Reply(int status, String body) {}
 
+  /** Ends a rehearsal, and is no failure of it. */
+  static final class TimeIsUp extends IOException {}
+
   private final Socket socket;
   private final InputStream in;
   private final String token;
+  private final BooleanSupplier timeIsUp;
 
-  Caller(int port, String token) throws IOException {
+  Caller(int port, String token, BooleanSupplier timeIsUp) throws IOException {
+    this.timeIsUp = timeIsUp;
     this.token = token;
     socket = new Socket(Cast.HOST, port);
-    socket.setSoTimeout(TIMEOUT_MILLIS);
+    socket.setSoTimeout(POLL_MILLIS);
     socket.setTcpNoDelay(true);
-    in = new BufferedInputStream(socket.getInputStream());
+    in = new BufferedInputStream(new Patient(socket.getInputStream()));
   }
 
   /** The body of an answer that must be a success. */
   String require(String request, String type, String body) throws IOException {
     Reply reply = send(request, type, body);
+    while (PASSING_REFUSALS.contains(reply.status())) {
+      requireTime();
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS));
+      reply = send(request, type, body);
+    }
     if (reply.status() / 100 != 2) {
       throw new IOException(request + " got " + reply);
     }
@@ -79,8 +99,31 @@ final class Caller implements AutoCloseable {
     return line.toString().strip();
   }
 
+  private void requireTime() throws TimeIsUp {
+    if (timeIsUp.getAsBoolean()) {
+      throw new TimeIsUp();
+    }
+  }
+
   @Override
   public void close() throws IOException {
     socket.close();
+  }
+
+  private final class Patient extends FilterInputStream {
+    Patient(InputStream socket) {
+      super(socket);
+    }
+
+    @Override
+    public int read(byte[] bytes, int from, int length) throws IOException {
+      while (true) {
+        try {
+          return super.read(bytes, from, length);
+        } catch (SocketTimeoutException _) {
+          requireTime();
+        }
+      }
+    }
   }
 }

@@ -36,7 +36,6 @@ final class Cast implements AutoCloseable {
   private static final List<Role> ROLES =
       List.of(Role.META, Role.STORE, Role.WRITER, Role.WORKER, Role.ROUTER);
 
-  private static final Duration POLL = Duration.ofMillis(10);
   private static final Duration FETCH_TIME = Duration.ofMillis(40);
   private static final int PAIR_TRIES = 200;
   private static final int PORT_TRIES = 20;
@@ -66,25 +65,19 @@ final class Cast implements AutoCloseable {
     this.startRole = startRole;
   }
 
-  /** Tells whether every node was ready before time was up. */
-  boolean start(BooleanSupplier timeIsUp) throws IOException, InterruptedException {
+  /** Returns once every node is ready. */
+  void start(BooleanSupplier timeIsUp) throws IOException {
     for (Role role : ROLES) {
       if (timeIsUp.getAsBoolean()) {
-        return false;
+        throw new Caller.TimeIsUp();
       }
       startNode(role);
     }
     for (Role role : ROLES) {
-      try (Caller node = call(role)) {
-        while (node.send("GET /health", "text/plain", "").status() != 200) {
-          if (timeIsUp.getAsBoolean()) {
-            return false;
-          }
-          Thread.sleep(POLL);
-        }
+      try (Caller node = call(role, timeIsUp)) {
+        node.require("GET /health", "text/plain", "");
       }
     }
-    return true;
   }
 
   /** A stream of {@link MadeUpTable#NUMBERED}, whose broker outlasts the writer. */
@@ -92,8 +85,8 @@ final class Cast implements AutoCloseable {
     return broker.stream();
   }
 
-  Caller call(Role role) throws IOException {
-    return new Caller(Objects.requireNonNull(ports.get(role)), token);
+  Caller call(Role role, BooleanSupplier timeIsUp) throws IOException {
+    return new Caller(Objects.requireNonNull(ports.get(role)), token, timeIsUp);
   }
 
   /**

@@ -51,10 +51,17 @@ final class Play {
 
   /** Tells how many queries were answered. */
   int perform() throws IOException, InterruptedException, ExecutionException {
-    if (!cast.start(this::isOver)) {
-      return 0;
+    try {
+      cast.start(timeIsUp);
+      loadAndQuery();
+    } catch (Caller.TimeIsUp _) {
+      // What was done so far has served its purpose.
     }
-    try (Caller router = cast.call(Role.ROUTER);
+    return answered.get();
+  }
+
+  private void loadAndQuery() throws IOException, InterruptedException, ExecutionException {
+    try (Caller router = cast.call(Role.ROUTER, timeIsUp);
         ExecutorService clients = Pools.fixed("client", CLIENTS)) {
       for (MadeUpTable table : MadeUpTable.values()) {
         router.require(
@@ -80,7 +87,6 @@ final class Play {
       router.require("GET /v1/status", JSON, "");
       router.require("GET " + MadeUpTable.NUMBERED.path() + "/streams/live", JSON, "");
     }
-    return answered.get();
   }
 
   private static String definitionOf(StreamSpec stream) {
@@ -104,9 +110,18 @@ final class Play {
   }
 
   private int query() throws IOException {
+    try {
+      queryUntilOver();
+    } catch (Caller.TimeIsUp _) {
+      // The last query is not waited for.
+    }
+    return answered.get();
+  }
+
+  private void queryUntilOver() throws IOException {
     RandomGenerator random = ThreadLocalRandom.current();
     while (!isOver()) {
-      try (Caller router = cast.call(Role.ROUTER)) {
+      try (Caller router = cast.call(Role.ROUTER, timeIsUp)) {
         for (int n = 0; n < QUERIES_A_CONNECTION && !isOver(); n++) {
           router.require(QUERY, JSON, anyQuery(random));
           answered.incrementAndGet();
@@ -117,7 +132,6 @@ final class Play {
         askAtOnce(random);
       }
     }
-    return answered.get();
   }
 
   /** Compiled code that has met no queue is thrown away at the first, when it is needed most. */
@@ -125,7 +139,7 @@ final class Play {
     List<Caller> crowd = new ArrayList<>();
     try {
       while (crowd.size() < CROWD) {
-        crowd.add(cast.call(Role.ROUTER));
+        crowd.add(cast.call(Role.ROUTER, timeIsUp));
       }
       for (Caller each : crowd) {
         each.write(QUERY, JSON, anyQuery(random));

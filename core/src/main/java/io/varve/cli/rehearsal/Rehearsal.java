@@ -6,21 +6,21 @@ import io.varve.cluster.node.RoleNode;
 import io.varve.objects.ObjectStores;
 import io.varve.transport.ClusterKey;
 import io.varve.writer.stream.DryRun;
+import java.io.Closeable;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,29 +50,30 @@ public record Rehearsal(Path folder, Duration limit) {
   private static final int ENOUGH_COMMITS = 60;
   private static final Duration FETCH_TIME = Duration.ofMillis(5);
 
-  /** Made-up work, which tells how much of it was done. */
+  /** Made-up work, which tells how much of it was done before it clears up. */
   private interface Work {
-    String until(BooleanSupplier timeIsUp) throws Exception;
+    void until(BooleanSupplier timeIsUp, Consumer<String> done) throws Exception;
   }
 
   /** Runs a node of each role and queries them. Tells whether all went well. */
   public boolean ofCluster(
       int queries, @Nullable ClusterKey key, Function<NodeContext, RoleNode> startRole) {
-    return run(timeIsUp -> {
+    return run((timeIsUp, done) -> {
       try (Cast cast = new Cast(folder, key, startRole)) {
-        return new Play(cast, queries, timeIsUp).perform() + " made-up queries";
+        done.accept(new Play(cast, queries, timeIsUp).perform() + " made-up queries");
       }
     });
   }
 
   /** Runs only a writer's tasks, which costs far less. Tells whether all went well. */
   public boolean ofStream() {
-    return run(timeIsUp -> {
+    return run((timeIsUp, done) -> {
       MadeUpTable table = MadeUpTable.NUMBERED;
       try (var broker = new StandInBroker(table::liveRow, FETCH_TIME)) {
         var objects = ObjectStores.open(folder.toString());
-        return DryRun.run(table.schema(), broker.stream(), objects, ENOUGH_COMMITS, timeIsUp)
-            + " made-up commits";
+        long commits =
+            DryRun.run(table.schema(), broker.stream(), objects, ENOUGH_COMMITS, timeIsUp);
+        done.accept(commits + " made-up commits");
       }
     });
   }
@@ -80,21 +81,24 @@ public record Rehearsal(Path folder, Duration limit) {
   /** A failure is only logged, since the node can do without. */
   private boolean run(Work work) {
     long start = System.nanoTime();
-    FutureTask<String> done =
-        new FutureTask<>(() -> {
-          delete(folder);
-          try {
-            return work.until(() -> System.nanoTime() - start >= limit.toNanos());
-          } finally {
-            delete(folder);
+    CompletableFuture<String> done = new CompletableFuture<>();
+    Runnable whole =
+        () -> {
+          try (Closeable _ = () -> FileUtils.deleteFully(folder)) {
+            FileUtils.deleteFully(folder);
+            work.until(() -> System.nanoTime() - start >= limit.toNanos(), done::complete);
+          } catch (Throwable failure) {
+            done.completeExceptionally(failure);
           }
-        });
+        };
     PrintStream log = System.err;
     System.setErr(new PrintStream(new Muffler(log), true, log.charset()));
     var threads = Thread.ofPlatform().group(THREADS).daemon().name("rehearsal").factory();
-    TimeSlices.nice(NICENESS, threads).newThread(done).start();
+    Thread thread = TimeSlices.nice(NICENESS, threads).newThread(whole);
+    thread.start();
     try {
-      String amount = done.get(limit.plus(OVERTIME).toNanos(), TimeUnit.NANOSECONDS);
+      var _ = thread.join(limit.plus(OVERTIME));
+      String amount = done.get(0, TimeUnit.SECONDS);
       LOG.info(
           "Warmed up on {} in {} ms",
           amount,
@@ -109,16 +113,6 @@ public record Rehearsal(Path folder, Duration limit) {
       System.setErr(log);
     }
     return false;
-  }
-
-  private static void delete(Path folder) throws IOException {
-    if (Files.exists(folder)) {
-      try (Stream<Path> paths = Files.walk(folder)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.deleteIfExists(path);
-        }
-      }
-    }
   }
 
   private static final class Muffler extends FilterOutputStream {

@@ -19,4 +19,19 @@ final class ClassCacheTest {
 
     assertThat(ClassCache.WIDE_REFERENCES.fileIn(lib)).doesNotExist().hasParentRaw(lib);
   }
+
+  /** B19. The folder has no jars, so this try fails too. */
+  @Test
+  void aTrainingThatFailedIsTriedAgainAndLeavesNoDraft(@TempDir Path lib) throws IOException {
+    Path cache = ClassCache.NARROW_REFERENCES.fileIn(lib);
+    Path log = Files.writeString(Path.of(cache + ".log"), "an earlier try");
+    Path drafts = Files.createDirectories(Path.of(cache + ".drafts"));
+    Files.writeString(drafts.resolve("draft"), "half of a cache");
+
+    ClassCache.NARROW_REFERENCES.make(cache, lib + "/*");
+
+    assertThat(log).content().contains(ClassCache.class.getName()).doesNotContain("earlier");
+    assertThat(drafts).doesNotExist();
+    assertThat(cache).doesNotExist();
+  }
 }
