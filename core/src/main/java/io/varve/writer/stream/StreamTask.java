@@ -322,11 +322,13 @@ public final class StreamTask {
           allocating = false;
           if (channel.retries(ALLOCATING, outcome, () -> allocateAgain(buckets))) {
             forgetUnpublished();
-            return;
+commitIfDue();
+return;
           }
           origins.waited(askedAt, loop.nanos());
           origins.add(buckets, outcome.expect(Outcome.Allocated.class), loop.nanos());
-          then.run();
+ then.run();
+commitIfDue();
         });
   }
 
@@ -404,11 +406,12 @@ public final class StreamTask {
       flushSeen = Math.max(flushSeen, OWN_FLUSH);
     }
     // A flush also waits for the rows that a predecessor showed.
-    boolean flush = flushSeen > flushCut && caughtUp && !(isHandingOver() && allocating);
+    boolean flush = flushSeen > flushCut && caughtUp;
     boolean full =
         open.heapBytes() >= memoryBytes() / 2
             || offsets.mostUncommitted() >= Offsets.MAX_UNCOMMITTED_RECORDS / 2;
-    if (committing == null && (commitDue || flush || full)) {
+    // A cut would close the origins of the chunk that waits, which would then allocate again.
+    if (committing == null && !allocating && (commitDue || flush || full)) {
       commitDue = false;
       OriginPool.Cut cut =
           leaving || isHandingOver() ? origins.cutAll() : origins.cut(loop.nanos());
