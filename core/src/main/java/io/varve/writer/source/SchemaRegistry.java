@@ -134,16 +134,15 @@ public final class SchemaRegistry {
     }
     boolean patient = likely && !noisy && missed.getIfPresent(id) == null;
     while (true) {
-      try {
-        WriterSchema schema = load(id);
+      boolean last = !patient || System.nanoTime() - deadline >= 0;
+      try { WriterSchema schema = load(id, last);
         missed.invalidate(id);
         return schema;
       } catch (VarveException failure) {
         if (failure.code() != ErrorCode.NOT_FOUND) {
           throw failure;
         }
-        if (!patient || System.nanoTime() - deadline >= 0) {
-          missed.put(id, true);
+        if (last) { missed.put(id, true);
           throw failure;
         }
         LockSupport.parkNanos(ASK_AGAIN.toNanos());
@@ -154,17 +153,20 @@ public final class SchemaRegistry {
   /**
    * Each context of a registry has its own ids, and the subject says which is meant. Where subjects
    * are not named after topics, Confluent's registry ignores it, and others may find nothing.
+   * So may a node that lags, and the bare id could then give another context's schema.
+   *
+   * @param last whether the lag has been waited out
    */
-  private JsonNode byId(int id) {
+  private JsonNode byId(int id, boolean last) {
     String path = "/schemas/ids/" + id;
     try {
       return get(path + "?subject=" + encoded(subject));
     } catch (VarveException failure) {
-      if (failure.code() != ErrorCode.NOT_FOUND) {
-        throw failure;
-      }
-      return get(path);
-    }
+      if (failure.code() != ErrorCode.NOT_FOUND || (!last && hasSeveralContexts())) { throw failure; } return get(path); } }
+
+  private boolean hasSeveralContexts() {
+    JsonNode contexts = bodyOf(send("/contexts"));
+    return contexts.isArray() && contexts.size() > 1;
   }
 
   private static String encoded(String text) {
@@ -189,14 +191,17 @@ public final class SchemaRegistry {
       return "";
     }
     JsonNode versions = bodyOf(reply);
+    // A registry that ignores what follows the id has no contexts either.
+    if (versions.equals(schema)) {
+      return "";
+    }
     if (reply.statusCode() != 200 || !versions.isArray()) {
       throw unusable(path, reply);
     }
     return contextOf(versions.path(0).path("subject").asString(""));
   }
 
-  private WriterSchema load(int id) {
-    JsonNode found = byId(id);
+  private WriterSchema load(int id, boolean last) { JsonNode found = byId(id, last);
     String type = found.path("schemaType").asString("AVRO");
     if (!type.equals(protobuf ? "PROTOBUF" : "AVRO")) {
       throw VarveException.badInput("its type is " + type + ", which is not the stream's format");

@@ -106,6 +106,36 @@ class SchemaRegistryTest {
   }
 
   @Test
+  void aRegistryThatIgnoresWhatFollowsTheIdHasNoContexts() {
+    String referring =
+        """
+        {"schema": "\\"long\\"", "references": [{"name": "User", "subject": "user", "version": 2}]}
+        """;
+
+    List<SourceRecord> records =
+        resolve(IntStream.of(1), path -> path.startsWith("/schemas/ids/1") ? referring : SCHEMA);
+
+    assertThat(records.getFirst().problem()).isNull();
+    assertThat(asked.getLast()).startsWith("/subjects/user/");
+  }
+
+  @Test
+  void aLaggingRegistryWithContextsIsNotAskedForAnotherContextsSchema() {
+    List<SourceRecord> records =
+        resolve(
+            IntStream.of(1),
+            path -> {
+              if (path.equals("/contexts")) {
+                return "[\".\", \".eu\"]";
+              }
+              return path.contains("subject=") && asked.size() == 1 ? null : SCHEMA;
+            });
+
+    assertThat(records.getFirst().problem()).isNull();
+    assertThat(asked).doesNotContain("/schemas/ids/1");
+  }
+
+  @Test
   void aRegistryWhoseAnswerNamesNoSubjectIsAskedForTheContext() {
     Map<String, String> answers =
         Map.of(
