@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.record.TimestampType;
@@ -56,12 +56,12 @@ final class FetchedLog implements AutoCloseable {
   private static final class Gap extends KafkaException {
     private static final long serialVersionUID = 1;
 
-    Gap(int partition, long from, long to) {
+    Gap(int partition, long from, long to, String policy) {
       super(
-          ("partition %d lacks offsets %d to %d, and the topic is not compacted, so the broker's log"
-                  + " may be damaged. Reset it to %d to go on without them. If the topic was once"
+          ("partition %d lacks offsets %d to %d, and %s, so the broker's log"
+                  + " may be damaged. Reset it to %d to go on without them. If the topic is or was"
                   + " compacted, set the consumer's %s to true.")
-              .formatted(partition, from, to - 1, to, KafkaSettings.ALLOW_GAPS));
+              .formatted(partition, from, to - 1, policy, to, KafkaSettings.ALLOW_GAPS));
     }
   }
 
@@ -77,7 +77,8 @@ final class FetchedLog implements AutoCloseable {
   private @Nullable RecordBatch batch;
   private Iterator<Record> oldRecords = Collections.emptyIterator();
   private @Nullable Record oldRecord;
-  private BooleanSupplier mayHaveGaps = () -> true;
+  private Supplier<@Nullable String> whyNoGaps = () -> null;
+  private long latestMillis = RecordBatch.NO_TIMESTAMP;
 
   /** Whether the current batch waits for memory to be inflated in. */
   private boolean unopened;
@@ -146,9 +147,14 @@ final class FetchedLog implements AutoCloseable {
     return new LogPosition(next, epoch, new Trace(epochStart, lastPrint));
   }
 
-  /** From now on, offsets that no batch has are damage, unless this says otherwise when asked. */
-  void refuseGapsUnless(BooleanSupplier expected) {
-    mayHaveGaps = expected;
+  /** From now on, offsets that no batch has are damage, if this gives a reason when asked. */
+  void refuseGapsIf(Supplier<@Nullable String> reason) {
+    whyNoGaps = reason;
+  }
+
+  /** No record that it has passed had a later time. */
+  long latestMillis() {
+    return latestMillis;
   }
 
   /** The whole reply, which other partitions' logs may share. */
@@ -245,6 +251,7 @@ final class FetchedLog implements AutoCloseable {
     bytes.position(bytes.position() + opened.sizeInBytes());
     requireRoom(opened);
     requireNoGap(opened);
+    latestMillis = Math.max(latestMillis, opened.maxTimestamp());
     batch = opened;
     batchEpoch = Math.max(LogPosition.NO_EPOCH, opened.partitionLeaderEpoch());
     batchEpochStart = batchEpoch == epoch && epochStart != NOTHING ? epochStart : next;
@@ -264,9 +271,11 @@ final class FetchedLog implements AutoCloseable {
   private void requireNoGap(RecordBatch opened) {
     if (opened instanceof DefaultRecordBatch
         && opened.baseOffset() > next
-        && (from.trace() != null || lastOffset != NOTHING)
-        && !mayHaveGaps.getAsBoolean()) {
-      throw new Gap(partition, next, opened.baseOffset());
+        && (from.trace() != null || lastOffset != NOTHING)) {
+      String policy = whyNoGaps.get();
+      if (policy != null) {
+        throw new Gap(partition, next, opened.baseOffset(), policy);
+      }
     }
   }
 
@@ -427,6 +436,7 @@ final class FetchedLog implements AutoCloseable {
       epochStart = batchEpochStart;
       lastOffset = first;
       lastTimestamp = timestamp;
+      latestMillis = Math.max(latestMillis, timestamp);
       lastValue = value;
       lastPrint = Trace.NO_PRINT;
     }

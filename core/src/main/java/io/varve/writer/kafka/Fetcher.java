@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps one request open at each broker for the partitions that it serves, so that a broker which
  * is down holds up no other. Fetches name the topic by its id, and never reach a recreated one.
  */
-final class Fetcher implements AutoCloseable {
+final class Fetcher implements AutoCloseable, PartitionCursor.Leader {
   /** Earlier ones name the topic, so a recreated one would be read from the old one's offsets. */
   private static final short FIRST_VERSION_BY_ID = 13;
 
@@ -70,19 +70,25 @@ final class Fetcher implements AutoCloseable {
   /** In the order of their turns, since a full reply or chunk leaves the last ones out. */
   private final List<PartitionCursor> cursors = new ArrayList<>();
 
-  Fetcher(KafkaLink link, Map<Integer, LogPosition> from) {
+  Fetcher(KafkaLink link, Map<Integer, LogPosition> from, ReadSpans spans) {
     this.link = link;
     topicId = link.topicId();
     from.forEach((partition, position) ->
-        cursors.add(
-            new PartitionCursor(partition, position, link, buffers, () -> mayHaveGaps(partition))));
+        cursors.add(new PartitionCursor(partition, position, link, buffers, this, spans)));
   }
 
-  /** Only a yes is remembered, so that a stream goes on once its topic is compacted. */
-  private boolean mayHaveGaps(int partition) {
-    gapsExpected =
-        gapsExpected || link.allowsGaps() || new TopicWatch(link).mayBeCompacted(partition);
-    return gapsExpected;
+  /** No reason is remembered, so that a stream goes on once its topic is compacted. */
+  @Override
+  public @Nullable String whyNoGaps(int partition) {
+    String why =
+        gapsExpected || link.allowsGaps() ? null : new TopicWatch(link).whyNoGaps(partition);
+    gapsExpected = why == null;
+    return why;
+  }
+
+  @Override
+  public long firstFrom(int partition, long millis) {
+    return new TopicWatch(link).firstFrom(partition, millis);
   }
 
   /** Gives back the memory of the replies and blocks that have been read to their end. */

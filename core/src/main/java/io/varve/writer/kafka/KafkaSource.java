@@ -6,6 +6,7 @@ import io.varve.base.VarveException;
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.command.Command.OffsetRange;
 import io.varve.timeline.command.LogPosition;
+import io.varve.timeline.command.ReadSpan;
 import io.varve.writer.kafka.Fetcher.Pace;
 import io.varve.writer.kafka.ReadMemory.Stage;
 import io.varve.writer.source.RecordSource;
@@ -62,6 +63,7 @@ public final class KafkaSource implements RecordSource {
   private final Duration chunkPeriod;
   private final ExecutorService thread;
   private final LogEnds ends;
+  private final ReadSpans spans = new ReadSpans();
   private final ReadMemory.Account memory;
 
   /** When the last call ended, or null during one. */
@@ -125,6 +127,16 @@ public final class KafkaSource implements RecordSource {
     return ends.heard();
   }
 
+  @Override
+  public void recall(Map<Integer, ReadSpan> earlier) {
+    spans.recall(earlier);
+  }
+
+  @Override
+  public Map<Integer, ReadSpan> spans() {
+    return spans.all();
+  }
+
   /** Whether some broker failed to answer when last asked. Any thread may call it. */
   public boolean struggles() {
     return struggling;
@@ -182,7 +194,7 @@ public final class KafkaSource implements RecordSource {
         System.nanoTime() + (quiet ? QUIET_HOLD : MAX_SILENCE.plus(chunkPeriod)).toNanos();
     while (new TopicWatch(brokers).matches(topic)) {
       if (fetcher == null) {
-        fetcher = new Fetcher(brokers, from);
+        fetcher = new Fetcher(brokers, from, spans);
       }
       if (fetcher.cursors().stream().anyMatch(cursor -> isBack(cursor, topic))) {
         break;
@@ -283,6 +295,8 @@ public final class KafkaSource implements RecordSource {
           case PartitionCursor.CutBack cut ->
               new Diverged(cursor.partition(), cut.offset(), cut.exact());
           case PartitionCursor.Disordered _ -> new Disordered(cursor.partition());
+          case PartitionCursor.Stranger stranger ->
+              new Stranger(cursor.partition(), stranger.offset());
           case PartitionCursor.Gone gone -> confirmGone(watch, cursor, gone);
         };
     brokers.awaitRefresh();

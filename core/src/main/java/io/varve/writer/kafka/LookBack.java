@@ -34,6 +34,7 @@ final class LookBack {
   private final ReadMemory.Account memory;
   private long distance;
   private boolean lastStep;
+  private boolean proven;
 
   /** A position before which nothing can be had, so that it is not asked for again. */
   private long nothingBefore = -1;
@@ -49,6 +50,12 @@ final class LookBack {
         position.trace() == null ? position.offset() > 0 : position.print() != Trace.NO_PRINT;
     distance = comparable && position.offset() != nothingBefore ? 1 : 0;
     lastStep = false;
+    proven = false;
+  }
+
+  /** Whether it has found the last record again since it began. */
+  boolean hasProof() {
+    return proven;
   }
 
   /** Takes the cut that it is if the leader has any record from that offset until the position. */
@@ -122,8 +129,7 @@ final class LookBack {
     if (position.trace() == null) {
       return new Sound(log.position().offset() == position.offset() ? log.position() : position);
     }
-    return found == position.print()
-        ? new Sound(position)
-        : new Cut(new CutBack(position.offset() - 1, false));
+    proven = found == position.print();
+    return proven ? new Sound(position) : new Cut(new CutBack(position.offset() - 1, false));
   }
 }

@@ -1,11 +1,11 @@
 package io.varve.writer.kafka;
 
 import io.varve.timeline.command.LogPosition;
+import io.varve.timeline.command.ReadSpan;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.Metadata.LeaderAndEpoch;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each new leader is first asked whether its log still leads to the position. Fetches then name
  * that leader's epoch, so none can pass a change of leader unchecked. What epochs cannot show is
- * left to a {@link LookBack}.
+ * left to a {@link LookBack}, and where that has nothing to compare, to the {@link ReadSpans}.
  */
 final class PartitionCursor implements AutoCloseable {
   /** After this long the leader is asked again which replica is nearest. */
@@ -47,18 +47,38 @@ final class PartitionCursor implements AutoCloseable {
   /** The next batch claims earlier offsets, so another fetch might pass over it unnoticed. */
   record Disordered() implements Loss {}
 
+  /** An offset that was passed holds another record now. */
+  record Stranger(long offset) implements Loss {}
+
+  /** Questions for a partition's leader. They block, and fail if it does not answer. */
+  interface Leader {
+    /** Why missing offsets cannot be put down to compaction, or null if they can. */
+    @Nullable String whyNoGaps(int partition);
+
+    /** The first offset whose record has at least that time. Negative if there is none. */
+    long firstFrom(int partition, long millis);
+  }
+
   private final int partition;
   private final KafkaLink link;
   private final BufferSupplier buffers;
   private final BatchInput input = new BatchInput();
   private final LookBack lookBack;
-  private final BooleanSupplier mayHaveGaps;
+  private final Leader questions;
+  private final ReadSpans spans;
 
   private LogPosition position;
   private @Nullable FetchedLog fetched;
   private @Nullable Loss loss;
   private Optional<Integer> leaderEpoch = Optional.empty();
   private boolean checked;
+
+  /** Whether the log has been searched by time on this connection. */
+  private boolean searched;
+
+  /** Whether nothing has been taken from the fetched reply yet. */
+  private boolean unopened;
+
   private long connection = UNKNOWN;
   private @Nullable String damage;
   private int replica = NO_REPLICA;
@@ -74,12 +94,14 @@ final class PartitionCursor implements AutoCloseable {
       LogPosition position,
       KafkaLink link,
       BufferSupplier buffers,
-      BooleanSupplier mayHaveGaps) {
+      Leader questions,
+      ReadSpans spans) {
     this.partition = partition;
     this.position = position;
     this.link = link;
     this.buffers = buffers;
-    this.mayHaveGaps = mayHaveGaps;
+    this.questions = questions;
+    this.spans = spans;
     lookBack = new LookBack(link.memory());
   }
 
@@ -174,6 +196,7 @@ final class PartitionCursor implements AutoCloseable {
       connection = number;
       checked &= replica != NO_REPLICA;
       lookBack.begin(position);
+      searched = false;
     }
   }
 
@@ -276,7 +299,8 @@ final class PartitionCursor implements AutoCloseable {
         // A reply that was full before this partition's turn holds no whole batch of it.
         if (FetchResponse.recordsSize(answer) > 0) {
           fetched = open(answer, sound.position());
-          fetched.refuseGapsUnless(mayHaveGaps);
+          fetched.refuseGapsIf(() -> questions.whyNoGaps(partition));
+          unopened = true;
         } else if (end <= position.offset()) {
           damage = null;
         }
@@ -319,16 +343,38 @@ final class PartitionCursor implements AutoCloseable {
     }
     boolean more = false;
     try {
-      more = log.readInto(harvest);
+      if (unopened) {
+        unopened = false;
+        searchIfInDoubt(log);
+      }
+      more = loss == null && log.readInto(harvest);
       damage = log.position().offset() > position.offset() ? null : damage;
     } catch (FetchedLog.Overlap _) {
       loss = new Disordered();
     } catch (KafkaException failure) {
       stumble(String.valueOf(failure.getMessage()));
     }
+    if (log.position().offset() > position.offset()) {
+      spans.add(
+          partition, new ReadSpan(position.offset(), log.position().offset(), log.latestMillis()));
+    }
     position = log.position();
     if (!more) {
       close();
+    }
+  }
+
+  /** No reply spans two of a broker's files, so a batch that fetches miss lies before a reply. */
+  private void searchIfInDoubt(FetchedLog reply) {
+    Long first = reply.firstOffset();
+    boolean passesGap =
+        first != null && first > position.offset() && questions.whyNoGaps(partition) == null;
+    if (passesGap || !(searched || lookBack.hasProof())) {
+      spans
+          .findStranger(
+              partition, position.offset(), millis -> questions.firstFrom(partition, millis))
+          .ifPresent(offset -> loss = new Stranger(offset));
+      searched = true;
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -23,6 +24,7 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.protocol.Errors;
@@ -36,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks brokers for a topic's id and its partitions' ranges. Every call blocks. */
 record TopicWatch(KafkaLink link) {
+  private static final String POLICY_UNTOLD =
+      "the broker does not tell whether the topic is compacted, which takes the DescribeConfigs permission";
+
   /** The id is read on both sides of the ranges, so that they are known to be its own. */
   Topic describe() {
     link.awaitRefresh();
@@ -91,8 +96,13 @@ record TopicWatch(KafkaLink link) {
     return ends;
   }
 
-  /** Asks a partition's leader. A broker that won't tell is taken to say yes. */
-  boolean mayBeCompacted(int partition) {
+  /** The first offset whose record has at least that time. Negative if there is none. */
+  long firstFrom(int partition, long millis) {
+    return Objects.requireNonNull(offsets(List.of(partition), millis).get(partition)).offset();
+  }
+
+  /** Asks a partition's leader. It is null only if that says that the topic is compacted. */
+  @Nullable String whyNoGaps(int partition) {
     var question =
         new DescribeConfigsResource()
             .setResourceType(ConfigResource.Type.TOPIC.id())
@@ -101,18 +111,31 @@ record TopicWatch(KafkaLink link) {
     var request =
         new DescribeConfigsRequest.Builder(
             new DescribeConfigsRequestData().setResources(List.of(question)));
+    AbstractResponse answer;
     try {
-      if (call(partition, request) instanceof DescribeConfigsResponse reply) {
-        return reply.data().results().stream()
-            .flatMap(result -> result.configs().stream())
-            .noneMatch(setting ->
-                setting.name().equals(TopicConfig.CLEANUP_POLICY_CONFIG)
-                    && TopicConfig.CLEANUP_POLICY_DELETE.equals(setting.value()));
-      }
+      answer = call(partition, request);
     } catch (UnsupportedVersionException _) {
-      return true;
+      return POLICY_UNTOLD;
     }
-    throw new KafkaException(link.whyUnserved(partition));
+    if (!(answer instanceof DescribeConfigsResponse reply)) {
+      throw new KafkaException(link.whyUnserved(partition));
+    }
+    return whyNoGaps(reply.data());
+  }
+
+  static @Nullable String whyNoGaps(DescribeConfigsResponseData reply) {
+    List<String> policies =
+        reply.results().stream()
+            .flatMap(result -> result.configs().stream())
+            .filter(setting -> setting.name().equals(TopicConfig.CLEANUP_POLICY_CONFIG))
+            .map(setting -> String.valueOf(setting.value()))
+            .toList();
+    if (policies.isEmpty()) {
+      return POLICY_UNTOLD;
+    }
+    return policies.getFirst().contains(TopicConfig.CLEANUP_POLICY_COMPACT)
+        ? null
+        : "the topic is not compacted";
   }
 
   private @Nullable AbstractResponse call(int partition, AbstractRequest.Builder<?> request) {

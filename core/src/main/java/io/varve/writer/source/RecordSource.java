@@ -4,6 +4,7 @@ import io.varve.input.WriterSchema;
 import io.varve.timeline.command.Command.OffsetRange;
 import io.varve.timeline.command.LogPosition;
 import io.varve.timeline.command.LogPosition.Trace;
+import io.varve.timeline.command.ReadSpan;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -112,6 +113,9 @@ public interface RecordSource extends AutoCloseable {
   /** The partition's next batch claims offsets that earlier ones had. */
   record Disordered(int partition) implements Fetch {}
 
+  /** An offset that was passed now holds a record with a later time than all that were read. */
+  record Stranger(int partition, long offset) implements Fetch {}
+
   /** Why some partitions can't be read while the others go on, or null once none does. */
   record Unserved(@Nullable String why) implements Fetch {}
 
@@ -148,6 +152,14 @@ public interface RecordSource extends AutoCloseable {
    * that other tasks may read in the rest. The next fetch means that it holds none.
    */
   default void holdOnly(long bytes) {}
+
+  /** Takes over what earlier tasks have read, to check the log against it. */
+  default void recall(Map<Integer, ReadSpan> earlier) {}
+
+  /** What it has read, for later tasks. Any thread may call it. */
+  default Map<Integer, ReadSpan> spans() {
+    return Map.of();
+  }
 
   /**
    * Where partitions ended at their latest fetches, with what open transactions hold back. Any

@@ -135,14 +135,16 @@ public final class SchemaRegistry {
     boolean patient = likely && !noisy && missed.getIfPresent(id) == null;
     while (true) {
       boolean last = !patient || System.nanoTime() - deadline >= 0;
-      try { WriterSchema schema = load(id, last);
+      try {
+        WriterSchema schema = load(id, last);
         missed.invalidate(id);
         return schema;
       } catch (VarveException failure) {
         if (failure.code() != ErrorCode.NOT_FOUND) {
           throw failure;
         }
-        if (last) { missed.put(id, true);
+        if (last) {
+          missed.put(id, true);
           throw failure;
         }
         LockSupport.parkNanos(ASK_AGAIN.toNanos());
@@ -152,8 +154,8 @@ public final class SchemaRegistry {
 
   /**
    * Each context of a registry has its own ids, and the subject says which is meant. Where subjects
-   * are not named after topics, Confluent's registry ignores it, and others may find nothing.
-   * So may a node that lags, and the bare id could then give another context's schema.
+   * are not named after topics, Confluent's registry ignores it, and others may find nothing. So
+   * may a node that lags, and the bare id could then give another context's schema.
    *
    * @param last whether the lag has been waited out
    */
@@ -162,7 +164,12 @@ public final class SchemaRegistry {
     try {
       return get(path + "?subject=" + encoded(subject));
     } catch (VarveException failure) {
-      if (failure.code() != ErrorCode.NOT_FOUND || (!last && hasSeveralContexts())) { throw failure; } return get(path); } }
+      if (failure.code() != ErrorCode.NOT_FOUND || (!last && hasSeveralContexts())) {
+        throw failure;
+      }
+      return get(path);
+    }
+  }
 
   private boolean hasSeveralContexts() {
     JsonNode contexts = bodyOf(send("/contexts"));
@@ -201,7 +208,8 @@ public final class SchemaRegistry {
     return contextOf(versions.path(0).path("subject").asString(""));
   }
 
-  private WriterSchema load(int id, boolean last) { JsonNode found = byId(id, last);
+  private WriterSchema load(int id, boolean last) {
+    JsonNode found = byId(id, last);
     String type = found.path("schemaType").asString("AVRO");
     if (!type.equals(protobuf ? "PROTOBUF" : "AVRO")) {
       throw VarveException.badInput("its type is " + type + ", which is not the stream's format");

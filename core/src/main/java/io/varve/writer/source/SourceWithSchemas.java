@@ -2,6 +2,7 @@ package io.varve.writer.source;
 
 import io.varve.timeline.StreamSpec;
 import io.varve.timeline.command.LogPosition;
+import io.varve.timeline.command.ReadSpan;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,16 @@ public final class SourceWithSchemas implements RecordSource {
   @Override
   public Map<Integer, Long> heardEnds() {
     return source.heardEnds();
+  }
+
+  @Override
+  public void recall(Map<Integer, ReadSpan> earlier) {
+    source.recall(earlier);
+  }
+
+  @Override
+  public Map<Integer, ReadSpan> spans() {
+    return source.spans();
   }
 
   @Override

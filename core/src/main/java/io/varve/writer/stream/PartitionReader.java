@@ -11,6 +11,7 @@ import io.varve.writer.source.RecordSource.Diverged;
 import io.varve.writer.source.RecordSource.Fetch;
 import io.varve.writer.source.RecordSource.OutOfRange;
 import io.varve.writer.source.RecordSource.Records;
+import io.varve.writer.source.RecordSource.Stranger;
 import io.varve.writer.source.RecordSource.Topic;
 import io.varve.writer.source.RecordSource.TopicChanged;
 import io.varve.writer.source.RecordSource.Unserved;
@@ -146,6 +147,14 @@ final class PartitionReader {
             wanted ->
                 "the batch at offset %d has a damaged first offset, which overlaps earlier ones"
                     .formatted(wanted));
+        read(then);
+      }
+      case Stranger stranger -> {
+        setAside(
+            stranger.partition(),
+            wanted ->
+                "it had been read up to %d, but offset %d now holds a record that was never read. Its log was cut back to there or earlier, or a batch's first offset is damaged"
+                    .formatted(wanted, stranger.offset()));
         read(then);
       }
       case Unserved unserved -> {

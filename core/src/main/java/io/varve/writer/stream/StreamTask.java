@@ -322,13 +322,13 @@ public final class StreamTask {
           allocating = false;
           if (channel.retries(ALLOCATING, outcome, () -> allocateAgain(buckets))) {
             forgetUnpublished();
-commitIfDue();
-return;
+            commitIfDue();
+            return;
           }
           origins.waited(askedAt, loop.nanos());
           origins.add(buckets, outcome.expect(Outcome.Allocated.class), loop.nanos());
- then.run();
-commitIfDue();
+          then.run();
+          commitIfDue();
         });
   }
 

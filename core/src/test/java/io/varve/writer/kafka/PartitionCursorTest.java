@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -22,13 +23,14 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cursor against a log of batches of ten records, which is searched as a broker does it. */
-class PartitionCursorTest {
+class PartitionCursorTest implements PartitionCursor.Leader {
   private static final int EPOCH = 3;
   private static final long END = 50;
 
@@ -45,6 +47,7 @@ class PartitionCursorTest {
 
   private final List<Long> taken = new ArrayList<>();
   private List<MemoryRecords> log = batches("old", 0, 10, 20, 30, 40);
+  private final ReadSpans spans = new ReadSpans();
   private boolean compactedTopic = true;
   private long logStart;
   private int replyBytes = 1 << 20;
@@ -88,7 +91,7 @@ class PartitionCursorTest {
     assertThat(taken).isEqualTo(offsets(30, END));
   }
 
-  /** The topic is compacted, so the gap proves nothing. */
+  /** The topic is compacted, so the gap proves nothing, and all batches have the same times. */
   @Test
   @KnownBug(id = "N18", failsWith = "records from 20 were skipped")
   void aLoweredOffsetIsFoundAtTheStartOfABrokersFile() {
@@ -165,6 +168,70 @@ class PartitionCursorTest {
     assertThat(taken).isEqualTo(compacted ? offsets(40, END) : List.of());
   }
 
+  @Test
+  void aRegrownLogIsNoticedByItsTimesThoughCompactionTookTheLastOffsetRead() {
+    LogPosition position = after(0, 10);
+    log = batches("new", 1_000, List.of(5L, 20L));
+
+    assertThat(read(connect(position)).loss()).isEqualTo(new PartitionCursor.Stranger(5));
+    assertThat(taken).isEmpty();
+  }
+
+  @Test
+  void aLoweredOffsetAtTheStartOfAFileIsFoundByItsTimes() {
+    log = new ArrayList<>(batches("old", 0, 10));
+    log.addAll(batches("old", 1_000, List.of(4L, 30L, 40L)));
+    secondFileFrom = 2;
+
+    assertThat(read(connect(LogPosition.at(0))).loss()).isEqualTo(new PartitionCursor.Stranger(4));
+    assertThat(taken).isEqualTo(offsets(0, 20));
+  }
+
+  /** Times come in any order, reading starts anywhere, and any batches go between connections. */
+  @Test
+  void compactionAloneIsNeverTakenForALoss() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 500; round++) {
+      log = new ArrayList<>();
+      for (long first = 0; first < END; first += 10) {
+        log.addAll(batches("old", random.nextInt(100), List.of(first)));
+      }
+      List<MemoryRecords> whole = log;
+      ReadSpans own = new ReadSpans();
+      LogPosition position = LogPosition.at(random.nextInt(15));
+      for (int length = 2; length <= whole.size(); length++) {
+        log = whole.subList(0, length);
+        var cursor = new PartitionCursor(0, position, link, BufferSupplier.create(), this, own);
+        cursor.askOver(1);
+        assertThat(read(cursor).loss()).as("round " + round).isNull();
+        position = cursor.position();
+        if (random.nextBoolean()) {
+          whole.remove(random.nextInt(length--));
+        }
+      }
+    }
+  }
+
+  @Override
+  public @Nullable String whyNoGaps(int partition) {
+    return compactedTopic ? null : "the topic is not compacted";
+  }
+
+  @Override
+  public long firstFrom(int partition, long millis) {
+    for (MemoryRecords batch : log) {
+      if (header(batch).maxTimestamp() < millis) {
+        continue;
+      }
+      for (var record : batch.records()) {
+        if (record.timestamp() >= millis && record.offset() >= logStart) {
+          return record.offset();
+        }
+      }
+    }
+    return -1;
+  }
+
   private LogPosition after(long... firstOffsets) {
     log = batches("old", firstOffsets);
     LogPosition position = read(connect(LogPosition.at(0))).position();
@@ -173,8 +240,7 @@ class PartitionCursorTest {
   }
 
   private PartitionCursor connect(LogPosition position) {
-    var cursor =
-        new PartitionCursor(0, position, link, BufferSupplier.create(), () -> compactedTopic);
+    var cursor = new PartitionCursor(0, position, link, BufferSupplier.create(), this, spans);
     cursor.askOver(1);
     return cursor;
   }
@@ -216,12 +282,16 @@ class PartitionCursorTest {
   }
 
   private static List<MemoryRecords> batches(String value, long... firstOffsets) {
+    return batches(value, 0, LongStream.of(firstOffsets).boxed().toList());
+  }
+
+  private static List<MemoryRecords> batches(String value, long millis, List<Long> firstOffsets) {
     SimpleRecord[] records =
         LongStream.range(0, 10)
-            .mapToObj(time -> new SimpleRecord(time, value.getBytes(UTF_8)))
+            .mapToObj(time -> new SimpleRecord(millis + time, value.getBytes(UTF_8)))
             .toArray(SimpleRecord[]::new);
-    return LongStream.of(firstOffsets)
-        .mapToObj(first -> MemoryRecords.withRecords(first, Compression.NONE, EPOCH, records))
+    return firstOffsets.stream()
+        .map(first -> MemoryRecords.withRecords(first, Compression.NONE, EPOCH, records))
         .toList();
   }
 
