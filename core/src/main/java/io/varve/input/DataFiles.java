@@ -1,5 +1,7 @@
 package io.varve.input;
 
+import java.util.function.Supplier;
+import java.util.EnumSet;
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.VarveException;
@@ -39,19 +41,14 @@ public final class DataFiles {
    */
   private static final Pattern TABLE_FORMAT =
       Pattern.compile(
-          "(.*/)?((_delta_log|\\.hoodie|_spark_metadata)/.*|metadata/[^/]*\\.metadata\\.json|_(started|committed)_\\d+)");
+          "(.*/)?((_delta_log|\\.hoodie|_spark_metadata)/.*|metadata/[^/]*\\.metadata\\.json(\\.gz)?|_(started|committed)_\\d+)");
 
+  /** Any file in one of these shows such a table. Iceberg's folder has a common name. */
   private static final List<String> LOG_FOLDERS =
-      List.of("_delta_log/", ".hoodie/", "_spark_metadata/", "metadata/");
+      List.of("_delta_log/", ".hoodie/", "_spark_metadata/");
 
-  private static final int LOG_FILES_SEEN = 1_000;
-
-  /** What Hadoop, Spark and Hive keep while they write, and remove once they have finished. */
-  private static final Pattern IN_PROGRESS =
-      Pattern.compile(
-          "(.*/)?(_temporary|__magic[^/]*|\\.(spark|hive)-staging[^/]*)/.*|.*\\._COPYING_");
-
-  private static final int MAX_MANIFEST_BYTES = 32 << 20;
+  /** DuckDB replaces a file by way of one with this before its name. */
+  private static final Pattern DUCKDB_DRAFT = Pattern.compile("(?<![^/])tmp_(?=[^/]*$)");
 
   /** A file that an export wrote, in an attempt under some lock. */
   public record Exported(String folder, String export, long lock) {
@@ -81,9 +78,19 @@ public final class DataFiles {
   private DataFiles() {}
 
   /**
-   * The files of rows among all that lie under a URI, or a refusal if they would give wrong rows.
+   * The files of rows among all that lie under a URI, or a refusal unless each is known to be
+   * finished rows or a marker.
    */
   public static List<LakeFolder.Version> in(Lake lake, String uri) {
+    return find(lake, uri, EnumSet.of(FileKind.ROWS, FileKind.MARKER));
+  }
+
+  /** The same for rows that take no others' place, where Hadoop's rule decides on unknown names. */
+  public static List<LakeFolder.Version> toAppend(Lake lake, String uri) {
+    return find(lake, uri, EnumSet.complementOf(EnumSet.of(FileKind.UNFINISHED)));
+  }
+
+  private static List<LakeFolder.Version> find(Lake lake, String uri, Set<FileKind> allowed) {
     LakeFolder folder = lake.open(uri);
     List<LakeFolder.Version> all = folder.list(MAX_FILES + 1);
     if (all.size() > MAX_FILES) {
@@ -91,16 +98,19 @@ public final class DataFiles {
           ErrorCode.TOO_LARGE,
           "%s holds over %,d files: name a smaller folder".formatted(folder.uri(), MAX_FILES));
     }
-    Map<String, LakeFolder.Version> byName =
-        all.stream().collect(Collectors.toMap(LakeFolder.Version::name, file -> file));
-    all.forEach(file -> check(folder, file.name(), byName.keySet()));
+    Set<String> names = all.stream().map(LakeFolder.Version::name).collect(Collectors.toSet());
+    all.forEach(file -> requireNoLog(folder.uriOf(file.name())));
     requireNoTableAbove(lake, folder.target());
-    List<LakeFolder.Version> data = all.stream().filter(file -> holdsRows(file.name())).toList();
-    data.stream()
-        .filter(file -> Exported.of(file.name()) != null)
-        .collect(Collectors.groupingBy(file -> folderOf(file.name())))
-        .forEach((place, parts) ->
-            requireAsListed(folder, Objects.requireNonNull(byName.get(place + MANIFEST)), parts));
+    requireNoWriteAbove(lake, folder.target());
+    all.forEach(file -> check(folder, file.name(), names, allowed));
+    for (LakeFolder.Draft draft : ifAllowed(folder::drafts)) {
+      if (Exported.of(draft.name()) != null) {
+        throw unfinished("A hidden draft or multipart upload of " + folder.uriOf(draft.name()));
+      }
+    }
+    List<LakeFolder.Version> data =
+        all.stream().filter(file -> FileKind.of(file.name()).isRead()).toList();
+    Manifests.requireAsListed(folder, all, data);
     if (data.isEmpty()) {
       throw VarveException.badInput("There is no file of rows at or under " + folder.uri());
     }
@@ -112,9 +122,31 @@ public final class DataFiles {
     for (String folder : above(uri)) {
       for (String log : LOG_FOLDERS) {
         String logUri = folder + "/" + log;
-        listIfAllowed(lake, logUri, LOG_FILES_SEEN)
-            .forEach(file -> requireNoLog(logUri + file.name()));
+        listIfAllowed(lake, logUri, 1).forEach(file -> requireNoLog(logUri + file.name()));
       }
+      String metadata = folder + "/metadata/";
+      List<LakeFolder.Version> files = listIfAllowed(lake, metadata, MAX_FILES + 1);
+      files.forEach(file -> requireNoLog(metadata + file.name()));
+      if (files.size() > MAX_FILES) {
+        throw VarveException.badInput(
+            metadata
+                + " holds too many files to rule out that it is an Iceberg table's log. Write the rows to a plain folder first");
+      }
+    }
+  }
+
+  /** Spark keeps the unfinished files of all partitions in the folder above them. */
+  private static void requireNoWriteAbove(Lake lake, String uri) {
+    String below = uri;
+    for (String folder : above(uri)) {
+      if (below.indexOf('=', folder.length()) < 0) {
+        return;
+      }
+      String staging = folder + "/_temporary/";
+      if (!listIfAllowed(lake, staging, 1).isEmpty()) {
+        throw unfinished(staging);
+      }
+      below = folder;
     }
   }
 
@@ -139,8 +171,12 @@ public final class DataFiles {
   }
 
   private static List<LakeFolder.Version> listIfAllowed(Lake lake, String uri, int most) {
+    return ifAllowed(() -> lake.open(uri).list(most));
+  }
+
+  private static <T> List<T> ifAllowed(Supplier<List<T>> listing) {
     try {
-      return lake.open(uri).list(most);
+      return listing.get();
     } catch (VarveException failure) {
       if (failure.code() != ErrorCode.FORBIDDEN) {
         throw failure;
@@ -157,73 +193,30 @@ public final class DataFiles {
     }
   }
 
-  private static void check(LakeFolder folder, String name, Set<String> names) {
-    requireNoLog(folder.uriOf(name));
-    if (IN_PROGRESS.matcher(name).matches()) {
+  private static VarveException unfinished(String sign) {
+    return VarveException.badInput(
+        sign
+            + " shows that a write to this folder did not finish, so rows may be missing. Wait for it or, if it was given up, delete what it left");
+  }
+
+  private static void check(
+      LakeFolder folder, String name, Set<String> names, Set<FileKind> allowed) {
+    FileKind kind = FileKind.of(name);
+    String replaced = DUCKDB_DRAFT.matcher(name).replaceFirst("");
+    if (kind == FileKind.UNFINISHED || (!replaced.equals(name) && names.contains(replaced))) {
+      throw unfinished(folder.uriOf(name));
+    }
+    if (!allowed.contains(kind)) {
       throw VarveException.badInput(
           folder.uriOf(name)
-              + " shows that a write to this folder did not finish, so rows may be missing. Wait for it or, if it was given up, delete what it left");
+              + " has the name of neither finished rows nor a known marker, so a write to this folder may be unfinished. Move it away or, if it holds rows, name it like a.csv, a.ndjson or a.parquet");
     }
-    Exported exported = holdsRows(name) ? Exported.of(name) : null;
-    if (exported == null) {
-      return;
-    }
-    if (!names.contains(exported.folder() + MANIFEST)) {
-      throw VarveException.badInput(
-          "%s has no %s beside it, so its export did not finish"
-              .formatted(folder.uriOf(name), MANIFEST));
-    }
+    Exported exported = kind.isRead() ? Exported.of(name) : null;
     // Else whoever may query could slip rows into another's backfill.
-    if (exported.export().startsWith(BY_A_READER) && !exported.folder().isEmpty()) {
+    if (exported != null && exported.export().startsWith(BY_A_READER) && !exported.folder().isEmpty()) {
       throw VarveException.badInput(
           "%s was exported with a token that may not write. Move it away or, to read it, name its own folder"
               .formatted(folder.uriOf(name)));
     }
-  }
-
-  private static String folderOf(String name) {
-    return name.substring(0, name.lastIndexOf('/') + 1);
-  }
-
-  /** A copy of an export may lack some parts, or have another export's among them. */
-  private static void requireAsListed(
-      LakeFolder folder, LakeFolder.Version manifest, List<LakeFolder.Version> parts) {
-    SortedMap<String, Long> unseen = sizesIn(folder, manifest);
-    for (LakeFolder.Version part : parts) {
-      if (!Objects.equals(unseen.remove(part.name()), part.size())) {
-        throw VarveException.badInput(
-            "%s is not in the %s beside it, or has another size there: copy the export again, to an empty folder"
-                .formatted(folder.uriOf(part.name()), MANIFEST));
-      }
-    }
-    if (!unseen.isEmpty()) {
-      throw VarveException.badInput(
-          "%s is missing, though its export's %s lists it"
-              .formatted(folder.uriOf(unseen.firstKey()), MANIFEST));
-    }
-  }
-
-  private static SortedMap<String, Long> sizesIn(LakeFolder folder, LakeFolder.Version manifest) {
-    byte[] text = folder.read(manifest, 0, (int) Math.min(manifest.size(), MAX_MANIFEST_BYTES));
-    SortedMap<String, Long> sizes = new TreeMap<>();
-    try {
-      for (JsonNode each : Mappers.JSON.readTree(text).path("files")) {
-        sizes.put(
-            folderOf(manifest.name()) + each.path("path").asString(), each.path("bytes").asLong());
-      }
-    } catch (JacksonException _) {
-      throw VarveException.badInput(folder.uriOf(manifest.name()) + " is damaged or cut short");
-    }
-    return sizes;
-  }
-
-  /** Hadoop's rule, by which a partition's folder may start with an underscore too. */
-  private static boolean holdsRows(String name) {
-    List<String> steps = List.of(name.split("/", -1));
-    return !steps.getLast().equals(MANIFEST)
-        && !name.endsWith("_$folder$")
-        && steps.stream()
-            .noneMatch(
-                step -> step.startsWith(".") || (step.startsWith("_") && !step.contains("=")));
   }
 }

@@ -1,5 +1,7 @@
 package io.varve.input;
 
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,6 +48,18 @@ final class DataFilesTest {
     "d=1/.spark-staging-7f/a, a write to this folder did not finish",
     "__magic_job-7/a.pending, a write to this folder did not finish",
     "b._COPYING_, a write to this folder did not finish",
+    "10.csv.part, a write to this folder did not finish",
+    ".part-4005733d-1.inprogress.bc279efe, a write to this folder did not finish",
+    "FlumeData.1700000000000.tmp, a write to this folder did not finish",
+    "beam-temp-out-7f/1.csv, a write to this folder did not finish",
+    "tmp_a.parquet, a write to this folder did not finish",
+    "x/.part-0.parquet.7f.draft, a write to this folder did not finish",
+    ".b.csv.Xy12Zq, neither finished rows nor a known marker",
+    "b.csv.4Fa9c0De, neither finished rows nor a known marker",
+    "b.csv.bak, neither finished rows nor a known marker",
+    "b.csv~, neither finished rows nor a known marker",
+    "_staging/b.csv, neither finished rows nor a known marker",
+    "d=1/_FAILED, neither finished rows nor a known marker",
     "part-00000-varve-1f-7-2.zstd.parquet, did not finish",
     "x/part-00000-varve-r1f-7-2.zstd.parquet, may not write"
   })
@@ -87,6 +101,91 @@ final class DataFilesTest {
     Path file = Files.createFile(root.resolve(name));
     assertThatThrownBy(() -> RowFile.slice(file, Inputs.SCHEMA, TimeWindow.ANY, (_, _) -> {}))
         .hasMessageContaining(name + ": it has no bytes");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "part-00000-7f-c000.snappy.parquet",
+    "price=1.5/data_0.parquet",
+    "7f3a-0.parquet",
+    "df.parquet.gzip",
+    "part-4005733d-0",
+    "out.csv-00000-of-00003",
+    "events.log.1",
+    "events.ndjson.2027-01-05",
+    "DAY.CSV.GZ"
+  })
+  void finishedOutputIsRead(String name) {
+    assertThat(dataAmong(name, "._SUCCESS.crc", ".DS_Store")).containsExactly(name);
+  }
+
+  @Test
+  void anAppendRefusesOnlyWhatIsKnownToBeUnfinished() {
+    MemoryLake.Folder folder = new MemoryLake().open("lake");
+    Stream.of("a.dat", "_notes/b.csv").forEach(name -> folder.put(name, new byte[1]));
+    assertThat(DataFiles.toAppend(_ -> folder, "lake"))
+        .extracting(LakeFolder.Version::name)
+        .containsExactly("a.dat");
+
+    folder.put("c.csv.part", new byte[1]);
+    assertThatThrownBy(() -> DataFiles.toAppend(_ -> folder, "lake"))
+        .hasMessageContaining("did not finish");
+  }
+
+  @Test
+  void aManifestBindsWhateverLiesBesideIt() {
+    MemoryLake.Folder folder = new MemoryLake().open("lake");
+    String part = new DataFiles.Exported("", "1f", 7).name(2, 0);
+    ThrowingCallable listing = () -> DataFiles.in(_ -> folder, "lake");
+    folder.put("a.csv", new byte[1]);
+    folder.put("x/manifest.json", new byte[0]);
+    assertThatThrownBy(listing).hasMessageContaining("cut short");
+
+    folder.put("x/manifest.json", bytes("{'files': [{'path': '" + part + "', 'bytes': 3}]}"));
+    assertThatThrownBy(listing).hasMessageContaining(part + " is missing");
+
+    folder.put("x/" + part, new byte[3]);
+    for (String added : List.of("x/fixed.parquet", "x/fixed/a.parquet")) {
+      folder.put(added, new byte[3]);
+      assertThatThrownBy(listing).hasMessageContaining(added + " is not in");
+      folder.delete(added);
+    }
+
+    folder.put("manifest.json", bytes("{'files': [{'key': 'of/another/program', 'size': 9}]}"));
+    assertThat(DataFiles.in(_ -> folder, "lake")).hasSize(2);
+  }
+
+  @Test
+  void aRunningExportIsNoticedBeforeItsFilesAppear() {
+    MemoryLake.Folder folder = new MemoryLake().open("lake");
+    folder.put("a.csv", new byte[1]);
+    var _ = folder.draft(new DataFiles.Exported("x/", "1f", 7).name(2, 0), new byte[1]);
+
+    assertThatThrownBy(() -> DataFiles.in(_ -> folder, "lake")).hasMessageContaining("not finish");
+  }
+
+  @Test
+  void aPartitionIsRefusedWhileSparkWritesItsTable() {
+    MemoryLake lake = new MemoryLake();
+    lake.open("s3://b/t/day=1/hour=2").put("a.csv", new byte[1]);
+    lake.open("s3://b/_temporary/").put("0/other.csv", new byte[1]);
+    assertThat(DataFiles.in(lake, "s3://b/t/day=1/hour=2")).hasSize(1);
+
+    lake.open("s3://b/t/_temporary/").put("0/day=1/hour=2/b.csv", new byte[1]);
+    assertThatThrownBy(() -> DataFiles.in(lake, "s3://b/t/day=1/hour=2"))
+        .hasMessageContaining("did not finish");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, a log says", "100001, too many files"})
+  void aLogIsNotMissedBehindOtherFiles(int others, String why) {
+    MemoryLake lake = new MemoryLake();
+    lake.open("s3://b/t/data").put("a.parquet", new byte[1]);
+    MemoryLake.Folder log = lake.open("s3://b/t/metadata/");
+    IntStream.range(0, others).forEach(n -> log.put(n + "-m0.avro", new byte[1]));
+    log.put("v1.metadata.json", new byte[1]);
+
+    assertThatThrownBy(() -> DataFiles.in(lake, "s3://b/t/data")).hasMessageContaining(why);
   }
 
   @Test
@@ -143,9 +242,13 @@ final class DataFilesTest {
         .hasMessageContaining("a.csv is a file");
   }
 
+  private static byte[] bytes(String json) {
+    return json.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+  }
+
   private static List<String> dataAmong(String... names) {
     MemoryLake.Folder folder = new MemoryLake().open("lake");
-    Stream.of(names).forEach(name -> folder.put(name, new byte[1]));
+    Stream.of(names).forEach(name -> folder.put(name, bytes("{}")));
     return DataFiles.in(_ -> folder, "lake").stream().map(LakeFolder.Version::name).toList();
   }
 }
