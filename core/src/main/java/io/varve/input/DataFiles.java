@@ -1,26 +1,20 @@
 package io.varve.input;
 
-import java.util.function.Supplier;
-import java.util.EnumSet;
 import io.varve.base.ErrorCode;
-import io.varve.base.Mappers;
 import io.varve.base.VarveException;
 import io.varve.objects.Lake;
 import io.varve.objects.LakeFolder;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
 
 /** Tells a folder's files of rows from what their writers leave beside them. */
 public final class DataFiles {
@@ -213,7 +207,9 @@ public final class DataFiles {
     }
     Exported exported = kind.isRead() ? Exported.of(name) : null;
     // Else whoever may query could slip rows into another's backfill.
-    if (exported != null && exported.export().startsWith(BY_A_READER) && !exported.folder().isEmpty()) {
+    if (exported != null
+        && exported.export().startsWith(BY_A_READER)
+        && !exported.folder().isEmpty()) {
       throw VarveException.badInput(
           "%s was exported with a token that may not write. Move it away or, to read it, name its own folder"
               .formatted(folder.uriOf(name)));
