@@ -59,7 +59,7 @@ The audit's client with repeats has the same author as the feature. One small ru
 That run also broke `CLEAN_COLD_START` and `STALE_ONLY_WHEN_CUT_OFF` on a plain table, while the machine was overloaded.
 
 An independent tester, which was a model, compared about 600 random steps with its own model of the table, and lost files by hand. It found
-[N1003](bugs/N1003-committed-is-ahead-of-queries.md), [N1005](bugs/N1005-unique-undo-ignores-accept-loss.md) and [N1006](bugs/N1006-bad-records-are-rejected-twice.md), which is open.
+[N1003](bugs/N1003-committed-is-ahead-of-queries.md), [N1005](bugs/N1005-unique-undo-ignores-accept-loss.md) and [N1006](bugs/N1006-bad-records-are-rejected-twice.md).
 
 ## Left open
 

@@ -6,8 +6,8 @@
 
 **Cause.** Rejected records are counted and kept when their append commits, and not when it is sealed. Discarding the append rewinds only its offsets.
 
-**Fix.** None yet. An append would have to hold its rejected records until its seal.
+**Fix.** An append notes its streams' counts before it. Users get those, and only the files from before it. [Taking it back](../taking-appends-back.md) restores the counts and drops the later files. `filtered` had the same bug.
 
-**Test.** `InboxRulesTest.aRecordThatIsReadAgainIsRejectedOnce`, marked `@KnownBug`.
+**Test.** `InboxRulesTest.aRecordThatIsReadAgainIsRejectedOnce`.
 
-**Cost.** Replaying both copies adds one row, since the table is unique.
+**Cost.** A unique table lists a rejected record only once the rows around it are sealed. The fix needs version 5 of the rules.

@@ -11,7 +11,7 @@ import java.util.List;
  * @param lock of the job's attempt
  * @param buckets the starts of those that the output may add identities to, ascending
  * @param cut the commit hides the entries through this, unless it keeps those that are unmatched
- * @param since the commit of its round 0
+ * @param since the commit of its round 0, or of a load's round 1
  * @param through the commit of its latest round after that. No merge takes the entries through it.
  * @param holdsUntil on the lease clock, how long seals wait for its commit, or 0 if they do not
  */
@@ -51,6 +51,10 @@ public record Carry(
 
   public Carry advancedTo(long commit) {
     return new Carry(lock, buckets, cut, keepsUnmatched, since, round + 1, commit, holdsUntil);
+  }
+
+  public Carry begunAt(long commit) {
+    return new Carry(lock, buckets, cut, keepsUnmatched, commit, round, through, holdsUntil);
   }
 
   public Carry holdingUntil(long time) {

@@ -1,5 +1,8 @@
 package io.varve.timeline;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.varve.base.Interval;
+import io.varve.base.Since;
 import io.varve.timeline.index.Index;
 import io.varve.timeline.index.Order;
 import io.varve.timeline.index.Patch;
@@ -7,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param changedAt the latest commit that may have changed which identities the table shows
  * @param repeated for each stream, how many of its rows have lost
  * @param problem why seals fail, if they have for a while
+ * @param reserved where no job starts until the next seal, because one has overtaken the last try
+ * @param sealed for the id of each stream's topic, offsets below which the table has every row
  */
 public record Inbox(
     List<Append> appends,
@@ -26,14 +32,32 @@ public record Inbox(
     List<Carry> carries,
     long changedAt,
     Map<String, Long> repeated,
-    @Nullable String problem) {
+    @Nullable String problem,
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Interval reserved,
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable Map<String, Map<Integer, Long>> sealed) {
   private static final Order<Long, Append> APPENDS = Order.byLong(Append::firstOrigin);
   private static final Order<Long, Carry> CARRIES = Order.byLong(Carry::lock);
 
-  public static final Inbox NONE = new Inbox(List.of(), List.of(), List.of(), 0, Map.of(), null);
+  public static final Inbox NONE =
+      new Inbox(List.of(), List.of(), List.of(), 0, Map.of(), null, null, null);
 
   /** One batch, or one commit of a stream's task. It has at least one entry. */
-  public record Append(long commit, List<Entry> entries, @Nullable Read read, @Nullable Sent sent) {
+  public record Append(
+      long commit,
+      List<Entry> entries,
+      @Nullable Read read,
+      @Nullable Sent sent,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Rewind rewind,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Replay replay) {
+    public Append with(Rewind other) {
+      return new Append(commit, entries, read, sent, other, replay);
+    }
+
+    public Append with(Replay other) {
+      return new Append(commit, entries, read, sent, rewind, other);
+    }
+
     public long firstOrigin() {
       return entries.getFirst().origin();
     }
@@ -48,6 +72,10 @@ public record Inbox(
 
   /** A pushed batch, and the {@link Receipt#ticketOf ticket} by which its writer asks about it. */
   public record Sent(@Nullable String producer, long seq, long ticket) {}
+
+  /** The files of rejected records that a batch was made of. Its seal swaps them for the rest. */
+  @Since(5)
+  public record Replay(String stream, List<RejectFile> inputs, @Nullable RejectFile rest) {}
 
   public Inbox {
     appends = Index.of(APPENDS, appends);
@@ -77,30 +105,33 @@ public record Inbox(
   }
 
   public Inbox with(Append append) {
-    return new Inbox(appendIndex().with(append), spares, carries, changedAt, repeated, problem);
+    return changed(copy -> copy.appends = appendIndex().with(append));
   }
 
   public Inbox without(Append append) {
-    List<Append> others = appendIndex().without(append.firstOrigin());
-    return new Inbox(others, spares, carries, changedAt, repeated, null);
+    return changed(copy -> {
+      copy.appends = appendIndex().without(append.firstOrigin());
+      copy.problem = null;
+      copy.reserved = null;
+    });
   }
 
   public Inbox withSpares(Bucket bucket) {
     List<Bucket> all =
         bucket.isEmpty() ? spareIndex().without(bucket.start()) : spareIndex().with(bucket);
-    return new Inbox(appends, all, carries, changedAt, repeated, problem);
+    return changed(copy -> copy.spares = all);
   }
 
   public Inbox with(Carry carry) {
-    return new Inbox(appends, spares, carryIndex().with(carry), changedAt, repeated, problem);
+    return changed(copy -> copy.carries = carryIndex().with(carry));
   }
 
   public Inbox withoutCarry(long lock) {
-    return new Inbox(appends, spares, carryIndex().without(lock), changedAt, repeated, problem);
+    return changed(copy -> copy.carries = carryIndex().without(lock));
   }
 
   public Inbox changedIn(long commit) {
-    return new Inbox(appends, spares, carries, commit, repeated, problem);
+    return changed(copy -> copy.changedAt = commit);
   }
 
   public long repeatedOf(String stream) {
@@ -111,11 +142,41 @@ public record Inbox(
     Map<String, Long> counts = new TreeMap<>(repeated);
     counts.put(stream, count);
     counts.remove(stream, 0L);
-    return new Inbox(appends, spares, carries, changedAt, counts, problem);
+    return changed(copy -> copy.repeated = counts);
   }
 
   public Inbox withProblem(String why) {
-    return new Inbox(appends, spares, carries, changedAt, repeated, why);
+    return changed(copy -> copy.problem = why);
+  }
+
+  public Inbox reserving(@Nullable Interval buckets) {
+    return changed(copy -> copy.reserved = buckets);
+  }
+
+  public Inbox withSealed(Map<String, Map<Integer, Long>> offsets) {
+    return changed(copy -> copy.sealed = offsets);
+  }
+
+  private Inbox changed(Consumer<Copy> change) {
+    Copy copy = new Copy();
+    change.accept(copy);
+    return copy.toInbox();
+  }
+
+  /** Its components, while some are being changed. */
+  private final class Copy {
+    List<Append> appends = appends();
+    List<Bucket> spares = spares();
+    List<Carry> carries = carries();
+    long changedAt = changedAt();
+    Map<String, Long> repeated = repeated();
+    @Nullable String problem = problem();
+    @Nullable Interval reserved = reserved();
+    @Nullable Map<String, Map<Integer, Long>> sealed = sealed();
+
+    Inbox toInbox() {
+      return new Inbox(appends, spares, carries, changedAt, repeated, problem, reserved, sealed);
+    }
   }
 
   private Index<Long, Append> appendIndex() {
@@ -130,14 +191,17 @@ public record Inbox(
     return Index.of(CARRIES, carries);
   }
 
-  /** Its part of a {@link Delta}. */
+  /** Its part of a {@link Delta}, which has the sealed offsets only if they have changed. */
   record Changes(
       Patch<Long, Append> appends,
       Patch<Long, BucketPatch> spares,
       Patch<Long, Carry> carries,
       long changedAt,
       Map<String, Long> repeated,
-      @Nullable String problem) {
+      @Nullable String problem,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Interval reserved,
+      @Since(5) @JsonInclude(JsonInclude.Include.NON_NULL)
+          @Nullable Map<String, Map<Integer, Long>> sealed) {
 
     @SuppressWarnings("ReferenceEquality") // What a commit did not change is the same object.
     static @Nullable Changes between(Inbox before, Inbox after) {
@@ -151,7 +215,9 @@ public record Inbox(
               Patch.between(before.carryIndex(), after.carryIndex()),
               after.changedAt,
               after.repeated,
-              after.problem);
+              after.problem,
+              after.reserved,
+              Objects.equals(before.sealed, after.sealed) ? null : after.sealed);
       return before.equals(NONE) && after.equals(NONE) ? null : changes;
     }
 
@@ -162,7 +228,9 @@ public record Inbox(
           carries.applyTo(base.carryIndex()),
           changedAt,
           repeated,
-          problem);
+          problem,
+          reserved,
+          sealed == null ? base.sealed : sealed);
     }
   }
 }

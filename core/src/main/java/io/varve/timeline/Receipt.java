@@ -1,6 +1,8 @@
 package io.varve.timeline;
 
 import io.varve.base.Digests;
+import io.varve.base.Since;
+import io.varve.timeline.command.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commit one at which it is visible, or 0 while it waits for its seal
  * @param repeated how many of its rows lost
+ * @param refusal why it will never be sealed
  */
-public record Receipt(long commit, long repeated) {
+public record Receipt(long commit, long repeated, @Since(5) Outcome.@Nullable Refused refusal) {
   public static final Receipt WAITING = new Receipt(0, 0);
 
   /**
@@ -19,6 +22,17 @@ public record Receipt(long commit, long repeated) {
    * @param pushedAt the batch was in the inbox by this commit
    */
   public record Request(String table, long tableId, long readAt, long pushedAt, long ticket) {}
+
+  public Receipt(long commit, long repeated) {
+    this(commit, repeated, null);
+  }
+
+  public Receipt orThrow() {
+    if (refusal != null) {
+      throw refusal.toException();
+    }
+    return this;
+  }
 
   /** Every sending of a producer's batch has the same ticket. */
   public static long ticketOf(String table, @Nullable String producer, long seq, long sending) {

@@ -2,6 +2,9 @@ package io.varve.timeline;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a stream has committed.
@@ -18,4 +21,28 @@ public record StreamProgress(
     long filtered,
     List<RejectFile> rejectedFiles,
     List<Refill> refills,
-    long repeated) {}
+    long repeated) {
+
+  /**
+   * Leaves out the offsets of a unique table whose rows a query would lack.
+   *
+   * @param served the timeline that the query reads
+   * @param table as it was after these offsets were given, or later
+   */
+  public StreamProgress servedBy(@Nullable Timeline served, TableView table, StreamView stream) {
+    boolean current = served != null && served.commit() >= table.inbox().changedAt();
+    if (current || table.inbox().sealed() == null || stream.topicId() == null) {
+      return this;
+    }
+    Map<Integer, Long> sealed =
+        Optional.ofNullable(served)
+            .map(timeline -> timeline.table(table.name()))
+            .filter(then -> then.id() == table.id())
+            .map(then -> then.inbox().sealed())
+            .map(topics -> topics.get(stream.topicId()))
+            .orElse(Map.of());
+    Map<Integer, Long> shown = new TreeMap<>(committed);
+    shown.replaceAll((partition, offset) -> Math.min(offset, sealed.getOrDefault(partition, 0L)));
+    return new StreamProgress(shown, rejected, filtered, rejectedFiles, refills, repeated);
+  }
+}

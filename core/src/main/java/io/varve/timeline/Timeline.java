@@ -86,10 +86,13 @@ public record Timeline(
     return null;
   }
 
-  /** Whether a job is queued, its flushes are over, and no lock or earlier job is in its way. */
+  /** Whether a job is queued, its flushes are over, and nothing else is in its way. */
   public boolean claimable(Job job) {
     JobSpec spec = job.spec();
-    if (job.state() != Job.State.QUEUED || table(spec.table()) == null) {
+    TableView own = table(spec.table());
+    if (job.state() != Job.State.QUEUED
+        || own == null
+        || new RightOfWay(this, own).holdsBack(spec)) {
       return false;
     }
     if (lock(job.lock()) != null) {

@@ -200,7 +200,7 @@ final class BrokenRulesTest {
     UNIQUE_A_SEAL_IGNORES_A_LATER_SWITCH(
         Promise.NO_ROW_COUNTS_TWICE,
         "timeline/catalog/InboxRules",
-        "command.probedAt() < changedAt",
+        "hasChanged(table, start, probedAt)",
         "false"),
     UNIQUE_A_PROBE_MISSES_A_STRIPE(
         Promise.NO_ANSWER_MIXES_VERSIONS,
@@ -220,8 +220,23 @@ final class BrokenRulesTest {
     UNIQUE_POSITIONS_COUNT_THE_INBOX(
         Promise.ACKNOWLEDGED_ROWS_ARE_KEPT,
         "timeline/catalog/LockRules",
-        "InboxRules.sealedBook(state, name)",
+        "TakeBackRules.sealedBook(state, name)",
         "state.book(name)"),
+    SETBACK_A_REPLAY_DROPS_ITS_RECORDS_AT_ONCE(
+        Promise.REJECTED_RECORDS_ADD_UP,
+        "timeline/catalog/RejectRules",
+        "table.schema().hasIdentity() && state.rules.since(Rules.V5)",
+        "table.schema().columns().isEmpty()"),
+    SETBACK_REJECTED_RECORDS_STAY(
+        Promise.REJECTED_RECORDS_ADD_UP,
+        "timeline/catalog/TakeBackRules",
+        "dropSince(name, firstCommitOf(undone))",
+        "dropSince(name, Long.MAX_VALUE)"),
+    SETBACK_A_RESET_LEAVES_THE_INBOX(
+        Promise.ONE_COMMIT_GIVES_ONE_ANSWER,
+        "timeline/catalog/TakeBackRules",
+        "rewindOf(each).movesAny(topicId, partitions)",
+        "false"),
     UNIQUE_ONE_ROUND_IS_ENOUGH(
         Promise.NO_ROW_COUNTS_TWICE,
         "timeline/catalog/CarryRules",
@@ -232,7 +247,7 @@ final class BrokenRulesTest {
     UNIQUE_A_LOAD_IGNORES_NEW_VERSIONS(
         Promise.NO_ROW_COUNTS_TWICE,
         "timeline/catalog/CarryRules",
-        "replaced.commit() > carry.since()",
+        "book.replacedSince(start, carry.since())",
         "false"),
     UNIQUE_UNMATCHED_INPUT_GOES_UNCHECKED(
         Promise.NO_ANSWER_MIXES_VERSIONS, "timeline/Carry", "keepsUnmatched ? -1 : cut", "cut"),
@@ -255,6 +270,9 @@ final class BrokenRulesTest {
     }
 
     long firstSeed() {
+      if (name().startsWith("SETBACK")) {
+        return Simulation.FIRST_SETBACK_SEED;
+      }
       return name().startsWith("UNIQUE") ? Simulation.FIRST_UNIQUE_SEED : 0;
     }
 

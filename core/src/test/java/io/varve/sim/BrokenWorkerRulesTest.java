@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * The breaks of {@link BrokenRulesTest} in merges and seals, which can so run beside the others.
  */
 final class BrokenWorkerRulesTest {
-  static final String BREAKS = "(RULE_9|UNIQUE)_.*";
+  static final String BREAKS = "(RULE_9|UNIQUE|SETBACK)_.*";
 
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = BREAKS)

@@ -35,6 +35,10 @@ final class Broker {
     return partitions.size();
   }
 
+  int end(int partition) {
+    return partitions.get(partition).size();
+  }
+
   void addPartition() {
     partitions.add(new ArrayList<>());
   }

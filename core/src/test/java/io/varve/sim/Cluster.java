@@ -2,6 +2,8 @@ package io.varve.sim;
 
 import static java.util.Objects.requireNonNull;
 
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
 import io.varve.objects.MemoryLake;
 import io.varve.objects.MemoryObjectStore;
 import io.varve.timeline.Node;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A running cluster with one table and one stream, for seeded runs and scripts to act on. */
@@ -43,6 +46,9 @@ final class Cluster {
   record Outage(long fromNanos, long toNanos) {}
 
   final List<Outage> storeOutages = new ArrayList<>();
+
+  /** The objects that storage cannot find just now. */
+  Predicate<String> lost = _ -> false;
 
   private final Map<String, Member> members = new TreeMap<>();
 
@@ -79,6 +85,14 @@ final class Cluster {
               caller.host.core.chargeFetch(length);
             }
             return super.get(key, offset, length);
+          }
+
+          @Override
+          public byte[] get(String key) {
+            if (lost.test(key)) {
+              throw new VarveException(ErrorCode.NOT_FOUND, "Object " + key + " does not exist");
+            }
+            return super.get(key);
           }
 
           @Override

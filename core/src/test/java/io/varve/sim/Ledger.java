@@ -140,6 +140,9 @@ final class Ledger {
           .advances()
           .forEach(advance ->
               append(commit, advance.partition(), advance.from(), advance.to().offset()));
+      if (repeats != null) {
+        repeats.reads.committed(commit, append);
+      }
     } else if (outcome instanceof Outcome.Done done && done.commit() == commit) {
       recordReplace(commit, command);
     }
@@ -180,6 +183,9 @@ final class Ledger {
       case Command.SubmitJob submit ->
           byJob.put(commit, requireNonNull(byRequest.get(submit.request())));
       case Command.Seal seal -> requireNonNull(repeats).seal(commit, seal.through());
+      case Command.ResetStream reset -> requireNonNull(repeats).reset(commit, reset.offsets());
+      case Command.RewriteRejects replay ->
+          requireNonNull(repeats).replay(commit, replay.request());
       case Command.Undo undo when repeats != null -> undosByJob.put(commit, undo.commit());
       case Command.ClaimJob claim when repeats != null && !byJob.containsKey(claim.job()) -> {}
       case Command.ClaimJob claim -> byLock.put(commit, attempt(commit, claim.job()));

@@ -127,6 +127,12 @@ final class LogChecks {
           .filter(job -> Set.of(JobSpec.Kind.COMMIT, JobSpec.Kind.UNDO).contains(job.spec().kind()))
           .findAny()
           .ifPresentOrElse(ledger::recordOwnJob, () -> ledger.record(commit, command, outcome));
+      if (outcome.equals(new Outcome.Done(commit))
+          && command instanceof Command.DiscardAppend discard) {
+        before.requireTable(Table.NAME).inbox().appends().stream()
+            .filter(each -> each.entries().stream().anyMatch(it -> it.origin() == discard.origin()))
+            .forEach(requireNonNull(ledger.repeats)::lose);
+      }
       checkOutcome(command, outcome);
       countLockedMerges(before, command, outcome);
       mayChangeRows |= !(command instanceof Command.Tick);

@@ -114,6 +114,10 @@ final class MetadataService {
     return catalog.timeline();
   }
 
+  CatalogImage image() {
+    return catalog.image();
+  }
+
   private boolean quorum() {
     return outages == 0;
   }

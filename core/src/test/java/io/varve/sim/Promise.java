@@ -5,6 +5,8 @@ enum Promise {
   /** A committed row is in the timeline and in every answer, until a replace removes it. */
   ACKNOWLEDGED_ROWS_ARE_KEPT,
   NO_ROW_COUNTS_TWICE,
+  /** A bad record is counted once for each reading that lasts, and is kept until it is a row. */
+  REJECTED_RECORDS_ADD_UP,
   /** Every row has the value that the replaces up to the answer's commit gave it. */
   NO_ANSWER_MIXES_VERSIONS,
   ACKNOWLEDGED_ROWS_SHOW_WITHIN_FIVE_SECONDS,

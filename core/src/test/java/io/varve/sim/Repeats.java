@@ -3,6 +3,8 @@ package io.varve.sim;
 import static java.util.Objects.requireNonNull;
 
 import io.varve.cluster.api.WriterApi;
+import io.varve.timeline.Inbox;
+import io.varve.timeline.JobSpec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -10,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -29,11 +32,24 @@ final class Repeats {
     long sealedAt = Row.NEVER;
     boolean lost;
 
+    /** The reset that made it due, if it had been read or skipped before. */
+    long dueAt;
+
+    /** The reset that passed over it. */
+    long skippedAt = Row.NEVER;
+
+    /** The reset since which another copy stands for its record. */
+    long succeededAt = Row.NEVER;
+
     Copy(Row row, int source, long position, long revision) {
       this.row = row;
       this.source = source;
       this.position = position;
       this.revision = revision;
+    }
+
+    long settledAt() {
+      return Math.min(sealedAt, skippedAt);
     }
   }
 
@@ -44,11 +60,14 @@ final class Repeats {
 
   final Map<Long, Output> outputsByLock = new HashMap<>();
 
+  final StreamCommits reads = new StreamCommits();
+
   private final World world;
   private final Ledger ledger;
   private final double share;
   private final List<Copy> copies = new ArrayList<>();
   private final Deque<Copy> inbox = new ArrayDeque<>();
+  private final Map<Long, Row> replays = new HashMap<>();
   private final Map<Long, Switch> switches = new HashMap<>();
 
   Repeats(World world, Ledger ledger) {
@@ -85,6 +104,7 @@ final class Repeats {
   private List<Copy> sentBy(int source, long from, long to) {
     return copies.stream()
         .filter(copy -> copy.source == source && copy.position >= from && copy.position < to)
+        .filter(copy -> copy.succeededAt == Row.NEVER)
         .toList();
   }
 
@@ -104,6 +124,7 @@ final class Repeats {
 
   void seal(long commit, long through) {
     world.count("seals");
+    reads.sealed(through);
     while (!inbox.isEmpty() && inbox.getFirst().pushedAt <= through) {
       seal(commit, inbox.removeFirst());
     }
@@ -114,9 +135,88 @@ final class Repeats {
     copy.lost = copy.row.storedAt(commit);
     if (copy.lost) {
       world.count(copy.source >= Row.FIRST_LOAD ? "repeats in loads" : "repeats");
+      allowEitherOfOneAppend(commit, copy);
     } else {
       show(copy.row, commit, copy.revision);
     }
+  }
+
+  /** After a reset, one append may hold copies that differ. */
+  private void allowEitherOfOneAppend(long commit, Copy loser) {
+    List<Copy> together =
+        copiesOf(loser.row)
+            .filter(copy -> copy.pushedAt == loser.pushedAt && copy.sealedAt == commit)
+            .toList();
+    if (together.stream().anyMatch(copy -> !copy.lost && copy.revision != loser.revision)) {
+      loser.row.reviseToOneOf(commit, together.stream().map(copy -> copy.revision).toList());
+    }
+  }
+
+  /** An append's file is lost. A producer has only one batch on its way. */
+  void lose(Inbox.Append append) {
+    if (append.sent() == null) {
+      world.count("lost files of streams");
+      readAgain(append.commit());
+      return;
+    }
+    String producer = append.sent().producer();
+    int source = producer == null ? Row.REPLAYED : Integer.parseInt(producer);
+    world.count(producer == null ? "lost files of replays" : "lost files of batches");
+    takeBack(copy -> copy.source == source && copy.pushedAt == append.commit());
+  }
+
+  private void readAgain(long since) {
+    reads.takeBack(since);
+    takeBack(copy -> copy.source < Row.FIRST_PRODUCER && copy.pushedAt >= since);
+  }
+
+  private void takeBack(Predicate<Copy> chosen) {
+    for (Copy copy : inbox.stream().filter(chosen).toList()) {
+      inbox.remove(copy);
+      copy.pushedAt = Row.NEVER;
+      if (copy.source == Row.REPLAYED) {
+        copies.remove(copy);
+      }
+    }
+  }
+
+  /** Every record from a new offset on is due once more, and none before it. */
+  void reset(long commit, Map<Integer, Long> offsets) {
+    long since = reads.firstUnsealedOf(offsets.keySet());
+    world.count(since == Row.NEVER ? "resets" : "resets beside unsealed rows");
+    readAgain(since);
+    for (Copy copy : List.copyOf(copies)) {
+      Long offset = offsets.get(copy.source);
+      if (offset == null || copy.succeededAt != Row.NEVER) {
+        continue;
+      }
+      if (copy.position < offset && copy.settledAt() == Row.NEVER) {
+        copy.skippedAt = commit;
+      } else if (copy.position >= offset && copy.settledAt() != Row.NEVER) {
+        copy.succeededAt = commit;
+        copies.add(new Copy(copy.row, copy.source, copy.position, copy.revision));
+        copies.getLast().dueAt = commit;
+      }
+    }
+  }
+
+  /** The request number under which to turn one rejected record into a row. */
+  long intendReplay(Row row) {
+    long request = world.random.nextLong();
+    replays.put(request, row);
+    return request;
+  }
+
+  void replay(long commit, long request) {
+    Row row = requireNonNull(replays.get(request));
+    copies.add(new Copy(row, Row.REPLAYED, row.id, 0));
+    append(commit, Row.REPLAYED, row.id, row.id + 1L);
+  }
+
+  long sealedReplays() {
+    return copies.stream()
+        .filter(copy -> copy.source == Row.REPLAYED && copy.sealedAt != Row.NEVER)
+        .count();
   }
 
   private static void show(Row row, long commit, long revision) {
@@ -125,6 +225,9 @@ final class Repeats {
   }
 
   void replace(long commit, long lock, Correction correction, long cut) {
+    if (correction.mode() == JobSpec.Mode.FINAL) {
+      takeBack(copy -> copy.source == Row.REPLAYED);
+    }
     Output output = outputsByLock.get(lock);
     List<Row> changed = new ArrayList<>();
     for (Row row : ledger.rows()) {
@@ -175,7 +278,7 @@ final class Repeats {
   }
 
   boolean allSealed() {
-    return copies.stream().noneMatch(copy -> copy.sealedAt == Row.NEVER);
+    return copies.stream().noneMatch(copy -> copy.settledAt() == Row.NEVER);
   }
 
   boolean confirms(int source, long seq, WriterApi.Appended ack) {
@@ -187,8 +290,10 @@ final class Repeats {
   /** A lock's positions must part the rows that were sealed by then from all others. */
   void checkPositions(long lock, IntToLongFunction nextOfSource) {
     for (Copy copy : copies) {
-      if (copy.source < Row.FIRST_LOAD
-          && (copy.position < nextOfSource.applyAsLong(copy.source)) != (copy.sealedAt < lock)) {
+      if (copy.source < Row.REPLAYED
+          && copy.dueAt < lock
+          && lock < copy.succeededAt
+          && (copy.position < nextOfSource.applyAsLong(copy.source)) != (copy.settledAt() < lock)) {
         world.broken(
             Promise.ACKNOWLEDGED_ROWS_ARE_KEPT,
             "The positions of lock " + lock + " misplace " + copy.row);

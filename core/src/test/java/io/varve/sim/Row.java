@@ -13,6 +13,9 @@ final class Row {
   /** Sources below this are partitions, and the others producers. */
   static final int FIRST_PRODUCER = 100;
 
+  /** The source of the rows that replays make of rejected records. */
+  static final int REPLAYED = 199;
+
   /** Sources from this on are loads from the lake, each of one batch. */
   static final int FIRST_LOAD = 200;
 

@@ -26,6 +26,9 @@ final class Simulation {
   /** In the upper half of those, and in their negatives, the table is unique. */
   static final long FIRST_UNIQUE_SEED = 3L << 49;
 
+  /** In the upper half of those, unsealed files are lost, streams reset and records replayed. */
+  static final long FIRST_SETBACK_SEED = 7L << 48;
+
   private static final int GRACE_TICKS = 31;
 
   private final World world;
@@ -55,6 +58,7 @@ final class Simulation {
     cluster.broker.produce(0, 1, 1);
     awaitRecovery(cluster, users);
     users.lake.checkExports();
+    users.setbacks.checkRejectedRecords();
     checkJobs(cluster);
     checkCleanUp(cluster);
   }
@@ -159,7 +163,11 @@ final class Simulation {
     meta.read(image -> image.progress(Table.NAME, Table.STREAM))
         .resultNow()
         .rejectedFiles()
-        .forEach(each -> left.remove(each.file().key()));
+        .forEach(each -> {
+          if (!left.remove(each.file().key())) {
+            world.broken(Promise.NEEDED_FILES_ARE_KEPT, each + " was deleted");
+          }
+        });
     if (!left.isEmpty() || meta.timeline().pendingSegments() > 0) {
       world.broken(
           Promise.UNNEEDED_FILES_ARE_DELETED,

@@ -107,6 +107,22 @@ final class SimulationTest {
             "refusals: CommitReplace NOT_READY");
   }
 
+  @Test
+  void everyPromiseHoldsWhileUnsealedRowsAreLostResetAndReplayed() {
+    assumeTrue(SEEDS == USUAL_SEEDS, "other seeds were asked for");
+    Seeds.Report report = Seeds.run(Simulation.FIRST_SETBACK_SEED, 200);
+    Seeds.Report remote = Seeds.run(-Simulation.FIRST_SETBACK_SEED - 50, 50);
+
+    assertThat(report.violations().values()).map(Violation::getMessage).isEmpty();
+    assertThat(remote.violations().values()).map(Violation::getMessage).isEmpty();
+    assertThat(report.tally())
+        .containsKeys(
+            "lost files of streams",
+            "lost files of batches",
+            "lost files of replays",
+            "resets beside unsealed rows");
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {40205754, -68094454, -44099075, 1099521631732L})
   void everyPromiseHoldsUnderSeedsThatOnceFailed(long seed) {

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 /** Everything that users do at once: stream, push, query, compact, correct and alter the table. */
 final class Users {
   final LakeUser lake;
+  final Setbacks setbacks;
   private final Cluster cluster;
   private final World world;
   private final List<Producer> producers;
@@ -47,6 +48,10 @@ final class Users {
     lake = new LakeUser(cluster);
     if (LakeUser.isIn(world)) {
       repeat(1_000, lake::act);
+    }
+    setbacks = new Setbacks(cluster);
+    if (Setbacks.areIn(world)) {
+      repeat(world.oneOf(List.of(100, 300)), setbacks::act);
     }
   }
 

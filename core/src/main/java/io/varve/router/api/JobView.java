@@ -8,6 +8,8 @@ import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.Positions;
 import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.RightOfWay;
+import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
 import io.varve.timeline.Timeline;
 import java.math.BigDecimal;
@@ -137,6 +139,10 @@ record JobView(
           ? "Replace %d holds a lock on %s, until it commits or expires. DELETE /v1/replaces/%1$d gives it up."
               .formatted(lock.id(), lock.interval())
           : "Job %d holds a lock on %s.".formatted(lock.job(), lock.interval());
+    }
+    TableView own = timeline.table(job.spec().table());
+    if (own != null && new RightOfWay(timeline, own).holdsBack(job.spec())) {
+      return "New rows of these hours are being checked for repeats, and come first.";
     }
     return timeline.tables().stream()
         .flatMap(table ->

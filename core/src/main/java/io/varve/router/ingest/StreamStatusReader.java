@@ -91,22 +91,29 @@ final class StreamStatusReader {
           }
           List<Task> tasks = view.tasksOf(stream);
           return meta.progress(table, stream)
-              .thenCompose(progress -> shown(view).thenApply(_ -> progress))
+              .thenCompose(progress -> shown(view, found, progress))
               .thenCompose(progress -> askWriters(timeline, view, found, tasks, progress));
         });
   }
 
   /**
    * A unique table's rows were never live, so the router's queries must catch up with the offsets
-   * that it gives. A stream's state is needed most when they can't, so the wait is short.
+   * that it gives. A stream's state is needed most when they can't, so after a short wait it gives
+   * the offsets that they have reached.
    */
-  private CompletableFuture<?> shown(TableView table) {
-    return !table.schema().hasIdentity()
-        ? CompletableFuture.completedFuture(true)
-        : meta.latest()
-            .thenCompose(now -> observe.apply(now.requireTable(table.name()).inbox().changedAt()))
-            .handle((_, _) -> true)
-            .completeOnTimeout(true, SHOWN_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+  private CompletableFuture<StreamProgress> shown(
+      TableView table, StreamView stream, StreamProgress progress) {
+    if (!table.schema().hasIdentity()) {
+      return CompletableFuture.completedFuture(progress);
+    }
+    return meta.latest()
+        .thenApply(timeline -> timeline.requireTable(table.name()))
+        .thenCompose(now ->
+            observe
+                .apply(now.inbox().changedAt())
+                .handle((_, _) -> true)
+                .completeOnTimeout(true, SHOWN_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+                .thenApply(_ -> progress.servedBy(serving.get(), now, stream)));
   }
 
   private CompletableFuture<Status> askWriters(

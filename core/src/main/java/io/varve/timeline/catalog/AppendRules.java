@@ -2,6 +2,7 @@ package io.varve.timeline.catalog;
 
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
+import io.varve.timeline.Rewind;
 import io.varve.timeline.Task;
 import io.varve.timeline.catalog.TaskBook.Allocation;
 import io.varve.timeline.catalog.TaskBook.Answer;
@@ -70,11 +71,16 @@ final class AppendRules {
 
   private Outcome commit(TaskBook book, Command.CommitAppend command) {
     Task task = tasks.task(book);
+    TakeBackRules takeBacks = new TakeBackRules(state, files);
+    Rewind rewind = takeBacks.before(book.table(), task, command);
     command.advances().forEach(advance -> advance(book.table(), task, advance));
     Outcome outcome =
         new Edit(book).apply(command.successors(), command.segments(), command.unused());
     if (state.table(book.table()).schema().hasIdentity()) {
       new InboxRules(state, files).addRead(book.table(), task, command);
+    }
+    if (rewind != null) {
+      takeBacks.note(book.table(), rewind);
     }
     streams.committed(book.table(), task.stream(), command);
     boolean flushed = command.flushed() > 0;

@@ -42,6 +42,9 @@ record CarryRules(
             carry = open(lock, command.keepsUnmatched());
           } else if (command.round() == carry.round() + 1) {
             long until = command.holdMillis() == 0 ? 0 : state.now + command.holdMillis();
+            if (comparesNothingYet(carry)) {
+              carry = carry.begunAt(state.commit);
+            }
             carry = carry.advancedTo(state.commit).holdingUntil(until);
           }
           if (command.round() != carry.round()) {
@@ -89,18 +92,21 @@ record CarryRules(
   /** A load locks no hours, so another job may replace the rows that it was compared with. */
   private void requireSameVersions(String table, Carry carry) {
     TableBook book = state.book(table);
-    TableBook.Expired expired = book.expired();
-    for (long start : carry.buckets()) {
-      TableBook.Replaced replaced = book.replacedIndex().find(start);
-      if ((replaced != null && replaced.commit() > carry.since())
-          || (expired != null
-              && expired.commit() > carry.since()
-              && expired.span().contains(start))) {
+    for (long start : comparesNothingYet(carry) ? List.<Long>of() : carry.buckets()) {
+      if (book.replacedSince(start, carry.since())) {
         throw new Refusal(
             Outcome.Reason.EXPIRED,
             Instant.ofEpochMilli(start) + " was replaced while the job looked for repeats");
       }
     }
+  }
+
+  /** In round 0 a load looks only at its own output. */
+  private boolean comparesNothingYet(Carry carry) {
+    return state.rules.since(Rules.V5)
+        && carry.round() == 0
+        && replaces.kindOf(Objects.requireNonNull(state.locks.find(carry.lock())))
+            == JobSpec.Kind.LOAD;
   }
 
   Outcome stage(Command.StageCarry command) {

@@ -165,7 +165,7 @@ public final class CatalogImage {
   /** A table's positions now, or {@code NOT_FOUND}. */
   public Positions positions(String table) {
     return LockPositions.of(
-            Rules.CURRENT, 0, timeline.requireTable(table), InboxRules.sealedBook(state, table))
+            Rules.CURRENT, 0, timeline.requireTable(table), TakeBackRules.sealedBook(state, table))
         .positions();
   }
 
@@ -182,12 +182,12 @@ public final class CatalogImage {
   public StreamProgress progress(String table, String name) {
     StreamView stream = timeline.requireTable(table).stream(name);
     RejectBook rejects = RejectBook.of(state, table, name);
-    List<RejectFile> kept = rejects.files();
-    if (stream == null && kept.isEmpty()) {
+    List<RejectFile> kept = TakeBackRules.sealedFiles(state, rejects);
+    if (stream == null && rejects.files().isEmpty()) {
       throw new VarveException(
           ErrorCode.NOT_FOUND, "Table " + table + " has no stream named " + name);
     }
-    TableBook book = InboxRules.sealedBook(state, table);
+    TableBook book = TakeBackRules.sealedBook(state, table);
     return new StreamProgress(
         stream == null ? Map.of() : book.offsets(stream),
         book.rejects(name).count(),
@@ -244,7 +244,6 @@ public final class CatalogImage {
         .withWidth(table.width());
   }
 
-  /** Fails with {@code UNAVAILABLE} if the batch must be sent again. */
   public Receipt receipt(Receipt.Request request) {
     return InboxRules.receipt(state, request);
   }

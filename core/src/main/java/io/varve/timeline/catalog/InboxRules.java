@@ -4,8 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toMap;
 
-import io.varve.base.ErrorCode;
-import io.varve.base.VarveException;
+import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
@@ -16,14 +15,15 @@ import io.varve.timeline.StreamView;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Task;
 import io.varve.timeline.command.Command;
-import io.varve.timeline.command.LogPosition;
 import io.varve.timeline.command.Outcome;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A unique table's appends, from their commit to the seal that shows those which are new. */
@@ -85,7 +85,9 @@ record InboxRules(State state, FileRules files) {
       requireIdentities(table.schema(), segment);
       entries.add(take(segment, 0));
     }
-    state.put(table.with(table.inbox().with(new Inbox.Append(state.commit, entries, read, sent))));
+    state.put(
+        table.with(
+            table.inbox().with(new Inbox.Append(state.commit, entries, read, sent, null, null))));
   }
 
   static void requireIdentities(TableSchema schema, StoredSegment segment) {
@@ -107,27 +109,79 @@ record InboxRules(State state, FileRules files) {
 
   Outcome seal(Command.Seal command) {
     TableView table = state.table(command.table());
-    long changedAt = Math.max(table.inbox().changedAt(), Math.max(table.id(), state.restoredAt));
-    if (command.probedAt() < changedAt) {
-      throw Refusal.conflict("The table's rows have changed since commit " + command.probedAt());
-    }
+    long probedAt = command.probedAt();
     List<Inbox.Append> appends =
         table.inbox().appends().stream()
             .takeWhile(append -> append.commit() <= command.through())
             .toList();
-    if (appends.size() != command.repeated().size()) {
+    // The appends through a commit only ever get fewer.
+    boolean sameAppends = appends.size() == command.repeated().size();
+    boolean changed = probedAt < table.inbox().changedAt();
+    if (probedAt < Math.max(table.id(), state.restoredAt)
+        || (changed && !(sameAppends && state.rules.since(Rules.V5)))) {
+      throw Refusal.conflict("The table's rows have changed since commit " + probedAt);
+    }
+    if (!sameAppends) {
       throw Refusal.invalid("A seal must count the repeats of each append");
     }
     List<Entry> inputs = appends.stream().flatMap(append -> append.entries().stream()).toList();
+    if (state.rules.since(Rules.V5)) {
+      NavigableSet<Long> starts = new TreeSet<>();
+      inputs.forEach(entry -> starts.add(BucketEditor.bucketOf(table.schema(), entry.stored())));
+      for (long start : starts) {
+        if (table.inbox().isHeld(start) || (changed && hasChanged(table, start, probedAt))) {
+          return reserve(table, starts, start);
+        }
+      }
+    }
     long lost = show(table, inputs, command.rewritten());
     if (lost != command.repeated().stream().mapToLong(Long::longValue).sum()) {
       throw new Refusal(Outcome.Reason.MISMATCH, "The seal drops other rows than it counts");
     }
     for (int i = 0; i < appends.size(); i++) {
       acknowledge(table.name(), appends.get(i), command.repeated().get(i), state.done());
+      Inbox.Replay replay = appends.get(i).replay();
+      if (replay != null) {
+        new RejectRules(state, files).replayed(table.name(), replay);
+      }
     }
+    publishOffsets(table.name());
     files.sweep(2 * inputs.size());
     return state.done();
+  }
+
+  private boolean hasChanged(TableView table, long start, long since) {
+    Bucket bucket = table.bucket(start);
+    return state.book(table.name()).replacedSince(start, since)
+        || (bucket != null && !bucket.committedAfter(since).isEmpty());
+  }
+
+  /**
+   * Lets the next try go before any job that has yet to start. The refusal is returned and not
+   * thrown, because that must stay.
+   */
+  private Outcome reserve(TableView table, NavigableSet<Long> starts, long contested) {
+    state.put(table.with(table.inbox().reserving(new Interval(starts.first(), starts.last() + 1))));
+    return Refusal.conflict("A job has overtaken the seal in " + Instant.ofEpochMilli(contested))
+        .outcome();
+  }
+
+  /** They are in the timeline, so that a router knows the offsets of the rows that it serves. */
+  void publishOffsets(String name) {
+    TableView table = state.table(name);
+    if (!state.rules.since(Rules.V5)
+        || !table.schema().hasIdentity()
+        || table.streams().isEmpty()) {
+      return;
+    }
+    TableBook book = TakeBackRules.sealedBook(state, name);
+    Map<String, Map<Integer, Long>> offsets = new TreeMap<>();
+    for (StreamView stream : table.streams()) {
+      if (stream.topicId() != null) {
+        offsets.put(stream.topicId(), book.offsets(stream));
+      }
+    }
+    state.put(table.with(table.inbox().withSealed(offsets)));
   }
 
   /** Adds the winners to their buckets, and gives the number of the other rows. */
@@ -171,7 +225,8 @@ record InboxRules(State state, FileRules files) {
     return lost;
   }
 
-  private void acknowledge(String name, Inbox.Append append, long repeated, Outcome outcome) {
+  /** Takes an append out of the inbox, and answers whoever waits for it. */
+  void acknowledge(String name, Inbox.Append append, long repeated, Outcome outcome) {
     TableView table = state.table(name);
     Inbox inbox = table.inbox().without(append).changedIn(state.commit);
     Inbox.Read read = append.read();
@@ -189,89 +244,50 @@ record InboxRules(State state, FileRules files) {
     TableView table = state.table(command.table());
     if (table.inbox().appends().stream().anyMatch(append -> append.commit() == command.append())) {
       String problem = TaskRules.shorten(state.rules, command.problem());
-      state.put(table.with(table.inbox().withProblem(problem)));
+      // Jobs do not wait for a seal that fails. One of them may be the remedy.
+      state.put(table.with(table.inbox().withProblem(problem).reserving(null)));
     }
     return state.done();
   }
 
-  /**
-   * None of these rows was acknowledged. So streams go back to the sealed offsets, and producers
-   * are told to send their batches again.
-   */
   Outcome discard(Command.DiscardAppend command, StreamRules streams) {
-    String name = command.table();
-    List<Inbox.Append> waiting = state.table(name).inbox().appends();
-    Inbox.Append lost =
-        waiting.stream()
-            .filter(each -> each.entries().stream().anyMatch(it -> it.origin() == command.origin()))
-            .findFirst()
-            .orElseThrow(() -> Refusal.conflict("That append has left the inbox"));
-    List<Inbox.Append> undone =
-        waiting.stream()
-            .filter(each -> each.firstOrigin() == lost.firstOrigin() || follows(each, lost))
-            .toList();
-    var refusal =
-        new Outcome.Refused(
-            Outcome.Reason.EXPIRED, "Object storage lost the batch's file: send it again");
-    undone.forEach(append -> acknowledge(name, append, 0, refusal));
-    state.put(before(undone, state.book(name)));
-    if (lost.read() != null) {
-      streams.replaceTasks(name);
-    }
-    return state.done();
-  }
-
-  private static boolean follows(Inbox.Append later, Inbox.Append earlier) {
-    String producer = earlier.sent() == null ? null : earlier.sent().producer();
-    return later.firstOrigin() > earlier.firstOrigin()
-        && (later.sent() == null
-            ? earlier.sent() == null
-            : producer != null && producer.equals(later.sent().producer()));
-  }
-
-  /** The positions that users are told of, which leave out what is not sealed. */
-  static TableBook sealedBook(State state, String table) {
-    return before(state.table(table).inbox().appends(), state.book(table));
-  }
-
-  private static TableBook before(List<Inbox.Append> appends, TableBook now) {
-    TableBook book = now;
-    for (Inbox.Append append : appends.reversed()) {
-      if (append.read() instanceof Inbox.Read(_, String topicId, Map<Integer, Long> from)) {
-        for (Map.Entry<Integer, Long> start : from.entrySet()) {
-          book = book.withPosition(topicId, start.getKey(), LogPosition.at(start.getValue()));
-        }
-      }
-      Inbox.Sent sent = append.sent();
-      if (sent != null && sent.producer() != null) {
-        book = book.before(sent.producer(), sent.seq());
-      }
-    }
-    return book;
+    return new TakeBackRules(state, files).discard(command, streams);
   }
 
   static Receipt receipt(State state, Receipt.Request request) {
+    Receipt receipt = findReceipt(state, request);
+    // A writer of release 0.4.0 would take a refusal for a batch that still waits.
+    return state.rules.since(Rules.V5) ? receipt : receipt.orThrow();
+  }
+
+  private static Receipt findReceipt(State state, Receipt.Request request) {
     if (request.readAt() < state.restoredAt) {
-      throw new VarveException(
-          ErrorCode.UNAVAILABLE, "Metadata was restored during the append: send it again");
+      return expired("Metadata was restored during the append: send it again");
     }
     Memory.Memo memo = state.receipts.find(request.ticket());
     if (memo != null
         && memo.outcome() instanceof Outcome.Done(long at)
-        && at >= request.pushedAt()) {
+        && at > request.pushedAt()) {
       return new Receipt(at, memo.seq());
     }
     TableView table = state.tables.find(request.table());
     if (table == null || table.id() != request.tableId()) {
-      throw new VarveException(
-          ErrorCode.UNAVAILABLE, "Table " + request.table() + " was dropped during the append");
+      return expired("Table " + request.table() + " was dropped during the append");
     }
+    // A batch without rows waits here too, since it falls with any earlier one of its producer.
     Inbox inbox = table.inbox();
-    if (inbox.appends().isEmpty() || inbox.appends().getFirst().commit() > request.pushedAt()) {
-      return memo == null
-          ? new Receipt(state.commit, 0)
-          : new Receipt(memo.outcome().expect(Outcome.Done.class).commit(), memo.seq());
+    if (!inbox.appends().isEmpty() && inbox.appends().getFirst().commit() <= request.pushedAt()) {
+      return Receipt.WAITING;
     }
-    return Receipt.WAITING;
+    if (memo == null) {
+      return new Receipt(state.commit, 0);
+    }
+    return memo.outcome() instanceof Outcome.Refused refusal
+        ? new Receipt(0, 0, refusal)
+        : new Receipt(memo.outcome().expect(Outcome.Done.class).commit(), memo.seq());
+  }
+
+  private static Receipt expired(String why) {
+    return new Receipt(0, 0, new Outcome.Refused(Outcome.Reason.EXPIRED, why));
   }
 }

@@ -111,7 +111,7 @@ final class LockRules {
     }
     long id = state.commit;
     add(table, interval, exportedAt == null ? id : exportedAt, job, leaseMillis);
-    keep(LockPositions.of(state.rules, id, table, InboxRules.sealedBook(state, name)));
+    keep(LockPositions.of(state.rules, id, table, TakeBackRules.sealedBook(state, name)));
     state.pinned = state.pinned.with(Timeline.ofTables(id, state.nextId, state.tables));
     return state.done();
   }

@@ -6,6 +6,7 @@ import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
 import io.varve.timeline.Inbox;
 import io.varve.timeline.Job;
+import io.varve.timeline.RejectFile;
 import io.varve.timeline.StoredRollup;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
@@ -104,9 +105,18 @@ public record NeededFile(
 
   private static List<NeededFile> inInboxOf(TableView table) {
     String what = "unsealed or spare rows of " + table.name();
-    return table.inbox().entries().stream()
-        .map(entry -> new NeededFile(what, entry.stored().file(), entry.stored().summary()))
-        .toList();
+    List<NeededFile> files = new ArrayList<>();
+    for (Entry entry : table.inbox().entries()) {
+      files.add(new NeededFile(what, entry.stored().file(), entry.stored().summary()));
+    }
+    for (Inbox.Append append : table.inbox().appends()) {
+      RejectFile rest = append.replay() == null ? null : append.replay().rest();
+      if (rest != null) {
+        files.add(
+            new NeededFile("records that a replay leaves to " + table.name(), rest.file(), null));
+      }
+    }
+    return files;
   }
 
   /** The same file, as part of something else. */

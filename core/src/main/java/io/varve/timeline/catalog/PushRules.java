@@ -2,6 +2,7 @@ package io.varve.timeline.catalog;
 
 import io.varve.timeline.Bucket;
 import io.varve.timeline.Entry;
+import io.varve.timeline.Inbox;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.catalog.TableBook.Producer;
 import io.varve.timeline.command.Command;
@@ -182,7 +183,7 @@ final class PushRules {
       Refusal.limit(all + 1, MAX_PRODUCERS, "producers in 7 days");
     }
     long[] earlier =
-        known != null && remembers ? known.hashes(EARLIER_HASHES_KEPT) : Producer.NO_HASHES;
+        known != null && remembers ? known.hashes(hashesKept(table, known)) : Producer.NO_HASHES;
     TableBook book = state.book(table);
     List<Producer> producers =
         book.producerIndex()
@@ -198,6 +199,18 @@ final class PushRules {
                     batch.sending()));
     Refusal.limit(producers.size(), MAX_PRODUCERS_A_TABLE, "producers on one table in 7 days");
     state.put(book.withProducers(producers));
+  }
+
+  /** Unsealed batches may be taken back, so they displace no earlier one's hash. */
+  private int hashesKept(String table, Producer producer) {
+    if (state.rules.since(Rules.V5)) {
+      for (Inbox.Append append : state.table(table).inbox().appends()) {
+        if (append.sent() != null && producer.id().equals(append.sent().producer())) {
+          return Math.toIntExact(EARLIER_HASHES_KEPT + producer.nextSeq() - append.sent().seq());
+        }
+      }
+    }
+    return EARLIER_HASHES_KEPT;
   }
 
   /** Looks at the next few producers in turn. */

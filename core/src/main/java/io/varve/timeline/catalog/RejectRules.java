@@ -1,6 +1,7 @@
 package io.varve.timeline.catalog;
 
 import io.varve.timeline.FileRef;
+import io.varve.timeline.Inbox;
 import io.varve.timeline.Job;
 import io.varve.timeline.Refill;
 import io.varve.timeline.RejectFile;
@@ -14,7 +15,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,10 @@ final class RejectRules {
     this.pushes = pushes;
   }
 
+  RejectRules(State state, FileRules files) {
+    this(state, files, new PushRules(state, files));
+  }
+
   void committed(String table, String stream, Command.CommitAppend command) {
     RejectBook book = RejectBook.of(state, table, stream);
     FileRef file = command.rejectedFile();
@@ -60,30 +67,85 @@ final class RejectRules {
   }
 
   Outcome rewrite(Command.RewriteRejects command) {
-    long tableId = state.table(command.table()).id();
-    RejectBook book =
-        drop(RejectBook.of(state, command.table(), command.stream()), command.inputs());
+    String name = command.table();
+    long tableId = state.table(name).id();
+    RejectBook book = RejectBook.of(state, name, command.stream());
+    var _ = without(book, command.inputs());
     if (command.inputs().isEmpty()) {
       throw Refusal.invalid("A rewrite of rejected records needs an input");
     }
+    if (!Collections.disjoint(beingReplayed(book), command.inputs())) {
+      throw new Refusal(
+          Outcome.Reason.NOT_READY,
+          "An earlier replay of those records waits to be checked for repeats, and GET /v1/status may say why");
+    }
+    RejectFile latest =
+        Collections.max(command.inputs(), Comparator.comparingLong(RejectFile::commit));
     FileRef output = command.output();
-    if (output != null) {
-      RejectFile latest =
-          Collections.max(command.inputs(), Comparator.comparingLong(RejectFile::commit));
-      book = book.with(keep(latest.commit(), latest.at(), command.records(), output));
+    RejectFile rest =
+        output == null ? null : keep(latest.commit(), latest.at(), command.records(), output);
+    var replay = new Inbox.Replay(command.stream(), command.inputs(), rest);
+    if (command.segments().isEmpty()) {
+      put(swap(name, replay));
+      return state.done();
     }
-    if (!command.segments().isEmpty()) {
-      requireRefillsHeeded(book, command);
-      var rows = new Command.Batch(null, 0, 0, command.segments(), command.request(), 0);
-      Outcome pushed =
-          pushes.push(new Command.Push(command.request(), command.table(), tableId, List.of(rows)));
-      if (((Outcome.Each) pushed).outcomes().getFirst() instanceof Outcome.Refused refused) {
-        throw new Refusal(refused.reason(), refused.message());
-      }
-      book = book.with(RejectBook.Recent.NONE);
+    requireRefillsHeeded(book, command);
+    var rows = new Command.Batch(null, 0, 0, command.segments(), command.request(), 0);
+    Outcome pushed = pushes.push(new Command.Push(command.request(), name, tableId, List.of(rows)));
+    if (((Outcome.Each) pushed).outcomes().getFirst() instanceof Outcome.Refused refused) {
+      throw new Refusal(refused.reason(), refused.message());
     }
-    put(book);
+    TableView table = state.table(name);
+    if (table.schema().hasIdentity() && state.rules.since(Rules.V5)) {
+      // The records stay until the seal, since nobody could send them again.
+      state.put(table.with(table.inbox().with(table.inbox().appends().getLast().with(replay))));
+    } else {
+      replayed(name, replay);
+    }
     return state.done();
+  }
+
+  /** Call it in the commit that shows a replay's rows. */
+  void replayed(String table, Inbox.Replay replay) {
+    put(swap(table, replay).with(RejectBook.Recent.NONE));
+  }
+
+  private RejectBook swap(String table, Inbox.Replay replay) {
+    RejectBook book = drop(RejectBook.of(state, table, replay.stream()), replay.inputs());
+    return replay.rest() == null ? book : book.with(replay.rest());
+  }
+
+  private Set<RejectFile> beingReplayed(RejectBook book) {
+    return state.table(book.table()).inbox().appends().stream()
+        .flatMap(append -> replayedBy(append, book).stream())
+        .collect(Collectors.toSet());
+  }
+
+  private static List<RejectFile> replayedBy(Inbox.Append append, RejectBook book) {
+    Inbox.Replay replay = append.replay();
+    return replay != null && replay.stream().equals(book.stream()) ? replay.inputs() : List.of();
+  }
+
+  /** Drops the records that were rejected from a commit on, and will be read again. */
+  void dropSince(String table, long commit) {
+    for (RejectBook book : booksOf(table)) {
+      List<RejectFile> late =
+          book.files().stream().filter(each -> each.commit() >= commit).toList();
+      if (!late.isEmpty()) {
+        put(drop(book, late));
+      }
+    }
+  }
+
+  /** Stores a book from which a user has taken records. No replay makes rows of them any more. */
+  private void putWithdrawn(RejectBook book) {
+    put(book);
+    var _ =
+        new TakeBackRules(state, files)
+            .takeBack(
+                book.table(),
+                append -> !replayedBy(append, book).stream().allMatch(book::holds),
+                Refusal.conflict("Those rejected records were discarded meanwhile").outcome());
   }
 
   private void requireRefillsHeeded(RejectBook book, Command.RewriteRejects command) {
@@ -146,7 +208,7 @@ final class RejectRules {
         book = book.without(next).with(next.discarding(command.through()));
       }
     }
-    put(book.with(RejectBook.Recent.NONE));
+    putWithdrawn(book.with(RejectBook.Recent.NONE));
     return state.done();
   }
 
@@ -167,7 +229,7 @@ final class RejectRules {
 
   void tableDropped(String table) {
     for (RejectBook book : booksOf(table)) {
-      put(drop(book, book.files()));
+      putWithdrawn(drop(book, book.files()));
     }
   }
 
@@ -184,7 +246,7 @@ final class RejectRules {
               .takeWhile(file -> state.now - file.at() > KEPT_MILLIS)
               .limit(FILES_EXPIRED_A_TICK)
               .toList();
-      if (!due.isEmpty()) {
+      if (!due.isEmpty() && beingReplayed(book).isEmpty()) {
         put(drop(book, due));
       }
     }
@@ -211,6 +273,11 @@ final class RejectRules {
   }
 
   private RejectBook drop(RejectBook book, List<RejectFile> dropped) {
+    files.hideRejects(dropped);
+    return without(book, dropped);
+  }
+
+  private static RejectBook without(RejectBook book, List<RejectFile> dropped) {
     RejectBook rest = book;
     for (RejectFile file : dropped) {
       if (!rest.holds(file)) {
@@ -218,7 +285,6 @@ final class RejectRules {
       }
       rest = rest.without(file);
     }
-    files.hideRejects(dropped);
     return rest;
   }
 

@@ -173,7 +173,10 @@ record ShownRules(State state) {
     return state.book(table).offsets().stream().filter(wanted).toList();
   }
 
+  /** A unique table has no live rows, and so owes none. */
   private void change(String table, List<Offset> offsets, UnaryOperator<@Nullable Shown> step) {
-    offsets.forEach(each -> state.put(state.book(table).with(each.with(step.apply(each.shown())))));
+    boolean showsNone = state.rules.since(Rules.V5) && state.table(table).schema().hasIdentity();
+    offsets.forEach(each ->
+        state.put(state.book(table).with(each.with(showsNone ? null : step.apply(each.shown())))));
   }
 }

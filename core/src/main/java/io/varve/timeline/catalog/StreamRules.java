@@ -161,6 +161,7 @@ final class StreamRules {
     }
     TableBook book = state.book(name);
     state.put(book.withRejects(book.rejectIndex().without(stream)));
+    new TakeBackRules(state, files).streamRemoved(name, stream);
     tasks.balance();
   }
 
@@ -183,6 +184,9 @@ final class StreamRules {
       throw Refusal.conflict(
           "Stream " + name + " is not reading a topic: reset it without naming partitions");
     }
+    if (new TakeBackRules(state, files).makeWayForReset(table, topicId, offsets.keySet())) {
+      replaceTasks(table);
+    }
     new TreeMap<>(offsets)
         .forEach((partition, offset) -> {
           if (partition < 0
@@ -195,6 +199,7 @@ final class StreamRules {
         });
     update(
         table, stream, task -> !Collections.disjoint(task.partitions(), offsets.keySet()), false);
+    new InboxRules(state, files).publishOffsets(table);
     return state.done();
   }
 

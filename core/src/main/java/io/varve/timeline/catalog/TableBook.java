@@ -243,21 +243,33 @@ record TableBook(
     return new TableBook(name, offsets, others, replaced, rejects, leftTopics, expired);
   }
 
-  /** As if a producer had not sent a batch, nor any after it. */
-  TableBook before(String id, long seq) {
+  /**
+   * As if a producer had not sent a batch, nor any after it.
+   *
+   * @param keepsHashes whether batches before the last that stays can still be compared
+   */
+  TableBook before(String id, long seq, boolean keepsHashes) {
     Producer now = producerIndex().find(id);
     if (now == null || seq == 0) {
       return withProducers(producerIndex().without(id));
     }
     long hash = Objects.requireNonNullElse(now.hashOf(seq - 1), 0L);
+    long kept = keepsHashes ? now.earlierHashes().length - (now.nextSeq() - seq) : 0;
+    long[] earlier = Arrays.copyOf(now.earlierHashes(), (int) Math.max(0, kept));
     var then =
-        new Producer(
-            id, seq, now.firstHash(), hash, now.lastCommit(), now.seenAt(), Producer.NO_HASHES, 0);
+        new Producer(id, seq, now.firstHash(), hash, now.lastCommit(), now.seenAt(), earlier, 0);
     return withProducers(producerIndex().with(then));
   }
 
   Index<Long, Replaced> replacedIndex() {
     return Index.of(REPLACED, replaced);
+  }
+
+  /** Whether a bucket may have got a new version after a commit. */
+  boolean replacedSince(long bucket, long commit) {
+    Replaced latest = replacedIndex().find(bucket);
+    return (latest != null && latest.commit() > commit)
+        || (expired != null && expired.commit() > commit && expired.span().contains(bucket));
   }
 
   TableBook with(Replaced latest) {

@@ -5,6 +5,7 @@ import io.varve.timeline.Carry;
 import io.varve.timeline.Entry;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.ReplaceLock;
+import io.varve.timeline.RightOfWay;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
@@ -60,7 +61,17 @@ final class CarryRounds {
         .thenComposeAsync(JobWork::keepsUnmatched, context.loop())
         .thenCompose(keeps -> advance(new Command.AdvanceCarry(work.lock(), 0, keeps, 0)))
         .thenCompose(this::siftOutput)
+        .thenComposeAsync(_ -> awaitTurn(), context.loop())
         .thenComposeAsync(_ -> round(1, Duration.ZERO, commit), context.loop());
+  }
+
+  private CompletableFuture<Boolean> awaitTurn() {
+    work.checkLock();
+    TableView table = timeline.requireTable(spec.table());
+    Carry carry = table.inbox().carry(work.lock());
+    return carry != null && new RightOfWay(timeline, table).delays(carry)
+        ? news.thenCompose(_ -> awaitTurn())
+        : CompletableFuture.completedFuture(true);
   }
 
   private CompletableFuture<Outcome> round(

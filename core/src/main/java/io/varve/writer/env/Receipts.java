@@ -28,6 +28,6 @@ public record Receipts(Clock clock, CommandSink metadata) {
         .thenCompose(receipt ->
             receipt.equals(Receipt.WAITING)
                 ? await(request, startNanos)
-                : CompletableFuture.completedFuture(receipt));
+                : CompletableFuture.completedFuture(receipt.orThrow()));
   }
 }

@@ -3,24 +3,36 @@ package io.varve.timeline.catalog;
 import static io.varve.timeline.catalog.World.H;
 import static io.varve.timeline.catalog.World.TABLE;
 import static io.varve.timeline.catalog.World.ids;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.varve.known.KnownBug;
+import io.varve.base.Interval;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
+import io.varve.timeline.FileRef;
 import io.varve.timeline.Job;
+import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.Receipt;
+import io.varve.timeline.RejectFile;
+import io.varve.timeline.StoredSegment;
+import io.varve.timeline.StreamProgress;
+import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
+import io.varve.timeline.command.LogPosition;
 import io.varve.timeline.command.Outcome;
 import io.varve.timeline.command.Outcome.Reason;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the simulation leaves out for unique tables: drops, restores, lost files and retention. */
 final class InboxRulesTest {
@@ -81,7 +93,7 @@ final class InboxRulesTest {
     world.done(sealOfAll());
     world.push(H - 2 * World.HOUR, ids(5, 6));
     world.done(sealOfAll());
-    push("p", 1, ids(6, 7));
+    world.push(H - 2 * World.HOUR, ids(6, 7));
     Command.Seal early = sealOfAll();
     define(Duration.ofHours(1), Duration.ZERO);
     world.pass(Duration.ofSeconds(1));
@@ -182,7 +194,6 @@ final class InboxRulesTest {
   }
 
   @Test
-  @KnownBug(id = "N1006", failsWith = "the count of rejected records")
   void aRecordThatIsReadAgainIsRejectedOnce() {
     world.join("writer", Node.WRITER);
     world.startStream(1);
@@ -190,16 +201,288 @@ final class InboxRulesTest {
     world.done(
         new Command.DiscardAppend(TABLE, world.table().inbox().appends().getFirst().firstOrigin()));
     commitRowsAndABadRecord();
+    assertThat(progress().rejected()).isZero();
+    assertThat(progress().rejectedFiles()).isEmpty();
+    world.done(sealOfAll());
 
-    assertThat(world.catalog.image().progress(TABLE, World.STREAM).rejected())
-        .as("the count of rejected records")
-        .isEqualTo(1);
+    assertThat(progress().rejectedFiles()).hasSize(1);
+    assertThat(progress().filtered()).isEqualTo(2);
+    assertThat(progress().rejected()).as("the count of rejected records").isEqualTo(1);
+  }
+
+  @Test
+  void aCommitWithoutRowsFallsWithTheAppendBeforeIt() {
+    startStream(2);
+    commitRowsAndABadRecord();
+    commitWithABadRecord(new FakeWriter(world, 1));
+    assertThat(world.offsets()).isEqualTo(Map.of(0, 0L, 1, 0L));
+
+    loseTheFirstAppend();
+    commitWithABadRecord(new FakeWriter(world, 1));
+
+    assertThat(world.offsets()).isEqualTo(Map.of(0, 0L, 1, 3L));
+    assertThat(progress().rejected()).isEqualTo(1);
+    assertThat(progress().rejectedFiles()).hasSize(1);
+  }
+
+  @Test
+  void aStreamGoesBackToItsWholePositionAndOwesNoLiveRows() {
+    startStream(1);
+    var ranges = List.of(new Command.OffsetRange(0, 1_000, 7));
+    world.submit(new Command.StartTask(world.taskOf(0).id(), World.TOPIC_ID, ranges));
+    commitRowsAndABadRecord();
+
+    loseTheFirstAppend();
+
+    var start = new Command.StartTask(world.taskOf(0).id(), World.TOPIC_ID, World.ranges(1));
+    assertThat(world.submit(start).expect(Outcome.TaskStarted.class).positions())
+        .containsEntry(0, new LogPosition(0, 7));
+    assertThat(world.taskOf(0).inherits()).isFalse();
+  }
+
+  @Test
+  void aStreamThatIsCreatedAgainCountsFromZero() {
+    startStream(1);
+    commitRowsAndABadRecord();
+    world.done(sealOfAll());
+    commitRowsAndABadRecord();
+    world.done(new Command.DeleteStream(world.request(), TABLE, World.STREAM));
+    world.startStream(1);
+
+    assertThat(progress().rejected()).isZero();
+    loseTheFirstAppend();
+    assertThat(progress().rejected()).isZero();
+    assertThat(progress().rejectedFiles()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 5, 20, 500})
+  void aResetOutranksUnsealedRows(long offset) {
+    startStream(1);
+    commitRowsAndABadRecord();
+    world.done(sealOfAll());
+    commitRowsAndABadRecord();
+    Command.Seal late = sealOfAll();
+    var discard =
+        new Command.DiscardAppend(TABLE, world.table().inbox().appends().getFirst().firstOrigin());
+
+    world.done(new Command.ResetStream(world.request(), TABLE, World.STREAM, Map.of(0, offset)));
+
+    assertThat(world.offsets()).containsEntry(0, offset);
+    long lock = world.lock(World.THE_HOUR);
+    assertThat(requireNonNull(world.catalog.image().positionsAt(lock)).streams())
+        .containsEntry(World.STREAM, Map.of(0, offset));
+    world.refuses(late, Reason.CONFLICT);
+    world.refuses(discard, Reason.CONFLICT);
+    assertThat(new FakeWriter(world, 0).readOffset()).isEqualTo(offset);
+  }
+
+  @Test
+  void replayedRecordsAreKeptUntilTheirRowsAreSealed() {
+    List<RejectFile> rejected = rejectTwoRecords();
+    world.done(replayOf(rejected));
+    world.refuses(replayOf(rejected), Reason.NOT_READY);
+    world.restart();
+
+    loseTheFirstAppend();
+    assertThat(progress().rejectedFiles()).isEqualTo(rejected);
+
+    Command.RewriteRejects again = replayOf(rejected);
+    world.done(again);
+    assertOnlyNeededFilesStay();
+    world.done(sealOfAll());
+    assertThat(world.rows()).contains(0L);
+    assertThat(progress().rejectedFiles()).map(RejectFile::file).containsExactly(again.output());
+    assertOnlyNeededFilesStay();
+  }
+
+  @Test
+  void recordsThatAreDiscardedDuringTheirReplayMakeNoRows() {
+    world.done(replayOf(rejectTwoRecords()));
+
+    long first = progress().rejectedFiles().getFirst().commit();
+    world.done(new Command.DiscardRejects(world.request(), TABLE, World.STREAM, first));
+
+    assertThat(world.table().inbox().appends()).isEmpty();
+    assertThat(progress().rejectedFiles()).hasSize(1);
+    assertOnlyNeededFilesStay();
+  }
+
+  @Test
+  void aProducersLatestHundredBatchesAreStillKnownAfterALoss() {
+    for (int seq = 0; seq < 110; seq++) {
+      push("p", seq, ids(seq, seq + 1));
+      if (seq == 104) {
+        world.done(sealOfAll());
+      }
+    }
+
+    loseTheFirstAppend();
+
+    for (int seq = 5; seq < 105; seq++) {
+      Outcome repeat = world.single(world.pushOf("p", seq, H, ids(seq, seq + 1)));
+      assertThat(repeat.expect(Outcome.Pushed.class).duplicate()).isTrue();
+    }
+  }
+
+  @Test
+  void aBatchWithoutRowsFallsWithAnEarlierOne() {
+    Receipt.Request first = push("p", 0, ids(0, 2));
+    var empty = new Command.Batch("p", 1, 0, List.of());
+    world.submit(new Command.Push(world.request(), TABLE, first.tableId(), List.of(empty)));
+    long ticket = Receipt.ticketOf(TABLE, "p", 1, 0);
+    var request =
+        new Receipt.Request(
+            TABLE, first.tableId(), first.readAt(), world.follower.commit(), ticket);
+
+    assertThat(receipt(request)).isEqualTo(Receipt.WAITING);
+    loseTheFirstAppend();
+    assertThatThrownBy(() -> receipt(request)).hasMessageContaining("send it again");
+  }
+
+  /** A call that fails as unavailable is taken for a lost leader, and ends as {@code NO_QUORUM}. */
+  @Test
+  void theLossOfABatchIsAnAnswerAndNoFailureOfTheCall() {
+    Receipt.Request lost = push("p", 0, ids(0, 2));
+    loseTheFirstAppend();
+
+    assertThat(World.overTheWire(world.catalog.image().receipt(lost), Receipt.class))
+        .asString()
+        .contains("send it again");
+  }
+
+  @Test
+  void aSealIgnoresJobsOnOtherBuckets() {
+    world.push(H - World.HOUR, ids(10, 15));
+    world.done(sealOfAll());
+    push("p", 0, ids(0, 5));
+    Command.Seal seal = sealOfAll();
+
+    commitNoRows(claim(submit(JobSpec.Kind.REPLACE, World.hours(-1, 0))));
+
+    world.done(seal);
+    assertThat(world.rows()).isEqualTo(ids(0, 5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSealThatWasOvertakenGoesBeforeNewJobsUnlessItFails(boolean succeeds) {
+    world.push(H, ids(10, 15));
+    world.done(sealOfAll());
+    long append = push("p", 0, ids(0, 5)).pushedAt();
+    Command.Seal seal = sealOfAll();
+    commitNoRows(claim(submit(JobSpec.Kind.REPLACE, World.THE_HOUR)));
+    world.refuses(seal, Reason.CONFLICT);
+
+    long next = submit(JobSpec.Kind.UPDATE, World.THE_HOUR);
+    world.refuses(new Command.ClaimJob(world.request(), next, world.worker), Reason.CONFLICT);
+    claim(submit(JobSpec.Kind.UPDATE, World.hours(1, 2)));
+
+    world.done(succeeds ? sealOfAll() : new Command.ReportSeal(TABLE, append, "No store runs"));
+    claim(next);
+  }
+
+  @Test
+  void aLoadThatStartsAgainGoesBeforeNewJobsAndAfterRunningOnes() {
+    world.push(H, ids(10, 15));
+    world.done(sealOfAll());
+    long load = submit(JobSpec.Kind.LOAD, Interval.NONE);
+    world.done(new Command.AbortReplace(claim(load), "its bucket was replaced", true));
+    long running = claim(submit(JobSpec.Kind.REPLACE, World.THE_HOUR));
+    long next = submit(JobSpec.Kind.UPDATE, World.THE_HOUR);
+    long lock = claim(load);
+    world.stage(lock, 0, H, ids(0, 5));
+    world.done(new Command.AdvanceCarry(lock, 0, false, 0));
+
+    commitNoRows(running);
+    world.refuses(new Command.ClaimJob(world.request(), next, world.worker), Reason.CONFLICT);
+    world.done(new Command.AdvanceCarry(lock, 1, false, 0));
+    world.done(new Command.CommitReplace(lock, 1, null, 1));
+
+    assertThat(world.rows()).isEqualTo(ids(0, 5));
+    claim(next);
+  }
+
+  @Test
+  void aRouterGivesNoOffsetWhoseRowsItLacks() {
+    startStream(1);
+    List<Timeline> served = new ArrayList<>(List.of(world.follower));
+    world.observer = (_, applied) -> served.add(applied.timeline());
+    FakeWriter writer = new FakeWriter(world, 0);
+    for (int commit = 0; commit < 3; commit++) {
+      writer.read(H, 10);
+      writer.commit();
+      world.done(sealOfAll());
+    }
+
+    for (Timeline timeline : served) {
+      assertThat(progress().servedBy(timeline, world.table(), world.stream()).committed())
+          .containsEntry(0, (long) world.rows(timeline, Interval.ALL, false).size());
+    }
+  }
+
+  private long submit(JobSpec.Kind kind, Interval hours) {
+    var spec =
+        new JobSpec(TABLE, hours, "", null, kind, JobSpec.Mode.COMMIT, null, null, null, List.of());
+    return world.done(new Command.SubmitJob(world.request(), spec));
+  }
+
+  private void commitNoRows(long lock) {
+    world.done(new Command.AdvanceCarry(lock, 0, false, 0));
+    world.done(new Command.AdvanceCarry(lock, 1, false, 0));
+    world.done(new Command.CommitReplace(lock, 0, null, 1));
+  }
+
+  private void assertOnlyNeededFilesStay() {
+    world.collectAfterGrace();
+    assertThat(NeededFile.in(world.catalog.image()))
+        .map(each -> each.file().key())
+        .containsExactlyInAnyOrderElementsOf(
+            world.objects.stream().filter(key -> !world.catalog.image().unaccounted(key)).toList());
+  }
+
+  private List<RejectFile> rejectTwoRecords() {
+    startStream(1);
+    commitRowsAndABadRecord();
+    commitRowsAndABadRecord();
+    world.done(sealOfAll());
+    return progress().rejectedFiles();
+  }
+
+  /** One of the records gives a row, and the other stays rejected. */
+  private Command.RewriteRejects replayOf(List<RejectFile> files) {
+    List<StoredSegment> rows = List.of(world.upload(H, ids(0, 1)));
+    return new Command.RewriteRejects(
+        world.request(), TABLE, World.STREAM, files, newFile(), 1, rows, List.of());
+  }
+
+  private FileRef newFile() {
+    return new FileRef(world.newObject(world.worker), 0, 1);
+  }
+
+  private StreamProgress progress() {
+    return world.catalog.image().progress(TABLE, World.STREAM);
+  }
+
+  private void startStream(int partitions) {
+    world.join("writer", Node.WRITER);
+    world.startStream(partitions);
+  }
+
+  private void loseTheFirstAppend() {
+    world.done(
+        new Command.DiscardAppend(TABLE, world.table().inbox().appends().getFirst().firstOrigin()));
   }
 
   private void commitRowsAndABadRecord() {
     FakeWriter writer = new FakeWriter(world, 0);
     writer.read(H, 10);
-    writer.skip(1);
+    commitWithABadRecord(writer);
+  }
+
+  /** Two more records are filtered out. */
+  private void commitWithABadRecord(FakeWriter writer) {
+    writer.skip(3);
     Command.CommitAppend rows = writer.prepare();
     writer.send(
         new Command.CommitAppend(
@@ -209,11 +492,11 @@ final class InboxRulesTest {
             rows.unused(),
             rows.advances(),
             1,
-            null,
+            newFile(),
             rows.successors(),
             rows.flushed(),
             rows.lastChunk(),
-            0));
+            2));
   }
 
   private long claim(long job) {
@@ -239,7 +522,7 @@ final class InboxRulesTest {
   }
 
   private Receipt receipt(Receipt.Request request) {
-    return world.catalog.image().receipt(request);
+    return world.catalog.image().receipt(request).orThrow();
   }
 
   private Command.Seal sealOfAll() {

@@ -1,0 +1,201 @@
+package io.varve.timeline.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import io.varve.timeline.Inbox;
+import io.varve.timeline.Receipt;
+import io.varve.timeline.RejectFile;
+import io.varve.timeline.Rewind;
+import io.varve.timeline.TableView;
+import io.varve.timeline.Task;
+import io.varve.timeline.command.Command;
+import io.varve.timeline.command.LogPosition;
+import io.varve.timeline.command.Outcome;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Nothing that an unsealed append's commit did is acknowledged. So users are not told of it, and
+ * all of it is undone if the append is taken back.
+ */
+record TakeBackRules(State state, FileRules files) {
+  private static final Outcome.Refused LOST =
+      new Outcome.Refused(
+          Outcome.Reason.EXPIRED, "Object storage lost the batch's file: send it again");
+
+  /** What a stream's commit is about to change, or null under the rules that kept no record. */
+  @Nullable Rewind before(String table, Task task, Command.CommitAppend command) {
+    TableView view = state.table(table);
+    if (!view.schema().hasIdentity() || !state.rules.since(Rules.V5)) {
+      return null;
+    }
+    TableBook book = state.book(table);
+    String topicId = requireNonNull(view.stream(task.stream())).topicId();
+    List<Rewind.Position> positions = new ArrayList<>();
+    for (Command.Advance advance : command.advances()) {
+      LogPosition next = topicId == null ? null : book.position(topicId, advance.partition());
+      if (topicId != null && next != null) {
+        positions.add(new Rewind.Position(topicId, advance.partition(), next));
+      }
+    }
+    TableBook.Rejects skipped = book.rejects(task.stream());
+    var counts = new Rewind.Counts(task.stream(), skipped.count(), skipped.filtered());
+    return new Rewind(state.commit, positions, List.of(counts));
+  }
+
+  /** A stream's commit stands or falls with the streams' latest append, which may be its own. */
+  void note(String name, Rewind rewind) {
+    TableView table = state.table(name);
+    for (Inbox.Append append : table.inbox().appends().reversed()) {
+      if (append.read() != null) {
+        Rewind all = append.commit() == state.commit ? rewind : rewindOf(append).and(rewind);
+        state.put(table.with(table.inbox().with(append.with(all))));
+        return;
+      }
+    }
+  }
+
+  /** The rules before version 5 kept only the offsets. */
+  private static Rewind rewindOf(Inbox.Append append) {
+    if (append.rewind() != null) {
+      return append.rewind();
+    }
+    List<Rewind.Position> positions = new ArrayList<>();
+    if (append.read() instanceof Inbox.Read(_, String topicId, Map<Integer, Long> from)) {
+      new TreeMap<>(from)
+          .forEach((partition, offset) ->
+              positions.add(new Rewind.Position(topicId, partition, LogPosition.at(offset))));
+    }
+    return new Rewind(Long.MAX_VALUE, positions, List.of());
+  }
+
+  /** A stream that is created again counts from zero. */
+  void streamRemoved(String name, String stream) {
+    for (Inbox.Append append : state.table(name).inbox().appends()) {
+      if (append.rewind() != null) {
+        TableView table = state.table(name);
+        state.put(
+            table.with(table.inbox().with(append.with(append.rewind().withoutCountsOf(stream)))));
+      }
+    }
+  }
+
+  Outcome discard(Command.DiscardAppend command, StreamRules streams) {
+    Predicate<Inbox.Append> lost =
+        each -> each.entries().stream().anyMatch(entry -> entry.origin() == command.origin());
+    List<Inbox.Append> undone = takeBack(command.table(), lost, LOST);
+    if (undone.isEmpty()) {
+      throw Refusal.conflict("That append has left the inbox");
+    }
+    if (undone.getFirst().read() != null) {
+      streams.replaceTasks(command.table());
+    }
+    return state.done();
+  }
+
+  /** A reset outranks every earlier append. Says whether the table's tasks must start again. */
+  boolean makeWayForReset(String table, String topicId, Set<Integer> partitions) {
+    return state.rules.since(Rules.V5)
+        && !takeBack(table, each -> rewindOf(each).movesAny(topicId, partitions), LOST).isEmpty();
+  }
+
+  /**
+   * Takes back some appends, and those that follow one from its producer or from the table's
+   * streams. If it gives any of a stream, the caller must replace the table's tasks.
+   *
+   * @param answer for whoever waits for one of the batches
+   */
+  List<Inbox.Append> takeBack(String name, Predicate<Inbox.Append> chosen, Outcome.Refused answer) {
+    List<Inbox.Append> undone = withFollowers(state.table(name).inbox().appends(), chosen);
+    if (undone.isEmpty()) {
+      return undone;
+    }
+    InboxRules inbox = new InboxRules(state, files);
+    for (Inbox.Append append : undone) {
+      inbox.acknowledge(name, append, 0, answer);
+      if (append.replay() != null && append.replay().rest() != null) {
+        files.hideRejects(List.of(append.replay().rest()));
+      }
+    }
+    if (state.rules.since(Rules.V5)) {
+      refuseEmptyBatches(name, undone, answer);
+      new RejectRules(state, files).dropSince(name, firstCommitOf(undone));
+    }
+    state.put(bookBefore(state, name, undone));
+    return undone;
+  }
+
+  private static List<Inbox.Append> withFollowers(
+      List<Inbox.Append> waiting, Predicate<Inbox.Append> chosen) {
+    List<Inbox.Append> all = new ArrayList<>();
+    Set<String> producers = new HashSet<>();
+    boolean streams = false;
+    for (Inbox.Append append : waiting) {
+      String producer = append.sent() == null ? null : append.sent().producer();
+      if ((append.read() != null ? streams : producers.contains(producer)) || chosen.test(append)) {
+        all.add(append);
+        streams |= append.read() != null;
+        if (producer != null) {
+          producers.add(producer);
+        }
+      }
+    }
+    return all;
+  }
+
+  /** A batch without rows takes its number, but makes no append. */
+  private void refuseEmptyBatches(String name, List<Inbox.Append> undone, Outcome answer) {
+    Set<String> seen = new HashSet<>();
+    for (Inbox.Append append : undone) {
+      Inbox.Sent sent = append.sent();
+      if (sent != null && sent.producer() != null && seen.add(sent.producer())) {
+        TableBook.Producer producer = state.book(name).producerIndex().find(sent.producer());
+        for (long seq = sent.seq() + 1; producer != null && seq < producer.nextSeq(); seq++) {
+          long ticket = Receipt.ticketOf(name, sent.producer(), seq, 0);
+          state.receipts = state.receipts.with(ticket, 0, answer);
+        }
+      }
+    }
+  }
+
+  /** The positions and counts that users are told of, which leave out what is not sealed. */
+  static TableBook sealedBook(State state, String table) {
+    return bookBefore(state, table, state.table(table).inbox().appends());
+  }
+
+  /** The files that users are told of. So no merge or replay takes the others. */
+  static List<RejectFile> sealedFiles(State state, RejectBook book) {
+    long unsealed = firstCommitOf(state.table(book.table()).inbox().appends());
+    return book.files().stream().takeWhile(file -> file.commit() < unsealed).toList();
+  }
+
+  private static long firstCommitOf(List<Inbox.Append> appends) {
+    return appends.stream().mapToLong(each -> rewindOf(each).since()).min().orElse(Long.MAX_VALUE);
+  }
+
+  private static TableBook bookBefore(State state, String table, List<Inbox.Append> appends) {
+    TableBook book = state.book(table);
+    for (Inbox.Append append : appends.reversed()) {
+      Rewind rewind = rewindOf(append);
+      for (Rewind.Position then : rewind.positions()) {
+        book = book.withPosition(then.topicId(), then.partition(), then.next());
+      }
+      for (Rewind.Counts then : rewind.counts()) {
+        var counts =
+            new TableBook.Rejects(then.stream(), then.rejected(), List.of(), then.filtered());
+        book = book.withRejects(book.rejectIndex().with(counts));
+      }
+      Inbox.Sent sent = append.sent();
+      if (sent != null && sent.producer() != null) {
+        book = book.before(sent.producer(), sent.seq(), state.rules.since(Rules.V5));
+      }
+    }
+    return book;
+  }
+}
