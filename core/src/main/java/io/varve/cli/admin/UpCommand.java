@@ -49,7 +49,7 @@ public final class UpCommand implements Runnable {
   @Option(
       names = "--profile",
       description =
-          "standard, crowd, small, tiny or test (default: $VARVE_PROFILE, or what suits the machine).")
+          "standard, packed, crowd, small, tiny or test (default: $VARVE_PROFILE, or what suits the machine).")
   @Nullable String profile;
 
   @Option(

@@ -154,6 +154,24 @@ public record ClusterFile(
     return kept;
   }
 
+  /** What {@code spec} changes that a node reads only when it starts. */
+  List<String> changedAtNextStartBy(ClusterSpec spec) {
+    List<String> changed = new ArrayList<>();
+    spec.settings()
+        .forEach((key, value) -> {
+          if (!value.equals(settings.get(key))) {
+            changed.add(key);
+          }
+        });
+    if (spec.profile() != null && !spec.profile().label().equals(profile)) {
+      changed.add("profile");
+    }
+    if (spec.zones() != null && !spec.zones().equals(requireNonNullElse(zones, 0))) {
+      changed.add("zones");
+    }
+    return changed;
+  }
+
   /** The same cluster after its folder was moved or copied to {@code actual}. */
   ClusterFile movedTo(Path actual) {
     UnaryOperator<String> moved =

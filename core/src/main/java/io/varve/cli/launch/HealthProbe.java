@@ -11,6 +11,7 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,18 @@ public final class HealthProbe {
       return tables.status() == 200 && !tables.stale();
     } catch (IOException notYet) {
       return false;
+    }
+  }
+
+  /** What the router's status says is wrong, if it answers. */
+  Optional<String> problem(Member router) {
+    try {
+      return Mappers.JSON
+          .readTree(get(router, "/v1/status", token).body())
+          .path("problem")
+          .stringValueOpt();
+    } catch (IOException | JacksonException notYet) {
+      return Optional.empty();
     }
   }
 

@@ -81,7 +81,14 @@ public final class Launcher {
    */
   public ClusterFile up(ClusterSpec spec) {
     refuseNewSecretsWhileRunning(spec.secrets());
+    List<String> deferred = anyRunning() ? file().changedAtNextStartBy(spec) : List.of();
     ClusterFile cluster = folder.prepare(spec);
+    if (!deferred.isEmpty()) {
+      System.err.println(
+          "Nodes that are running keep their old "
+              + String.join(", ", deferred)
+              + " until they restart");
+    }
     List<String> kept = cluster.differencesFrom(spec);
     if (!kept.isEmpty()) {
       System.err.println("This cluster exists, and keeps its " + String.join(", ", kept));
@@ -104,13 +111,16 @@ public final class Launcher {
   /** Running nodes would go on admitting whom they did, and could not talk to restarted ones. */
   private void refuseNewSecretsWhileRunning(@Nullable Path secrets) {
     if (secrets != null
-        && folder.exists()
-        && !NodeFile.absolute(secrets.toString()).equals(file().secrets())
-        && file().nodes().stream().anyMatch(node -> process(node).isPresent())) {
+        && anyRunning()
+        && !NodeFile.absolute(secrets.toString()).equals(file().secrets())) {
       throw new VarveException(
           ErrorCode.CONFLICT,
           "The cluster is running without these secrets. Run 'varve down' first");
     }
+  }
+
+  private boolean anyRunning() {
+    return folder.exists() && file().nodes().stream().anyMatch(node -> process(node).isPresent());
   }
 
   /** Starts a node unless it runs, and returns when it answers, ready or not. */
@@ -180,8 +190,12 @@ public final class Launcher {
   /** Waits until at most {@code allowed} of the nodes have not arrived, and returns those. */
   private List<Member> await(List<Member> nodes, int allowed, Predicate<Member> arrived) {
     List<Member> behind = new ArrayList<>(nodes);
+    var problems = new StartProblems(this::problem, System.nanoTime());
     BooleanSupplier done =
         () -> {
+          problems
+              .news(System.nanoTime())
+              .ifPresent(problem -> System.err.println("Still starting. " + problem));
           if (behind.size() > allowed) {
             behind.removeIf(arrived);
             behind.forEach(this::checkRunning);
@@ -196,6 +210,11 @@ public final class Launcher {
                   START_LIMIT.toSeconds(), behind.stream().map(Member::name).toList(), logs()));
     }
     return behind;
+  }
+
+  private Optional<String> problem() {
+    ClusterFile cluster = file();
+    return new HealthProbe(cluster).problem(cluster.nodes(Role.ROUTER).getFirst());
   }
 
   private void checkRunning(Member node) {

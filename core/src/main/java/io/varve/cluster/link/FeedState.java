@@ -29,6 +29,7 @@ final class FeedState implements TimelineFeed {
 
   private final Loop loop;
   private final LongConsumer onWait;
+  private final long startNanos;
   private final List<Consumer<Timeline>> listeners = new ArrayList<>();
   private final Set<Waiter> waiters = new HashSet<>();
   private volatile @Nullable Timeline current;
@@ -45,7 +46,8 @@ final class FeedState implements TimelineFeed {
   FeedState(Loop loop, LongConsumer onWait) {
     this.loop = loop;
     this.onWait = onWait;
-    this.confirmedAtNanos = loop.nanos() - NEVER.toNanos();
+    this.startNanos = loop.nanos();
+    this.confirmedAtNanos = startNanos - NEVER.toNanos();
   }
 
   @Override
@@ -62,6 +64,12 @@ final class FeedState implements TimelineFeed {
   @Override
   public long confirmedAtNanos() {
     return confirmedAtNanos;
+  }
+
+  /** The time since a leader last confirmed this copy, or since the start if that is less. */
+  double unconfirmedSeconds() {
+    long now = loop.nanos();
+    return Math.min(now - confirmedAtNanos, now - startNanos) / 1e9;
   }
 
   @Override

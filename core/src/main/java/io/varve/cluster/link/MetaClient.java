@@ -97,7 +97,7 @@ public final class MetaClient implements Metadata, AutoCloseable {
       Optional<Dependency> storage = Optional.of(client.new Storage());
       client.stepAsideIfCutOff(() -> node.objects().struggles() ? storage : Optional.empty());
     }
-    Gauge.builder("varve.timeline.staleness", client::stalenessSeconds)
+    Gauge.builder("varve.timeline.staleness", client.follower.state()::unconfirmedSeconds)
         .description("Time since the metadata leader last confirmed this node's timeline")
         .baseUnit("seconds")
         .register(node.metrics());

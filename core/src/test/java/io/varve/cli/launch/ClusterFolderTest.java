@@ -96,4 +96,16 @@ final class ClusterFolderTest {
     assertThatThrownBy(() -> folder.prepare(ClusterSpec.of(65_530, Map.of())))
         .hasMessageContaining("--port");
   }
+
+  @Test
+  void onlyWhatChangesIsSaidToNeedARestart() {
+    var folder = new ClusterFolder(dir);
+    var asked =
+        new ClusterSpec(Map.of(), null, null, null, null, null, Map.of("store.lanes", "2"), 3);
+
+    assertThat(folder.prepare(DEFAULTS).changedAtNextStartBy(asked))
+        .containsExactly("store.lanes", "zones");
+    assertThat(folder.prepare(asked).changedAtNextStartBy(asked)).isEmpty();
+    assertThat(folder.read().changedAtNextStartBy(DEFAULTS)).isEmpty();
+  }
 }

@@ -95,4 +95,16 @@ class FeedStateTest {
     assertThat(near.resultNow().commit()).isEqualTo(1);
     assertThat(far.exceptionNow()).hasMessageContaining("this node is at 1");
   }
+
+  @Test
+  void aNodeThatHasHeardOfNoLeaderCountsFromItsStart() {
+    assertThat(feed.unconfirmedSeconds()).isZero();
+    loop.run(13_000);
+    assertThat(feed.unconfirmedSeconds()).isEqualTo(13);
+
+    feed.offer(catalog.timeline());
+    feed.apply(commit(0), loop.nanos());
+    loop.run(2_000);
+    assertThat(feed.unconfirmedSeconds()).isEqualTo(2);
+  }
 }
