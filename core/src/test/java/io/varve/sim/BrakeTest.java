@@ -147,6 +147,23 @@ final class BrakeTest {
     assertThat(p99(after(12_000, queries))).isLessThan(50);
   }
 
+  /** N1030. The queries that waited for them come all at once, and are already old. */
+  @Test
+  void storesThatReturnRefuseNothing() {
+    List<String> stores =
+        script.cluster.all(StoreMember.class).stream().map(store -> store.host.name).toList();
+    List<Query> queries = send(400, 8_000, this::light);
+    stores.forEach(name -> script.host(name).kill());
+    world.run(3_500);
+    for (String name : stores) {
+      script.cluster.start(name);
+      meter(script.host(name), _ -> 6 * LIGHT_NANOS);
+    }
+    world.run(15_000);
+
+    assertThat(count(queries, it -> !it.answered())).isZero();
+  }
+
   @Test
   void slotsThatAreFarBehindRefuseOnlyTheQueriesThatNeedThem() {
     List<String> late = script.ask(1, light(1)).nodes();

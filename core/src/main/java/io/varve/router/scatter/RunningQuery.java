@@ -49,6 +49,9 @@ final class RunningQuery {
   private List<Long> lostRollups = List.of();
   private @Nullable VarveException lastFailure;
 
+  /** Since when it has had a store to ask. Time without one is no sign of a queue. */
+  private long queuedAtNanos;
+
   /** That of the last attempt. */
   private @Nullable ScanPlan sent;
 
@@ -68,6 +71,7 @@ final class RunningQuery {
     this.planner = planner;
     this.limits = limits;
     startedAtNanos = context.loop().nanos();
+    queuedAtNanos = startedAtNanos;
     this.readsThePast = readsThePast;
   }
 
@@ -213,7 +217,7 @@ final class RunningQuery {
       return false;
     }
     Attempt attempt =
-        new Attempt(context, plan, legs, needsView(plan), limits, startedAtNanos, this::hedge);
+        new Attempt(context, plan, legs, needsView(plan), limits, queuedAtNanos, this::hedge);
 
     sent = plan;
     attempts.add(attempt);
@@ -293,6 +297,7 @@ final class RunningQuery {
       fail(refusal == null ? cause : refusal.forFuture());
     } else {
       avoided.clear();
+      queuedAtNanos = context.loop().nanos();
       attemptAfter(RETRY, reason);
     }
   }
