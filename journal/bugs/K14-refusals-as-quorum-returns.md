@@ -18,3 +18,4 @@ queues more before it is refused, and is then [refused late](K18-timeouts-in-a-f
 
 **Again, with every store wiped.** The audit later got 380 refusals in the same episode. They came after quorum had returned, when [the streams' backlog](../gradual-backlogs.md) reached the stores all at once.
 `FollowersTest.underManyQueriesABacklogGathersSpeedGradually` and `CoreSharesTest.itYieldsToManyScansEvenWithinItsShare` test the two changes.
+They were not enough, since [most of the backlog had left Kafka already](K14-rows-past-a-standing-cut.md).

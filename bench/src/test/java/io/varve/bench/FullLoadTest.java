@@ -16,15 +16,17 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Promises that still break at the full load or on few cores. Each run needs an idle machine. */
+/** Promises at the full load or on few cores. Each run needs an idle machine. */
 @SuppressWarnings("NullAway.Init") // JUnit sets the folder.
 @Timeout(value = 1, unit = TimeUnit.HOURS)
+@EnabledIfSystemProperty(named = "varve.fullLoad", matches = "true")
 class FullLoadTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path dir;

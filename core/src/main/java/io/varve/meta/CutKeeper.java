@@ -3,6 +3,7 @@ package io.varve.meta;
 import io.varve.base.ErrorCode;
 import io.varve.base.Loop;
 import io.varve.base.VarveException;
+import io.varve.cluster.api.Timeouts;
 import io.varve.cluster.api.WriterApi;
 import io.varve.cluster.metadata.CommandSink;
 import io.varve.rpc.Empty;
@@ -15,10 +16,12 @@ import io.varve.timeline.catalog.CatalogImage;
 import io.varve.timeline.command.Command.AdvanceCuts;
 import io.varve.timeline.command.Command.CutReport;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -51,11 +54,14 @@ public final class CutKeeper {
     }
   }
 
+  private record Submitted(CompletableFuture<?> logged, long atNanos) {}
+
   private final Loop loop;
   private final Rpc rpc;
   private final CommandSink log;
   private final Map<Long, CutReport> reports = new TreeMap<>();
   private final Map<Long, Contact> contacts = new TreeMap<>();
+  private final Queue<Submitted> unlogged = new ArrayDeque<>();
   private Map<Long, CompletableFuture<?>> pings = Map.of();
   private long loggedAtNanos;
   private boolean due;
@@ -70,6 +76,15 @@ public final class CutKeeper {
   public synchronized void report(CutReport report) {
     reports.merge(report.task(), report, (one, other) -> one.chunk() > other.chunk() ? one : other);
     logSoon();
+  }
+
+  /** Reports are answered only after this, so that tasks stop reading while the log is stuck. */
+  public synchronized CompletableFuture<?> whenTheLogMoves() {
+    unlogged.removeIf(each -> each.logged.isDone());
+    Submitted oldest = unlogged.peek();
+    return oldest != null && loop.nanos() - oldest.atNanos > Timeouts.STALE_AFTER.toNanos()
+        ? oldest.logged
+        : CompletableFuture.completedFuture(Empty.INSTANCE);
   }
 
   /**
@@ -131,7 +146,7 @@ public final class CutKeeper {
               List.copyOf(reports.values()), tasksNow(Contact.SILENT), tasksNow(Contact.HEARD));
       reports.clear();
       contacts.clear();
-      var _ = log.submit(command);
+      unlogged.add(new Submitted(log.submit(command), loggedAtNanos));
     }
   }
 

@@ -214,7 +214,7 @@ final class MetaService {
       throw Proposer.notLeading();
     }
     cuts.report(report);
-    return CompletableFuture.completedFuture(Empty.INSTANCE);
+    return cuts.whenTheLogMoves().thenApply(_ -> Empty.INSTANCE);
   }
 
   private long retentionMillis() {

@@ -27,10 +27,6 @@ final class ExpectedFailure implements InvocationInterceptor {
 
   /** An abort if all is as expected, and otherwise a failure. */
   static Throwable verdict(KnownBug bug, Invocation<Void> test) {
-    if (bug.needs() == KnownBug.Needs.FULL_LOAD && !Boolean.getBoolean("varve.fullLoad")) {
-      test.skip();
-      return new TestAbortedException(bug.id() + " needs -Dvarve.fullLoad=true");
-    }
     try {
       test.proceed();
     } catch (TestAbortedException skipped) {

@@ -25,7 +25,7 @@ public @interface KnownBug {
   enum Needs {
     NOTHING,
     LUCK,
-    /** An idle machine of 32 cores. The test runs only with {@code -Dvarve.fullLoad=true}. */
+    /** An idle machine of 32 cores. */
     FULL_LOAD
   }
 }

@@ -41,6 +41,18 @@ class CutKeeperTest {
   }
 
   @Test
+  void reportsGetNoAnswerWhileTheLogIsStuck() {
+    keeper.report(report(1, 1));
+    assertThat(keeper.whenTheLogMoves()).isDone();
+    loop.run(1_500);
+    keeper.report(report(1, 2));
+    assertThat(keeper.whenTheLogMoves()).isDone();
+    loop.run(1_000);
+    keeper.report(report(1, 3));
+    assertThat(keeper.whenTheLogMoves()).isNotDone();
+  }
+
+  @Test
   void aNewLeaderCallsOnlyThoseWritersSilentThatItHasHeard() {
     Leases leases = new Leases(Duration.ofSeconds(2), Duration.ofSeconds(4));
     List<Node> open = List.of(new Node(7, "writer-1", Node.WRITER, "w:1", "w:2", false));

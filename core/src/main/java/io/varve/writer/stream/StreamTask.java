@@ -130,7 +130,7 @@ public final class StreamTask {
     committer = new Committer(channel, env);
     meters = new TaskMeters(env.metrics(), table.name(), task);
     live = new LiveLog(loop, limits.pollHold());
-    reporter = new CutReporter(channel, env.metadata());
+    reporter = new CutReporter(loop, channel, env.metadata());
     followers = new Followers(loop);
     catchUp = new CatchUp(loop);
     retentionClock = new RetentionClock(loop);
@@ -247,7 +247,9 @@ public final class StreamTask {
     if (paused) {
       return;
     }
-    if (followers.behind(catchUp.rushing())) {
+    if (reporter.isStuck()) {
+      channel.schedule(TaskChannel.RETRY_DELAY, this::readOn);
+    } else if (followers.behind(catchUp.rushing())) {
       live.endPushes();
       meters.heldForStores(WAIT_FOR_STORES);
       channel.schedule(WAIT_FOR_STORES, this::readOn);
@@ -438,6 +440,7 @@ public final class StreamTask {
         plan,
         done -> {
           committing = null;
+          reporter.committed(plan.lastChunk());
           readOnAfterHandOver(plan.flushed());
           offsets.commitCut();
           retentionClock.hear(done.retentionMillis());

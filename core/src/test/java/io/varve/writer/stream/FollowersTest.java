@@ -6,10 +6,13 @@ import io.varve.cluster.api.LiveApi.LivePoll;
 import io.varve.cluster.api.LiveApi.LiveReply;
 import io.varve.cluster.api.LiveApi.Need;
 import io.varve.schema.Slots;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A task leaves rows in its source while no store of some slot can take them. */
 class FollowersTest {
@@ -138,6 +141,44 @@ class FollowersTest {
 
     feed(200, () -> poll(Slots.ALL, Need.GENTLY));
     assertThat(chunks() - before).isGreaterThan(100);
+  }
+
+  /** K14 */
+  @Test
+  void withoutQuorumTheBacklogStaysInTheSource() {
+    feed(20, () -> poll(Slots.ALL, Need.MORE));
+    long before = chunks();
+
+    rig.meta.network = _ -> FakeMetadata.Fate.LOST;
+    feed(300, () -> poll(Slots.ALL, Need.MORE));
+    assertThat(chunks() - before).isLessThan(30);
+
+    rig.meta.network = _ -> FakeMetadata.Fate.PROMPT;
+    feed(30, () -> poll(Slots.ALL, Need.MORE));
+    rig.loop.run(2_000);
+    rig.assertAllCommittedOnce();
+  }
+
+  /** N1281. The longer outage also stops the task's reading. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 50})
+  void rowsShowSoonAfterLostReportsHoweverRareCommitsAre(int rowsInTheOutage) {
+    WriterRig rare = new WriterRig(1);
+    rare.commitEvery = Duration.ofHours(1);
+    rare.withStream().produce(0, 0, 1);
+    rare.loop.run(500);
+
+    rare.meta.network = _ -> FakeMetadata.Fate.LOST;
+    for (int row = 0; row < rowsInTheOutage; row++) {
+      rare.produce(0, 0, 1);
+      rare.loop.run(200);
+    }
+    rare.loop.run(1_000);
+    rare.meta.network = _ -> FakeMetadata.Fate.PROMPT;
+    rare.loop.run(3_000);
+
+    assertThat(rare.visible()).isEqualTo(rare.produced());
+    assertThat(rare.committed()).isEmpty();
   }
 
   /** Adds a row each tenth of a second. */

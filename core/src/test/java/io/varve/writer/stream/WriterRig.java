@@ -67,6 +67,7 @@ public final class WriterRig {
   boolean feedLags;
 
   long memoryBytes = 64 << 20;
+  Duration commitEvery = Duration.ofSeconds(1);
   public @Nullable Duration retention;
 
   private final Map<FileRef, RowBatch> decoded = new HashMap<>();
@@ -148,8 +149,7 @@ public final class WriterRig {
 
   private StreamTask start(TableView table, Task task) {
     TaskLimits limits =
-        new TaskLimits(
-            LivePace.USUAL.hold(), Duration.ofSeconds(1), Duration.ZERO, () -> memoryBytes, 1);
+        new TaskLimits(LivePace.USUAL.hold(), commitEvery, Duration.ZERO, () -> memoryBytes, 1);
     StreamTask started = new StreamTask(loop, env(), limits, topic, table, task);
     started.start();
     return started;
