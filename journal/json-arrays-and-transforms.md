@@ -60,6 +60,6 @@ An export lacks the unstored columns, so computing again would store nulls, and 
 - One case cannot be told by names (N1011): a table with just a `where` on stored columns. An unmarked row that a correction had moved outside the filter is dropped when it is uploaded again, as any such event is.
 - A second tester mixed exported rows and events in one file. The exported ones were dropped (N1061), and a null mark counted as true (N1063). A stored column could also read a derived value (N1062). Those are fixed.
   Three remain: a text export from before the table's first expression has no mark (N1060), a query's JSON lacks columns' paths (N1064), and a folder's mark comes too late for a CSV header (N1065).
-  After three rounds of such finds, the likely cure is that a request says whether its rows are events, and files do not. That is not built.
+  After three rounds of such finds, the likely cure is that a request says whether its rows are events, and files do not. [That was built later](events-or-stored-rows.md).
 
 The first tester also found that `JSON_VALUE(... RETURNING BIGINT ARRAY)` and arithmetic on arrays gave null (N1004). The first now works, and the second is refused.

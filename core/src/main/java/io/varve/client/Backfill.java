@@ -6,6 +6,8 @@ import io.varve.base.VarveException;
 import io.varve.client.FileBatches.Batch;
 import io.varve.input.BackfillGuards;
 import io.varve.input.DataFiles;
+import io.varve.input.Provenance;
+import io.varve.input.RowKind;
 import io.varve.input.TimeWindow;
 import io.varve.objects.LakeFolder;
 import io.varve.schema.Column;
@@ -22,6 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces an interval's rows with those of files, all at once.
@@ -33,6 +36,7 @@ public record Backfill(
     String table,
     List<Path> files,
     Set<Path> partitioned,
+    @Nullable RowKind kind,
     BackfillGuards.Allowed allowed,
     int parallel,
     Output output) {
@@ -54,6 +58,7 @@ public record Backfill(
       Api api,
       String table,
       List<Path> named,
+      @Nullable RowKind kind,
       BackfillGuards.Allowed allowed,
       int parallel,
       Output output) {
@@ -72,7 +77,7 @@ public record Backfill(
         files.add(path);
       }
     }
-    return new Backfill(api, table, files, partitioned, allowed, parallel, output);
+    return new Backfill(api, table, files, partitioned, kind, allowed, parallel, output);
   }
 
   /** Replaces exactly the rows of the export that wrote this lock file. */
@@ -151,7 +156,11 @@ public record Backfill(
   }
 
   private FileBatches batchesFor(Interval interval) {
-    return new FileBatches(api.schema(table), TimeWindow.replacing(interval), partitioned);
+    return new FileBatches(
+        api.schema(table),
+        new Provenance(table, kind),
+        TimeWindow.replacing(interval),
+        partitioned);
   }
 
   /** A part cannot be taken back, so every file is checked before the first is sent. */

@@ -43,7 +43,7 @@ public final class Export {
   /** Exports the rows that a lock will hide, and leaves the lock for their backfill. */
   public void locked(Interval interval, Path path, Duration lease) {
     Path lockFile = Path.of(path + ".lock");
-    try (ExportFile file = new ExportFile(path, schema)) {
+    try (ExportFile file = new ExportFile(path, table, schema)) {
       Lock lock = Lock.resume(api, lockFile, table, interval);
       if (lock == null) {
         lock = Lock.take(api, table, interval, lease, false);
@@ -61,7 +61,7 @@ public final class Export {
 
   /** Exports without a lock, and fails if a replace could have mixed two versions into the file. */
   public void unlocked(@Nullable Interval asked, Path path) {
-    try (ExportFile file = new ExportFile(path, schema)) {
+    try (ExportFile file = new ExportFile(path, table, schema)) {
       long rows = snapshot == null ? copyLatest(asked, file) : copySnapshot(snapshot, asked, file);
       file.publish();
       output.result("Exported " + Output.rows(rows) + " to " + path);

@@ -6,12 +6,14 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.varve.base.ErrorCode;
 import io.varve.base.VarveException;
+import io.varve.input.Provenance;
 import io.varve.output.ParquetEncoder;
 import io.varve.query.rows.Batches;
 import io.varve.schema.ColumnType;
 import io.varve.schema.TableSchema;
 import io.varve.schema.Transform;
 import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.RowBatchBuilder;
 import io.varve.segment.column.Vector;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
@@ -20,7 +22,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.zip.GZIPOutputStream;
@@ -40,19 +41,24 @@ final class ExportFile implements AutoCloseable {
   private final Path path;
   private final Path draft;
   private final TableSchema schema;
+  private final String mark;
   private final Format format;
   private final boolean zipped;
   private final ParquetEncoder parquet;
   private final FileChannel file;
 
-  ExportFile(Path path, TableSchema table) {
+  ExportFile(Path path, String tableName, TableSchema table) {
     this.path = path;
     this.draft = Path.of(path + ".part");
-    this.schema = Transform.asExported(table);
+    this.mark = Provenance.markOf(tableName);
     String name = path.toString().toLowerCase(Locale.ROOT);
     this.zipped = name.endsWith(".gz");
     this.format = formatOf(name.replaceFirst("\\.gz$", ""));
-    this.parquet = new ParquetEncoder(schema.fieldNames(), schema.columns());
+    // Parquet's footer has the mark too, but only a column outlasts a correction by another
+    // program.
+    this.schema =
+        format == Format.PARQUET && table.transform() == null ? table : Transform.asExported(table);
+    this.parquet = new ParquetEncoder(schema.fieldNames(), schema.columns(), mark);
     this.file = Disk.at(path, () -> FileChannel.open(draft, CREATE, WRITE));
     if (Disk.at(path, file::tryLock) == null) {
       throw new VarveException(ErrorCode.CONFLICT, "Another export is writing " + path);
@@ -82,10 +88,11 @@ final class ExportFile implements AutoCloseable {
     if (rows.width() == schema.columns().size()) {
       return rows;
     }
-    long[] marks = new long[rows.rows()];
-    Arrays.fill(marks, 1);
+    RowBatchBuilder one = new RowBatchBuilder(List.of(ColumnType.STRING));
+    one.putString(0, mark);
+    one.endRow();
     List<Vector> columns = new ArrayList<>(Batches.columns(rows, 0, rows.width()));
-    columns.add(Vector.of(ColumnType.BOOLEAN, marks));
+    columns.add(one.build().column(0).take(new int[rows.rows()]));
     return RowBatch.of(rows.rows(), columns);
   }
 

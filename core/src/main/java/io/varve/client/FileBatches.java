@@ -6,6 +6,7 @@ import io.varve.base.VarveException;
 import io.varve.input.ColumnBatch;
 import io.varve.input.FileSurvey;
 import io.varve.input.Partitions;
+import io.varve.input.Provenance;
 import io.varve.input.RowFile;
 import io.varve.input.TimeWindow;
 import io.varve.schema.Column;
@@ -53,17 +54,19 @@ final class FileBatches {
       FirstRows firstRows) {}
 
   private final TableSchema schema;
+  private final Provenance provenance;
   private final TimeWindow window;
   private final FileSurvey survey;
   private final Set<Path> partitioned;
 
-  FileBatches(TableSchema schema, TimeWindow window) {
-    this(schema, window, Set.of());
+  FileBatches(TableSchema schema, Provenance provenance, TimeWindow window) {
+    this(schema, provenance, window, Set.of());
   }
 
   /** The {@code partitioned} files take values from the names of their folders. */
-  FileBatches(TableSchema schema, TimeWindow window, Set<Path> partitioned) {
+  FileBatches(TableSchema schema, Provenance provenance, TimeWindow window, Set<Path> partitioned) {
     this.schema = schema;
+    this.provenance = provenance;
     this.window = window.checkingUnit();
     this.partitioned = partitioned;
     survey = new FileSurvey(schema);
@@ -137,6 +140,7 @@ final class FileBatches {
           file,
           partitioned.contains(file) ? Partitions.in(file.toString()) : Partitions.NONE,
           schema,
+          provenance,
           window,
           width,
           held -> reading.narrow(readersBeside(held * files) / files),
@@ -150,6 +154,9 @@ final class FileBatches {
             });
           });
       reading.finish();
+    }
+    if (!window.replaces()) {
+      survey.requireNotAllDropped(file.toString(), Set.of());
     }
   }
 
@@ -233,7 +240,7 @@ final class FileBatches {
   }
 
   void warnOfGaps(Output output) {
-    survey.emptyFiles().forEach(file -> output.note("Warning: " + file + " holds no rows."));
+    survey.emptyFiles().forEach(empty -> output.note("Warning: " + empty + "."));
     List<String> names = survey.gaps().keySet().stream().map(Column::name).toList();
     if (!names.isEmpty()) {
       output.note(

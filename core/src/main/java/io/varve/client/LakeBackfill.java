@@ -4,6 +4,7 @@ import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
 import io.varve.input.BackfillGuards;
+import io.varve.input.RowKind;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -11,12 +12,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A backfill whose files the cluster's workers read. This only starts the job, and waits for it.
  */
 public record LakeBackfill(
-    Api api, String table, String uri, BackfillGuards.Allowed allowed, Output output) {
+    Api api,
+    String table,
+    String uri,
+    @Nullable RowKind rows,
+    BackfillGuards.Allowed allowed,
+    Output output) {
   private static final Duration POLL = Duration.ofMillis(200);
 
   public static boolean isUri(String name) {
@@ -48,6 +55,9 @@ public record LakeBackfill(
   private void run(Map<String, ?> target) {
     Map<String, Object> request = new HashMap<>(target);
     request.put("uri", uri);
+    if (rows != null) {
+      request.put("rows", rows.spelling());
+    }
     request.put("allowEmpty", allowed.emptyFiles());
     request.put("allowNull", List.copyOf(allowed.nullColumns()));
     request.put("requestId", UUID.randomUUID().toString());

@@ -1,6 +1,8 @@
 package io.varve.client;
 
 import io.varve.base.VarveException;
+import io.varve.input.Provenance;
+import io.varve.input.RowKind;
 import io.varve.input.TimeWindow;
 import io.varve.schema.TableSchema;
 import java.nio.file.Path;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** Appends files to a table, several at a time. */
 public final class Load {
@@ -18,13 +21,17 @@ public final class Load {
   private final Output output;
   private final FileBatches batches;
 
-  public Load(Api api, String table, int parallel, Output output) {
+  public Load(Api api, String table, @Nullable RowKind rows, int parallel, Output output) {
     this.api = api;
     this.table = table;
     this.parallel = parallel;
     this.output = output;
     TableSchema schema = api.schema(table);
-    batches = new FileBatches(schema, TimeWindow.retained(schema, System.currentTimeMillis()));
+    batches =
+        new FileBatches(
+            schema,
+            new Provenance(table, rows),
+            TimeWindow.retained(schema, System.currentTimeMillis()));
   }
 
   public void check(List<Path> files) {

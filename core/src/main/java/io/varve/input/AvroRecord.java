@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -35,11 +36,13 @@ final class AvroRecord {
   private final byte[] record;
   private final BinaryDecoder in;
   private final RowAssembler row;
+  private final MisspelledKeys keys;
 
   /** A null takes no bytes, so the record's end does not bound an array of them. */
   private long valuesLeft = 4L * BatchReader.MAX_ROW_BYTES;
 
-  AvroRecord(byte[] record, RowAssembler row) {
+  AvroRecord(byte[] record, RowAssembler row, MisspelledKeys keys) {
+    this.keys = keys;
     this.record = record;
     this.row = row;
     in =
@@ -75,11 +78,7 @@ final class AvroRecord {
       case RECORD -> {
         require(place, FieldPaths::isObject);
         if (place != null) {
-          row.recordKeys()
-              .checkType(
-                  place,
-                  schema,
-                  () -> schema.getFields().stream().map(Schema.Field::name).toList());
+          keys.enter(place, schema, () -> fieldsOf(schema));
         }
         for (Schema.Field field : schema.getFields()) {
           read(field.schema(), place == null ? null : place.member(field.name()), depth + 1);
@@ -98,6 +97,17 @@ final class AvroRecord {
     }
   }
 
+  private static List<SourceField> fieldsOf(Schema schema) {
+    return switch (schema.getType()) {
+      case UNION -> schema.getTypes().stream().flatMap(each -> fieldsOf(each).stream()).toList();
+      case RECORD ->
+          schema.getFields().stream()
+              .map(field -> SourceField.struct(field.name(), () -> fieldsOf(field.schema())))
+              .toList();
+      default -> List.of();
+    };
+  }
+
   private void count(int depth) {
     if (depth > MAX_DEPTH || valuesLeft-- == 0) {
       throw new BadValue("it is nested too deeply, or holds too many values");
@@ -112,13 +122,17 @@ final class AvroRecord {
 
   private void readMap(Schema values, @Nullable FieldPaths place, int depth) throws IOException {
     require(place, FieldPaths::isObject);
+    MisspelledKeys.Keys seen = place == null ? null : keys.enter(place);
     for (long left = in.readMapStart(); left > 0; left = left > 1 ? left - 1 : in.mapNext()) {
       int length = in.readInt();
       int start = take(length);
-      read(
-          values,
-          place == null ? null : place.member(new String(record, start, length, UTF_8)),
-          depth);
+      FieldPaths member = null;
+      if (place != null && seen != null) {
+        String key = new String(record, start, length, UTF_8);
+        seen.add(SourceField.value(key));
+        member = place.member(key);
+      }
+      read(values, member, depth);
     }
   }
 

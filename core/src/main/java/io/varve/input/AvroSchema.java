@@ -28,7 +28,7 @@ public final class AvroSchema extends WriterSchema {
   }
 
   @Override
-  void read(byte[] record, RowAssembler row) {
-    new AvroRecord(record, row).read(schema);
+  void read(byte[] record, RowAssembler row, MisspelledKeys keys) {
+    new AvroRecord(record, row, keys).read(schema);
   }
 }

@@ -105,12 +105,21 @@ public record BackfillGuards(String table, Interval interval, LongSupplier hidde
    */
   public void requireNothingLost(
       FileSurvey files, Allowed allowed, ToLongFunction<Column> hiddenValues) {
+    files
+        .gapsInTheFilter()
+        .forEach((column, gap) -> {
+          if (!allowed.nullColumns().contains(column)) {
+            throw VarveException.badInput(
+                "Nothing was replaced: %s, and rows of it were dropped. Check the names in the file, or to take that for null give %s"
+                    .formatted(gap, advice.allowNull.formatted(column)));
+          }
+        });
     if (hiddenRows().equals(NONE)) {
       return;
     }
     if (!allowed.emptyFiles() && !files.emptyFiles().isEmpty()) {
       throw VarveException.badInput(
-          "%s holds no rows, so nothing was replaced. If that is meant, give %s"
+          "%s, so nothing was replaced. If that is meant, give %s"
               .formatted(files.emptyFiles().getFirst(), advice.allowEmpty));
     }
     files

@@ -3,6 +3,7 @@ package io.varve.input;
 import io.varve.base.VarveException;
 import io.varve.schema.TableSchema;
 import io.varve.segment.column.RowBatch;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.function.Consumer;
@@ -42,7 +43,7 @@ public final class BatchReader {
       TableSchema schema,
       TimeWindow window,
       LongConsumer onGrowth) {
-    return read(body, format, schema, window, onGrowth, _ -> true);
+    return read(body, format, schema, Provenance.UNSAID, window, onGrowth, _ -> true);
   }
 
   /**
@@ -53,12 +54,14 @@ public final class BatchReader {
       byte[] body,
       InputFormat format,
       TableSchema schema,
+      Provenance provenance,
       TimeWindow window,
       Consumer<RowBatch> sink) {
     return read(
         body,
         format,
         schema,
+        provenance,
         window,
         _ -> {},
         piece -> {
@@ -97,6 +100,7 @@ public final class BatchReader {
       byte[] body,
       InputFormat format,
       TableSchema schema,
+      Provenance provenance,
       TimeWindow window,
       LongConsumer onGrowth,
       Predicate<RowBatch> keep) {
@@ -105,19 +109,24 @@ public final class BatchReader {
         RowBatch rows = ColumnBatch.read(text.readAllBytes(), schema, window, onGrowth);
         return new Batch(keep.test(rows) ? rows : RowBatch.empty(schema.types()), text.digest(), 0);
       }
+      var buffered = new BufferedInputStream(text);
+      var request = new InputLayout.Request(schema, provenance, null, window.replaces());
+      TextInput input =
+          format == InputFormat.NDJSON
+              ? TextInput.ofNdjson(buffered, request)
+              : TextInput.ofCsv(buffered, request, Partitions.NONE);
+      if (input == null) {
+        return new Batch(RowBatch.empty(schema.types()), text.digest(), 0);
+      }
       RowAssembler row =
           new RowAssembler(
-              schema,
+              input.layout(),
               window,
               piece -> {
                 onGrowth.accept(piece.heapBytes());
                 return keep.test(piece);
               });
-      if (format == InputFormat.NDJSON) {
-        new NdjsonReader(row, 1).read(text);
-      } else {
-        CsvRowReader.read(text, row);
-      }
+      input.read(buffered, 1, row);
       return new Batch(row.finish(), text.digest(), row.takeFiltered());
     } catch (IOException failure) {
       throw damaged(failure);

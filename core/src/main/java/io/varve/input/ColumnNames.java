@@ -1,16 +1,16 @@
 package io.varve.input;
 
-import io.varve.values.BadValue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.apache.commons.text.similarity.LevenshteinDistance;
-import org.jspecify.annotations.Nullable;
 
-/** Matches the names in a CSV header, or of a Parquet file's columns, with a table's fields. */
+/** Compares names as people and their programs vary them. */
 final class ColumnNames {
+  static final int UNKNOWN = -1;
+
+  private static final Pattern STEP_MARK = Pattern.compile("^\\$(?=[.\\[])|[.\\[\\]']");
   private static final Pattern WORD_BREAK = Pattern.compile("[\\h\"_-]+");
   private static final Pattern DIGITS = Pattern.compile("\\d+");
   private static final LevenshteinDistance ONE_LETTER = new LevenshteinDistance(1);
@@ -28,36 +28,6 @@ final class ColumnNames {
         .mapToInt(cell ->
             fieldNames.contains(cell) ? fieldNames.indexOf(cell) : unnamed.indexOf(loosely(cell)))
         .toArray();
-  }
-
-  /**
-   * A complaint if a cell names no column and is one slip from a column that no cell names, since
-   * that column would be null in every row.
-   *
-   * @param columns the column of each cell, and after those any that were found in another way
-   */
-  static @Nullable String misspelling(List<String> cells, int[] columns, List<String> fieldNames) {
-    List<String> unknown =
-        IntStream.range(0, cells.size())
-            .filter(cell -> columns[cell] == CsvHeader.UNKNOWN)
-            .mapToObj(cells::get)
-            .toList();
-    if (unknown.isEmpty()) {
-      return null;
-    }
-    boolean[] named = new boolean[fieldNames.size()];
-    Arrays.stream(columns).filter(each -> each >= 0).forEach(each -> named[each] = true);
-    List<String> written = unknown.stream().map(ColumnNames::loosely).toList();
-    for (int column = 0; column < named.length; column++) {
-      String meant = loosely(fieldNames.get(column));
-      for (int cell = 0; !named[column] && cell < written.size(); cell++) {
-        if (isSlip(written.get(cell), meant)) {
-          return "has %s but no %s: correct the name or, if it is another field, add an empty column %2$s"
-              .formatted(BadValue.quote(unknown.get(cell)), BadValue.quote(fieldNames.get(column)));
-        }
-      }
-    }
-    return null;
   }
 
   /** Numbered fields, such as price1 and price2, differ on purpose. */
@@ -82,7 +52,18 @@ final class ColumnNames {
         && written.endsWith(meant.substring(at + 2));
   }
 
-  static String loosely(String name) {
+  /** What is left of a name or a path without its case, its word breaks and its steps. */
+  static String wordsOf(String name) {
+    return loosely(STEP_MARK.matcher(name.strip()).replaceAll(""));
+  }
+
+  /** Whether a name is a key, or a flattened path that starts with it. */
+  static boolean startsWithKey(String name, String key) {
+    return wordsOf(name).equals(wordsOf(key))
+        || loosely(STEP_MARK.split(name, 2)[0]).equals(loosely(key));
+  }
+
+  private static String loosely(String name) {
     return WORD_BREAK.matcher(name).replaceAll("").strip().toLowerCase(Locale.ROOT);
   }
 }

@@ -21,10 +21,8 @@ import org.jspecify.annotations.Nullable;
  * which such a row exists.
  *
  * @param padded whether a space follows every separator, as people type it
- * @param columns the table's column for each cell, or {@link #UNKNOWN}
  */
-record CsvHeader(char separator, boolean padded, long line, int[] columns) {
-  static final int UNKNOWN = -1;
+record CsvHeader(char separator, boolean padded, long line, List<String> cells) {
 
   private static final char[] SEPARATORS = {',', ';', '\t', '|'};
   private static final int SEARCH_BYTES = 64 << 10;
@@ -62,7 +60,7 @@ record CsvHeader(char separator, boolean padded, long line, int[] columns) {
     CsvHeader best = null;
     for (char separator : SEPARATORS) {
       CsvHeader header = find(start, separator, fieldNames);
-      if (header != null && (best == null || header.known() > best.known())) {
+      if (header != null && (best == null || header.known(fieldNames) > best.known(fieldNames))) {
         best = header;
       }
     }
@@ -84,15 +82,8 @@ record CsvHeader(char separator, boolean padded, long line, int[] columns) {
         int[] columns = ColumnNames.match(row.getFields(), fieldNames);
         if (Arrays.stream(columns).anyMatch(column -> column == 0)) {
           above.forEach(title -> requireTitle(title, separator, columns));
-          requireDistinct(columns, row, fieldNames);
-          String misspelled = ColumnNames.misspelling(row.getFields(), columns, fieldNames);
-          if (misspelled != null) {
-            throw BatchReader.badLine(row.getStartingLineNumber(), "the header " + misspelled);
-          }
-          boolean padded =
-              columns.length > 1
-                  && row.getFields().stream().skip(1).allMatch(cell -> cell.startsWith(" "));
-          return new CsvHeader(separator, padded, row.getStartingLineNumber(), columns);
+          return new CsvHeader(
+              separator, isPadded(row.getFields()), row.getStartingLineNumber(), row.getFields());
         }
         above.add(row);
         if (above.size() > MAX_TITLE_ROWS) {
@@ -103,6 +94,12 @@ record CsvHeader(char separator, boolean padded, long line, int[] columns) {
       // Quotes are misplaced under the wrong separator.
     }
     return null;
+  }
+
+  /** A separator at the end of a line has no space after it. */
+  private static boolean isPadded(List<String> cells) {
+    List<String> later = cells.stream().skip(1).filter(cell -> !cell.isEmpty()).toList();
+    return !later.isEmpty() && later.stream().allMatch(cell -> cell.startsWith(" "));
   }
 
   /** Rows of any width pass, so that we can say which line is wrong and why. */
@@ -161,21 +158,9 @@ record CsvHeader(char separator, boolean padded, long line, int[] columns) {
     }
   }
 
-  private static void requireDistinct(int[] columns, CsvRecord row, List<String> fieldNames) {
-    boolean[] seen = new boolean[fieldNames.size()];
-    for (int column : columns) {
-      if (column != UNKNOWN) {
-        if (seen[column]) {
-          throw BatchReader.badLine(
-              row.getStartingLineNumber(),
-              "the header names column " + BadValue.quote(fieldNames.get(column)) + " twice");
-        }
-        seen[column] = true;
-      }
-    }
-  }
-
-  private long known() {
-    return Arrays.stream(columns).filter(column -> column != UNKNOWN).count();
+  private long known(List<String> fieldNames) {
+    return Arrays.stream(ColumnNames.match(cells, fieldNames))
+        .filter(column -> column != ColumnNames.UNKNOWN)
+        .count();
   }
 }

@@ -13,7 +13,6 @@ import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -30,33 +29,21 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
   private boolean blank;
   private @Nullable BadValue badCell;
 
-  private CsvRowReader(RowAssembler row, CsvHeader header, long firstLine, Runnable onRow) {
+  private CsvRowReader(
+      RowAssembler row, CsvHeader header, int[] columns, long firstLine, Runnable onRow) {
     this.onRow = onRow;
     this.firstLine = firstLine;
     this.row = row;
     this.header = header;
-    columns =
-        IntStream.of(header.columns())
-            .map(column ->
-                row.meantBy(
-                    column,
-                    other -> IntStream.of(header.columns()).anyMatch(each -> each == other)))
-            .toArray();
-    IntStream.of(columns).filter(column -> column != CsvHeader.UNKNOWN).forEach(row::name);
-  }
-
-  static void read(InputStream input, RowAssembler row) throws IOException {
-    BufferedInputStream text = new BufferedInputStream(input);
-    CsvHeader header = CsvHeader.peek(text, row.fieldNames());
-    if (header != null) {
-      read(text, header, 1, row);
-    }
+    this.columns = columns;
+    IntStream.of(columns).filter(column -> column != ColumnNames.UNKNOWN).forEach(row::name);
   }
 
   /** Reads part of a file, which starts with a row. */
-  static void read(InputStream text, CsvHeader header, long firstLine, RowAssembler row)
+  static void read(
+      InputStream text, CsvHeader header, int[] columns, long firstLine, RowAssembler row)
       throws IOException {
-    new CsvRowReader(row, header, firstLine, row::end).readRows(text);
+    new CsvRowReader(row, header, columns, firstLine, row::end).readRows(text);
   }
 
   /** Nothing is added to {@code row}, which only names the time field. */
@@ -65,8 +52,8 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
     CsvHeader header = CsvHeader.peek(text, row.fieldNames().subList(0, 1));
     LongAdder rows = new LongAdder();
     if (header != null) {
-      Arrays.fill(header.columns(), CsvHeader.UNKNOWN);
-      new CsvRowReader(row, header, 1, rows::increment).readRows(text);
+      int[] none = header.cells().stream().mapToInt(_ -> ColumnNames.UNKNOWN).toArray();
+      new CsvRowReader(row, header, none, 1, rows::increment).readRows(text);
     }
     return rows.sum();
   }
@@ -118,11 +105,11 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
       return;
     }
     blank = blank && isBlank(text, offset, length);
-    if (cell >= header.columns().length) {
+    if (cell >= columns.length) {
       return;
     }
     int column = columns[cell];
-    if (column != CsvHeader.UNKNOWN && badCell == null) {
+    if (column != ColumnNames.UNKNOWN && badCell == null) {
       try {
         row.setText(column, text, offset, length);
       } catch (BadValue bad) {
@@ -163,7 +150,7 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean> {
 
   /** A row of another width was cut off, or its cells have slipped into the wrong columns. */
   private void requireWidth() {
-    int width = header.columns().length;
+    int width = columns.length;
     if (getFieldCount() != width) {
       throw new BadValue(
           "the row has %d cells, but the header has %d: give every cell, and quote any that holds '%c'"

@@ -1,7 +1,9 @@
 package io.varve.input;
 
+import io.varve.base.VarveException;
 import io.varve.schema.Column;
 import io.varve.schema.TableSchema;
+import io.varve.schema.Transform;
 import io.varve.segment.column.RowBatch;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,10 +20,12 @@ import java.util.stream.Stream;
 public final class FileSurvey {
   /**
    * What a file, or a part of one, turned out to hold. It has rows exactly if it fills the time.
+   *
+   * @param filtered whether the table's filter dropped any of its rows
    */
-  public record Findings(String file, Set<Integer> named, Set<Integer> filled) {
+  public record Findings(String file, Set<Integer> named, Set<Integer> filled, boolean filtered) {
     public static Findings none(String file) {
-      return new Findings(file, Set.of(), Set.of());
+      return new Findings(file, Set.of(), Set.of(), false);
     }
 
     public static Findings of(String file, RowFile.Rows slice) {
@@ -33,11 +37,13 @@ public final class FileSurvey {
               .filter(column ->
                   IntStream.range(0, rows.rows()).anyMatch(row -> !rows.isNull(column, row)))
               .boxed()
-              .collect(Collectors.toSet()));
+              .collect(Collectors.toSet()),
+          slice.filtered());
     }
 
     private Findings and(Findings other) {
-      return new Findings(file, union(named, other.named), union(filled, other.filled));
+      return new Findings(
+          file, union(named, other.named), union(filled, other.filled), filtered || other.filtered);
     }
 
     private static Set<Integer> union(Set<Integer> one, Set<Integer> other) {
@@ -51,8 +57,14 @@ public final class FileSurvey {
   /** Files mostly have the same columns, and then share one set of them. */
   private final Map<Set<Integer>, Set<Integer>> sets = new ConcurrentHashMap<>();
 
+  private final Map<Integer, String> readByTheFilter = new LinkedHashMap<>();
+
   public FileSurvey(TableSchema schema) {
     this.schema = schema;
+    List<Column> input = Transform.asInput(schema).columns();
+    new TransformInputs(schema)
+        .ofWhere().stream()
+            .forEach(column -> readByTheFilter.put(column, input.get(column).name()));
   }
 
   public void add(Findings more) {
@@ -63,7 +75,8 @@ public final class FileSurvey {
           return new Findings(
               file,
               sets.computeIfAbsent(both.named(), set -> set),
-              sets.computeIfAbsent(both.filled(), set -> set));
+              sets.computeIfAbsent(both.filled(), set -> set),
+              both.filtered());
         });
   }
 
@@ -71,11 +84,52 @@ public final class FileSurvey {
     return List.copyOf(files.values());
   }
 
+  /** A sentence about each file that gives no rows. */
   public List<String> emptyFiles() {
     return files.values().stream()
         .filter(file -> file.filled().isEmpty())
-        .map(Findings::file)
+        .map(file ->
+            file.file()
+                + (file.filtered()
+                    ? " holds only rows that the table's 'where' drops"
+                    : " holds no rows"))
         .toList();
+  }
+
+  /**
+   * The columns that the table's filter reads, and that a file lacks of which it dropped rows. Each
+   * comes with a sentence that says so.
+   */
+  public Map<String, String> gapsInTheFilter() {
+    Map<String, String> gaps = new LinkedHashMap<>();
+    files.values().forEach(file -> gapsInTheFilter(file).forEach(gaps::putIfAbsent));
+    return gaps;
+  }
+
+  private Map<String, String> gapsInTheFilter(Findings file) {
+    Map<String, String> gaps = new LinkedHashMap<>();
+    readByTheFilter.forEach((column, name) -> {
+      if (file.filtered() && !file.named().contains(column)) {
+        gaps.put(
+            name,
+            "%s has no column %s, which the table's 'where' reads".formatted(file.file(), name));
+      }
+    });
+    return gaps;
+  }
+
+  /** Stops an append from passing over a whole file for want of a column. */
+  public void requireNotAllDropped(String name, Set<String> mayBeNull) {
+    Findings file = files.get(name);
+    Map<String, String> gaps =
+        file != null && file.filled().isEmpty() ? gapsInTheFilter(file) : Map.of();
+    gaps.forEach((column, gap) -> {
+      if (!mayBeNull.contains(column)) {
+        throw VarveException.badInput(
+            gap
+                + ", so all its rows would be dropped. Check the names in the file, or leave it out");
+      }
+    });
   }
 
   /**

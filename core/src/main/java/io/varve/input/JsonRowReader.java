@@ -20,7 +20,7 @@ import tools.jackson.core.json.JsonReadFeature;
 
 /** Collects rows from JSON objects, one object at a time. It belongs to one thread. */
 final class JsonRowReader {
-  private static final JsonFactory JSON =
+  static final JsonFactory JSON =
       JsonFactory.builder()
           .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
           // So that NaN is refused with its column, and passes in a field that is ignored.
@@ -41,7 +41,7 @@ final class JsonRowReader {
 
   /** For records that are judged one by one. */
   JsonRowReader(RowAssembler row) {
-    this(row, row.recordKeys());
+    this(row, MisspelledKeys.ofRecords(row.layout()));
   }
 
   JsonRowReader(RowAssembler row, MisspelledKeys keys) {
@@ -77,10 +77,12 @@ final class JsonRowReader {
     int mark = byteOrderMarkLength(bytes, offset, length);
     try (JsonParser parser =
         JSON.createParser(ObjectReadContext.empty(), bytes, offset + mark, length - mark)) {
+      keys.startRecord();
       readObject(parser);
       if (parser.nextToken() != null) {
         throw new BadValue("more follows the JSON object: write one object on each line");
       }
+      keys.endRecord(row);
       row.end();
       return null;
     } catch (BadValue bad) {
@@ -128,22 +130,30 @@ final class JsonRowReader {
   }
 
   private void readMembers(JsonParser parser, FieldPaths object) {
-    List<String> known = new ArrayList<>();
-    List<MisspelledKeys.Suspect> suspects = new ArrayList<>();
+    MisspelledKeys.Keys seen = keys.enter(object);
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       FieldPaths member = object.member(name);
-      if (member != null) {
-        known.add(name);
-      } else {
-        MisspelledKeys.Suspect suspect = keys.suspect(object, name);
-        if (suspect != null) {
-          suspects.add(suspect);
-        }
-      }
       parser.nextToken();
-      readValue(parser, member);
+      if (member == null && seen.wantsMembersOf(name)) {
+        seen.add(skipButForNames(parser, name));
+      } else {
+        seen.add(SourceField.value(name));
+        readValue(parser, member);
+      }
     }
-    suspects.forEach(each -> keys.saw(each, known));
+  }
+
+  private static SourceField skipButForNames(JsonParser parser, String name) {
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      parser.skipChildren();
+      return SourceField.value(name);
+    }
+    List<SourceField> members = new ArrayList<>();
+    for (String key = parser.nextName(); key != null; key = parser.nextName()) {
+      parser.nextToken();
+      members.add(skipButForNames(parser, key));
+    }
+    return SourceField.struct(name, () -> members);
   }
 
   private void readField(JsonParser parser, JsonToken token, int column) {

@@ -1,126 +1,219 @@
 package io.varve.input;
 
+import io.varve.input.NearNames.Likeness;
+import io.varve.input.NearNames.Miss;
+import io.varve.input.NearNames.Step;
+import io.varve.input.NearNames.Stray;
+import io.varve.input.NearNames.Target;
 import io.varve.schema.FieldPaths;
 import io.varve.values.BadValue;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the keys of a batch of JSON that stand in the place of one which the table reads, and are a
- * slip away from it. Rows are often sparse, so a key is cleared if any row has both.
+ * Refuses records that lack a key which the table reads, and have a {@link NearNames near} one.
  *
- * <p>A stream's record must be judged by itself, where {@code user_ip} may well be no slip for
- * {@code user_id}. There a key is suspect only if it differs in just its case and word breaks.
+ * <p>Rows are often sparse, so in a batch a key is cleared if any row has both. A stream's record
+ * must be judged by itself, where {@code user_ip} may well be no slip for {@code user_id}. There
+ * only {@link Likeness#SAME_WORDS} rejects it.
  */
 final class MisspelledKeys {
-  private static final int MAX_REMEMBERED = 4_000;
+  /** The keys of one object of a record. */
+  final class Keys {
+    private final FieldPaths object;
+    private final Set<String> known = new HashSet<>();
+    private final Set<Miss> misses = new LinkedHashSet<>();
+    private @Nullable Object type;
+    private long seenIn;
 
-  /** An unknown key that is much like a known one. */
-  static final class Suspect {
-    private final String written;
-    private final String meant;
-    private boolean cleared;
-
-    private Suspect(String written, String meant) {
-      this.written = written;
-      this.meant = meant;
+    private Keys(FieldPaths object) {
+      this.object = object;
     }
 
-    private String complaint() {
-      return "it has %s but no %s: correct the key or, if it is another field, give %2$s as null or add a column for %1$s"
-          .formatted(BadValue.quote(written), BadValue.quote(meant));
+    /** Whether {@link #add} may ask for the members of a field that no column reads. */
+    boolean wantsMembersOf(String name) {
+      return !names.judge(object, name).begun().isEmpty();
     }
 
-    boolean isCleared() {
-      return cleared;
+    void add(SourceField field) {
+      if (object.member(field.name()) != null) {
+        known.add(field.name());
+      } else if (misses.size() < NearNames.MAX_REMEMBERED) {
+        misses.addAll(names.missesOf(object, field));
+      }
+    }
+
+    private void clear() {
+      type = null;
+      known.clear();
+      misses.clear();
     }
   }
 
-  private record Key(FieldPaths object, String name) {}
-
+  private final InputLayout layout;
+  private final NearNames names;
   private final @Nullable LongSupplier line;
-  private final Map<Key, @Nullable Suspect> judged = new HashMap<>();
-  private final Map<String, String> looseNames = new HashMap<>();
-  private final SequencedMap<Suspect, Long> firstLinesAlone = new LinkedHashMap<>();
+  private final Map<FieldPaths, Keys> objects = new HashMap<>();
+  private final List<Keys> entered = new ArrayList<>();
+  private final Set<Miss> cleared = new HashSet<>();
+  private final SequencedMap<Miss, Long> firstLinesAlone = new LinkedHashMap<>();
+  private long record = 1;
 
-  private final IdentityHashMap<FieldPaths, Object> lastTypes = new IdentityHashMap<>();
-
-  private MisspelledKeys(@Nullable LongSupplier line) {
+  private MisspelledKeys(InputLayout layout, @Nullable LongSupplier line) {
+    this.layout = layout;
     this.line = line;
+    names = new NearNames(layout);
   }
 
-  static MisspelledKeys ofBatch(LongSupplier line) {
-    return new MisspelledKeys(line);
+  static MisspelledKeys ofBatch(InputLayout layout, LongSupplier line) {
+    return new MisspelledKeys(layout, line);
   }
 
-  static MisspelledKeys ofRecords() {
-    return new MisspelledKeys(null);
+  static MisspelledKeys ofRecords(InputLayout layout) {
+    return new MisspelledKeys(layout, null);
   }
 
-  /** Checks the fields of an Avro record or a Protobuf message, unless it has just done so. */
-  void checkType(FieldPaths object, Object type, Supplier<List<String>> fields) {
-    if (type.equals(lastTypes.get(object))) {
-      return;
+  void startRecord() {
+    record++;
+    entered.clear();
+  }
+
+  /** For an object or a map, whose keys the caller then adds. */
+  Keys enter(FieldPaths object) {
+    Keys keys = keysOf(object);
+    if (visit(keys)) {
+      keys.clear();
     }
-    List<String> names = fields.get();
-    for (String name : names) {
-      Suspect suspect = object.member(name) == null ? suspect(object, name) : null;
-      if (suspect != null) {
-        saw(suspect, names);
+    return keys;
+  }
+
+  /** For an Avro record or a Protobuf message, whose keys are those of its type. */
+  void enter(FieldPaths object, Object type, Supplier<List<SourceField>> fields) {
+    Keys keys = keysOf(object);
+    var _ = visit(keys);
+    if (!type.equals(keys.type)) {
+      keys.clear();
+      fields.get().forEach(keys::add);
+      keys.type = type;
+    }
+  }
+
+  private Keys keysOf(FieldPaths object) {
+    Keys keys = objects.get(object);
+    if (keys == null) {
+      keys = new Keys(object);
+      objects.put(object, keys);
+    }
+    return keys;
+  }
+
+  /** Says whether this is the record's first visit. */
+  private boolean visit(Keys keys) {
+    boolean first = keys.seenIn != record;
+    if (first) {
+      keys.seenIn = record;
+      entered.add(keys);
+    }
+    return first;
+  }
+
+  /** Null for a key that can stand for nothing. */
+  @Nullable Stray strayOf(FieldPaths object, String name) {
+    Stray stray = names.judge(object, name);
+    return stray.isHarmless() ? null : stray;
+  }
+
+  /** Whether a row that has this key needs no {@link #endRecord}, as its columns alone show. */
+  boolean passesAtAGlance(Stray stray, RowAssembler row) {
+    for (Target target : stray.begun()) {
+      if (!row.namesAny(target.columns)) {
+        return false;
       }
     }
-    lastTypes.put(object, type);
-  }
-
-  /** For a name that is no member of the object. */
-  @Nullable Suspect suspect(FieldPaths object, String name) {
-    Key key = new Key(object, name);
-    if (judged.containsKey(key)) {
-      return judged.get(key);
-    }
-    Suspect found = compare(object, name);
-    if (judged.size() < MAX_REMEMBERED) {
-      judged.put(key, found);
-    }
-    return found;
-  }
-
-  private @Nullable Suspect compare(FieldPaths object, String name) {
-    String written = ColumnNames.loosely(name);
-    for (String member : object.members().keySet()) {
-      String meant = looseNames.computeIfAbsent(member, ColumnNames::loosely);
-      if (written.equals(meant) || (line != null && ColumnNames.isSlip(written, meant))) {
-        return new Suspect(name, member);
+    for (Miss miss : stray.misses()) {
+      if (rejects(miss) ? !row.namesAny(miss.meant().columns) : isWatched(miss)) {
+        return false;
       }
     }
-    return null;
+    return true;
   }
 
-  /** Notes that an object of the current row had a suspect, and these known keys. */
-  void saw(Suspect suspect, List<String> known) {
-    if (line == null) {
-      if (!known.contains(suspect.meant)) {
-        throw new BadValue(suspect.complaint());
+  /** Judges the objects that were entered. It may throw {@link BadValue}. */
+  void endRecord(RowAssembler row) {
+    for (Keys keys : entered) {
+      for (Miss miss : keys.misses) {
+        if (!lacks(miss.meant(), row)) {
+          clear(miss);
+        } else if (rejects(miss)) {
+          throw new BadValue(complaint(miss));
+        } else if (line != null
+            && isWatched(miss)
+            && firstLinesAlone.size() < NearNames.MAX_REMEMBERED) {
+          firstLinesAlone.putIfAbsent(miss, line.getAsLong());
+        }
       }
-    } else if (known.contains(suspect.meant)) {
-      suspect.cleared = true;
-      firstLinesAlone.remove(suspect);
-    } else if (!suspect.cleared && firstLinesAlone.size() <= MAX_REMEMBERED) {
-      firstLinesAlone.putIfAbsent(suspect, line.getAsLong());
     }
   }
 
+  private boolean rejects(Miss miss) {
+    return line == null && miss.likeness() == Likeness.SAME_WORDS;
+  }
+
+  private boolean isWatched(Miss miss) {
+    boolean waived =
+        miss.likeness() == Likeness.COLUMNS_NAME && layout.provenance().said() == RowKind.EVENTS;
+    return line != null && !waived && !cleared.contains(miss);
+  }
+
+  private void clear(Miss miss) {
+    firstLinesAlone.remove(miss);
+    if (cleared.size() < NearNames.MAX_REMEMBERED) {
+      cleared.add(miss);
+    }
+  }
+
+  /** An object that is given as null stands for all that it would hold. */
+  private boolean lacks(Target target, RowAssembler row) {
+    if (row.namesAny(target.columns)) {
+      return false;
+    }
+    for (Step step : target.steps) {
+      Keys keys = objects.get(step.object());
+      if (keys == null || keys.seenIn != record) {
+        return false;
+      }
+      if (!keys.known.contains(step.key())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static String complaint(Miss miss) {
+    String has =
+        "it has %s but no %s"
+            .formatted(BadValue.quote(miss.written()), BadValue.quote(miss.meant().shown()));
+    return miss.likeness() == Likeness.COLUMNS_NAME
+        ? Provenance.askingWhich(has + ", which is the path of that column")
+        : "%s: correct the key or, if it is another field, give %s as null or add a column for %s"
+            .formatted(has, BadValue.quote(miss.meant().shown()), BadValue.quote(miss.written()));
+  }
+
+  /** At the end of a batch. */
   void requireNone() {
-    Map.Entry<Suspect, Long> first = firstLinesAlone.firstEntry();
+    Map.Entry<Miss, Long> first = firstLinesAlone.firstEntry();
     if (first != null) {
-      throw BatchReader.badLine(first.getValue(), first.getKey().complaint());
+      throw BatchReader.badLine(first.getValue(), complaint(first.getKey()));
     }
   }
 }

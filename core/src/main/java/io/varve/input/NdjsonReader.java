@@ -18,15 +18,18 @@ final class NdjsonReader {
   private final Rows objects;
   private byte[] buffer = new byte[FIRST_BUFFER_BYTES];
   private long line;
-  private final MisspelledKeys keys = MisspelledKeys.ofBatch(() -> line);
+  private final Runnable atEnd;
 
   NdjsonReader(RowAssembler row, long firstLine) {
+    MisspelledKeys keys = MisspelledKeys.ofBatch(row.layout(), () -> line);
     objects = new JsonRowReader(row, keys)::add;
+    atEnd = keys::requireNone;
     line = firstLine;
   }
 
   private NdjsonReader(Rows objects, long firstLine) {
     this.objects = objects;
+    atEnd = () -> {};
     line = firstLine;
   }
 
@@ -52,7 +55,7 @@ final class NdjsonReader {
       filled = rest + text.readNBytes(buffer, rest, buffer.length - rest);
     }
     readLine(readWholeLines(filled), filled);
-    keys.requireNone();
+    atEnd.run();
   }
 
   private void grow() {

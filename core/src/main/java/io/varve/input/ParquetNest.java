@@ -1,5 +1,6 @@
 package io.varve.input;
 
+import dev.hardwood.metadata.ConvertedType;
 import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.SchemaNode;
@@ -87,6 +88,11 @@ final class ParquetNest {
     return node instanceof SchemaNode.GroupNode || node.maxRepetitionLevel() > 0;
   }
 
+  /** Old writers annotate a map as its entries are, which the format says to accept. */
+  static boolean isMap(SchemaNode.GroupNode group) {
+    return group.isMap() || group.convertedType() == ConvertedType.MAP_KEY_VALUE;
+  }
+
   /** The file's indexes of a node's leaves. */
   static IntStream leavesOf(SchemaNode node) {
     return IntStream.rangeClosed(edge(node, true), edge(node, false));
@@ -140,17 +146,8 @@ final class ParquetNest {
       readList(group.children().getFirst(), group.getListElement(), out);
     } else {
       out.start('{');
-      if (group.isMap()) {
-        readEntries(
-            group.children().getFirst(),
-            () -> {
-              if (group.getMapKey() instanceof SchemaNode.GroupNode) {
-                throw new BadValue("a map's key is a list, a map or a struct");
-              }
-              out.expectName();
-              readValue(group.getMapKey(), out);
-              readValue(group.getMapValue(), out);
-            });
+      if (isMap(group)) {
+        readMap(group, out);
       } else {
         for (SchemaNode member : group.children()) {
           out.addName(member.name());
@@ -159,6 +156,30 @@ final class ParquetNest {
       }
       out.end('}');
     }
+  }
+
+  private void readMap(SchemaNode.GroupNode map, NestedWriter out) throws IOException {
+    if (map.children().size() != 1
+        || !(map.children().getFirst() instanceof SchemaNode.GroupNode entries)
+        || entries.repetitionType() != RepetitionType.REPEATED
+        || entries.children().size() > 2) {
+      throw new BadValue("a map is not laid out as Parquet prescribes");
+    }
+    List<SchemaNode> keyAndValue = entries.children();
+    readEntries(
+        entries,
+        () -> {
+          if (keyAndValue.getFirst() instanceof SchemaNode.GroupNode) {
+            throw new BadValue("a map's key is a list, a map or a struct");
+          }
+          out.expectName();
+          readValue(keyAndValue.getFirst(), out);
+          if (keyAndValue.size() == 1) {
+            out.addNull();
+          } else {
+            readField(keyAndValue.getLast(), out);
+          }
+        });
   }
 
   private void readList(SchemaNode repeated, SchemaNode element, NestedWriter out)

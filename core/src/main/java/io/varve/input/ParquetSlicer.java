@@ -4,11 +4,9 @@ import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.schema.ColumnSchema;
-import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
 import io.varve.base.VarveException;
 import io.varve.schema.TableSchema;
-import io.varve.schema.Transform;
 import io.varve.values.BadValue;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
@@ -21,7 +19,6 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -85,34 +82,24 @@ final class ParquetSlicer {
     this.memory = memory;
   }
 
-  /**
-   * Reads the row groups that start in the part. The file need not have the {@code given} columns.
-   */
+  /** Reads the row groups that start in the part. */
   static void slice(
       RowFile.Part part,
-      TableSchema schema,
-      Set<Integer> given,
+      InputLayout.Request request,
       int sliceRows,
-      RowFile.Decoders slices,
+      Function<InputLayout, RowFile.Decoders> slices,
       RowFile.Memory memory)
       throws IOException {
     try {
       FileMetaData footer = ParquetLayout.footerOf(part.file());
-      var slicer =
-          new ParquetSlicer(
-              part.file(),
-              schema,
-              fieldsOf(footer, schema, given),
-              sliceRows,
-              marked(slices, footer, schema),
-              memory);
+      ParquetSlicer slicer = of(part, footer, request, sliceRows, slices, memory);
       List<Group> groups = slicer.groupsOf(footer, part);
       long total = footer.numRows();
       footer = null; // A large file's takes much of the heap.
       try (Closeable _ = memory.reserve(slicer.mostHeldBytes(groups))) {
         slicer.slice(groups, total);
       }
-    } catch (VarveException known) {
+    } catch (VarveException | BadValue known) {
       throw known;
     } catch (OutOfMemoryError _) {
       throw memory.refusal();
@@ -121,46 +108,37 @@ final class ParquetSlicer {
     }
   }
 
-  private static boolean isOwn(FileMetaData footer) {
-    return String.valueOf(footer.createdBy()).startsWith(RowFile.EXPORTED_BY);
-  }
-
-  /** The export of a query has no column to mark it. */
-  private static RowFile.Decoders marked(
-      RowFile.Decoders slices, FileMetaData footer, TableSchema schema) {
-    String mark = Transform.EXPORT_MARK.name();
-    if (schema.indexOf(mark) < 0
-        || footer.schema().stream().anyMatch(column -> mark.equals(column.name()))
-        || !(isOwn(footer)
-            || ParquetColumns.isExport(
-                FileSchema.fromSchemaElements(footer.schema()).getRootNode(), schema))) {
-      return slices;
-    }
-    return (decoder, rows, share) ->
-        slices.accept(
-            row -> {
-              row.takeAllAsExported();
-              decoder.decode(row);
-            },
-            rows,
-            share);
-  }
-
-  private static List<Field> fieldsOf(FileMetaData footer, TableSchema schema, Set<Integer> given) {
-    FileSchema columns = FileSchema.fromSchemaElements(footer.schema());
+  private static ParquetSlicer of(
+      RowFile.Part part,
+      FileMetaData footer,
+      InputLayout.Request request,
+      int sliceRows,
+      Function<InputLayout, RowFile.Decoders> slices,
+      RowFile.Memory memory)
+      throws IOException {
+    var source =
+        new ParquetFields(
+            part.file(),
+            footer,
+            bytes -> {
+              if (bytes > memory.limit()) {
+                throw memory.refusal();
+              }
+            });
+    InputLayout layout = source.layOut(request);
     List<Field> fields = new ArrayList<>();
-    ParquetColumns.find(columns.getRootNode(), schema, isOwn(footer), given)
+    source
+        .columns(layout, part.partitions().columnsOf(layout))
         .forEach((column, node) -> {
-          if (ParquetNest.isNested(node) && schema.columns().get(column).nested() == null) {
-            throw ParquetColumns.refusal(
-                "a list, a map or a struct does not fit in a column of this type: use json, string[] or long[]",
-                schema.fieldNames().get(column));
+          if (ParquetNest.isNested(node) && layout.input().columns().get(column).nested() == null) {
+            throw new BadValue(
+                    "a list, a map or a struct does not fit in a column of this type: use json, string[] or long[]")
+                .inColumn(layout.names().get(column));
           }
-          fields.add(
-              new Field(
-                  column, node, ParquetNest.leavesOf(node).mapToObj(columns::getColumn).toList()));
+          fields.add(new Field(column, node, source.leavesOf(node)));
         });
-    return fields;
+    return new ParquetSlicer(
+        part.file(), layout.input(), fields, sliceRows, slices.apply(layout), memory);
   }
 
   private List<Group> groupsOf(FileMetaData footer, RowFile.Part part) {
@@ -182,7 +160,7 @@ final class ParquetSlicer {
     return groups;
   }
 
-  private static long endOf(ColumnChunk chunk) {
+  static long endOf(ColumnChunk chunk) {
     return chunk.chunkStartOffset() + chunk.metaData().totalCompressedSize();
   }
 

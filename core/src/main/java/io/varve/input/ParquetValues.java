@@ -273,6 +273,7 @@ record ParquetValues(
           (_, _) -> {
             throw new BadValue("an interval, a shape or a BSON document does not fit in a column");
           };
+      case LogicalType.JsonType _ -> (index, row) -> row.setJsonUtf8(column, bytes[index]);
       case null -> (index, row) -> row.setBytes(column, bytes[index], 0, bytes[index].length);
       default -> (index, row) -> row.setRareUtf8(column, bytes[index]);
     };

@@ -1,13 +1,15 @@
 package io.varve.input;
 
 import io.varve.base.Texts;
-import io.varve.schema.TableSchema;
+import io.varve.schema.Transform;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,17 +37,37 @@ public record Partitions(Map<String, String> values) {
     return new Partitions(values);
   }
 
-  /** Names are matched as those of a header are, and unknown ones are ignored. */
-  List<Value> of(TableSchema schema) {
+  /** The export mark that the folders give. */
+  @Nullable String mark() {
+    String mark = values.get(Transform.EXPORT_MARK.name());
+    return mark == null ? null : valueOf(mark);
+  }
+
+  /**
+   * Names are matched as those of a header are, and unknown ones are ignored. So are those of
+   * unstored columns, above stored rows.
+   */
+  List<Value> of(InputLayout layout) {
+    if (values.isEmpty()) {
+      return List.of();
+    }
     List<String> texts = List.copyOf(values.values());
-    int[] columns =
-        ColumnNames.match(
-            values.keySet().stream().map(Partitions::unescaped).toList(), schema.fieldNames());
+    List<SourceField> fields =
+        values.keySet().stream().map(Partitions::unescaped).map(SourceField::value).toList();
+    int[] columns = new HeaderColumns(layout, fields, HeaderColumns.Preference.NAMES).byField();
     return IntStream.range(0, columns.length)
-        .filter(i -> columns[i] != CsvHeader.UNKNOWN)
-        .mapToObj(
-            i -> new Value(columns[i], NULL.equals(texts.get(i)) ? null : unescaped(texts.get(i))))
+        .filter(i -> columns[i] != ColumnNames.UNKNOWN && !layout.isMark(columns[i]))
+        .filter(i -> layout.isStored(columns[i]) || !layout.holdsStoredRows())
+        .mapToObj(i -> new Value(columns[i], valueOf(texts.get(i))))
         .toList();
+  }
+
+  Set<Integer> columnsOf(InputLayout layout) {
+    return of(layout).stream().map(Value::column).collect(Collectors.toSet());
+  }
+
+  private static @Nullable String valueOf(String text) {
+    return NULL.equals(text) ? null : unescaped(text);
   }
 
   private static String unescaped(String text) {

@@ -11,9 +11,11 @@ import io.varve.values.Numbers;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +45,7 @@ final class PlainJsonReader {
     final int column;
     final @Nullable FieldPaths place;
     final @Nullable Members members;
-    MisspelledKeys.@Nullable Suspect suspect;
+    NearNames.@Nullable Stray stray;
     @Nullable Field next;
     byte[] beforeNext = {};
 
@@ -70,6 +72,7 @@ final class PlainJsonReader {
   private final RowAssembler row;
   private final MisspelledKeys keys;
   private final Members top;
+  private final List<NearNames.Stray> strays = new ArrayList<>();
   private int rememberedNames;
 
   private byte[] bytes = {};
@@ -87,7 +90,12 @@ final class PlainJsonReader {
   boolean read(byte[] record, int offset, int length) {
     bytes = record;
     end = offset + length;
-    return skipSpace(readObject(offset, top)) == end;
+    strays.clear();
+    boolean plain = skipSpace(readObject(offset, top)) == end;
+    for (int i = 0; plain && i < strays.size(); i++) {
+      plain = keys.passesAtAGlance(strays.get(i), row);
+    }
+    return plain;
   }
 
   private int readObject(int from, Members object) {
@@ -114,10 +122,13 @@ final class PlainJsonReader {
     return GIVE_UP;
   }
 
-  /** Paths into arrays, and keys that may be misspelled, are left to the full parser. */
+  /** Paths into arrays are left to the full parser. */
   private int readOther(int from, Field field) {
     if (field.place == null) {
-      return field.suspect == null || field.suspect.isCleared() ? skipValue(from, 0) : GIVE_UP;
+      if (field.stray != null && (byteAt(from) == '{' || !field.stray.misses().isEmpty())) {
+        strays.add(field.stray);
+      }
+      return strays.size() > MAX_REMEMBERED_NAMES ? GIVE_UP : skipValue(from, 0);
     }
     return field.members != null && byteAt(from) == '{'
         ? readObject(from, field.members)
@@ -138,13 +149,13 @@ final class PlainJsonReader {
 
   private Field unknown(Members object, String name) {
     Field field = new Field(null);
-    field.suspect = keys.suspect(object.paths, name);
+    field.stray = keys.strayOf(object.paths, name);
     if (rememberedNames < MAX_REMEMBERED_NAMES) {
       object.fields.put(name, field);
       rememberedNames++;
       return field;
     }
-    return field.suspect == null || field.suspect.isCleared() ? object.forgotten : field;
+    return field.stray == null ? object.forgotten : field;
   }
 
   /** Goes on to where the value starts. */

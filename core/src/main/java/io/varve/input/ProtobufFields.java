@@ -71,18 +71,18 @@ final class ProtobufFields {
     return new ProtobufFields(type, bytes, _ -> true, Elements.NONE);
   }
 
+  boolean has(FieldDescriptor field) {
+    return singles.containsKey(field);
+  }
+
   /**
    * Its value, or the default that its schema declares, unless another member of its oneof may be
-   * meant.
-   *
-   * @param zeroIsAValue whether a field that can't tell absent from zero is zero
+   * meant. A field that can't tell absent from zero is zero.
    */
-  @Nullable Object find(FieldDescriptor field, boolean zeroIsAValue) {
+  @Nullable Object find(FieldDescriptor field) {
     boolean found =
-        singles.containsKey(field)
-            || (field.hasDefaultValue()
-                ? field.getContainingOneof() == null
-                : zeroIsAValue && !hasPresence(field));
+        has(field)
+            || (field.hasDefaultValue() ? field.getContainingOneof() == null : !hasPresence(field));
     return found ? get(field) : null;
   }
 

@@ -55,11 +55,20 @@ record ProtobufNest(ProtobufRecord cells, int column, NestedWriter out) {
   void write(FieldDescriptor field, @Nullable Object value) throws IOException {
     if (value == null || field.getFullName().equals("google.protobuf.Value.null_value")) {
       out.addNull();
+    } else if (value instanceof Double number && standsForInteger(field, number)) {
+      out.addLiteral(Long.toString(number.longValue()));
     } else if (field.getJavaType() != FieldDescriptor.JavaType.MESSAGE) {
       cells.setCell(field, value, column);
     } else if (!cells.setWellKnown(field.getMessageType(), (ByteString) value, column)) {
       writeMessage(field.getMessageType(), (ByteString) value);
     }
+  }
+
+  /** A Struct has no integers, so JSON's travel as doubles. Larger ones may have lost digits. */
+  private static boolean standsForInteger(FieldDescriptor field, double number) {
+    return field.getFullName().equals("google.protobuf.Value.number_value")
+        && number == Math.rint(number)
+        && Math.abs(number) < 0x1p53;
   }
 
   private void writeMessage(Descriptor type, ByteString bytes) throws IOException {
@@ -72,7 +81,7 @@ record ProtobufNest(ProtobufRecord cells, int column, NestedWriter out) {
       case "google.protobuf.Value" -> {
         FieldDescriptor kind =
             fields.stream()
-                .filter(field -> singles.find(field, false) != null && !holds(field, type))
+                .filter(field -> singles.has(field) && !holds(field, type))
                 .findFirst()
                 .orElse(null);
         if (kind == null) {
@@ -84,7 +93,7 @@ record ProtobufNest(ProtobufRecord cells, int column, NestedWriter out) {
       default -> {
         out.start('{');
         for (FieldDescriptor field : fields) {
-          Object value = field.isRepeated() ? null : singles.find(field, true);
+          Object value = field.isRepeated() ? null : singles.find(field);
           if (field.isRepeated()) {
             out.addName(field.getName());
             writeAll(field, bytes);

@@ -31,15 +31,15 @@ final class ProtobufRecord {
   }
 
   private final RowAssembler row;
+  private final MisspelledKeys keys;
 
-  ProtobufRecord(RowAssembler row) {
+  ProtobufRecord(RowAssembler row, MisspelledKeys keys) {
+    this.keys = keys;
     this.row = row;
   }
 
   void readMessage(Descriptor type, ByteString bytes, FieldPaths object) throws IOException {
-    row.recordKeys()
-        .checkType(
-            object, type, () -> type.getFields().stream().map(FieldDescriptor::getName).toList());
+    keys.enter(object, type, () -> fieldsOf(type));
     Map<String, MapValue> lastByPath = new LinkedHashMap<>();
     ProtobufFields fields;
     try {
@@ -65,12 +65,28 @@ final class ProtobufRecord {
           throw row.misplaced(place);
         }
       } else if (place != null) {
-        boolean time =
-            place.column() != FieldPaths.NO_COLUMN
-                && row.type(place.column()) == ColumnType.TIMESTAMP;
-        readValue(field, fields.find(field, !time), place);
+        readValue(field, valueOf(field, fields, place), place);
       }
     }
+  }
+
+  /** A default is no time, and is not what a required column asks for. */
+  private @Nullable Object valueOf(FieldDescriptor field, ProtobufFields fields, FieldPaths place) {
+    int column = place.column();
+    boolean needsOwn =
+        column != FieldPaths.NO_COLUMN
+            && (row.type(column) == ColumnType.TIMESTAMP
+                || (row.isRequired(column) && field.hasDefaultValue()));
+    return needsOwn && !fields.has(field) ? null : fields.find(field);
+  }
+
+  private static List<SourceField> fieldsOf(Descriptor type) {
+    return type.getFields().stream()
+        .map(field ->
+            field.getJavaType() == FieldDescriptor.JavaType.MESSAGE && !field.isRepeated()
+                ? SourceField.struct(field.getName(), () -> fieldsOf(field.getMessageType()))
+                : SourceField.value(field.getName()))
+        .toList();
   }
 
   private void readElement(
@@ -87,8 +103,11 @@ final class ProtobufRecord {
     }
     List<FieldDescriptor> keyAndValue = field.getMessageType().getFields();
     ProtobufFields entry = ProtobufFields.of(field.getMessageType(), (ByteString) value);
-    FieldPaths member =
-        place.member(spelled(keyAndValue.getFirst(), entry.get(keyAndValue.getFirst())));
+    String key = spelled(keyAndValue.getFirst(), entry.get(keyAndValue.getFirst()));
+    if (place.isObject()) {
+      keys.enter(place).add(SourceField.value(key));
+    }
+    FieldPaths member = place.member(key);
     if (member != null) {
       lastByPath.put(
           member.path(),
@@ -200,7 +219,7 @@ final class ProtobufRecord {
 
   private void setEnum(FieldDescriptor field, int number, int column) {
     EnumValueDescriptor choice = field.getEnumType().findValueByNumber(number);
-    if (choice != null && row.takesNames(column)) {
+    if (choice != null && row.takesText(column)) {
       row.setText(column, choice.getName());
     } else {
       row.setInteger(column, number);

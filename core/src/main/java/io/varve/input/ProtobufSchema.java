@@ -52,13 +52,13 @@ public final class ProtobufSchema extends WriterSchema {
   }
 
   @Override
-  void read(byte[] record, RowAssembler row) {
+  void read(byte[] record, RowAssembler row, MisspelledKeys keys) {
     CodedInputStream in =
         CodedInputStream.newInstance(record, HEADER_BYTES, record.length - HEADER_BYTES);
     try {
       Descriptor type = messageType(in);
       int start = HEADER_BYTES + in.getTotalBytesRead();
-      new ProtobufRecord(row)
+      new ProtobufRecord(row, keys)
           .readMessage(
               type,
               UnsafeByteOperations.unsafeWrap(record, start, record.length - start),

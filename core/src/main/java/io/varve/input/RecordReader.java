@@ -10,7 +10,8 @@ public final class RecordReader {
   /** Buffers grow to several times the longest record, and every task has its own. */
   private static final int LONG_RECORD_BYTES = 32 << 10;
 
-  private final TableSchema table;
+  private final InputLayout layout;
+  private final MisspelledKeys keys;
   private TimeWindow window = TimeWindow.ANY;
   private RowAssembler row;
   private JsonRowReader json;
@@ -18,9 +19,10 @@ public final class RecordReader {
   private long filtered;
 
   public RecordReader(TableSchema schema) {
-    table = schema;
-    row = new RowAssembler(schema, TimeWindow.ANY);
-    json = new JsonRowReader(row);
+    layout = InputLayout.ofEvents(schema);
+    keys = MisspelledKeys.ofRecords(layout);
+    row = new RowAssembler(layout, window, _ -> true);
+    json = new JsonRowReader(row, keys);
   }
 
   /**
@@ -38,7 +40,9 @@ public final class RecordReader {
           : problem;
     }
     try {
-      schema.read(record, row);
+      keys.startRecord();
+      schema.read(record, row, keys);
+      keys.endRecord(row);
       row.end();
       return null;
     } catch (BadValue bad) {
@@ -63,8 +67,8 @@ public final class RecordReader {
     filtered = row.takeFiltered();
     if (longest > LONG_RECORD_BYTES) {
       longest = 0;
-      row = new RowAssembler(table, window);
-      json = new JsonRowReader(row);
+      row = new RowAssembler(layout, window, _ -> true);
+      json = new JsonRowReader(row, keys);
     }
     return rows;
   }

@@ -10,7 +10,6 @@ import io.varve.schema.InputField;
 import io.varve.schema.Nested;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
-import io.varve.schema.Transform;
 import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.RowBatchBuilder;
 import io.varve.segment.column.Vector;
@@ -32,7 +31,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -51,9 +49,8 @@ final class RowAssembler {
   static final String NEEDS_NESTED =
       "an object or an array does not fit in a column of this type: use json, string[] or long[]";
 
+  private final InputLayout layout;
   private final List<String> fieldNames;
-  private final FieldPaths paths;
-  private final MisspelledKeys recordKeys = MisspelledKeys.ofRecords();
   private final int[] required;
   private final ColumnType[] types;
   private final @Nullable Decimal[] decimals;
@@ -81,29 +78,29 @@ final class RowAssembler {
 
   private long chars;
   private char[] ascii = {};
-  private int[] partitionColumns = {};
+
   private List<Partitions.Value> partitions = List.of();
 
   RowAssembler(TableSchema schema, TimeWindow window) {
-    this(schema, window, _ -> true);
+    this(InputLayout.ofEvents(schema), window, _ -> true);
   }
 
   /** For at most about so many rows, which are then gathered in one piece. */
-  RowAssembler(TableSchema schema, TimeWindow window, int rows) {
-    this(schema, window, null, rows);
+  RowAssembler(InputLayout layout, TimeWindow window, int rows) {
+    this(layout, window, null, rows);
   }
 
   /** {@code keep} sees each piece as it ends, and says whether {@link #finish} should return it. */
-  RowAssembler(TableSchema schema, TimeWindow window, Predicate<RowBatch> keep) {
-    this(schema, window, keep, 0);
+  RowAssembler(InputLayout layout, TimeWindow window, Predicate<RowBatch> keep) {
+    this(layout, window, keep, 0);
   }
 
   private RowAssembler(
-      TableSchema table, TimeWindow window, @Nullable Predicate<RowBatch> keep, int rows) {
-    TableSchema schema = Transform.asInput(table);
-    storedWidth = table.columns().size();
-    fieldNames = schema.fieldNames();
-    paths = FieldPaths.of(schema);
+      InputLayout layout, TimeWindow window, @Nullable Predicate<RowBatch> keep, int rows) {
+    this.layout = layout;
+    TableSchema schema = layout.input();
+    storedWidth = layout.table().columns().size();
+    fieldNames = layout.names();
     required =
         IntStream.range(1, fieldNames.size())
             .filter(column -> InputField.of(schema, column).required())
@@ -119,10 +116,9 @@ final class RowAssembler {
     namedAlways = new boolean[types.length];
     this.keep = keep;
     transformer =
-        table.transform() == null
+        layout.table().transform() == null
             ? null
-            : new RowTransformer(
-                table, fieldNames, paths, builder, this::isNamed, window.replaces());
+            : new RowTransformer(layout, builder, this::isNamed);
   }
 
   void setWindow(TimeWindow window) {
@@ -133,25 +129,19 @@ final class RowAssembler {
   /** Each row gets these where it has no value of its own. */
   void setPartitions(List<Partitions.Value> values) {
     partitions = values;
-    partitionColumns =
-        values.stream().mapToInt(value -> meantBy(value.column(), _ -> false)).toArray();
   }
 
   private void putPartitions() {
-    for (int i = 0; i < partitionColumns.length; i++) {
-      Partitions.Value value = partitions.get(i);
-      boolean exported = transformer != null && transformer.isExported();
-      int column = exported ? value.column() : partitionColumns[i];
-      if (!exported || column < storedWidth) {
-        claimedBy[column] = attempt;
-      }
+    for (Partitions.Value value : partitions) {
+      int column = value.column();
+      claimedBy[column] = attempt;
       try {
         if (value.text() != null && !builder.isPut(column)) {
           setText(column, value.text());
         }
       } catch (BadValue bad) {
         throw new BadValue(
-            "in its folder's name, " + bad.inColumn(fieldNames.get(value.column())).getMessage());
+            "in its folder's name, " + bad.inColumn(fieldNames.get(column)).getMessage());
       }
     }
   }
@@ -161,12 +151,12 @@ final class RowAssembler {
     return fieldNames;
   }
 
-  MisspelledKeys recordKeys() {
-    return recordKeys;
+  InputLayout layout() {
+    return layout;
   }
 
   FieldPaths paths() {
-    return paths;
+    return layout.paths();
   }
 
   /** The complaint about a value whose shape is not the one that the table has in its place. */
@@ -221,8 +211,8 @@ final class RowAssembler {
     return open != null && open.isJson();
   }
 
-  /** Whether an enum is better given by its name than by its number. */
-  boolean takesNames(int column) {
+  /** Whether a value is kept as text, be it a cell or an array's element. */
+  boolean takesText(int column) {
     return types[column] == ColumnType.STRING && (open == null || !open.holdsLongs());
   }
 
@@ -242,27 +232,18 @@ final class RowAssembler {
     parse(column, literal);
   }
 
-  /**
-   * The column that a header's or a folder's name fills. Outside an export, a derived column's name
-   * means the field that it is made from.
-   */
-  int meantBy(int column, IntPredicate present) {
-    FieldPaths field =
-        transformer == null
-                || column < 0
-                || present.test(storedWidth)
-                || !transformer.derives(column, _ -> true)
-            ? null
-            : paths.member(fieldNames.get(column));
-    return field == null || field.column() == FieldPaths.NO_COLUMN || present.test(field.column())
-        ? column
-        : field.column();
+  boolean isRequired(int column) {
+    return Arrays.binarySearch(required, column) >= 0;
   }
 
-  void takeAllAsExported() {
-    if (transformer != null) {
-      transformer.takeAllAsExported();
+  /** Whether the row has a field for any of these columns, if only a null. */
+  boolean namesAny(int[] columns) {
+    for (int column : columns) {
+      if (isNamed(column)) {
+        return true;
+      }
     }
+    return false;
   }
 
   private boolean isNamed(int column) {
@@ -366,8 +347,12 @@ final class RowAssembler {
       setText(column, ascii, 0, length);
       return;
     }
+    setText(column, decoded(bytes, offset, length));
+  }
+
+  private static String decoded(byte[] bytes, int offset, int length) {
     try {
-      setText(column, UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length)).toString());
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length)).toString();
     } catch (CharacterCodingException _) {
       throw new BadValue("the bytes are not UTF-8 text");
     }
@@ -389,6 +374,17 @@ final class RowAssembler {
     setUtf8(column, bytes, 0, bytes.length);
   }
 
+  /**
+   * Text that its format declares to be JSON. Within a JSON value, it is the value that it spells.
+   */
+  void setJsonUtf8(int column, byte[] bytes) {
+    if (open != null && open.isJson()) {
+      open.addJson(decoded(bytes, 0, bytes.length));
+    } else {
+      setRareUtf8(column, bytes);
+    }
+  }
+
   /** Bytes of no declared meaning may be a binary number that happens to spell another. */
   void setBytes(int column, byte[] bytes, int offset, int length) {
     if (inJson()) {
@@ -397,7 +393,7 @@ final class RowAssembler {
           Base64.getEncoder().encodeToString(Arrays.copyOfRange(bytes, offset, offset + length)));
       return;
     }
-    if (length > 0 && types[column] != ColumnType.STRING) {
+    if (length > 0 && !takesText(column)) {
       throw new BadValue("plain bytes fit only a string column");
     }
     setUtf8(column, bytes, offset, length);
@@ -514,12 +510,17 @@ final class RowAssembler {
     }
   }
 
-  /** The columns that any row or header so far has named, if only for a null. */
+  /**
+   * The columns that any row or header so far has named, if only for a null, and those that are
+   * derived from just these.
+   */
   Set<Integer> namedColumns() {
-    return IntStream.range(0, storedWidth)
+    var inputs = new TransformInputs(layout.table());
+    return IntStream.range(0, types.length)
         .filter(column ->
-            wasNamed(column)
-                || (transformer != null && transformer.derives(column, this::wasNamed)))
+            layout.holdsStoredRows()
+                ? wasNamed(column)
+                : inputs.of(column).stream().allMatch(this::wasNamed))
         .boxed()
         .collect(Collectors.toSet());
   }
@@ -548,15 +549,16 @@ final class RowAssembler {
     for (int i = 0; i < count; i++) {
       complete();
       builder.endRow();
+      startRow();
     }
-    startRow();
   }
 
   private void complete() {
+    boolean doubted = transformer != null && transformer.doubts();
     if (!partitions.isEmpty()) {
       putPartitions();
     }
-    if (transformer != null && !transformer.apply()) {
+    if (transformer != null && !transformer.apply(doubted)) {
       dropped.set(builder.rows());
       return;
     }
@@ -564,8 +566,7 @@ final class RowAssembler {
       throw new BadValue("the time is missing").inColumn(fieldNames.get(TIME));
     }
     for (int column : required) {
-      if (!builder.isPut(column)
-          && (column < storedWidth || transformer == null || !transformer.isExported())) {
+      if (!builder.isPut(column) && (column < storedWidth || !layout.holdsStoredRows())) {
         throw BadValue.missing().inColumn(fieldNames.get(column));
       }
     }

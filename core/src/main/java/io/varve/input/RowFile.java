@@ -2,8 +2,8 @@ package io.varve.input;
 
 import io.varve.base.VarveException;
 import io.varve.schema.TableSchema;
-import io.varve.schema.Transform;
 import io.varve.segment.column.RowBatch;
+import io.varve.values.BadValue;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
@@ -18,8 +18,6 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a file of any size into slices that can be read on other threads: NDJSON, CSV or Parquet,
@@ -50,8 +48,11 @@ public final class RowFile {
   /** Names of formats in which even no rows take some bytes. */
   private static final Pattern NEVER_EMPTY = Pattern.compile("(?is).*\\.(parquet|parq|pq|gz)");
 
-  /** A slice's rows, and which of the table's columns it names, if only for nulls. */
-  public record Rows(RowBatch batch, Set<Integer> named) {}
+  /**
+   * A slice's rows, which of the table's columns it names, if only for nulls, and whether the
+   * table's filter dropped any others.
+   */
+  public record Rows(RowBatch batch, Set<Integer> named, boolean filtered) {}
 
   /** Hears of each slice, and of the share of the file that ends with it. */
   public interface Slices {
@@ -93,30 +94,41 @@ public final class RowFile {
 
   private final Part part;
   private final String file;
-  private final TableSchema table;
-  private final TableSchema input;
+  private final InputLayout.Request request;
   private final TimeWindow window;
   private final Memory memory;
   private final Slices slices;
   private final int sliceRows;
-  private final List<Partitions.Value> partitions;
 
   private RowFile(
-      Part part, TableSchema schema, TimeWindow window, int width, Memory memory, Slices slices) {
+      Part part,
+      TableSchema schema,
+      Provenance provenance,
+      TimeWindow window,
+      int width,
+      Memory memory,
+      Slices slices) {
     this.part = part;
     file = part.file().name();
-    table = schema;
-    input = Transform.asInput(schema);
+    request =
+        new InputLayout.Request(schema, provenance, part.partitions().mark(), window.replaces());
     this.window = window;
     this.memory = memory;
     this.slices = slices;
     sliceRows = SLICE_CELLS / width;
-    partitions = part.partitions().of(input);
   }
 
   /** Goes through the whole file. Its errors, and those of its slices, start with its name. */
   public static void slice(Path file, TableSchema schema, TimeWindow window, Slices slices) {
-    slice(file, Partitions.NONE, schema, window, schema.columns().size(), _ -> {}, slices);
+    slice(
+        file,
+        Partitions.NONE,
+        schema,
+        Provenance.UNSAID,
+        window,
+        schema.columns().size(),
+        _ -> {},
+        slices);
   }
 
   /**
@@ -128,28 +140,38 @@ public final class RowFile {
       Path file,
       Partitions partitions,
       TableSchema schema,
+      Provenance provenance,
       TimeWindow window,
       int width,
       LongConsumer onHold,
       Slices slices) {
     try (LocalFile bytes = LocalFile.open(file)) {
       var whole = new Part(bytes, partitions);
-      new RowFile(whole, schema, window, width, new ParquetMemory(onHold), slices).read();
-    } catch (IOException | VarveException e) {
+      new RowFile(whole, schema, provenance, window, width, new ParquetMemory(onHold), slices)
+          .read();
+    } catch (IOException | VarveException | BadValue e) {
       throw named(file.toString(), e);
     }
   }
 
   public static void slice(
-      Part part, TableSchema schema, TimeWindow window, Memory memory, Slices slices) {
+      Part part,
+      TableSchema schema,
+      Provenance provenance,
+      TimeWindow window,
+      Memory memory,
+      Slices slices) {
     try {
-      new RowFile(part, schema, window, schema.columns().size(), memory, slices).read();
-    } catch (IOException | VarveException e) {
+      new RowFile(part, schema, provenance, window, schema.columns().size(), memory, slices).read();
+    } catch (IOException | VarveException | BadValue e) {
       throw named(part.file().name(), e);
     }
   }
 
   private static VarveException named(String file, Exception failure) {
+    if (failure instanceof BadValue bad) {
+      return VarveException.badInput(file + ": " + bad.getMessage());
+    }
     if (failure instanceof VarveException known) {
       return known.getMessage().startsWith(file + ": ")
           ? known
@@ -158,20 +180,22 @@ public final class RowFile {
     return VarveException.badInput(file + ": it is unreadable, damaged or cut short: " + failure);
   }
 
-  private void offer(Decoder decoder, int rows, double share) {
-    slices.accept(
-        () -> {
-          try {
-            RowAssembler row = new RowAssembler(table, window, rows);
-            row.setPartitions(partitions);
+  private Decoders decodersFor(InputLayout layout) {
+    List<Partitions.Value> partitions = part.partitions().of(layout);
+    return (decoder, rows, share) ->
+        slices.accept(
+            () -> {
+              try {
+                RowAssembler row = new RowAssembler(layout, window, rows);
+                row.setPartitions(partitions);
 
-            decoder.decode(row);
-            return new Rows(row.finish(), row.namedColumns());
-          } catch (IOException | VarveException e) {
-            throw named(file, e);
-          }
-        },
-        share);
+                decoder.decode(row);
+                return new Rows(row.finish(), row.namedColumns(), row.takeFiltered() > 0);
+              } catch (IOException | VarveException e) {
+                throw named(file, e);
+              }
+            },
+            share);
   }
 
   private void read() throws IOException {
@@ -202,25 +226,23 @@ public final class RowFile {
       readUnzipped(bytes);
 
     } else if (JSON.matcher(start).lookingAt()) {
-      readText(bytes, null, whole);
+      readText(bytes, TextInput.ofNdjson(bytes, request), whole);
     } else {
-      CsvHeader header = CsvHeader.peek(bytes, input.fieldNames());
-      if (header != null) {
-        readText(bytes, header, whole);
+      TextInput csv = TextInput.ofCsv(bytes, request, part.partitions());
+      if (csv != null) {
+        readText(bytes, csv, whole);
       }
     }
   }
 
-  private void readText(InputStream bytes, @Nullable CsvHeader csv, RangeStream whole)
-      throws IOException {
-    TextSlicer slicer = new TextSlicer(bytes, csv, sliceRows);
+  private void readText(InputStream bytes, TextInput input, RangeStream whole) throws IOException {
+    TextSlicer slicer = new TextSlicer(bytes, input.csv(), sliceRows);
+    Decoders decoders = decodersFor(input.layout());
     for (TextSlicer.Slice slice = slicer.next(); slice != null; slice = slicer.next()) {
       InputStream text = new ByteArrayInputStream(slice.text());
       long line = slice.firstLine();
-      offer(
-          csv == null
-              ? row -> new NdjsonReader(row, line).read(text)
-              : row -> CsvRowReader.read(text, csv, line, row),
+      decoders.accept(
+          row -> input.read(text, line, row),
           slice.lines(),
           (double) whole.position() / part.file().size());
     }
@@ -240,9 +262,7 @@ public final class RowFile {
   }
 
   private void readParquet(Part plain) throws IOException {
-    Set<Integer> given =
-        partitions.stream().map(Partitions.Value::column).collect(Collectors.toSet());
-    ParquetSlicer.slice(plain, input, given, sliceRows, this::offer, memory);
+    ParquetSlicer.slice(plain, request, sliceRows, this::decodersFor, memory);
   }
 
   private static String peek(InputStream bytes) throws IOException {

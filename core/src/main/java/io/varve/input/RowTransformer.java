@@ -1,6 +1,7 @@
 package io.varve.input;
 
 import io.varve.base.VarveException;
+import io.varve.input.Provenance.Verdict;
 import io.varve.query.exec.kernel.Bindings;
 import io.varve.query.exec.kernel.RowEvaluator;
 import io.varve.query.function.Functions;
@@ -10,18 +11,20 @@ import io.varve.query.sql.expr.Exprs;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.FieldPaths;
-import io.varve.schema.TableSchema;
-import io.varve.schema.Transform;
 import io.varve.segment.column.RowBatchBuilder;
 import io.varve.values.BadValue;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Applies a table's {@code expr} and {@code where} to one row at a time. A row that comes back from
- * the table lacks the unstored columns, and must be neither computed again nor dropped for that.
+ * Applies a table's {@code expr} and {@code where} to one event at a time. {@link Provenance} has
+ * decided what the rows are, so a row that looks otherwise is refused, and never read another way.
  */
 final class RowTransformer {
   /** Budgets of memory follow the input's size, so a derived string may not be far longer. */
@@ -29,166 +32,187 @@ final class RowTransformer {
 
   private static final int SPARE_CHARS = 1_024;
 
-  /** {@code unstored} are those columns that it reads, also through other steps. */
-  private record Step(int column, BitSet inputs, BitSet unstored, RowEvaluator evaluator) {}
+  /**
+   * An expression, or the filter.
+   *
+   * @param namesake the column that reads a field with this one's name, or else its own
+   */
+  private record Step(int column, int namesake, boolean readsUnstored, RowEvaluator evaluator) {}
 
+  private final InputLayout layout;
   private final List<Step> steps = new ArrayList<>();
-  private final List<String> names;
   private final RowBatchBuilder row;
   private final IntPredicate isNamed;
-  private final boolean replacing;
   private final int mark;
-  private boolean wholeFileExported;
+  private final int[] inputs;
 
-  /** The columns that read a field with a derived column's name. */
-  private final BitSet namesakes = new BitSet();
+  /** The unstored columns whose fields no row of the table has. */
+  private final int[] onlyInEvents;
 
-  /** The stored columns of those names. */
-  private final BitSet hidden = new BitSet();
-
-  private final BitSet otherUnstored = new BitSet();
-
-  RowTransformer(
-      TableSchema table,
-      List<String> names,
-      FieldPaths paths,
-      RowBatchBuilder row,
-      IntPredicate isNamed,
-      boolean replacing) {
-    this.names = names;
+  RowTransformer(InputLayout layout, RowBatchBuilder row, IntPredicate isNamed) {
+    this.layout = layout;
     this.row = row;
     this.isNamed = isNamed;
-    this.replacing = replacing;
-    mark = table.columns().size();
-    List<Column> input = Transform.asInput(table).columns();
-    for (int column = 1; column < mark; column++) {
-      FieldPaths field = paths.member(names.get(column));
-      if (field != null && field.column() > 0 && Transform.isNamesake(input.get(column))) {
-        namesakes.set(field.column());
-        hidden.set(column);
+    mark = layout.table().columns().size();
+    int width = layout.names().size();
+    var read = new TransformInputs(layout.table());
+    inputs = read.ofAll().stream().toArray();
+    BitSet unstored = new BitSet();
+    unstored.set(mark + 1, width);
+    Map<String, Integer> fields = fieldsByWords();
+    for (TransformStep step : SqlPlanner.planTransform(layout.table())) {
+      int column = step.column();
+      boolean stored = column != TransformStep.WHERE && layout.isStored(column);
+      int namesake =
+          stored
+              ? fields.getOrDefault(ColumnNames.wordsOf(layout.names().get(column)), column)
+              : column;
+      if (stored) {
+        unstored.clear(namesake);
       }
-    }
-    otherUnstored.set(mark + 1, names.size());
-    otherUnstored.andNot(namesakes);
-    for (TransformStep step : SqlPlanner.planTransform(table)) {
-      BitSet inputs = Exprs.columnsOf(step.expr());
-      BitSet unstored = (BitSet) inputs.clone();
-      steps.stream()
-          .filter(earlier -> earlier.column >= 0 && inputs.get(earlier.column))
-          .forEach(earlier -> unstored.or(earlier.unstored));
-      unstored.clear(0, mark + 1);
-      var bindings = new Bindings(step.params(), Functions.LIBRARY);
       steps.add(
           new Step(
-              step.column(),
-              inputs,
-              unstored,
-              new RowEvaluator(step.expr(), bindings, inputs.stream().toArray(), names.size())));
+              column,
+              namesake,
+              stored && read.of(column).nextSetBit(mark) >= 0,
+              new RowEvaluator(
+                  step.expr(),
+                  new Bindings(step.params(), Functions.LIBRARY),
+                  Exprs.columnsOf(step.expr()).stream().toArray(),
+                  width)));
     }
+    onlyInEvents = unstored.stream().toArray();
   }
 
-  /** Whether a column is computed, and only from those that some input has. */
-  boolean derives(int column, IntPredicate given) {
-    return steps.stream()
-        .anyMatch(step ->
-            step.column == column
-                && step.inputs.stream()
-                    .allMatch(input -> given.test(input) || derives(input, given)));
+  /** The columns that are read from fields, by their names and by their keys. */
+  private Map<String, Integer> fieldsByWords() {
+    Map<String, Integer> fields = new HashMap<>();
+    for (int column : inputs) {
+      fields.put(ColumnNames.wordsOf(layout.names().get(column)), column);
+    }
+    layout
+        .paths()
+        .members()
+        .forEach((key, place) -> {
+          if (place.column() != FieldPaths.NO_COLUMN && layout.needsField(place.column())) {
+            fields.put(ColumnNames.wordsOf(key), place.column());
+          }
+        });
+    return fields;
   }
 
-  boolean isExported() {
-    return row.isPut(mark) ? row.valuePut(mark) != 0 : wholeFileExported;
-  }
-
-  /** For a file that is known to be an export, and has no column to say so. */
-  void takeAllAsExported() {
-    wholeFileExported = true;
-  }
-
-  private boolean isUnmarkedInAReplace() {
-    return replacing && !wholeFileExported && !row.isPut(mark);
-  }
-
-  /** Beside new events in one file, a marked row has their columns too, as nulls. */
-  private boolean feeds(Step step) {
-    return (row.isPut(mark) && isExported())
-        ? step.unstored.stream().anyMatch(row::isPut)
-        : namesAny(step.unstored);
-  }
-
-  private boolean namesAny(BitSet columns) {
-    for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
+  /** Whether the row may come from the table. Ask before its folders have added their values. */
+  boolean doubts() {
+    if (layout.verdict() == Verdict.EVENTS || layout.holdsStoredRows()) {
+      return false;
+    }
+    for (int column : onlyInEvents) {
       if (isNamed.test(column)) {
-        return true;
+        return false;
       }
     }
-    return false;
+    boolean doubted = layout.verdict() == Verdict.UNKNOWN;
+    for (Step step : steps) {
+      doubted |= step.readsUnstored && row.isPut(step.column);
+    }
+    return doubted && !row.isPut(mark);
   }
 
-  private boolean bringsValue(Step step) {
-    return step.column >= 0 && isNamed.test(step.column) && !feeds(step);
-  }
-
-  private boolean passes(Step where) {
-    boolean unfed = !feeds(where);
-    if ((unfed && isExported())
-        || (where.evaluator.evaluate(row) && where.evaluator.value() != 0)) {
+  /**
+   * Fills the row's derived cells, and says whether it is kept. It may throw {@link BadValue}.
+   *
+   * @param doubted whether the row must come out as it would if it were a stored one
+   */
+  boolean apply(boolean doubted) {
+    requireFittingMark();
+    if (layout.holdsStoredRows()) {
+      requireNoUnstoredValue();
       return true;
     }
-    if (unfed && !where.unstored.isEmpty() && isUnmarkedInAReplace()) {
-      throw unclear();
-    }
-    return false;
-  }
-
-  /** Computing a row of the table again would change or drop it. */
-  private void requireClearOrigin() {
-    boolean onlyNamesakes = namesAny(namesakes) && !namesAny(hidden) && !namesAny(otherUnstored);
-    if (isUnmarkedInAReplace() && (onlyNamesakes || steps.stream().anyMatch(this::bringsValue))) {
-      throw unclear();
-    }
-    if (isNamed.test(mark) && !isExported() && namesAny(hidden)) {
-      throw new BadValue(
-          "beside a column "
-              + names.get(mark)
-              + ", a derived column's name cannot mean a field: give the mark in a folder's name");
-    }
-    if (onlyNamesakes && isExported()) {
-      throw new BadValue(
-          "in exported JSON, a derived column with the name of a field lies under __derived: move it there, or use CSV");
-    }
-  }
-
-  private BadValue unclear() {
-    return new BadValue(
-        "it may come from the table, whose 'expr' and 'where' must not apply twice. Give it %s, as a field or in a folder's name: true if so, and false for a new event"
-            .formatted(names.get(mark)));
-  }
-
-  /** Fills the row's derived cells, and says whether it is kept. It may throw {@link BadValue}. */
-  boolean apply() {
-    requireClearOrigin();
     for (Step step : steps) {
       try {
+        boolean hasValue = step.evaluator.evaluate(row);
         if (step.column != TransformStep.WHERE) {
-          if (!isExported() || !bringsValue(step)) {
-            derive(step.column, step.evaluator);
+          if (doubted && layout.isStored(step.column) && changes(step, hasValue)) {
+            throw mayComeBack("'expr' would change its " + quoted(step.column));
           }
-        } else if (!passes(step)) {
+          put(step.column, hasValue, step.evaluator);
+        } else if (!hasValue || step.evaluator.value() == 0) {
+          if (doubted) {
+            throw mayComeBack("'where' would drop it");
+          }
           return false;
         }
       } catch (VarveException failure) {
         throw step.column == TransformStep.WHERE
             ? new BadValue("the table's 'where' fails: " + failure.getMessage())
             : new BadValue("its 'expr' fails: " + failure.getMessage())
-                .inColumn(names.get(step.column));
+                .inColumn(layout.names().get(step.column));
       }
     }
     return true;
   }
 
-  private void derive(int column, RowEvaluator evaluator) {
-    if (!evaluator.evaluate(row)) {
+  private void requireFittingMark() {
+    if (layout.provenance().said() != null) {
+      return;
+    }
+    @Nullable String own = row.isPut(mark) ? row.stringPut(mark) : layout.fileMark();
+    if (layout.provenance().meansStored(own) != layout.holdsStoredRows()) {
+      throw new BadValue(
+          "by its %s it is %s: send each kind in a file or a request of its own"
+              .formatted(
+                  quoted(mark),
+                  layout.holdsStoredRows()
+                      ? "an event among stored rows"
+                      : "a stored row among events"));
+    }
+    if (!layout.holdsStoredRows() && Provenance.namesATable(own)) {
+      for (int column : inputs) {
+        if (!isNamed.test(column)) {
+          throw new BadValue(
+              Provenance.askingWhich(
+                  "it is a row of %s and so counts as an event, but it lacks %s, which an 'expr' or the 'where' reads"
+                      .formatted(BadValue.quote(String.valueOf(own)), quoted(column))));
+        }
+      }
+    }
+  }
+
+  private void requireNoUnstoredValue() {
+    for (int column = mark + 1; column < layout.names().size(); column++) {
+      if (row.isPut(column)) {
+        throw new BadValue(
+            Provenance.askingWhich(
+                "it counts as a stored row, so its value for the unstored column %s would be lost"
+                    .formatted(quoted(column))));
+      }
+    }
+  }
+
+  private static BadValue mayComeBack(String effect) {
+    return new BadValue(Provenance.askingWhich("it may come from the table, whose " + effect));
+  }
+
+  /** Whether the row has a field with a derived column's name, and another value in it. */
+  private boolean changes(Step step, boolean hasValue) {
+    int brought = isNamed.test(step.column) ? step.column : step.namesake;
+    if (!isNamed.test(brought) || (!hasValue && !row.isPut(brought))) {
+      return false;
+    }
+    List<Column> columns = layout.input().columns();
+    if (hasValue != row.isPut(brought)
+        || columns.get(brought).type() != columns.get(step.column).type()
+        || !Objects.equals(columns.get(brought).decimal(), columns.get(step.column).decimal())) {
+      return true;
+    }
+    return columns.get(brought).type() == ColumnType.STRING
+        ? !row.stringPut(brought).equals(step.evaluator.text())
+        : row.valuePut(brought) != step.evaluator.value();
+  }
+
+  private void put(int column, boolean hasValue, RowEvaluator evaluator) {
+    if (!hasValue) {
       row.putNull(column);
     } else if (row.types().get(column) != ColumnType.STRING) {
       row.putLong(column, evaluator.value());
@@ -198,5 +222,9 @@ final class RowTransformer {
     } else {
       throw VarveException.badInput("Its text is far longer than what it reads");
     }
+  }
+
+  private String quoted(int column) {
+    return BadValue.quote(layout.names().get(column));
   }
 }

@@ -16,5 +16,5 @@ public abstract sealed class WriterSchema permits AvroSchema, ProtobufSchema {
   }
 
   /** Fills the row's cells from a whole record, or throws {@link BadValue}. */
-  abstract void read(byte[] record, RowAssembler row);
+  abstract void read(byte[] record, RowAssembler row, MisspelledKeys keys);
 }

@@ -11,6 +11,7 @@ import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Decimal;
 import io.varve.schema.Nested;
+import io.varve.schema.Transform;
 import io.varve.segment.column.Block;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -44,10 +45,13 @@ public final class ParquetEncoder {
 
   private final List<String> names;
   private final List<Column> columns;
+  private final String mark;
   private final List<RowGroup> groups = new ArrayList<>();
   private long offset = magic().length;
 
-  public ParquetEncoder(List<String> names, List<Column> columns) {
+  /** {@code mark} is the export mark, which the footer gives for all rows. */
+  public ParquetEncoder(List<String> names, List<Column> columns, String mark) {
+    this.mark = mark;
     this.names = names;
     this.columns = columns;
   }
@@ -80,6 +84,8 @@ public final class ParquetEncoder {
                 .structs(2, schema.size(), (element, index) -> schema.get(index).accept(element))
                 .i64(3, groups.stream().mapToLong(group -> group.rows).sum())
                 .structs(4, groups.size(), (each, index) -> rowGroup(each, groups.get(index)))
+                .structs(
+                    5, 1, (pair, _) -> pair.string(1, Transform.EXPORT_MARK.name()).string(2, mark))
                 .string(6, RowFile.EXPORTED_BY + Version.CURRENT)
                 // Readers ignore bounds unless each column is said to have its type's order.
                 .structs(7, names.size(), (order, _) -> order.struct(1, _ -> {})));

@@ -3,6 +3,7 @@ package io.varve.schema;
 import io.varve.base.VarveException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -19,9 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FieldPaths {
   public static final int NO_COLUMN = -1;
+  public static final int MAX_PATH_CHARS = 255;
 
   private static final int MAX_STEPS = 16;
-  private static final int MAX_PATH_CHARS = 255;
+
   private static final Pattern STEP =
       Pattern.compile("\\.([^.\\[\\]*'\\s]+)|\\['([^']+)']|\\[(\\d{1,3})]");
 
@@ -48,6 +50,56 @@ public final class FieldPaths {
       leaf.column = leaf.column == NO_COLUMN ? column : leaf.column;
     }
     return root;
+  }
+
+  /** A record that has just one of a table's columns. */
+  public static FieldPaths of(TableSchema schema, int column) {
+    Column own = schema.columns().get(column);
+    String path =
+        column == 0
+            ? schema.time().path()
+            : Objects.requireNonNullElse(own.input(), InputField.PLAIN).path();
+    if (path == null) {
+      return at(column, column == 0 ? schema.time().field() : own.name());
+    }
+    FieldPaths root = new FieldPaths("$");
+    root.add(path).column = column;
+    return root;
+  }
+
+  /** A record that has just a column, under these keys. */
+  public static FieldPaths at(int column, String... keys) {
+    FieldPaths root = new FieldPaths("$");
+    FieldPaths leaf = root;
+    for (String key : keys) {
+      leaf = leaf.addMember(key);
+    }
+    leaf.column = column;
+    return root;
+  }
+
+  /**
+   * Joins records of one column each, and uses them up. One that clashes with an earlier one is
+   * left out. A column may get several places.
+   */
+  public static FieldPaths union(List<FieldPaths> records) {
+    FieldPaths root = new FieldPaths("$");
+    records.forEach(root::join);
+    return root;
+  }
+
+  private void join(FieldPaths other) {
+    if (column == NO_COLUMN
+        && !(isArray() && other.isObject())
+        && !(isObject() && other.isArray())) {
+      other.members.forEach((key, place) -> members.merge(key, place, FieldPaths::joined));
+      other.elements.forEach((index, place) -> elements.merge(index, place, FieldPaths::joined));
+    }
+  }
+
+  private FieldPaths joined(FieldPaths other) {
+    join(other);
+    return this;
   }
 
   /** Refuses paths that could not all be written in one record. */
@@ -114,6 +166,18 @@ public final class FieldPaths {
 
   public int column() {
     return column;
+  }
+
+  /** The places at or below this one that are columns. */
+  public Stream<FieldPaths> leaves() {
+    return column != NO_COLUMN
+        ? Stream.of(this)
+        : Stream.concat(members.values().stream(), elements.values().stream())
+            .flatMap(FieldPaths::leaves);
+  }
+
+  public IntStream columns() {
+    return leaves().mapToInt(FieldPaths::column);
   }
 
   public boolean isObject() {

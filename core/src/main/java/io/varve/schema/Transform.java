@@ -1,6 +1,7 @@
 package io.varve.schema;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 public record Transform(List<Column> unstored, List<Derived> derived, @Nullable String where) {
   public static final Transform NONE = new Transform(List.of(), List.of(), null);
 
-  /** The field that tells an exported row from a new event. */
-  public static final Column EXPORT_MARK = new Column("__varve_export", ColumnType.BOOLEAN);
+  /** The field that tells which table a row was exported from. */
+  public static final Column EXPORT_MARK = new Column("__varve_export", ColumnType.STRING);
 
   /**
    * Where a record has a derived value whose name is that of a field which another column reads.
    */
-  private static final String DERIVED_PATH = "$.__derived";
+  public static final String DERIVED_KEY = "__derived";
 
   /** A column whose value some SQL gives. */
   public record Derived(String column, String sql) {}
@@ -45,25 +46,20 @@ public record Transform(List<Column> unstored, List<Derived> derived, @Nullable 
     return widened(table, false);
   }
 
-  /** The same with the unstored columns at its end, which makes all that input may have. */
+  /**
+   * All that input may have. If the table has a transform, that is the same and then the unstored
+   * columns.
+   */
   public static TableSchema asInput(TableSchema table) {
-    return widened(table, true);
-  }
-
-  /** Whether a column of {@link #asInput} is derived, and has the name of another's field. */
-  public static boolean isNamesake(Column column) {
-    return column.input() != null && pathOf(column).equals(column.input().path());
+    return table.transform() == null ? table : widened(table, true);
   }
 
   private static String pathOf(Column column) {
-    return DERIVED_PATH + "['" + column.name() + "']";
+    return "$." + DERIVED_KEY + "['" + column.name() + "']";
   }
 
   private static TableSchema widened(TableSchema table, boolean withUnstored) {
-    Transform own = table.transform();
-    if (own == null) {
-      return table;
-    }
+    Transform own = Objects.requireNonNullElse(table.transform(), NONE);
     List<Column> given =
         Stream.concat(table.columns().stream(), own.unstored.stream())
             .filter(column -> own.sqlOf(column.name()) == null)

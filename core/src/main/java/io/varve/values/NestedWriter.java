@@ -70,16 +70,26 @@ public final class NestedWriter {
   }
 
   public static @Nullable String parse(Nested type, String json) {
+    NestedWriter value = new NestedWriter(type);
+    value.addJson(json);
+    return value.finish();
+  }
+
+  /** The value that some JSON text spells. Blank text is null. */
+  public void addJson(String json) {
+    if (naming) {
+      addString(json);
+      return;
+    }
     try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), json)) {
       if (parser.nextToken() == null) {
-        return null;
+        addNull();
+        return;
       }
-      NestedWriter value = new NestedWriter(type);
-      value.copy(parser);
+      copy(parser);
       if (parser.nextToken() != null) {
         throw BadValue.about(json, "is more than one JSON value");
       }
-      return value.finish();
     } catch (JacksonException _) {
       throw BadValue.about(json, "is not JSON");
     }
@@ -114,6 +124,7 @@ public final class NestedWriter {
 
   /** Takes the value at which a parser stands, and leaves it at that value's last token. */
   public void copy(JsonParser parser) {
+    int outside = depth;
     for (JsonToken token = parser.currentToken(); ; token = parser.nextToken()) {
       switch (token) {
         case START_OBJECT -> start('{');
@@ -125,7 +136,7 @@ public final class NestedWriter {
         case VALUE_NULL -> addNull();
         default -> addLiteral(parser.getString());
       }
-      if (depth == 0) {
+      if (depth == outside) {
         return;
       }
     }
@@ -179,6 +190,10 @@ public final class NestedWriter {
 
   public void addString(String value) {
     requireScalarsPlace();
+    if (holdsLongs() && value.isBlank()) {
+      addNull();
+      return;
+    }
     if (holdsLongs()) {
       addLong(Numbers.toLong(value.strip()));
       return;

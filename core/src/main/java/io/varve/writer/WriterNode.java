@@ -109,7 +109,10 @@ public final class WriterNode implements RoleNode {
             head -> {
               appender.expect(head.path("table"), head.declaredBytes());
               return request ->
-                  meta.unlessCutOff(appender.append(WriterApi.Append.of(request)))
+                  meta.unlessCutOff(
+                          appender.append(
+                              WriterApi.Append.of(
+                                  request, node.identity().protocols().finalized())))
                       .thenApply(HttpResponse::json);
             });
     TopicProbes topics =

@@ -2,6 +2,8 @@ package io.varve.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.input.Partitions;
+import io.varve.input.Provenance;
 import io.varve.input.RowFile;
 import io.varve.input.TimeWindow;
 import io.varve.schema.Column;
@@ -60,15 +62,19 @@ class ExportFileTest {
     }
     RowBatch rows = builder.build();
     for (String name : List.of("rows.csv", "rows.ndjson", "rows.parquet")) {
-      try (ExportFile file = new ExportFile(dir.resolve(name), table)) {
+      try (ExportFile file = new ExportFile(dir.resolve(name), "t", table)) {
         file.add(file.encode(rows));
         file.publish();
       }
       List<RowBatch> read = new ArrayList<>();
       RowFile.slice(
           dir.resolve(name),
+          Partitions.NONE,
           table,
+          new Provenance("t", null),
           TimeWindow.ANY.checkingUnit(),
+          table.columns().size(),
+          _ -> {},
           (slice, _) -> read.add(slice.get().batch()));
 
       RowBatch back = RowBatch.concat(read);

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.input.BatchReader;
 import io.varve.input.InputFormat;
+import io.varve.input.Partitions;
+import io.varve.input.Provenance;
 import io.varve.input.RowFile;
 import io.varve.input.TimeWindow;
 import io.varve.schema.Column;
@@ -51,7 +53,7 @@ class ParquetExportTest {
   private Path export(TableSchema table, String csv) {
     Path path = dir.resolve("export.parquet");
     byte[] text = ("ts,a,b\n" + csv).getBytes(UTF_8);
-    try (ExportFile file = new ExportFile(path, table)) {
+    try (ExportFile file = new ExportFile(path, "t", table)) {
       file.add(
           file.encode(
               BatchReader.read(text, InputFormat.CSV, table, TimeWindow.ANY, _ -> {}).rows()));
@@ -71,7 +73,15 @@ class ParquetExportTest {
 
   private static String firstRow(Path file, TableSchema table) {
     List<RowBatch> slices = new ArrayList<>();
-    RowFile.slice(file, table, TimeWindow.ANY, (slice, _) -> slices.add(slice.get().batch()));
+    RowFile.slice(
+        file,
+        Partitions.NONE,
+        table,
+        new Provenance("t", null),
+        TimeWindow.ANY,
+        table.columns().size(),
+        _ -> {},
+        (slice, _) -> slices.add(slice.get().batch()));
     RowBatch rows = slices.getFirst();
     return rows.value(0, 0) + "," + rows.value(1, 0) + "," + rows.value(2, 0);
   }
@@ -91,13 +101,21 @@ class ParquetExportTest {
   void aFileWithNoRowsHasNoSlices() throws SQLException {
     TableSchema table = table("$.ts", "$.a", "$.b");
     Path exported = dir.resolve("empty.parquet");
-    try (ExportFile file = new ExportFile(exported, table)) {
+    try (ExportFile file = new ExportFile(exported, "t", table)) {
       file.publish();
     }
     List<Double> shares = new ArrayList<>();
 
     for (Path file : List.of(exported, write("SELECT 1 AS ts, 2 AS a WHERE FALSE"))) {
-      RowFile.slice(file, table, TimeWindow.ANY, (_, share) -> shares.add(share));
+      RowFile.slice(
+          file,
+          Partitions.NONE,
+          table,
+          new Provenance("t", null),
+          TimeWindow.ANY,
+          table.columns().size(),
+          _ -> {},
+          (_, share) -> shares.add(share));
     }
 
     assertThat(shares).isEmpty();

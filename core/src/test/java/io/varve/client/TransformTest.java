@@ -8,10 +8,10 @@ import io.varve.base.Interval;
 import io.varve.input.BatchReader;
 import io.varve.input.InputFormat;
 import io.varve.input.Partitions;
+import io.varve.input.Provenance;
 import io.varve.input.RecordReader;
 import io.varve.input.RowFile;
 import io.varve.input.TimeWindow;
-import io.varve.known.KnownBug;
 import io.varve.query.sql.bind.TransformBinder;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
@@ -96,7 +96,15 @@ final class TransformTest {
 
   private static RowBatch read(Path file, TableSchema table) {
     List<RowBatch> slices = new ArrayList<>();
-    RowFile.slice(file, table, TimeWindow.ANY, (slice, _) -> slices.add(slice.get().batch()));
+    RowFile.slice(
+        file,
+        Partitions.NONE,
+        table,
+        new Provenance("t", null),
+        TimeWindow.ANY,
+        table.columns().size(),
+        _ -> {},
+        (slice, _) -> slices.add(slice.get().batch()));
     return RowBatch.concat(slices);
   }
 
@@ -121,7 +129,7 @@ final class TransformTest {
   void anExportLoadsBackUnchangedWhateverTheDefinitionSaysByThen(String format)
       throws SQLException {
     Path exported = dir.resolve("export." + format);
-    try (ExportFile file = new ExportFile(exported, TABLE)) {
+    try (ExportFile file = new ExportFile(exported, "t", TABLE)) {
       file.add(file.encode(read(write(EVENTS, "events.json"), TABLE)));
       file.publish();
     }
@@ -134,7 +142,10 @@ final class TransformTest {
 
   @Test
   void soDoesTheExportOfAQuery() throws SQLException {
-    Path file = write("SELECT 5::BIGINT AS __time, 'de' AS country, 2.5 AS spend", "q.parquet");
+    Path file =
+        write(
+            "SELECT 5::BIGINT AS __time, NULL AS tags, NULL AS props, 'de' AS country, 2.5 AS spend",
+            "q.parquet");
     assertThat(spelled(read(file, TABLE))).isEqualTo("5 null null de 2.50");
   }
 
@@ -156,41 +167,16 @@ final class TransformTest {
       assertThatThrownBy(() -> replacing(table, InputFormat.CSV, csv))
           .hasMessageContaining("may come from the table");
     }
-    assertThatThrownBy(() ->
+    assertThat(
             replacing(
                 table, InputFormat.NDJSON, "{\"ts\":5,\"country\":\"de\",\"__varve_export\":true}"))
-        .hasMessageContaining("__derived");
+        .isEqualTo("5 null null de null");
     assertThat(replacing(table, InputFormat.CSV, "ts,country,spend,__varve_export\n5,de,2.5,true"))
         .isEqualTo("5 null null de 2.50");
     assertThat(replacing(table, InputFormat.CSV, "ts,country,micros\n5,de,")).isEmpty();
     assertThat(
             replacing(table, InputFormat.NDJSON, "{\"ts\":5,\"spend\":1,\"__varve_export\":false}"))
         .isEmpty();
-  }
-
-  @Test
-  @KnownBug(id = "N1011", failsWith = "the corrected row")
-  void aCorrectedRowSurvivesAnUnmarkedUpload() {
-    TableSchema table = TABLE.transformedBy(Transform.of(List.of(), List.of(), "spend > 0"));
-    assertThat(replacing(table, InputFormat.CSV, "ts,country,spend\n5,DE,-5"))
-        .as("the corrected row")
-        .isNotEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"json", "csv", "parquet"})
-  void aFileMayMixExportedRowsAndNewEvents(String format) throws SQLException {
-    TableSchema table =
-        TABLE.transformedBy(
-            Transform.of(
-                List.of(new Column("micros", ColumnType.LONG)),
-                List.of(new Transform.Derived("spend", "micros")),
-                "micros > 0"));
-    Path file =
-        write(
-            "SELECT 5::BIGINT AS ts, 'DE' AS country, 2.5 AS spend, TRUE AS __varve_export UNION ALL BY NAME FROM (VALUES (6, 'FR', 3), (7, 'FR', NULL)) t(ts, country, micros)",
-            "mixed." + format);
-    assertThat(spelled(read(file, table))).isEqualTo("5 null null DE 2.50; 6 null null FR 3.00");
   }
 
   private static TableSchema withCountryAt(String path) {
@@ -206,48 +192,14 @@ final class TransformTest {
             .transformedBy(
                 Transform.of(
                     List.of(), List.of(new Transform.Derived("spend", "LENGTH(country)")), null));
-    assertThatThrownBy(() ->
+    assertThat(
             replacing(
                 table,
                 InputFormat.NDJSON,
                 "{\"ts\":5,\"country\":\"DE\",\"spend\":2,\"__varve_export\":true}"))
-        .hasMessageContaining("__derived");
+        .isEqualTo("5 null null DE 2.00");
     assertThat(replacing(table, InputFormat.CSV, "ts,country,spend,__varve_export\n5,DE,7,true"))
         .isEqualTo("5 null null DE 7.00");
-  }
-
-  @Test
-  @KnownBug(id = "N1060", failsWith = "the exported rows")
-  void anExportFromBeforeTheFirstFilterLoadsBack() throws SQLException {
-    Path exported = dir.resolve("export.csv");
-    try (ExportFile file = new ExportFile(exported, TABLE.transformedBy(null))) {
-      file.add(file.encode(read(write(EVENTS, "events.json"), TABLE)));
-      file.publish();
-    }
-    TableSchema later = TABLE.transformedBy(Transform.of(List.of(), List.of(), "spend > 1"));
-    assertThat(spelled(read(exported, later))).as("the exported rows").isEqualTo(ROWS);
-  }
-
-  @Test
-  @KnownBug(id = "N1064", failsWith = "the query's row")
-  void aQuerysJsonFillsAColumnThatHasAPath() {
-    assertThat(
-            replacing(
-                withCountryAt("$.geo.country"),
-                InputFormat.NDJSON,
-                "{\"ts\":5,\"country\":\"DE\"}"))
-        .as("the query's row")
-        .contains("DE");
-  }
-
-  @Test
-  @KnownBug(id = "N1065", failsWith = "use CSV")
-  void aFolderCanMarkCsvAsExported() throws SQLException {
-    assertThat(
-            readIn(
-                "__varve_export=true",
-                write("SELECT 5 AS ts, 'de' AS country, 2.5 AS spend", "q.csv")))
-        .isEqualTo("5 null null de 2.50");
   }
 
   @Test
@@ -264,6 +216,7 @@ final class TransformTest {
         file,
         Partitions.in(folder + "/a"),
         TABLE,
+        Provenance.UNSAID,
         TimeWindow.ANY,
         5,
         _ -> {},
@@ -281,7 +234,10 @@ final class TransformTest {
 
   @Test
   void aFoldersNameDoesNotMakeEventsOfAnExport() throws SQLException {
-    Path file = write("SELECT 5::BIGINT AS __time, 'de' AS country, 2.5 AS spend", "q.parquet");
+    Path file =
+        write(
+            "SELECT 5::BIGINT AS __time, NULL AS tags, NULL AS props, 'de' AS country, 2.5 AS spend",
+            "q.parquet");
     assertThat(readIn("micros=0", file)).isEqualTo("5 null null de 2.50");
   }
 

@@ -26,6 +26,7 @@ class CsvTest {
         CLEAN.replace("\n", "\r"),
         CLEAN.replace(',', ';'),
         CLEAN.replace(",", ", "),
+        CLEAN.replace(",", "; ").replace("\n", ";\n"),
         CLEAN.replaceAll("(é|name)", "\"$1\"").replace(",", ", "),
         CLEAN.replace(',', '\t'),
         "sep=;\n" + CLEAN.replace(',', ';'),

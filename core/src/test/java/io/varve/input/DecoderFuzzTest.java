@@ -119,7 +119,7 @@ class DecoderFuzzTest {
   @Test
   void wellFormedRecordsNeedNoFullParser() {
     RowAssembler row = new RowAssembler(Inputs.SCHEMA, TimeWindow.ANY);
-    PlainJsonReader plain = new PlainJsonReader(row, row.recordKeys());
+    PlainJsonReader plain = new PlainJsonReader(row, MisspelledKeys.ofRecords(row.layout()));
     for (String record : RECORDS) {
       byte[] bytes = record.getBytes(UTF_8);
       assertThat(plain.read(bytes, 0, bytes.length)).as(record).isTrue();

@@ -66,7 +66,7 @@ class NestedFieldsTest {
   void aRequiredColumnIsRequiredInEveryFormat() {
     RowBatch timesAlone = RowBatch.of(1, List.of(Vector.of(ColumnType.TIMESTAMP, new long[] {1})));
 
-    assertThatThrownBy(() -> read("ts,user\n1,7", InputFormat.CSV))
+    assertThatThrownBy(() -> read("ts,customer\n1,7", InputFormat.CSV))
         .hasMessageContaining("required");
     assertThatThrownBy(
             () -> read(ColumnBatch.write(Inputs.NESTED, timesAlone), InputFormat.COLUMNS))

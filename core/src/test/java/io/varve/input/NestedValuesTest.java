@@ -18,6 +18,8 @@ import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.RowBatchBuilder;
 import io.varve.values.NestedWriter;
 import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -113,6 +115,8 @@ final class NestedValuesTest {
           LONGS   | {"type": "array", "items": ["null", "int"]} | [{"int": 7}, null] | [7,null]
           STRINGS | ["null", {"type": "array", "items": "string"}] | null |
           STRINGS | {"type": "array", "items": {"type": "int", "logicalType": "date"}} | [1] | ["1970-01-02"]
+          LONGS   | {"type": "array", "items": "bytes"} | ["12"] | !plain bytes
+          LONGS   | {"type": "array", "items": "string"} | ["12", " "] | [12,null]
           STRINGS | "string" | "[]" | !must be an array
           JSON    | {"type": "map", "values": {"type": "array", "items": "double"}} | {"k": [1e300, 0.1]} | {"k":[1.0E300,0.1]}
           JSON    | {"type": "record", "name": "R", "fields": [{"name": "on", "type": "boolean"}, {"name": "s", "type": "string"}, {"name": "b", "type": "bytes"}]} | {"on": true, "s": "1", "b": "ÿ"} | {"on":true,"s":"1","b":"/w=="}
@@ -149,6 +153,8 @@ final class NestedValuesTest {
           JSON    | type_name: ".Click" | v {v {ts: 1}} | {"ts":0,"v":{"ts":1}}
           JSON    | type_name: ".Click" | `` |
           JSON    | type_name: ".google.protobuf.Struct" | v {fields {key: 'k' value {list_value {values {null_value: NULL_VALUE} values {bool_value: false} values {string_value: 'x'}}}}} | {"k":[null,false,"x"]}
+          JSON    | type_name: ".google.protobuf.ListValue" | v {values {number_value: 42} values {number_value: -12345678} values {number_value: 0.5} values {number_value: 1e21}} | [42,-12345678,0.5,1.0E21]
+          LONGS   | label: LABEL_REPEATED type: TYPE_BYTES | v: ['12'] | !plain bytes
           """)
   void protobuf(Nested type, String field, String value, String expected) throws Exception {
     FileDescriptorProto file =
@@ -184,6 +190,7 @@ final class NestedValuesTest {
           JSON    | [CASE WHEN e <> 1 THEN {'a': range(e), 'on': e = 2, 's': nullif(e, 3)::VARCHAR} END FOR e IN range(i % 5)]
           JSON    | {'m': MAP {i: [1.50], -1: NULL}, 'inner': CASE WHEN i % 3 = 0 THEN {'x': i} END}
           JSON    | json_object('k', i)
+          JSON    | {'ext': to_json({'slot': i}), 'all': [to_json(i), to_json('a')]}
           """)
   void parquet(Nested type, String value) throws Exception {
     Path file = dir.resolve("a.parquet");
@@ -205,6 +212,25 @@ final class NestedValuesTest {
         }
       }
     }
+  }
+
+  /** The footer of DuckDB's file is edited: a map's converted type becomes that of its entries. */
+  @Test
+  void aParquetMapWithTheOldAnnotation() throws Exception {
+    Path file = dir.resolve("a.parquet");
+    try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+        Statement sql = duck.createStatement()) {
+      sql.execute("COPY (SELECT 5 AS ts, MAP {'slot': 'top'} AS v) TO '" + file + "'");
+    }
+    String bytes = Files.readString(file, StandardCharsets.ISO_8859_1);
+    String withOneChild = "\u0001v\u0015\u0002\u0015";
+    assertThat(bytes).containsOnlyOnce(withOneChild + "\u0002\u0000");
+    Files.writeString(
+        file,
+        bytes.replace(withOneChild + "\u0002", withOneChild + "\u0004"),
+        StandardCharsets.ISO_8859_1);
+
+    assertThat(Inputs.file(file, table(Nested.JSON)).value(1, 0)).isEqualTo("{\"slot\":\"top\"}");
   }
 
   @Test

@@ -23,6 +23,7 @@ import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,6 +58,8 @@ class ProtobufRecordTest {
         field {name: "city" number: 12 type_name: ".City"}}
       """;
 
+  private static final ByteString AT_FIVE = ByteString.copyFrom(new byte[] {8, 5});
+
   private final FileDescriptorProto proto = TextFormat.parse(PROTO, FileDescriptorProto.class);
   private final WriterSchema schema =
       new ProtobufSchema(proto.toByteArray(), new LinkedHashMap<>());
@@ -75,7 +78,7 @@ class ProtobufRecordTest {
 
   /** The cells at some paths, or why the record is rejected. */
   private Object read(ByteString message, String... paths) {
-    return read(schema, message, paths);
+    return read(schema, AT_FIVE.concat(message), paths);
   }
 
   private static Object read(WriterSchema schema, ByteString message, String... paths) {
@@ -90,6 +93,7 @@ class ProtobufRecordTest {
         new RecordReader(
             new TableSchema(time, columns, Granularity.HOUR, List.of(), List.of(), null));
     ByteString header = ByteString.copyFrom(new byte[WriterSchema.HEADER_BYTES + 1]);
+
     String problem = reader.add(header.concat(message).toByteArray(), schema);
     return problem != null
         ? problem
@@ -121,7 +125,7 @@ class ProtobufRecordTest {
         .setType(FieldDescriptorProto.Type.TYPE_ENUM)
         .setTypeName(".google.type.DayOfWeek");
     var writer = new ProtobufSchema(withDay.build().toByteArray(), new LinkedHashMap<>());
-    assertThat(read(writer, ByteString.copyFrom(new byte[] {13 << 3, 2}), "$.day"))
+    assertThat(read(writer, ByteString.copyFrom(new byte[] {8, 5, 13 << 3, 2}), "$.day"))
         .isEqualTo(List.of("TUESDAY"));
   }
 
@@ -295,6 +299,37 @@ class ProtobufRecordTest {
   @KnownBug(id = "N671", failsWith = "the complaint about the absent number")
   void aRequiredColumnRejectsAProto3NumberThatWasNeverSet() throws Exception {
     assertThat(complaintWithoutSpend("")).as("the complaint about the absent number").isNotNull();
+  }
+
+  @Test
+  void aDeclaredDefaultIsNoTimeAndDoesNotPassRequired() throws Exception {
+    WriterSchema writer =
+        schemaOf(
+            """
+            name: "click.proto" syntax: "proto2"
+            message_type {name: "Click"
+              field {name: "ts" number: 1 type: TYPE_INT64 default_value: "0"}
+              field {name: "spend" number: 2 type: TYPE_INT64 default_value: "0"}
+              field {name: "seen" number: 3 type: TYPE_INT64 default_value: "0"}
+              field {name: "cur" number: 4 type: TYPE_STRING default_value: "USD"}}
+            """);
+    List<Column> columns =
+        List.of(
+            Column.TIME,
+            new Column("spend", ColumnType.LONG).readFrom(new InputField(null, true)),
+            new Column("seen", ColumnType.TIMESTAMP),
+            new Column("cur", ColumnType.STRING));
+    var reader =
+        new RecordReader(
+            new TableSchema(
+                Inputs.SCHEMA.time(), columns, Granularity.HOUR, List.of(), List.of(), null));
+
+    assertThat(reader.add(new byte[] {0, 0, 0, 0, 1, 0, 16, 6}, writer))
+        .contains("the time is missing");
+    assertThat(reader.add(new byte[] {0, 0, 0, 0, 1, 0, 8, 5}, writer))
+        .contains("'spend': it is required");
+    assertThat(reader.add(new byte[] {0, 0, 0, 0, 1, 0, 8, 5, 16, 0}, writer)).isNull();
+    assertThat(Inputs.cells(reader.finish())).containsExactly(Arrays.asList(5L, 0L, null, "USD"));
   }
 
   @Test

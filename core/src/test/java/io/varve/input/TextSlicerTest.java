@@ -37,12 +37,13 @@ class TextSlicerTest {
 
   private static List<List<Object>> sliced(String csv) throws IOException {
     var text = new BufferedInputStream(new ByteArrayInputStream(csv.getBytes(UTF_8)));
-    CsvHeader header = CsvHeader.peek(text, Inputs.SCHEMA.fieldNames());
-    TextSlicer slicer = new TextSlicer(text, header, 7);
+    var request = new InputLayout.Request(Inputs.SCHEMA, Provenance.UNSAID, null, false);
+    TextInput input = TextInput.ofCsv(text, request, Partitions.NONE);
+    TextSlicer slicer = new TextSlicer(text, input.csv(), 7);
     RowAssembler row = new RowAssembler(Inputs.SCHEMA, TimeWindow.ANY);
     for (TextSlicer.Slice slice = slicer.next(); slice != null; slice = slicer.next()) {
       assertThat(slice.text()).hasSizeLessThan(200);
-      CsvRowReader.read(new ByteArrayInputStream(slice.text()), header, slice.firstLine(), row);
+      input.read(new ByteArrayInputStream(slice.text()), slice.firstLine(), row);
       row.discard();
     }
     return Inputs.cells(row.finish());

@@ -5,6 +5,7 @@ import io.varve.base.VarveException;
 import io.varve.base.Version;
 import io.varve.input.ByteSource;
 import io.varve.input.Partitions;
+import io.varve.input.Provenance;
 import io.varve.input.RowFile;
 import io.varve.input.TimeWindow;
 import io.varve.schema.TableSchema;
@@ -62,6 +63,7 @@ public final class MemoryLake implements Lake {
           RowFile.slice(
               new RowFile.Part(file, Partitions.NONE),
               schema,
+              Provenance.UNSAID,
               TimeWindow.ANY,
               file,
               (slice, _) -> rows.add(slice.get().batch()));

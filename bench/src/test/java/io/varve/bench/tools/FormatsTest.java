@@ -120,7 +120,8 @@ final class FormatsTest extends OnToolsCluster {
     varve("load", "nested", "nested.ndjson").succeeded();
     varve("export", "nested", "back.ndjson").succeeded();
 
-    assertThat(dir.resolve("back.ndjson")).hasContent(row);
+    assertThat(dir.resolve("back.ndjson"))
+        .hasContent(row.replace("}\n", ",\"__varve_export\":\"table:nested\"}\n"));
     assertThat(varve("load", "nested", "flat.csv").failed()).contains("line 2", "'id'", "required");
   }
 

@@ -91,9 +91,19 @@ final class LakeTest extends OnToolsCluster {
     job("/v1/tables/events/undo", "{'commit': " + mistake.get("commit") + "}");
 
     varve("export", "events", "events.ndjson", "--interval=" + INTERVAL).succeeded();
-    varve("load", "twin", "events.ndjson").succeeded();
+    assertThat(varve("load", "twin", "events.ndjson").failed()).contains("lacks 'kind'", "--rows");
+    varve("load", "twin", "events.ndjson", "--rows=stored").succeeded();
     job("/v1/exports", "{'query': 'SELECT * FROM events', 'uri': '%s'}".formatted(uri("events")));
-    job("/v1/tables/twin/backfills", "{'uri': '%s'}".formatted(uri("events")));
+    job("/v1/tables/twin/backfills", "{'uri': '%s', 'rows': 'stored'}".formatted(uri("events")));
+    job("/v1/tables/events/backfills", "{'uri': '%s'}".formatted(uri("events")));
+    String queried = "{'ts': " + HOUR + ", 'id': 100}";
+    post("/v1/tables/events/append?rows=stored", queried);
+    assertThat(row("SELECT SUM(id) FROM events")).isEqualTo("116");
+    JsonNode lock =
+        post("/v1/tables/events/replaces", "{'interval': '" + INTERVAL + "'}").get("id");
+    post("/v1/replaces/" + lock + "/data?part=0&rows=stored", queried);
+    post("/v1/replaces/" + lock + "/commit", "{'parts': 1}");
+    assertThat(row("SELECT SUM(id) FROM events")).isEqualTo("100");
 
     assertThat(duck("SELECT tags[3] || typeof(props) FROM '@lake/events/*.parquet'"))
         .isEqualTo("éJSON");

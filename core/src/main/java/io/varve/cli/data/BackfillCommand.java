@@ -74,6 +74,7 @@ public final class BackfillCommand implements Runnable {
               router.api(),
               upload.table,
               upload.paths(),
+              upload.rows,
               allowed,
               upload.parallel(),
               RouterOptions.output());
@@ -81,7 +82,12 @@ public final class BackfillCommand implements Runnable {
     } else if (upload.files.size() == 1) {
       var backfill =
           new LakeBackfill(
-              router.api(), upload.table, upload.files.getFirst(), allowed, RouterOptions.output());
+              router.api(),
+              upload.table,
+              upload.files.getFirst(),
+              upload.rows,
+              allowed,
+              RouterOptions.output());
       start(backfill::underLock, backfill::over);
     } else {
       throw VarveException.badInput("Give one URI, and no file beside it");

@@ -34,7 +34,7 @@ public final class LoadCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     Api api = router.api();
-    Load load = new Load(api, upload.table, upload.parallel(), RouterOptions.output());
+    Load load = new Load(api, upload.table, upload.rows, upload.parallel(), RouterOptions.output());
     if (check) {
       load.check(upload.paths());
       return 0;

@@ -1,8 +1,11 @@
 package io.varve.cli.data;
 
+import io.varve.input.RowKind;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** What load and backfill share. */
@@ -13,6 +16,12 @@ final class UploadOptions extends TransferOptions {
       paramLabel = "FILE",
       description = "NDJSON, CSV or Parquet, gzipped or not.")
   List<String> files = new ArrayList<>();
+
+  @Option(
+      names = "--rows",
+      paramLabel = "events|stored",
+      description = "Whether the table's expr and where apply (default: as the export mark says).")
+  @Nullable RowKind rows;
 
   UploadOptions() {
     super(16);

@@ -1,7 +1,10 @@
 package io.varve.cluster.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Interval;
+import io.varve.base.Since;
 import io.varve.input.BackfillGuards;
+import io.varve.input.RowKind;
 import io.varve.objects.LakeFolder;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.TableView;
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param millis the router's time then, by which a load judges retention
  * @param rowsBefore how many rows the interval must have, or null for any number
  * @param keepsUnmatched whether a unique table's rows stay, unless the files restate them
+ * @param rows what the request says of the files' rows
  */
 public record BackfillRequest(
     String uri,
@@ -23,7 +27,19 @@ public record BackfillRequest(
     boolean overwrite,
     @Nullable Long rowsBefore,
     BackfillGuards.Allowed allowed,
-    boolean keepsUnmatched) {
+    boolean keepsUnmatched,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Since(5) @Nullable RowKind rows) {
+  public BackfillRequest(
+      String uri,
+      List<LakeFolder.Version> files,
+      long millis,
+      boolean overwrite,
+      @Nullable Long rowsBefore,
+      BackfillGuards.Allowed allowed,
+      boolean keepsUnmatched) {
+    this(uri, files, millis, overwrite, rowsBefore, allowed, keepsUnmatched, null);
+  }
+
   /** Checks what can be known before a file is read. */
   public void requireConsent(TableView table, Interval interval) {
     BackfillGuards guards = guards(table, interval);

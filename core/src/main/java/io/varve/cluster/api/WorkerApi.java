@@ -1,8 +1,10 @@
 package io.varve.cluster.api;
 
 import io.netty.buffer.ByteBuf;
+import io.varve.base.Since;
 import io.varve.input.FileSurvey;
 import io.varve.input.InputFormat;
+import io.varve.input.RowKind;
 import io.varve.objects.LakeFolder;
 import io.varve.rpc.Codec;
 import io.varve.rpc.Method;
@@ -11,6 +13,7 @@ import io.varve.timeline.JobSpec;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.command.Outcome;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What routers and other workers ask of workers. */
 public final class WorkerApi {
@@ -18,7 +21,11 @@ public final class WorkerApi {
    * Stages one part of a replace from outside. Any worker takes any part, and a repeat counts once.
    */
   public static final Method<Part, Outcome.Staged> PART =
-      Method.bulk("worker.part", Codec.of(Part::write, Part::read), Codec.of(Outcome.Staged.class));
+      Method.bulk(
+          "worker.part",
+          Codec.of(Part::write, Part::read)
+              .changedIn(RowKind.SINCE, Codec.of(Part::writeWithKind, Part::readWithKind)),
+          Codec.of(Outcome.Staged.class));
 
   /** Rewrites and uploads a piece of a job. It stages nothing, so a repeat is harmless. */
   public static final Method<Split, Uploaded> PIECE =
@@ -49,7 +56,27 @@ public final class WorkerApi {
    * @param sending as in {@code Command.Batch}
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  public record Part(long lock, long part, long sending, InputFormat format, byte[] body) {
+  public record Part(
+      long lock,
+      long part,
+      long sending,
+      InputFormat format,
+      byte[] body,
+      @Since(RowKind.SINCE) @Nullable RowKind rows) {
+    public Part(long lock, long part, long sending, InputFormat format, byte[] body) {
+      this(lock, part, sending, format, body, null);
+    }
+
+    private void writeWithKind(ByteBuf out) {
+      write(out);
+      RowKind.write(rows, out);
+    }
+
+    private static Part readWithKind(ByteBuf in) {
+      Part bare = read(in);
+      return new Part(bare.lock, bare.part, bare.sending, bare.format, bare.body, RowKind.read(in));
+    }
+
     private void write(ByteBuf out) {
       out.writeLong(lock).writeLong(part).writeLong(sending);
       Wire.writeString(out, format.name());

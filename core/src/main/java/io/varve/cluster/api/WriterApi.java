@@ -6,6 +6,7 @@ import io.varve.base.VarveException;
 import io.varve.cluster.metadata.MetaApi;
 import io.varve.http.HttpRequest;
 import io.varve.input.InputFormat;
+import io.varve.input.RowKind;
 import io.varve.rpc.Codec;
 import io.varve.rpc.Empty;
 import io.varve.rpc.Method;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What routers ask of writers. */
 public final class WriterApi {
-  public static final String APPEND_PATH = "/v1/tables/{table}/append?producer&seq";
+  public static final String APPEND_PATH = "/v1/tables/{table}/append?producer&seq&rows";
 
   /** Answers once the batch is committed. */
   public static final Method<Append, Appended> APPEND =
@@ -59,6 +60,7 @@ public final class WriterApi {
    * @param sending as in {@code Command.Batch}
    * @param body as the client sent it, perhaps gzipped
    * @param tableId which table of that name it is for, or 0 for the one that its writer finds
+   * @param rows what the request says of them
    */
   public record Append(
       String table,
@@ -67,7 +69,8 @@ public final class WriterApi {
       long sending,
       InputFormat format,
       byte[] body,
-      long tableId) {
+      long tableId,
+      @Nullable RowKind rows) {
 
     private static final Set<String> ENCODINGS = Set.of("gzip", "x-gzip", "identity");
 
@@ -78,14 +81,18 @@ public final class WriterApi {
         long sending,
         InputFormat format,
         byte[] body) {
-      this(table, producer, seq, sending, format, body, 0);
+      this(table, producer, seq, sending, format, body, 0, null);
     }
 
     public Append meantFor(long id) {
-      return new Append(table, producer, seq, sending, format, body, id);
+      return new Append(table, producer, seq, sending, format, body, id, rows);
     }
 
-    public static Append of(HttpRequest request) {
+    private Append saying(@Nullable RowKind kind) {
+      return new Append(table, producer, seq, sending, format, body, tableId, kind);
+    }
+
+    public static Append of(HttpRequest request, int finalizedProtocol) {
 
       String producer = request.query("producer");
       Long seq = request.queryNumber("seq");
@@ -106,7 +113,9 @@ public final class WriterApi {
           seq == null ? 0 : seq,
           ThreadLocalRandom.current().nextLong(),
           format,
-          request.body());
+          request.body(),
+          0,
+          RowKind.toPassOn(request.query("rows"), finalizedProtocol));
     }
 
     void write(ByteBuf out) {
@@ -120,10 +129,11 @@ public final class WriterApi {
     void writeWithId(ByteBuf out) {
       write(out);
       out.writeLong(tableId);
+      RowKind.write(rows, out);
     }
 
     static Append readWithId(ByteBuf in) {
-      return read(in).meantFor(in.readLong());
+      return read(in).meantFor(in.readLong()).saying(RowKind.read(in));
     }
 
     static Append read(ByteBuf in) {

@@ -15,12 +15,22 @@ public final class ApiRoutes {
     new TableRoutes(catalog).addTo(node.routes());
     new TimelineRoutes(catalog, node.identity()).addTo(node.routes());
     new JobRoutes(catalog).addTo(node.routes());
-    new BackfillRoutes(catalog, unread, node.config().lake(), meta.session(), node.objects())
+    new BackfillRoutes(
+            catalog,
+            unread,
+            node.config().lake(),
+            meta.session(),
+            node.objects(),
+            node.identity().protocols())
         .addTo(node.routes());
     new HistoryRoutes(catalog, meta).addTo(node.routes());
     new SnapshotRoutes(catalog, unread).addTo(node.routes());
     new ReplaceRoutes(catalog, unread).addTo(node.routes());
-    new PartRoutes(catalog, meta.session(), new PartForwarder(meta.feed(), node.rpc()))
+    new PartRoutes(
+            catalog,
+            meta.session(),
+            new PartForwarder(meta.feed(), node.rpc()),
+            node.identity().protocols())
         .addTo(node.routes());
     new StatusRoutes(meta::status, meta.feed()).addTo(node.routes());
     new LayoutRoutes(catalog, node.rpc()).addTo(node.routes());

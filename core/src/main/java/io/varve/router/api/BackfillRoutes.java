@@ -17,6 +17,7 @@ import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
 import io.varve.input.BackfillGuards;
 import io.varve.input.DataFiles;
+import io.varve.input.RowKind;
 import io.varve.objects.Lake;
 import io.varve.objects.LakeFolder;
 import io.varve.objects.ObjectStore;
@@ -27,6 +28,7 @@ import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
 import io.varve.timeline.Timeline;
 import io.varve.timeline.command.Command;
+import io.varve.transport.Protocols;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -38,7 +40,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts jobs that read files of the lake. */
 record BackfillRoutes(
-    CatalogLink catalog, UnreadRecords unread, Lake lake, Session session, ObjectStore objects) {
+    CatalogLink catalog,
+    UnreadRecords unread,
+    Lake lake,
+    Session session,
+    ObjectStore objects,
+    Protocols protocols) {
   private record Asked(
       @Nullable String uri,
       @Nullable Long replace,
@@ -50,7 +57,13 @@ record BackfillRoutes(
       @Nullable List<String> allowNull,
       @Nullable Boolean caughtUp,
       @Nullable String requestId,
-      @Nullable Boolean dryRun) {
+      @Nullable Boolean dryRun,
+      @Nullable String rows) {
+    /** A request that was first sent to release 0.4.0 must still be known as the same. */
+    String contents() {
+      return toString().replace(", rows=null]", "]");
+    }
+
     boolean appends() {
       return replace == null && interval == null;
     }
@@ -107,7 +120,7 @@ record BackfillRoutes(
   private CompletableFuture<HttpResponse> submit(HttpRequest http) {
     String table = http.path("table");
     Asked asked = http.json(Asked.class);
-    long contents = asked.requestId() == null ? 0 : Digests.of("backfill", table, asked.toString());
+    long contents = asked.requestId() == null ? 0 : Digests.of("backfill", table, asked.contents());
     // A repeat gets its job whatever has become of the files, the lock and the streams.
     CompletableFuture<Long> job =
         Repeats.unlessKnown(
@@ -154,7 +167,8 @@ record BackfillRoutes(
                 ? rowsLeftBy(statement, interval, timeline, table)
                 : null,
             asked.allowed(),
-            asked.keepsUnmatched(table.schema()));
+            asked.keepsUnmatched(table.schema()),
+            RowKind.toPassOn(asked.rows(), protocols.finalized()));
     request.requireConsent(table, interval);
     return new JobSpec(
             table.name(),

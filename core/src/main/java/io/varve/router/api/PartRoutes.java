@@ -12,20 +12,24 @@ import io.varve.http.HttpResponse;
 import io.varve.http.HttpRoutes;
 import io.varve.input.BatchReader;
 import io.varve.input.InputFormat;
+import io.varve.input.RowKind;
 import io.varve.timeline.command.Command;
 import io.varve.timeline.command.Outcome;
+import io.varve.transport.Protocols;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the rows of a replace and hands them to a worker. A part is announced to the catalog with
  * its first byte, so that no commit, through any router, overtakes it.
  */
-record PartRoutes(CatalogLink catalog, Session session, PartForwarder workers) {
+record PartRoutes(
+    CatalogLink catalog, Session session, PartForwarder workers, Protocols protocols) {
   private record Stored(long part, long rows, boolean duplicate) {}
 
   void addTo(HttpRoutes routes) {
-    routes.addUpload("POST", "/v1/replaces/{id}/data?part", Access.WRITE, this::open);
+    routes.addUpload("POST", "/v1/replaces/{id}/data?part&rows", Access.WRITE, this::open);
   }
 
   private HttpRoutes.Handler open(HttpRequest head) {
@@ -35,6 +39,7 @@ record PartRoutes(CatalogLink catalog, Session session, PartForwarder workers) {
       throw VarveException.badInput("Number each part with ?part=, so that a repeat counts once");
     }
     InputFormat format = InputFormat.ofContentType(head.header("Content-Type"));
+    RowKind rows = RowKind.toPassOn(head.query("rows"), protocols.finalized());
     long owner = session.id();
     if (owner == Session.NONE) {
       throw new VarveException(ErrorCode.NO_QUORUM, "This router cannot reach the metadata leader");
@@ -42,7 +47,7 @@ record PartRoutes(CatalogLink catalog, Session session, PartForwarder workers) {
     var upload =
         new Upload(new Command.BeginPart(CatalogLink.newRequest(), lock, part, owner), format);
     var _ = head.abandoned().thenRun(upload::abandonUnlessWhole);
-    return whole -> upload.stage(whole.body());
+    return whole -> upload.stage(whole.body(), rows);
   }
 
   private final class Upload {
@@ -57,9 +62,10 @@ record PartRoutes(CatalogLink catalog, Session session, PartForwarder workers) {
       this.begun = catalog.metadata().submit(begin, Outcome.class);
     }
 
-    CompletableFuture<HttpResponse> stage(byte[] body) {
+    CompletableFuture<HttpResponse> stage(byte[] body, @Nullable RowKind rows) {
       whole = true;
-      var part = new WorkerApi.Part(begin.lock(), begin.part(), begin.request(), format, body);
+      var part =
+          new WorkerApi.Part(begin.lock(), begin.part(), begin.request(), format, body, rows);
       return begun
           .thenComposeAsync(
               outcome -> outcome instanceof Outcome.Staged ? compare(body) : workers.stage(part),

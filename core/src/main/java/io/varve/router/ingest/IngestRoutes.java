@@ -40,7 +40,9 @@ public final class IngestRoutes {
           appends.expect(head.path("table"), head.declaredBytes());
           return request ->
               appends
-                  .forward(WriterApi.Append.of(request), request.abandoned())
+                  .forward(
+                      WriterApi.Append.of(request, node.identity().protocols().finalized()),
+                      request.abandoned())
                   .thenCompose(
                       ack -> observe.apply(ack.commit()).thenApply(_ -> HttpResponse.json(ack)));
         });

@@ -43,7 +43,15 @@ final class BackfillAttempt implements Sharing.Steps<List<WorkerApi.FileRange>> 
 
   CompletableFuture<?> run(JobScheduler.Peers peers, List<Node> helpers) {
     if (job.spec().kind() == JobSpec.Kind.LOAD) {
-      return read(peers, helpers);
+      return read(peers, helpers)
+          .thenRunAsync(
+              () ->
+                  survey
+                      .findings()
+                      .forEach(each ->
+                          survey.requireNotAllDropped(
+                              each.file(), files.request().allowed().nullColumns())),
+              context.jobs().executor());
     }
     return work.hidden()
         .thenComposeAsync(

@@ -37,6 +37,7 @@ final class ExportQuery {
   private final WorkerContext context;
   private final SubqueryRunner runner;
   private final ExportFolder folder;
+  private final String mark;
   private final PlannedQuery query;
   private final @Nullable PartitionedQuery partitioned;
   private final List<Entry> input;
@@ -44,11 +45,13 @@ final class ExportQuery {
   private ExportQuery(
       SubqueryRunner runner,
       ExportFolder folder,
+      String mark,
       PlannedQuery query,
       @Nullable PartitionedQuery partitioned) {
     context = runner.context();
     this.runner = runner;
     this.folder = folder;
+    this.mark = mark;
     this.query = query;
     this.partitioned = partitioned;
     input = streams() ? entriesRead() : List.of();
@@ -58,7 +61,7 @@ final class ExportQuery {
    * Planning waits for any subqueries, which need the pool's threads, so it then leaves the pool.
    */
   static CompletableFuture<ExportQuery> plan(
-      ExportRequest request, ExportFolder folder, SubqueryRunner runner) {
+      ExportRequest request, ExportFolder folder, String mark, SubqueryRunner runner) {
     Function<@Nullable PlanRunner, SqlPlanner.ExportPlan> bind =
         parts ->
             SqlPlanner.planExport(
@@ -70,7 +73,11 @@ final class ExportQuery {
     Function<PlannedQuery, ExportQuery> of =
         query ->
             new ExportQuery(
-                runner, folder, query, isOrdered(query) ? null : PartitionedQuery.ofGroups(query));
+                runner,
+                folder,
+                mark,
+                query,
+                isOrdered(query) ? null : PartitionedQuery.ofGroups(query));
     SqlPlanner.ExportPlan first = bind.apply(null);
     if (!first.compound()) {
       return CompletableFuture.completedFuture(of.apply(first.query()));
@@ -80,7 +87,8 @@ final class ExportQuery {
             ? null
             : PartitionedQuery.ofWindows(parts -> bind.apply(parts).query());
     return windows != null
-        ? CompletableFuture.completedFuture(new ExportQuery(runner, folder, first.query(), windows))
+        ? CompletableFuture.completedFuture(
+            new ExportQuery(runner, folder, mark, first.query(), windows))
         : CompletableFuture.supplyAsync(
             () -> of.apply(bind.apply(runner).query()), Thread::startVirtualThread);
   }
@@ -165,6 +173,6 @@ final class ExportQuery {
   }
 
   ParquetFiles filesTo(Consumer<WorkerApi.ExportedFile> written) {
-    return new ParquetFiles(folder, query.columns(), context.capacity().heldBytes(), written);
+    return new ParquetFiles(folder, query.columns(), mark, context.capacity().heldBytes(), written);
   }
 }

@@ -11,6 +11,7 @@ import io.varve.cluster.api.BackfillRequest;
 import io.varve.cluster.api.ExportRequest;
 import io.varve.cluster.api.JobRequest;
 import io.varve.cluster.api.WorkerApi;
+import io.varve.input.Provenance;
 import io.varve.input.TimeWindow;
 import io.varve.objects.Lake;
 import io.varve.query.sql.SqlPlanner;
@@ -99,7 +100,7 @@ final class JobWork {
         spec.kind() == JobSpec.Kind.LOAD
             ? TimeWindow.retained(schema, request.millis())
             : TimeWindow.replacing(spec.interval());
-    return new FileReader(context, lake, request, schema, window, this::checkLock);
+    return new FileReader(context, lake, request, spec.table(), schema, window, this::checkLock);
   }
 
   /** For an export. Call it on the loop. */
@@ -110,7 +111,8 @@ final class JobWork {
               tables -> {
                 ExportRequest request = Mappers.JSON.readValue(requestText(), ExportRequest.class);
                 var folder = new ExportFolder(lake, request, lock, context.session().id());
-                return ExportQuery.plan(request, folder, runnerOn(tables));
+                return ExportQuery.plan(
+                    request, folder, Provenance.markOf(sources()), runnerOn(tables));
               },
               context.jobs().executor());
     }

@@ -7,6 +7,7 @@ import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.cluster.metadata.MetaApi;
 import io.varve.input.BatchReader;
+import io.varve.input.Provenance;
 import io.varve.input.TimeWindow;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.ReplaceLock;
@@ -72,6 +73,7 @@ public final class PartStager {
                 part.body(),
                 part.format(),
                 schema,
+                new Provenance(lock.table(), part.rows()),
                 TimeWindow.replacing(lock.interval()),
                 rows -> {
                   if (parsed.addAndGet(rows.heapBytes()) > MAX_PARSED_BYTES) {

@@ -7,6 +7,7 @@ import io.varve.cluster.api.BackfillRequest;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.input.FileSurvey;
 import io.varve.input.Partitions;
+import io.varve.input.Provenance;
 import io.varve.input.RowFile;
 import io.varve.input.TimeWindow;
 import io.varve.objects.Lake;
@@ -46,6 +47,7 @@ public final class FileReader {
   private final BackfillRequest request;
   private final LakeFolder folder;
   private final TableSchema schema;
+  private final Provenance provenance;
   private final TimeWindow window;
   private final Runnable checkLock;
 
@@ -53,6 +55,7 @@ public final class FileReader {
       WorkerContext context,
       Lake lake,
       BackfillRequest request,
+      String table,
       TableSchema schema,
       TimeWindow window,
       Runnable checkLock) {
@@ -60,6 +63,7 @@ public final class FileReader {
     this.request = request;
     folder = lake.open(request.uri());
     this.schema = schema;
+    provenance = new Provenance(table, request.rows());
     this.window = window;
     this.checkLock = checkLock;
   }
@@ -134,7 +138,8 @@ public final class FileReader {
         Partitions partitions = Partitions.in(folder.pathOf(version.name()));
         survey.add(FileSurvey.Findings.none(file.name()));
         var part = new RowFile.Part(file, range.from(), range.to(), partitions);
-        RowFile.slice(part, schema, window, this, (slice, _) -> add(file.name(), slice.get()));
+        RowFile.slice(
+            part, schema, provenance, window, this, (slice, _) -> add(file.name(), slice.get()));
       }
       stage();
       return Futures.allOf(stagings).thenApply(_ -> survey.findings());

@@ -23,6 +23,7 @@ public final class ParquetFiles implements RowWriter {
 
   private final ExportFolder folder;
   private final List<Column> columns;
+  private final String mark;
   private final long fileBytes;
   private final Consumer<WorkerApi.ExportedFile> written;
   private final List<BlockView> waiting = new ArrayList<>();
@@ -36,17 +37,19 @@ public final class ParquetFiles implements RowWriter {
   public ParquetFiles(
       ExportFolder folder,
       List<Column> columns,
+      String mark,
       long fileBytes,
       Consumer<WorkerApi.ExportedFile> written) {
     this.folder = folder;
     this.columns = columns;
+    this.mark = mark;
     this.fileBytes = fileBytes;
     this.written = written;
     encoder = newEncoder();
   }
 
   private ParquetEncoder newEncoder() {
-    return new ParquetEncoder(columns.stream().map(Column::name).toList(), columns);
+    return new ParquetEncoder(columns.stream().map(Column::name).toList(), columns, mark);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.varve.base.VarveException;
 import io.varve.cluster.api.WriterApi.Append;
 import io.varve.input.BatchReader;
 import io.varve.input.InputFormat;
+import io.varve.input.Provenance;
 import io.varve.input.TimeWindow;
 import io.varve.schema.TableSchema;
 import io.varve.segment.EncodedSegment;
@@ -53,7 +54,14 @@ final class BatchIntake {
       batch = BatchReader.read(append.body(), append.format(), schema, window, this::charge);
       pieces.add(batch.rows());
     } else {
-      batch = BatchReader.stream(append.body(), append.format(), schema, window, this::take);
+      batch =
+          BatchReader.stream(
+              append.body(),
+              append.format(),
+              schema,
+              new Provenance(append.table(), append.rows()),
+              window,
+              this::take);
     }
     return new ParsedBatch(
         append.producer(),

@@ -1,0 +1,156 @@
+package io.varve.input;
+
+import io.varve.base.VarveException;
+import io.varve.input.Provenance.Verdict;
+import io.varve.schema.FieldPaths;
+import io.varve.schema.TableSchema;
+import io.varve.schema.Transform;
+import io.varve.values.BadValue;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which columns one file, request or stream fills, and where its records have them. It is fixed
+ * before any row is read. The columns are those of {@link Transform#asInput}.
+ *
+ * @param names what a header calls each column
+ * @param fileMark the export mark of rows that have none of their own
+ */
+record InputLayout(
+    TableSchema table,
+    TableSchema input,
+    List<String> names,
+    Provenance provenance,
+    Verdict verdict,
+    @Nullable String fileMark,
+    FieldPaths paths) {
+
+  /**
+   * What is known of some input before its first bytes are.
+   *
+   * @param mark the export mark that its folder or its footer gives
+   * @param mayComeBack as in {@link Provenance#decide}
+   */
+  record Request(
+      TableSchema table, Provenance provenance, @Nullable String mark, boolean mayComeBack) {
+    /** {@code firstMark} is the export mark of the first row. */
+    InputLayout layOut(@Nullable String firstMark) {
+      try {
+        return of(this, provenance.decide(firstMark != null ? firstMark : mark, mayComeBack));
+      } catch (BadValue bad) {
+        throw VarveException.badInput(bad.getMessage());
+      }
+    }
+  }
+
+  /** For a stream, whose records are always events. */
+  static InputLayout ofEvents(TableSchema table) {
+    return of(new Request(table, Provenance.UNSAID, null, false), Verdict.EVENTS);
+  }
+
+  private static InputLayout of(Request request, Verdict verdict) {
+    TableSchema input = Transform.asInput(request.table);
+    var layout =
+        new InputLayout(
+            request.table,
+            input,
+            input.fieldNames(),
+            request.provenance,
+            verdict,
+            request.mark,
+            FieldPaths.of(input));
+    return switch (verdict) {
+      case STORED -> layout.stored(layout.byPath(layout::isStored), layout.byName());
+      case EVENTS -> layout.readingFrom(layout.byPath(column -> !layout.isDerived(column)));
+      case PRESUMED_EVENTS, UNKNOWN -> layout;
+    };
+  }
+
+  /**
+   * For NDJSON whose first row has these keys. An export has stored rows at their paths, and a
+   * query's result has them under their names. Both are read, so this matters only where a key is
+   * one column's name and starts another's path.
+   */
+  InputLayout forKeys(List<String> keys) {
+    if (verdict != Verdict.STORED) {
+      return this;
+    }
+    FieldPaths exported = FieldPaths.union(byPath(this::isStored).toList());
+    List<String> storedNames = table.fieldNames();
+    boolean hasName = false;
+    boolean hasPath = false;
+    String rival = null;
+    for (String key : keys) {
+      FieldPaths place = exported.member(key);
+      int named = storedNames.indexOf(key);
+      hasName |= place == null && named >= 0;
+      hasPath |= place != null && named < 0;
+      if (place != null && named >= 0 && place.column() != named) {
+        rival = key;
+      }
+    }
+    if (rival != null
+        && hasName == hasPath
+        && (hasName || !keys.contains(Transform.EXPORT_MARK.name()))) {
+      throw VarveException.badInput(
+          BadValue.quote(rival)
+              + " is the name of a column and also the start of a path, and the rows do not show which is meant: save them as CSV, which goes by names");
+    }
+    return hasName && !hasPath ? stored(byName(), byPath(this::isStored)) : this;
+  }
+
+  /** The unstored columns are there so that a value for one is refused, and not lost. */
+  private InputLayout stored(Stream<FieldPaths> first, Stream<FieldPaths> second) {
+    Stream<FieldPaths> onceDerived =
+        places(
+            this::isStored,
+            column ->
+                FieldPaths.at(column, Transform.DERIVED_KEY, input.columns().get(column).name()));
+    return readingFrom(
+        Stream.of(first, second, onceDerived, byPath(column -> !isStored(column)))
+            .flatMap(places -> places));
+  }
+
+  private InputLayout readingFrom(Stream<FieldPaths> places) {
+    return new InputLayout(
+        table, input, names, provenance, verdict, fileMark, FieldPaths.union(places.toList()));
+  }
+
+  private Stream<FieldPaths> byPath(IntPredicate wanted) {
+    return places(wanted, column -> FieldPaths.of(input, column));
+  }
+
+  private Stream<FieldPaths> byName() {
+    return places(this::isStored, column -> FieldPaths.at(column, names.get(column)));
+  }
+
+  private Stream<FieldPaths> places(IntPredicate wanted, IntFunction<FieldPaths> place) {
+    return IntStream.range(0, names.size()).filter(wanted).mapToObj(place);
+  }
+
+  boolean holdsStoredRows() {
+    return verdict == Verdict.STORED;
+  }
+
+  boolean isStored(int column) {
+    return column < table.columns().size();
+  }
+
+  boolean isMark(int column) {
+    return column == table.columns().size();
+  }
+
+  boolean isDerived(int column) {
+    Transform transform = table.transform();
+    return transform != null && transform.sqlOf(input.columns().get(column).name()) != null;
+  }
+
+  /** Whether a column is null unless the input has a field for it. */
+  boolean needsField(int column) {
+    return holdsStoredRows() ? isStored(column) : !isMark(column) && !isDerived(column);
+  }
+}

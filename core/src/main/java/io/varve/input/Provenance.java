@@ -1,0 +1,79 @@
+package io.varve.input;
+
+import io.varve.schema.Transform;
+import io.varve.values.BadValue;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a whole file or request holds events, or rows that come back from the table. The
+ * request's word counts first, and then the export mark. Nothing else makes rows stored ones.
+ *
+ * @param table the name of the table that takes the rows
+ * @param said what the request says of them
+ */
+public record Provenance(String table, @Nullable RowKind said) {
+  /** For rows whose table no mark names. */
+  public static final Provenance UNSAID = new Provenance("", null);
+
+  private static final String OF_TABLE = "table:";
+
+  /** The decision. All but {@link #STORED} are read as events, and differ in what they refuse. */
+  enum Verdict {
+    STORED,
+    EVENTS,
+    /** An append that says nothing. A row is doubted if it has a derived value but no input. */
+    PRESUMED_EVENTS,
+    /** Either is likely. A row is doubted unless it has a field that only events have. */
+    UNKNOWN
+  }
+
+  /** The mark of a table's exports. */
+  public static String markOf(String table) {
+    return OF_TABLE + table;
+  }
+
+  /** The mark of a query's export. That of several tables is blank, and says nothing. */
+  public static String markOf(List<String> tables) {
+    return tables.size() == 1 ? markOf(tables.getFirst()) : "";
+  }
+
+  /** {@code mayComeBack} tells whether input of this kind often comes from the table. */
+  Verdict decide(@Nullable String mark, boolean mayComeBack) {
+    if (said != null) {
+      return said == RowKind.STORED ? Verdict.STORED : Verdict.EVENTS;
+    }
+    if (mark != null && !mark.isBlank()) {
+      return meansStored(mark) ? Verdict.STORED : Verdict.EVENTS;
+    }
+    return mayComeBack ? Verdict.UNKNOWN : Verdict.PRESUMED_EVENTS;
+  }
+
+  /** Release 0.4.0 wrote true, and so may a user. */
+  boolean meansStored(@Nullable String mark) {
+    if (mark == null) {
+      return false;
+    }
+    if (namesATable(mark)) {
+      return mark.length() == OF_TABLE.length() + table.length() && mark.endsWith(table);
+    }
+    return switch (mark.strip().toLowerCase(Locale.ROOT)) {
+      case "true", "1" -> true;
+      case "false", "0", "" -> false;
+      default ->
+          throw BadValue.about(mark, "is not true, false or " + markOf("NAME"))
+              .inColumn(Transform.EXPORT_MARK.name());
+    };
+  }
+
+  static boolean namesATable(@Nullable String mark) {
+    return mark != null && mark.startsWith(OF_TABLE);
+  }
+
+  /** Ends a complaint about rows that could be meant either way. */
+  static String askingWhich(String doubt) {
+    return doubt
+        + ". Say what the rows are, with the request's 'rows' or the command's --rows: events, to which the table's paths, 'expr' and 'where' apply, or stored, which are kept as they are";
+  }
+}

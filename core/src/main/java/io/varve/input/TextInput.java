@@ -1,0 +1,137 @@
+package io.varve.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import io.varve.input.HeaderColumns.Preference;
+import io.varve.schema.Transform;
+import io.varve.values.BadValue;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.commons.io.input.BoundedInputStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.exc.JacksonIOException;
+
+/**
+ * How a whole text is read, as its header and its first row show.
+ *
+ * @param csv null for NDJSON
+ * @param columns the column of each cell of the header
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record TextInput(InputLayout layout, @Nullable CsvHeader csv, int[] columns) {
+  private static final String MARK = Transform.EXPORT_MARK.name();
+
+  /** The longest row in any script. A mark that is missed beyond it gets its row refused. */
+  private static final int PEEK_BYTES = 4 * BatchReader.MAX_ROW_BYTES;
+
+  /** It leaves the text where it was. */
+  static TextInput ofNdjson(BufferedInputStream text, InputLayout.Request request)
+      throws IOException {
+    List<String> keys = new ArrayList<>();
+    String mark = null;
+    try (JsonParser parser =
+        JsonRowReader.JSON.createParser(ObjectReadContext.empty(), peek(text))) {
+      boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
+      while (isObject && parser.nextName() != null) {
+        String key = parser.currentName();
+        if (keys.size() < NearNames.MAX_REMEMBERED) {
+          keys.add(key);
+        }
+        if (parser.nextToken() != JsonToken.VALUE_NULL && key.equals(MARK)) {
+          mark = parser.getString();
+        }
+        parser.skipChildren();
+      }
+    } catch (JacksonIOException unreadable) {
+      throw unreadable.getCause();
+    } catch (JacksonException _) {
+      // Whoever reads the row says what is wrong with it.
+    }
+    rewind(text);
+    return new TextInput(request.layOut(mark).forKeys(keys), null, new int[0]);
+  }
+
+  /** Null for a text with no rows. It takes only a byte-order mark from the text. */
+  static @Nullable TextInput ofCsv(
+      BufferedInputStream text, InputLayout.Request request, Partitions partitions)
+      throws IOException {
+    CsvHeader header = CsvHeader.peek(text, Transform.asInput(request.table()).fieldNames());
+    if (header == null) {
+      return null;
+    }
+    InputLayout layout = request.layOut(firstMark(text, header));
+    List<SourceField> fields = header.cells().stream().map(SourceField::value).toList();
+    try {
+      return new TextInput(
+          layout,
+          header,
+          new HeaderColumns(layout, fields, Preference.NAMES)
+              .requireClear(partitions.columnsOf(layout))
+              .byField());
+    } catch (BadValue bad) {
+      throw BatchReader.badLine(header.line(), bad.getMessage());
+    }
+  }
+
+  private static @Nullable String firstMark(BufferedInputStream text, CsvHeader header)
+      throws IOException {
+    int cell = ColumnNames.match(List.of(MARK), header.cells())[0];
+    if (cell == ColumnNames.UNKNOWN) {
+      return null;
+    }
+    try {
+      for (CsvRecord row :
+          CsvHeader.dialect(header.separator())
+              .trimWhitespacesAroundQuotes(header.padded())
+              .ofCsvRecord(new InputStreamReader(peek(text), UTF_8))) {
+        if (row.getStartingLineNumber() > header.line()
+            && !row.getFields().stream().allMatch(String::isBlank)) {
+          String mark = cell < row.getFieldCount() ? row.getField(cell).strip() : "";
+          return mark.isEmpty() ? null : mark;
+        }
+      }
+    } catch (UncheckedIOException unreadable) {
+      throw unreadable.getCause();
+    } catch (CsvParseException _) {
+      // Whoever reads the row says what is wrong with it.
+    } finally {
+      rewind(text);
+    }
+    return null;
+  }
+
+  private static InputStream peek(BufferedInputStream text) throws IOException {
+    text.mark(PEEK_BYTES + 1);
+    return BoundedInputStream.builder()
+        .setInputStream(text)
+        .setMaxCount(PEEK_BYTES)
+        .setPropagateClose(false)
+        .get();
+  }
+
+  /** A mark that stayed would make the buffer grow to its limit. */
+  private static void rewind(BufferedInputStream text) throws IOException {
+    text.reset();
+    text.mark(0);
+  }
+
+  /** Reads some of the text, which starts with a row or is the start of it all. */
+  void read(InputStream text, long firstLine, RowAssembler row) throws IOException {
+    if (csv == null) {
+      new NdjsonReader(row, firstLine).read(text);
+    } else {
+      CsvRowReader.read(text, csv, columns, firstLine, row);
+    }
+  }
+}

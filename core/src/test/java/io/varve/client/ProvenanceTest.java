@@ -1,0 +1,357 @@
+package io.varve.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.varve.base.Interval;
+import io.varve.base.VarveException;
+import io.varve.input.BackfillGuards;
+import io.varve.input.BatchReader;
+import io.varve.input.FileSurvey;
+import io.varve.input.InputFormat;
+import io.varve.input.Partitions;
+import io.varve.input.Provenance;
+import io.varve.input.RecordReader;
+import io.varve.input.RowFile;
+import io.varve.input.RowKind;
+import io.varve.input.TimeWindow;
+import io.varve.output.ParquetEncoder;
+import io.varve.schema.Column;
+import io.varve.schema.ColumnType;
+import io.varve.schema.Granularity;
+import io.varve.schema.InputField;
+import io.varve.schema.TableSchema;
+import io.varve.schema.TimeSpec;
+import io.varve.schema.Transform;
+import io.varve.segment.column.RowBatch;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rows that come back from their table are kept as they are, and all others are events. */
+final class ProvenanceTest {
+  private static final TimeWindow REPLACING = TimeWindow.replacing(new Interval(0, 10));
+  private static final List<TimeWindow> WINDOWS = List.of(TimeWindow.ANY, REPLACING);
+  private static final Provenance OWN = new Provenance("t", null);
+  private static final Provenance OTHER = new Provenance("other_t", null);
+  private static final Provenance EVENTS = new Provenance("t", RowKind.EVENTS);
+  private static final Provenance STORED = new Provenance("other_t", RowKind.STORED);
+  private static final String ASKS = "--rows: events";
+
+  private static final Column ADDRESS =
+      new Column("address", ColumnType.STRING).readFrom(new InputField("$.email", false));
+  private static final Column MICROS = new Column("micros", ColumnType.LONG);
+  private static final Column REGION = new Column("region", ColumnType.STRING);
+  private static final Transform.Derived MASK = new Transform.Derived("email", "'*' || address");
+  private static final Transform.Derived COST =
+      new Transform.Derived(
+          "cost", "CASE WHEN region = 'EU' THEN 2 * micros ELSE COALESCE(micros, 0) END");
+
+  private static final TableSchema PLAIN = table(null);
+  private static final TableSchema FILTERING =
+      PLAIN.transformedBy(Transform.of(List.of(), List.of(), "cost > 0"));
+  private static final TableSchema MASKING =
+      PLAIN.transformedBy(Transform.of(List.of(ADDRESS), List.of(MASK), "cost > 0"));
+  private static final TableSchema COSTING =
+      PLAIN.transformedBy(
+          Transform.of(List.of(REGION, MICROS), List.of(COST), "region <> 'test' AND micros > 0"));
+  private static final List<TableSchema> DEFINITIONS = List.of(PLAIN, FILTERING, MASKING, COSTING);
+
+  /** Rows that corrections have left, and that no definition would give. */
+  private static final String CSV = "ts,email,cost\n5,ann,7\n6,bob,-1\n7,,\n";
+
+  private static final String ROWS = "5 ann 7; 6 bob -1; 7 null null";
+
+  @TempDir Path dir;
+  private FileSurvey survey;
+
+  private static TableSchema table(String pathOfCost) {
+    return new TableSchema(
+        new TimeSpec("ts", TimeSpec.Format.MILLIS),
+        List.of(
+            Column.TIME,
+            new Column("email", ColumnType.STRING),
+            new Column("cost", ColumnType.LONG).readFrom(new InputField(pathOfCost, false))),
+        Granularity.HOUR,
+        List.of(),
+        List.of(),
+        null);
+  }
+
+  private static RowBatch rows() {
+    return BatchReader.read(CSV.getBytes(UTF_8), InputFormat.CSV, PLAIN, TimeWindow.ANY, _ -> {})
+        .rows();
+  }
+
+  private Path export(TableSchema table, String format) {
+    Path path = dir.resolve("export." + format);
+    try (ExportFile file = new ExportFile(path, "t", table)) {
+      file.add(file.encode(rows()));
+      file.publish();
+    }
+    return path;
+  }
+
+  /** As a job writes {@code SELECT *}. Without a mark, as one of release 0.4.0 did. */
+  private Path exportOfAQuery(String mark) throws IOException {
+    var encoder =
+        new ParquetEncoder(
+            List.of("__time", "email", "cost"), PLAIN.columns(), mark == null ? "" : mark);
+    var bytes = new ByteArrayOutputStream();
+    bytes.write(ParquetEncoder.magic());
+    var group = new ByteArrayOutputStream();
+    encoder.add(encoder.encode(rows(), group));
+    group.writeTo(bytes);
+    String footer = new String(encoder.footer(), StandardCharsets.ISO_8859_1);
+    bytes.write(
+        (mark == null ? footer.replace("__varve", "unknown") : footer)
+            .getBytes(StandardCharsets.ISO_8859_1));
+    return Files.write(dir.resolve("query.parquet"), bytes.toByteArray());
+  }
+
+  private Path write(String query, String name) throws SQLException {
+    Path file = dir.resolve(name);
+    try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = duck.createStatement()) {
+      statement.execute("COPY (" + query + ") TO '" + file + "'");
+    }
+    return file;
+  }
+
+  private Path text(String text) throws IOException {
+    return Files.writeString(dir.resolve("text"), text);
+  }
+
+  /** The rows, or the refusal. */
+  private String read(
+      Path file, String folder, TableSchema table, Provenance from, TimeWindow window) {
+    List<String> rows = new ArrayList<>();
+    survey = new FileSurvey(table);
+    try {
+      RowFile.slice(
+          file,
+          Partitions.in(folder + "/a"),
+          table,
+          from,
+          window,
+          3,
+          _ -> {},
+          (slice, _) -> {
+            RowFile.Rows read = slice.get();
+            survey.add(FileSurvey.Findings.of("a", read));
+            rows.addAll(spelled(read.batch()));
+          });
+    } catch (VarveException refusal) {
+      return refusal.getMessage();
+    }
+    return String.join("; ", rows);
+  }
+
+  private String read(Path file, TableSchema table, Provenance from) {
+    return read(file, "x", table, from, TimeWindow.ANY);
+  }
+
+  private static String upload(String text, TableSchema table, Provenance from, TimeWindow window) {
+    List<String> rows = new ArrayList<>();
+    InputFormat format = text.startsWith("{") ? InputFormat.NDJSON : InputFormat.CSV;
+    try {
+      BatchReader.stream(
+          text.getBytes(UTF_8), format, table, from, window, piece -> rows.addAll(spelled(piece)));
+    } catch (VarveException refusal) {
+      return refusal.getMessage();
+    }
+    return String.join("; ", rows);
+  }
+
+  private static List<String> spelled(RowBatch rows) {
+    return IntStream.range(0, rows.rows())
+        .mapToObj(row -> rows.value(0, row) + " " + rows.value(1, row) + " " + rows.value(2, row))
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "csv", "parquet", "csv.gz"})
+  void anExportComesBackWholeWhateverTheDefinitionWasAndIs(String format) throws SQLException {
+    for (TableSchema then : DEFINITIONS) {
+      List<Path> files = new ArrayList<>(List.of(export(then, format)));
+      if (then.transform() != null || !format.equals("parquet")) {
+        files.add(write("FROM '" + files.getFirst() + "'", "copy." + format));
+      }
+      for (Path file : files) {
+        assertComesBackWhole(file);
+      }
+    }
+  }
+
+  private void assertComesBackWhole(Path file) {
+    for (TableSchema now : DEFINITIONS) {
+      for (TimeWindow window : WINDOWS) {
+        assertThat(read(file, "region=EU/micros=0", now, OWN, window))
+            .as("%s", now)
+            .isEqualTo(ROWS);
+        assertThat(read(file, "region=EU", now, STORED, window)).as("%s", now).isEqualTo(ROWS);
+      }
+    }
+  }
+
+  @Test
+  void soDoesAJobsExport() throws IOException {
+    assertComesBackWhole(exportOfAQuery(Provenance.markOf(List.of("t"))));
+  }
+
+  @Test
+  void andWhatRelease040Marked() throws Exception {
+    Path csv = text("ts,email,cost,__varve_export\n5,ann,7,true\n6,bob,-1,true\n7,,,true\n");
+    assertComesBackWhole(csv);
+    assertComesBackWhole(write("FROM read_csv('" + csv + "')", "old.parquet"));
+    assertComesBackWhole(
+        text(
+            """
+            {"ts":5,"__derived":{"email":"ann"},"cost":7,"__varve_export":true}
+            {"ts":6,"__derived":{"email":"bob"},"cost":-1,"__varve_export":true}
+            {"ts":7,"__derived":{"email":null},"cost":null,"__varve_export":true}
+            """));
+  }
+
+  @Test
+  void parquetThatNamesNoTableIsTakenOnlyWhereItHasOneReading() throws IOException {
+    Path old = exportOfAQuery(null);
+    assertThat(read(old, COSTING, OWN)).isEqualTo(ROWS);
+    assertThat(read(old, PLAIN.transformedBy(Transform.of(List.of(), List.of(), "TRUE")), OWN))
+        .isEqualTo(ROWS);
+    for (TableSchema table : List.of(FILTERING, MASKING)) {
+      assertThat(read(old, table, OWN)).contains(ASKS);
+      assertThat(read(old, table, STORED)).isEqualTo(ROWS);
+    }
+    assertThat(read(exportOfAQuery(Provenance.markOf(List.of("t", "u"))), COSTING, OWN))
+        .contains(ASKS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "csv", "parquet", "query"})
+  void anotherTablesExportIsEvents(String format) throws IOException {
+    Path file =
+        format.equals("query") ? exportOfAQuery(Provenance.markOf("t")) : export(PLAIN, format);
+    for (TimeWindow window : WINDOWS) {
+      assertThat(read(file, "x", MASKING, OTHER, window)).isEqualTo("5 *ann 7");
+      assertThat(read(file, "x", MASKING, EVENTS, window)).isEqualTo("5 *ann 7");
+      assertThat(read(file, "region=EU", COSTING, OTHER, window)).contains("lacks 'micros'", ASKS);
+    }
+  }
+
+  @Test
+  void aReplaceAsksBeforeItDropsARowThatMayHaveBeenCorrected() {
+    assertThat(upload(CSV, FILTERING, OWN, REPLACING)).contains("line 3", ASKS);
+    assertThat(upload(CSV, FILTERING, STORED, REPLACING)).isEqualTo(ROWS);
+    assertThat(upload(CSV, FILTERING, EVENTS, REPLACING)).isEqualTo("5 ann 7");
+    assertThat(upload(CSV, FILTERING, OWN, TimeWindow.ANY)).isEqualTo("5 ann 7");
+  }
+
+  @Test
+  void anAppendAsksBeforeItLosesADerivedValue() {
+    assertThat(upload(CSV, COSTING, OWN, TimeWindow.ANY)).contains(ASKS);
+  }
+
+  @Test
+  void aQuerysJsonFillsAColumnThatHasAPath() {
+    String json = "{\"ts\":5,\"email\":\"ann\",\"cost\":7}";
+    for (TimeWindow window : WINDOWS) {
+      assertThat(upload(json, table("$.bid.price"), OWN, window)).contains("$.bid.price", ASKS);
+      assertThat(upload(json, table("$.bid.price"), STORED, window)).isEqualTo("5 ann 7");
+      assertThat(upload(json, table("$.bid.price"), EVENTS, window)).isEqualTo("5 ann null");
+      assertThat(upload(json, MASKING, STORED, window)).isEqualTo("5 ann 7");
+    }
+  }
+
+  @Test
+  void exportedJsonIsRefusedOnceItsPathHasChanged() {
+    assertThat(read(export(table("$.bid.price"), "json"), table("$.bid.net"), OWN))
+        .contains("has 'price' but no 'net'");
+  }
+
+  @Test
+  void aFolderCanMarkCsvAsExported() throws IOException {
+    assertThat(read(text(CSV), "__varve_export=true", MASKING, OWN, REPLACING)).isEqualTo(ROWS);
+    assertThat(read(text(CSV), "__varve_export=false", MASKING, OWN, REPLACING))
+        .isEqualTo("5 *ann 7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "csv", "parquet"})
+  void aFileThatMixesTheTwoKindsIsRefused(String format) throws SQLException {
+    String rows =
+        "FROM (VALUES (5, 7, TRUE), (6, -1, NULL)) t(ts, cost, __varve_export) ORDER BY ts ";
+    assertThat(read(write(rows, "a." + format), FILTERING, OWN))
+        .contains("an event among stored rows");
+    assertThat(read(write(rows + "DESC", "a." + format), FILTERING, OWN))
+        .contains("a stored row among events");
+    assertThat(
+            read(write("SELECT 5 ts, 3 micros, TRUE __varve_export", "a." + format), COSTING, OWN))
+        .contains("'micros' would be lost");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "csv"})
+  void aMarkIsFoundAtTheEndOfALongFirstRow(String format) throws SQLException {
+    Path file =
+        write(
+            "SELECT 5 ts, repeat('é', 1500000) email, -1 AS cost, 'table:t' __varve_export",
+            "a." + format);
+    assertThat(read(file, FILTERING, OWN)).hasSize(1_500_005);
+  }
+
+  @Test
+  void aStreamTakesOnlyEvents() {
+    RecordReader reader = new RecordReader(MASKING);
+    String record = "{\"ts\":5,\"email\":\"ann\",\"cost\":7,\"__varve_export\":%s}";
+    assertThat(reader.add(record.formatted("true").getBytes(UTF_8), null)).contains("a stored row");
+    assertThat(reader.add(record.formatted("\"table:raw\"").getBytes(UTF_8), null)).isNull();
+    assertThat(spelled(reader.finish())).containsExactly("5 *ann 7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "csv", "parquet"})
+  void aFileThatLacksWhatTheFilterReadsEmptiesNothing(String format) throws SQLException {
+    var guards =
+        new BackfillGuards("t", REPLACING.interval(), () -> 9, BackfillGuards.Advice.REQUEST);
+    var emptyFiles = new BackfillGuards.Allowed(true, Set.of());
+    Path file = write("SELECT 5 ts, 'ann' email, 'EU' region, 3 price", "a." + format);
+    for (TableSchema table : List.of(FILTERING, COSTING)) {
+      assertThat(read(file, "x", table, EVENTS, REPLACING)).isEmpty();
+      assertThatThrownBy(() -> guards.requireNothingLost(survey, emptyFiles, _ -> 9))
+          .hasMessageContaining("which the table's 'where' reads");
+      assertThatThrownBy(() -> survey.requireNotAllDropped("a", Set.of()))
+          .hasMessageContaining("which the table's 'where' reads");
+      guards.requireNothingLost(
+          survey, new BackfillGuards.Allowed(true, Set.of("cost", "micros")), _ -> 9);
+    }
+
+    assertThat(
+            read(
+                write("SELECT 5 ts, 'EU' region, 0 micros", "a." + format),
+                "x",
+                COSTING,
+                OWN,
+                REPLACING))
+        .isEmpty();
+    guards.requireNothingLost(survey, emptyFiles, _ -> 9);
+    assertThatThrownBy(() ->
+            guards.requireNothingLost(survey, new BackfillGuards.Allowed(false, Set.of()), _ -> 9))
+        .hasMessageContaining("holds only rows that the table's 'where' drops");
+  }
+}
