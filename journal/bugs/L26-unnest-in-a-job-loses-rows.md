@@ -10,7 +10,7 @@
 **Fix.** It goes on at that row, and leaves out as many of its outputs as it has written. Holding back a row's outputs until the row is done was rejected,
 since several `UNNEST`s make more of one row than fits in memory.
 
-**The same mistake elsewhere.** A spill also assumed one output for each row: see [N1300](N1300-spill-unnests-twice.md). A grouped step writes nothing until it has succeeded.
+**The same mistake elsewhere.** A spill also assumed one output for each row: see [W63](W63-spill-unnests-twice.md). A grouped step writes nothing until it has succeeded.
 
 **Test.** `RetriedStepsTest` forces a failure after each piece of output, and a second one during the retry.
 

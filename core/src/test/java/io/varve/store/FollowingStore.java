@@ -1,5 +1,7 @@
 package io.varve.store;
 
+import io.varve.query.plan.Params;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -108,20 +110,7 @@ final class FollowingStore {
       String sql, List<ShardRange> legs, FollowingStore other, List<Long> lost) {
     PlannedQuery planned = Regrouping.of(plan(sql));
     CompiledSelect stage = compile(planned);
-    byte[] select = Mappers.BINARY.writeValueAsBytes(stage.select());
-    var query =
-        new ScanRequest.Query(
-            0,
-            table().id(),
-            commit,
-            select,
-            planned.params(),
-            false,
-            true,
-            600_000,
-            "",
-            0,
-            List.copyOf(lost));
+    ScanRequest.Query query = queryOf(stage, planned.params(), lost);
     long slots = stage.slots(planned.params(), table().schema().keyColumn());
     List<ShardRange> asked =
         legs.stream()
@@ -148,6 +137,22 @@ final class FollowingStore {
       }
       return router.finish();
     });
+  }
+
+  ScanRequest.Query queryOf(CompiledSelect stage, Params params, List<Long> lost) {
+    byte[] select = Mappers.BINARY.writeValueAsBytes(stage.select());
+    return new ScanRequest.Query(
+        0, table().id(), commit, select, params, false, true, 600_000, "", 0, List.copyOf(lost));
+  }
+
+  ScanReply.Scanned scan(ScanRequest request) {
+    return (ScanReply.Scanned) service.scan(request).join();
+  }
+
+  boolean reusedResults() {
+    var metrics = new SimpleMeterRegistry();
+    service.export(metrics);
+    return metrics.get("varve.store.results.hits").functionCounter().count() > 0;
   }
 
   /** One plain scan of the raw rows. */

@@ -1,5 +1,8 @@
 package io.varve.query.sql;
 
+import io.varve.query.plan.Select;
+import java.util.stream.Stream;
+import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.query.exec.Limits;
@@ -64,6 +67,11 @@ final class SmallTables implements Schemas, PlanRunner {
   int scans;
   Tenant tenant;
 
+  /** The number of the scan that fails, from 1. */
+  int tooLargeScan = -1;
+
+  final List<Select> scanned = new ArrayList<>();
+
   /**
    * Adds a table whose rows are a millisecond apart.
    *
@@ -119,6 +127,17 @@ final class SmallTables implements Schemas, PlanRunner {
       }
       return select(query.widened());
     }
+  }
+
+  /** The same rows, sorted as text. */
+  List<String> bag(String sql) {
+    return Stream.of(select(sql).split("; ", -1)).sorted().toList();
+  }
+
+  void forgetScans() {
+    scans = 0;
+    scanned.clear();
+    lookups.clear();
   }
 
   private String select(Lexed query) {
@@ -196,6 +215,7 @@ final class SmallTables implements Schemas, PlanRunner {
     if (!(plan.source() instanceof Source.Table(String name))) {
       return CompletableFuture.completedFuture(LocalStages.runAll(plan, limits));
     }
+    scanned.add(plan.stages().getFirst());
     Supplier<RowBatch> scan = () -> LocalStages.run(Regrouping.of(plan), 0, scanned(name), limits);
     return CompletableFuture.completedFuture(
         lookup
@@ -205,7 +225,9 @@ final class SmallTables implements Schemas, PlanRunner {
 
   private RowBatch scanned(String name) {
     RowBatch rows = rowsOf(name);
-    scans++;
+    if (++scans == tooLargeScan) {
+      throw new VarveException(ErrorCode.TOO_LARGE, "Forced");
+    }
     return rotates
         ? rows.take(IntStream.range(0, rows.rows()).map(i -> (i + scans) % rows.rows()).toArray())
         : rows;

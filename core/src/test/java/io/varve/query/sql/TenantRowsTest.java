@@ -1,5 +1,8 @@
 package io.varve.query.sql;
 
+import io.varve.query.sql.expr.Exprs;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Tenant;
@@ -54,6 +57,26 @@ class TenantRowsTest {
       })
   void norDoesItMeetRowsThatWhereExcludes(String sql) {
     assertAnswers(sql, "p; p; q; r");
+  }
+
+  @Test
+  void everyOperatorAnswersAsIfThereWereNoOtherRows() {
+    RandomOperators queries = new RandomOperators(1);
+    for (int i = 0; i < Integer.getInteger("queries", 300); i++) {
+      String sql = queries.next();
+      String filter = FILTERS.get(i % FILTERS.size());
+      shared.tenant = new Tenant("a", Map.of("ev", filter));
+      shared.clustered = i % 3 == 0;
+      shared.limits = i % 2 == 0 ? Limits.NONE : Limits.NONE.withoutFastPaths();
+      shared.forgetScans();
+      assertThatCode(() -> assertThat(shared.bag(sql)).isEqualTo(alone.bag(sql)))
+          .as("%s for %s", sql, filter)
+          .doesNotThrowAnyException();
+      // A term that fails is tried again last, so the answers alone would not show one too early.
+      assertThat(shared.scanned)
+          .as("the scans of %s", sql)
+          .noneMatch(scan -> Exprs.mayFail(Exprs.conjuncts(scan.filter()).getFirst()));
+    }
   }
 
   private void assertAnswers(String sql, String expected) {

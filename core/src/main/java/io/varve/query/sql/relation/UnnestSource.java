@@ -49,8 +49,12 @@ public record UnnestSource(Relation rows, Expr array, ColumnType type) implement
     }
     List<Expr> columns = new ArrayList<>(rows.scope().reachable());
     Expr own = Exprs.substitute(array, columns::get);
-    if (Exprs.isConstant(own)) {
+    if (Exprs.isConstant(array)) {
       throw SqlErrors.unsupported("UNNEST of a constant array");
+    }
+    if (Exprs.isConstant(own)) {
+      // A joined table of one row gives constants. As a stage's outputs they are columns again.
+      return new UnnestSource(gathered(stage), array, type).resolve(stage, evaluation);
     }
     Expr length = Exprs.call("$ARRAY_LENGTH", LONG, own);
     Expr filter = rows.filter();

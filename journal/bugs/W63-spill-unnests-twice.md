@@ -1,6 +1,6 @@
-# N1300: a job that spills applies UNNEST twice
+# W63: a job that spills applies UNNEST twice
 
-**Found by** reading each place where a job tries a step again, after [L26](L26-unnest-in-a-job-loses-rows.md).
+**Found by** an independent tester, which was a model, on real processes, and also by reading each place where a job tries a step again, after [L26](L26-unnest-in-a-job-loses-rows.md).
 
 **How it showed.** A `REPLACE` with `UNNEST` under a `GROUP BY` or a partitioned window succeeded with other rows once its groups did not fit in memory.
 
