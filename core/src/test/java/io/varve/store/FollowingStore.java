@@ -1,9 +1,8 @@
 package io.varve.store;
 
-import io.varve.query.plan.Params;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
 import io.varve.base.Loop;
 import io.varve.base.Mappers;
@@ -14,6 +13,7 @@ import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.Scan;
 import io.varve.query.function.Functions;
+import io.varve.query.plan.Params;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.parse.SqlQuery;

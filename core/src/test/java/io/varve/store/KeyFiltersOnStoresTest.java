@@ -1,55 +1,56 @@
 package io.varve.store;
 
-import io.varve.router.scatter.SlotsToAsk;
-import java.util.List;
-import java.util.EnumMap;
-import io.varve.query.exec.CompiledSelect;
-import io.varve.timeline.TableView;
-import io.varve.segment.column.RowBatchBuilder;
-import io.varve.query.sql.SqlPlanner;
-import io.varve.query.sql.relation.TimelineTables;
-import io.varve.segment.SampleRows;
-import io.varve.schema.Slots;
-import io.varve.timeline.StoredRollup;
-import java.util.stream.IntStream;
-import io.varve.query.function.Functions;
-import io.varve.schema.TableSchema;
-import java.util.ArrayList;
-import io.varve.schema.ShardRange;
-import io.varve.schema.Projection;
-import io.varve.query.sql.relation.Source;
-import io.varve.query.sql.relation.PlanRunner;
-import java.util.Map;
-import java.util.stream.Collectors;
-import io.varve.query.sql.relation.Regrouping;
-import io.netty.buffer.Unpooled;
-import java.util.regex.Pattern;
-import io.varve.query.exec.Scan;
-import java.util.stream.Stream;
-import io.varve.segment.column.RowBatch;
-import io.varve.query.sql.relation.Schemas;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.varve.schema.Granularity;
-import java.nio.file.Path;
-import io.varve.cluster.api.ScanReply;
-import org.junit.jupiter.params.provider.MethodSource;
-import io.varve.query.sql.relation.LocalStages;
-import io.varve.query.exec.Limits;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.stream.LongStream;
-import io.varve.query.sql.parse.Lexed;
-import io.varve.cluster.api.ScanRequest;
-import java.util.function.Supplier;
-import java.util.Random;
-import io.varve.base.Tenant;
-import io.varve.query.exec.read.RollupNeed;
-import java.util.concurrent.CompletableFuture;
-import io.varve.query.sql.relation.PlannedQuery;
-import io.varve.worker.Rig;
-import io.varve.query.sql.parse.SqlQuery;
-import io.varve.query.exec.ScanStats;
 import static io.varve.segment.SampleRows.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.varve.base.Tenant;
+import io.varve.cluster.api.ScanReply;
+import io.varve.cluster.api.ScanRequest;
+import io.varve.query.exec.CompiledSelect;
+import io.varve.query.exec.Limits;
+import io.varve.query.exec.Scan;
+import io.varve.query.exec.ScanStats;
+import io.varve.query.exec.read.RollupNeed;
+import io.varve.query.function.Functions;
+import io.varve.query.sql.SqlPlanner;
+import io.varve.query.sql.parse.Lexed;
+import io.varve.query.sql.parse.SqlQuery;
+import io.varve.query.sql.relation.LocalStages;
+import io.varve.query.sql.relation.PlanRunner;
+import io.varve.query.sql.relation.PlannedQuery;
+import io.varve.query.sql.relation.Regrouping;
+import io.varve.query.sql.relation.Schemas;
+import io.varve.query.sql.relation.Source;
+import io.varve.query.sql.relation.TimelineTables;
+import io.varve.router.scatter.SlotsToAsk;
+import io.varve.schema.Granularity;
+import io.varve.schema.Projection;
+import io.varve.schema.ShardRange;
+import io.varve.schema.Slots;
+import io.varve.schema.TableSchema;
+import io.varve.segment.SampleRows;
+import io.varve.segment.column.RowBatch;
+import io.varve.segment.column.RowBatchBuilder;
+import io.varve.timeline.StoredRollup;
+import io.varve.timeline.TableView;
+import io.varve.worker.Rig;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Lists of up to 5,000 keys, ranges, subqueries, joins and tenants' filters give the same rows on
@@ -61,6 +62,9 @@ final class KeyFiltersOnStoresTest implements PlanRunner {
   private static final int HOURS = 4;
   private static final int KEY_RANGE = 10_000;
   private static final List<String> AMOUNT = List.of("amount");
+
+  private static final String LACKS_PROJECTION =
+      "SELECT TIME_FLOOR(__time, 'PT15M'), SUM(amount) FROM t WHERE $K IN ($L) GROUP BY 1";
 
   private enum Way {
     RAW_ROWS,
@@ -102,11 +106,23 @@ final class KeyFiltersOnStoresTest implements PlanRunner {
     for (int round = 0; round < 60; round++) {
       boolean warm = round % 10 == 0;
       startStores(warm);
-      String query = randomQuery();
+      String query = round == 0 ? LACKS_PROJECTION : randomQuery();
       String tenant = oneOf("", "", "", "$K IN ($L)", "unset IN ($P)", "$K IN ($L) OR flag");
       for (int i = 0; i < (warm ? 14 : 1); i++) {
         compare(withValues(query, !warm || i > 10), withValues(tenant, !warm || i > 10));
         rig.loop.run(warm ? 200 : 0);
+      }
+      if (round % 10 == 5) {
+        startStores(false);
+        compare(
+            withValues("SELECT COUNT(*) FROM t WHERE $K IN ($L, $L) AND unset IN ($P)", false), "");
+        compare(
+            withValues(
+                "SELECT COUNT(*) FROM t WHERE unset = 'p1' AND __time < MILLIS_TO_TIMESTAMP(%d)"
+                    .formatted((FIRST_HOUR + 1) * HOUR),
+                false),
+            "");
+        compare("SELECT flag, SUM(amount) FROM t GROUP BY 1", "");
       }
       count(Way.CACHED_RESULT, stores.stream().anyMatch(FollowingStore::reusedResults));
     }
@@ -268,7 +284,8 @@ final class KeyFiltersOnStoresTest implements PlanRunner {
       countReads(reply.stats(), asked.size() > 1 ? stage.rollupNeed() : null);
       if (want == ScanRequest.Want.ROWS) {
         count(Way.ONE_STORE, true);
-        return LocalStages.run(plan, 1, RowBatch.read(Unpooled.wrappedBuffer(reply.result())), limits());
+        return LocalStages.run(
+            plan, 1, RowBatch.read(Unpooled.wrappedBuffer(reply.result())), limits());
       }
       router.mergePartial(Unpooled.wrappedBuffer(reply.result()));
     }
@@ -284,14 +301,18 @@ final class KeyFiltersOnStoresTest implements PlanRunner {
     }
     table().rollups().built().stream()
         .flatMap(rollup -> rollup.layers().stream())
-        .filter(layer -> layer.files().stream().anyMatch(each -> rig.reads.contains(each.file().key())))
+        .filter(
+            layer -> layer.files().stream().anyMatch(each -> rig.reads.contains(each.file().key())))
         .map(StoredRollup.Layer::shape)
-        .filter(shape -> stats.projections().stream().anyMatch(use -> use.columns().equals(shape.groupedBy())))
+        .filter(shape ->
+            stats.projections().stream().anyMatch(use -> use.columns().equals(shape.groupedBy())))
         .forEach(shape -> {
           boolean keyed = shape.groupedBy().contains(keyColumn);
           count(keyed ? Way.ROLLUP_BY_KEY : Way.ROLLUP_WITHOUT_KEY, !shape.ownKey());
           count(Way.ROLLUP_WITH_OWN_KEY, shape.ownKey());
-          count(Way.KEY_LIST_ON_OWN_KEY, shape.ownKey() && shared != null && shared.sought().contains(keyColumn));
+          count(
+              Way.KEY_LIST_ON_OWN_KEY,
+              shape.ownKey() && shared != null && shared.sought().contains(keyColumn));
         });
   }
 

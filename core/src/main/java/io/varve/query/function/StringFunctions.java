@@ -12,7 +12,6 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.BitSet;
 import java.util.Formatter;
 import java.util.List;
 import java.util.Locale;
@@ -264,13 +263,10 @@ final class StringFunctions {
       throw Functions.invalid("STRING_FORMAT takes widths of up to four digits");
     }
     List<@Nullable Object> values = new ArrayList<>();
-    BitSet fractions = fractionsIn(pattern);
-    for (int i = 1; i < in.count(); i += 3) {
-      values.add(in.isNull(i) ? null : boxed(in, i, fractions.get(values.size())));
-    }
+    String fields = fieldsInTurn(pattern, in, values);
     try {
       return new Formatter(new Formatted(), Locale.ENGLISH)
-          .format(pattern, values.toArray())
+          .format(fields, values.toArray())
           .toString();
     } catch (IllegalArgumentException e) {
       throw Functions.invalid("STRING_FORMAT cannot use '" + pattern + "': " + e.getMessage());
@@ -303,31 +299,45 @@ final class StringFunctions {
     }
   }
 
-  /** The arguments that a pattern prints with a point. */
-  private static BitSet fractionsIn(String pattern) {
-    BitSet fractions = new BitSet();
+  /** The pattern with a value of its own for each field, in the form that the field needs. */
+  private static String fieldsInTurn(String pattern, Arguments in, List<@Nullable Object> values) {
+    StringBuilder fields = new StringBuilder();
+    Matcher field = FIELD.matcher(pattern);
     int unnumbered = 0;
-    int argument = 0;
-    for (Matcher field = FIELD.matcher(pattern); field.find(); ) {
-      if (field.group(1) != null) {
-        argument = Math.max(0, Integer.parseInt(field.group(1)) - 1);
-      } else if (!field.group(2).contains("<") && !"%n".contains(field.group(3))) {
-        argument = unnumbered++;
+    int argument = -1;
+    while (field.find()) {
+      String conversion = field.group(3);
+      if ("%n".contains(conversion)) {
+        continue;
       }
-      if ("eEfgG".contains(field.group(3))) {
-        fractions.set(argument);
+      if (!field.group(2).contains("<")) {
+        argument = field.group(1) == null ? unnumbered++ : Integer.parseInt(field.group(1)) - 1;
       }
+      int index = 1 + 3 * argument;
+      if (argument < 0 || index >= in.count()) {
+        throw Functions.invalid(
+            "STRING_FORMAT cannot use '" + pattern + "': " + field.group() + " has no value");
+      }
+      String flags = field.group(2).replace("<", "");
+      if (in.isNull(index) && flags.contains(".")) {
+        flags = flags.substring(0, flags.indexOf('.')); // A precision would cut the word null.
+      }
+      values.add(in.isNull(index) ? null : boxed(in, index, conversion));
+      field.appendReplacement(fields, Matcher.quoteReplacement("%" + flags + conversion));
     }
-    return fractions;
+    return field.appendTail(fields).toString();
   }
 
-  /** A whole decimal suits both %d and %f, for which Java needs two types. */
-  private static Object boxed(Arguments in, int index, boolean fraction) {
+  /** A whole decimal suits %d, %f and %s, for which Java needs three types. */
+  private static Object boxed(Arguments in, int index, String conversion) {
     if (in.getLong(index + 2) >= 0) {
       Number value = ExactNumbers.decimal(in, index);
-      return value instanceof BigDecimal whole && whole.scale() == 0 && !fraction
-          ? whole.toBigInteger()
-          : value;
+      if (!(value instanceof BigDecimal digits) || "eEfgG".contains(conversion)) {
+        return value;
+      }
+      return "sS".contains(conversion)
+          ? digits.toPlainString()
+          : digits.scale() == 0 ? digits.toBigInteger() : digits;
     }
     return switch ((int) in.getLong(index + 1)) {
       case ExactNumbers.TEXT -> in.getString(index);

@@ -179,6 +179,11 @@ public final class SqlPlanner {
     return TransformBinder.stepsOf(table);
   }
 
+  /** See {@link TransformBinder#check}. */
+  public static void checkTransform(TableSchema table) {
+    TransformBinder.check(table);
+  }
+
   /** A query that workers run. If it is compound, it is right only if its parts were run. */
   public record ExportPlan(PlannedQuery query, boolean compound) {}
 

@@ -116,7 +116,7 @@ public record TableDefinition(
       }
     }
     FieldPaths.check(input);
-    var _ = SqlPlanner.planTransform(schema);
+    SqlPlanner.checkTransform(schema);
     return schema;
   }
 

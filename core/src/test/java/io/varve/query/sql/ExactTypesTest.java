@@ -211,4 +211,20 @@ class ExactTypesTest {
           .isEqualTo("3");
     }
   }
+
+  @Test
+  void aFormatPrintsNullsAndSmallDecimalsWhole() {
+    SmallTables prices = new SmallTables().with("p", "d decimal(18,8)", "0.00000000; null");
+    assertThat(prices.select("SELECT STRING_FORMAT('%.2f|%<s|%1$6.1f%%', d) FROM p"))
+        .isEqualTo("0.00|0.00000000|   0.0%; null|null|  null%");
+  }
+
+  @Test
+  void sketchesOfDecimalsMeetAlsoBesideANumberPastALong() {
+    SmallTables prices = new SmallTables().with("p", "d decimal(10,2)", "1.50; 2000.00");
+    assertThat(
+            prices.select(
+                "SELECT THETA_SKETCH_ESTIMATE(THETA_SKETCH_INTERSECT(DS_THETA(d), DS_THETA(d + 0))), MAX(d * 10000000000000000.0) > 0 FROM p"))
+        .isEqualTo("2.0 true");
+  }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.base.VarveException;
+import io.varve.query.exec.Limits;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -15,6 +16,7 @@ import java.util.Random;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +68,10 @@ final class NestedSqlTest {
           SELECT JSON_VALUE(j, '$.a[*]') FROM t                     | without wildcards
           SELECT JSON_VALUE(s, '$.a') FROM t                        | 'x' is not JSON
           SELECT JSON_VALUE(j, '$.a' DEFAULT 1 ON EMPTY) FROM t     | Expected JSON_VALUE
+          SELECT JSON_VALUE('[9223372036854775808]', '$[0]' RETURNING BIGINT) FROM t | Cannot cast
+          SELECT JSON_VALUE('[1e30]', '$[0]' RETURNING TIMESTAMP) FROM t | Cannot cast
+          SELECT JSON_VALUE('[1e30]', '$[0]' RETURNING DECIMAL(9,2)) FROM t | does not fit
+          SELECT JSON_VALUE(j, '$.p' RETURNING BIGINT ARRAY) FROM t | array
           SELECT JSON_QUERY(j, '$.a' WITH ARRAY WRAPPER) FROM t     | Expected JSON_QUERY
           SELECT ARRAY_CONTAINS(ids, '1') FROM t                    | add a CAST
           SELECT ARRAY_CONTAINS(ids, 1.5) FROM t                    | not a DECIMAL
@@ -88,6 +94,60 @@ final class NestedSqlTest {
     assertThatThrownBy(() -> tables.select(sql))
         .isInstanceOf(VarveException.class)
         .hasMessageContaining(why);
+  }
+
+  /** Each row gives a JSON value, and the SQL value whose casts it must agree with. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          1767225600123         | 1767225600123         | TIMESTAMP DATE BIGINT DOUBLE DECIMAL(18,2) BOOLEAN VARCHAR
+          1.7672256e12          | 1767225600000         | TIMESTAMP DATE BIGINT DOUBLE DECIMAL(18,2) BOOLEAN
+          2026                  | 2026                  | TIMESTAMP DATE
+          -2.5                  | -2.5                  | TIMESTAMP DATE BIGINT DOUBLE DECIMAL(18,2) BOOLEAN VARCHAR
+          0.0                   | 0.0                   | TIMESTAMP BIGINT DOUBLE BOOLEAN
+          9223372036854775807   | 9223372036854775807   | BIGINT DOUBLE BOOLEAN
+          true                  | TRUE                  | BIGINT INTEGER DOUBLE BOOLEAN VARCHAR
+          false                 | 0                     | BIGINT DOUBLE DECIMAL(18,2) BOOLEAN
+          true                  | NULL                  | TIMESTAMP DATE
+          "2026-01-02 03:04:05" | '2026-01-02 03:04:05' | TIMESTAMP DATE BIGINT DOUBLE BOOLEAN VARCHAR
+          "12.5"                | '12.5'                | BIGINT DOUBLE DECIMAL(18,2) BOOLEAN VARCHAR
+          "true"                | 'true'                | BIGINT DOUBLE BOOLEAN VARCHAR
+          null                  | NULL                  | TIMESTAMP DATE BIGINT DOUBLE DECIMAL(18,2) BOOLEAN VARCHAR
+          [1]                   | NULL                  | TIMESTAMP DATE BIGINT DOUBLE DECIMAL(18,2) BOOLEAN VARCHAR
+          {"a":1}               | NULL                  | TIMESTAMP DATE BIGINT DOUBLE DECIMAL(18,2) BOOLEAN VARCHAR
+          """)
+  void returningCastsAsTheValuesOwnTypeWould(String json, String sql, String types) {
+    for (String type : types.split(" ", -1)) {
+      assertThat(
+              tables.select(
+                  "SELECT JSON_VALUE('[%s,' || id || ']', '$[0]' RETURNING %s) FROM t"
+                      .formatted(json, type)))
+          .as(type)
+          .isEqualTo(tables.select("SELECT CAST(%s AS %s) FROM t".formatted(sql, type)));
+    }
+  }
+
+  @Test
+  void theArrayOfAJoinedTableOfOneRowIsUnnested() {
+    tables.with("sole", "many long[]", "[5,6]");
+    assertThat(
+            tables.bag(
+                "SELECT id, n FROM (SELECT * FROM t, (SELECT many FROM sole)) CROSS JOIN UNNEST(many) u(n)"))
+        .containsExactly("1 5", "1 6", "2 5", "2 6");
+  }
+
+  @Test
+  void theStringsMadeForElementsNeedNotFitInMemoryTogether() {
+    String ids = IntStream.range(0, 300).boxed().toList().toString().replace(" ", "");
+    tables.with("wide", "url string, ids long[]", "a " + ids + "; b " + ids);
+    tables.limits = Limits.NONE.withMaxBytes(16 << 20);
+    assertThat(
+            tables.bag(
+                "SELECT url, COUNT(link), RIGHT(MAX(link), 6) FROM (SELECT url, REPEAT(url, 300) || i || '#' || j AS link FROM wide CROSS JOIN UNNEST(ids) u(i) CROSS JOIN UNNEST(ids) v(j)) GROUP BY 1"))
+        .containsExactly("a 90000 a99#99", "b 90000 b99#99");
   }
 
   @Test

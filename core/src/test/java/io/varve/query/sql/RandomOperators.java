@@ -1,8 +1,9 @@
 package io.varve.query.sql;
 
+import java.util.List;
 import java.util.Random;
 import java.util.regex.Pattern;
-import java.util.List;
+
 /**
  * Queries that stack every operator on a table {@code ev} with the columns id, tags, note and n.
  * Wherever an expression can stand, they have one that fails unless note is an array and n is small

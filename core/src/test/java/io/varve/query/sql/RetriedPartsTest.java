@@ -1,10 +1,11 @@
 package io.varve.query.sql;
 
-import io.varve.base.VarveException;
-import org.junit.jupiter.api.Test;
-import io.varve.base.ErrorCode;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.varve.base.ErrorCode;
+import io.varve.base.VarveException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** A statement that takes another plan, because a part was too large, gives the same rows. */
 class RetriedPartsTest {

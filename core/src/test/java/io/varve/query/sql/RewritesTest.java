@@ -243,7 +243,8 @@ class RewritesTest {
     tables.with("ids", "id cents, d double, t timestamp", "1234567890123456.79 null 1");
     assertThatThrownBy(() -> tables.write("UPDATE ids SET d = id"))
         .hasMessageContaining("would lose digits");
-    assertThatThrownBy(() -> tables.write("UPDATE ids SET t = 1000000000000000"))
+    assertThatThrownBy(
+            () -> tables.write("UPDATE ids SET t = MILLIS_TO_TIMESTAMP(1000000000000000)"))
         .hasMessageContaining("years 1 to 9999");
   }
 }

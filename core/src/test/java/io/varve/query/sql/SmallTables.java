@@ -1,12 +1,11 @@
 package io.varve.query.sql;
 
-import io.varve.query.plan.Select;
-import java.util.stream.Stream;
 import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
 import io.varve.query.exec.Limits;
 import io.varve.query.plan.Rational;
+import io.varve.query.plan.Select;
 import io.varve.query.plan.Value;
 import io.varve.query.sql.bind.Binding;
 import io.varve.query.sql.bind.EditBinder;
@@ -42,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Tables in memory, and one planner for many statements in turn. As on a router, equal lookups get

@@ -1,14 +1,14 @@
 package io.varve.query.sql;
 
-import io.varve.query.sql.expr.Exprs;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.varve.base.Tenant;
 import io.varve.query.exec.Limits;
+import io.varve.query.sql.expr.Exprs;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

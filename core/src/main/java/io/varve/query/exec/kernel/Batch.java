@@ -72,7 +72,7 @@ public final class Batch {
               kernels.build(positions.get(depth).children().getFirst()),
               columns.get(width),
               columns.subList(0, width),
-              workspace.scratch(),
+              workspace,
               next.andThen(_ -> between.run()));
     }
     return next;

@@ -16,6 +16,11 @@ public final class Repeater implements IntConsumer {
    */
   public static final String POSITION = "$POSITION";
 
+  /**
+   * The strings made for copies that have been passed on are forgotten once they take this much.
+   */
+  private static final long MAX_STRING_BYTES = 4 << 20;
+
   private final Kernel filter;
   private final Kernel times;
   private final Cells position;
@@ -25,6 +30,12 @@ public final class Repeater implements IntConsumer {
   private final int[] counts;
   private final int[] sources;
   private final IntConsumer next;
+  private final StringPool strings;
+
+  /** The pool's size and bytes when it had only the strings of the rows to be repeated. */
+  private int ownStrings;
+
+  private long ownBytes;
 
   /** {@code times} is computed only for the rows that pass the {@code filter}. */
   Repeater(
@@ -32,13 +43,15 @@ public final class Repeater implements IntConsumer {
       Kernel times,
       Cells position,
       List<Cells> columns,
-      Scratch scratch,
+      Workspace workspace,
       IntConsumer next) {
     this.filter = filter;
     this.times = times;
     this.position = position;
     this.columns = columns;
     this.next = next;
+    strings = workspace.strings();
+    Scratch scratch = workspace.scratch();
     originals = columns.stream().map(_ -> scratch.cells()).toList();
     excluded = scratch.mask();
     counts = scratch.ints();
@@ -81,6 +94,8 @@ public final class Repeater implements IntConsumer {
       counts[row] = excluded[row] || wanted.isNull(row) ? 0 : (int) wanted.values[row];
       sources[row] = row;
     }
+    ownStrings = strings.size();
+    ownBytes = strings.bytes();
     copy(columns, originals, rows);
     int filled = 0;
     for (int row = 0; row < rows; row++) {
@@ -102,6 +117,10 @@ public final class Repeater implements IntConsumer {
     copy(originals, columns, rows);
     position.nulls = null;
     next.accept(rows);
+    if (strings.bytes() - ownBytes > MAX_STRING_BYTES) {
+      strings.forgetSince(ownStrings);
+      ownBytes = strings.bytes();
+    }
   }
 
   private void copy(List<Cells> from, List<Cells> to, int rows) {

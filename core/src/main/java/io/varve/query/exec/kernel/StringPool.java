@@ -212,6 +212,23 @@ public final class StringPool implements StringIds {
     epoch++;
   }
 
+  /** Drops the strings that kernels have made since it had some size. No batch may hold those. */
+  void forgetSince(int earlierSize) {
+    int kept = Math.max(earlierSize, pinned);
+    for (int id = kept; id < size; id++) {
+      bytes -= bytesOf(text(id));
+    }
+    for (int id = 0; id < Math.min(kept, places.length); id++) {
+      if (-1 - places[id] >= kept) {
+        places[id] = 1; // It is decoded, so its place only says that it must be looked up.
+      }
+    }
+    Arrays.fill(texts, kept, size, null);
+    size = kept;
+    rebuild(texts.length);
+    epoch++;
+  }
+
   @Override
   public int epoch() {
     return epoch;

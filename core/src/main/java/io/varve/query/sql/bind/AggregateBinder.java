@@ -204,7 +204,7 @@ record AggregateBinder(ExprBinder exprs) {
           Decimals.isFractional(argument)
               ? Decimals.toDouble(argument)
               : coercion.number(argument, kind.name());
-      case THETA -> Decimals.shown(argument);
+      case THETA -> coercion.decimals().inOneForm(Decimals.shown(argument));
       case STRING_AGG -> coercion.cast(argument, ColumnType.STRING);
       case COUNT, APPROX_COUNT_DISTINCT ->
           plainCount && argument instanceof Expr.Param ? null : Decimals.shown(argument);

@@ -24,19 +24,19 @@ public record Binding(
   }
 
   public static Binding of(Lexed lexed, @Nullable PlanRunner runner) {
-    return of(lexed, runner, false);
+    return of(lexed, runner, Coercion.Use.QUERY);
   }
 
   /** For a REPLACE, a DELETE or an UPDATE. */
   public static Binding ofWrite(Lexed lexed, @Nullable PlanRunner runner) {
-    return of(lexed, runner, true);
+    return of(lexed, runner, Coercion.Use.WRITE);
   }
 
-  private static Binding of(Lexed lexed, @Nullable PlanRunner runner, boolean writes) {
+  static Binding of(Lexed lexed, @Nullable PlanRunner runner, Coercion.Use use) {
     Literals literals = new Literals(lexed);
     return new Binding(
         literals,
-        new Coercion(lexed.query.zone(), literals, writes),
+        new Coercion(lexed.query.zone(), literals, use),
         new ExprSize(lexed.limits().memory()),
         new Evaluation(literals, runner),
         new RowFilters(lexed));

@@ -1,14 +1,20 @@
 package io.varve.query.sql.bind;
 
 import static io.varve.schema.ColumnType.BOOLEAN;
+import static io.varve.schema.ColumnType.DOUBLE;
 import static io.varve.schema.ColumnType.LONG;
 import static io.varve.schema.ColumnType.STRING;
+import static io.varve.schema.ColumnType.TIMESTAMP;
 
 import io.varve.query.function.JsonPath;
 import io.varve.query.plan.Expr;
+import io.varve.query.plan.Expr.Compare.Op;
+import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Labels;
+import io.varve.query.sql.expr.SqlTypes;
 import io.varve.query.sql.parse.SqlErrors;
+import io.varve.schema.ColumnType;
 import io.varve.schema.Nested;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,16 +61,57 @@ record NestedBinder(ExprBinder exprs) {
       return atPath("JSON_VALUE", operands);
     }
     if (operands.size() == 4 && operands.getLast() instanceof SqlDataTypeSpec type) {
-      return new OperatorBinder(exprs)
-          .cast(
-              atPath(
-                  type.getTypeNameSpec() instanceof SqlCollectionTypeNameSpec
-                      ? "JSON_QUERY"
-                      : "JSON_VALUE",
-                  operands),
-              type);
+      return returning(operands, type);
     }
     throw SqlErrors.invalid("Expected JSON_VALUE(json, path [RETURNING type])");
+  }
+
+  /** A number or a boolean is cast as one, and not as its text. */
+  private Expr returning(List<SqlNode> operands, SqlDataTypeSpec spec) {
+    OperatorBinder operators = new OperatorBinder(exprs);
+    Coercion coercion = exprs.coercion();
+    Expr json = atPath("JSON_QUERY", operands);
+    if (spec.getTypeNameSpec() instanceof SqlCollectionTypeNameSpec) {
+      return operators.cast(json, spec);
+    }
+    Expr text = atPath("JSON_VALUE", operands);
+    ColumnType type = SqlTypes.named(OperatorBinder.nameOf(spec));
+    if (type == STRING) {
+      return operators.cast(text, spec);
+    }
+    // Only a number begins with a sign or a digit, and those lie between these two characters.
+    Expr isNumber =
+        Exprs.and(
+            List.of(
+                new Expr.Compare(Op.GT, json, Exprs.of(",")),
+                new Expr.Compare(Op.LT, json, Exprs.of(":"))));
+    Expr real = new Expr.Cast(text, DOUBLE);
+    Expr pastLong = new Expr.Cast(Exprs.call("ABS", DOUBLE, real), LONG);
+    if (type == BOOLEAN || type == TIMESTAMP) {
+      Expr whole = new Expr.Coalesce(List.of(new Expr.Cast(text, LONG), pastLong), LONG);
+      Expr number = new Expr.Cast(type == BOOLEAN ? real : whole, type);
+      return operators.cast(
+          new Expr.Case(List.of(isNumber), List.of(number), coercion.cast(text, type), type), spec);
+    }
+    Expr unread =
+        new Expr.Case(
+            List.of(
+                new Expr.IsNull(json),
+                new Expr.Compare(Op.EQ, json, Exprs.of("true")),
+                new Expr.Compare(Op.EQ, json, Exprs.of("false")),
+                isNumber),
+            List.of(
+                Exprs.nullOf(STRING),
+                Exprs.of("1"),
+                Exprs.of("0"),
+                new Expr.Cast(pastLong, STRING)),
+            Exprs.nullOf(STRING),
+            STRING);
+    Expr read = operators.cast(text, spec);
+    return Labels.like(
+        read,
+        new Expr.Coalesce(
+            List.of(Labels.bare(read), Labels.bare(operators.cast(unread, spec))), read.type()));
   }
 
   /** The parser fills in the standard's clauses that were left out. */

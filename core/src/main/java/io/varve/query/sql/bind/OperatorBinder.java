@@ -12,6 +12,7 @@ import io.varve.query.sql.expr.Decimals;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Labels;
 import io.varve.query.sql.expr.Literals;
+import io.varve.query.sql.expr.Slips;
 import io.varve.query.sql.expr.SqlTypes;
 import io.varve.query.sql.parse.Lexer;
 import io.varve.query.sql.parse.SqlErrors;
@@ -92,6 +93,10 @@ record OperatorBinder(ExprBinder exprs) {
     return call.getOperator().getName().toUpperCase(Locale.ROOT);
   }
 
+  static String nameOf(SqlDataTypeSpec type) {
+    return String.join(".", type.getTypeName().names).toUpperCase(Locale.ROOT);
+  }
+
   private Expr other(SqlCall call) {
     String name = nameOf(call);
     if (AggregateBinder.isAggregate(call)) {
@@ -136,7 +141,12 @@ record OperatorBinder(ExprBinder exprs) {
   }
 
   private Expr compare(Compare.Op op, SqlCall call) {
-    return exprs.coercion().compare(op, operand(call, 0), operand(call, 1));
+    Expr left = operand(call, 0);
+    Expr right = operand(call, 1);
+    if (call.operand(0).isA(SqlKind.BINARY_COMPARISON)) {
+      new Slips(exprs.coercion()).checkChained(right);
+    }
+    return exprs.coercion().compare(op, left, right);
   }
 
   private static Expr isTrue(Expr condition) {
@@ -234,7 +244,7 @@ record OperatorBinder(ExprBinder exprs) {
     if (spec.getTypeNameSpec() instanceof SqlCollectionTypeNameSpec array) {
       return castToArray(given, array);
     }
-    String name = String.join(".", spec.getTypeName().names).toUpperCase(Locale.ROOT);
+    String name = nameOf(spec);
     ColumnType type = SqlTypes.named(name);
     if (name.equals("DECIMAL") && spec.getTypeNameSpec() instanceof SqlBasicTypeNameSpec digits) {
       Coercion coercion = exprs.coercion();
@@ -254,6 +264,9 @@ record OperatorBinder(ExprBinder exprs) {
       if (given.type() == ColumnType.LONG) {
         return Labels.decimal(given, Decimal.ofScale(0));
       }
+    }
+    if (type == ColumnType.TIMESTAMP) {
+      new Slips(exprs.coercion()).checkAsTime(given);
     }
     Expr value = exprs.coercion().cast(given, type);
     return name.equals("DATE") ? new TimeBinder(exprs).day(value) : value;

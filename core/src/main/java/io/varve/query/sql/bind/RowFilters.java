@@ -65,7 +65,7 @@ record RowFilters(Lexed lexed) {
     Binding own =
         new Binding(
             literals,
-            new Coercion(SqlQuery.DEFAULT_ZONE, literals, false),
+            new Coercion(SqlQuery.DEFAULT_ZONE, literals, Coercion.Use.QUERY),
             new ExprSize(),
             new Evaluation(literals, null),
             this);

@@ -7,6 +7,7 @@ import io.varve.query.exec.Limits;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.TransformStep;
 import io.varve.query.sql.expr.AssignmentCast;
+import io.varve.query.sql.expr.Coercion;
 import io.varve.query.sql.expr.Exprs;
 import io.varve.query.sql.expr.Scope;
 import io.varve.query.sql.expr.Stages;
@@ -36,13 +37,15 @@ public final class TransformBinder {
 
   private final Transform transform;
   private final List<Column> columns;
+  private final Coercion.Use use;
   private final List<TransformStep> steps = new ArrayList<>();
   private final BitSet begun = new BitSet();
   private final BitSet done = new BitSet();
 
-  private TransformBinder(Transform transform, List<Column> columns) {
+  private TransformBinder(Transform transform, TableSchema table, Coercion.Use use) {
     this.transform = transform;
-    this.columns = columns;
+    this.columns = Transform.asInput(table).columns();
+    this.use = use;
   }
 
   /**
@@ -55,7 +58,15 @@ public final class TransformBinder {
         ? List.of()
         : BOUND.get(
             table,
-            _ -> new TransformBinder(transform, Transform.asInput(table).columns()).bindAll());
+            _ -> new TransformBinder(transform, table, Coercion.Use.STORED_DEFINITION).bindAll());
+  }
+
+  /** The same for a new definition, which must also pass the checks of a write. */
+  public static void check(TableSchema table) {
+    Transform transform = table.transform();
+    if (transform != null) {
+      var _ = new TransformBinder(transform, table, Coercion.Use.WRITE).bindAll();
+    }
   }
 
   private List<TransformStep> bindAll() {
@@ -106,7 +117,7 @@ public final class TransformBinder {
     Lexed lexed =
         Lexed.ofJob(new SqlQuery(sql, List.of(), SqlQuery.DEFAULT_ZONE, 0))
             .within(Limits.within(BINDING_TIME));
-    Binding binding = Binding.ofWrite(lexed, null);
+    Binding binding = Binding.of(lexed, null, use);
     Expr value =
         ExprBinder.ofRows(binding, "a table's definition", Scope.of(List.of(), columns))
             .bind(Parser.condition(lexed));

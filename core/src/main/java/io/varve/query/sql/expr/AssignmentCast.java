@@ -47,6 +47,9 @@ public final class AssignmentCast {
     if ((from != to && !relabels) || Decimals.scaleOf(value) > 0) {
       throw needsCast(value, column);
     }
+    if (to == ColumnType.TIMESTAMP) {
+      new Slips(coercion).checkAsTime(value);
+    }
     Expr fitted = coercion.cast(value, to);
     boolean isTime = column.name().equals(Column.TIME.name());
     // Other columns of times allow more years than __time, which comes first.

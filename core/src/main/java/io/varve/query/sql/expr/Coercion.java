@@ -17,12 +17,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/**
- * Adds the casts that SQL leaves implicit. Text and times convert in the query's zone.
- *
- * @param writes whether the statement changes a table
- */
-public record Coercion(String zone, Literals literals, boolean writes) {
+/** Adds the casts that SQL leaves implicit. Text and times convert in the query's zone. */
+public record Coercion(String zone, Literals literals, Use use) {
+  /** What the SQL is for, which decides how much is refused. */
+  public enum Use {
+    QUERY,
+    /** A statement that changes a table, or a new definition of one. */
+    WRITE,
+    /** An earlier release may have accepted it, and it must go on taking rows. */
+    STORED_DEFINITION
+  }
+
   static final String DATE_PATTERN = "yyyy-MM-dd";
 
   public Decimals decimals() {
@@ -43,6 +48,9 @@ public record Coercion(String zone, Literals literals, boolean writes) {
     ColumnType from = operand.type();
     if (from == type) {
       return operand;
+    }
+    if (type == TIMESTAMP) {
+      new Slips(this).checkForDate(operand);
     }
     if (from == STRING && type == TIMESTAMP) {
       String function = Exprs.isOwnConstant(operand) ? "$TIMESTAMP" : "$TIMESTAMP_OR_NULL";
@@ -65,7 +73,7 @@ public record Coercion(String zone, Literals literals, boolean writes) {
 
   /** A query takes text that is no number as null or unequal. A write would lose rows that way. */
   void requireNumberInWrite(Expr constant) {
-    if (writes
+    if (use != Use.QUERY
         && Labels.isText(constant)
         && !literals.isNull(constant)
         && literals.isNull(new Expr.Cast(Labels.bare(constant), DOUBLE))) {
@@ -147,6 +155,9 @@ public record Coercion(String zone, Literals literals, boolean writes) {
     }
     if (type == DOUBLE) {
       return Exprs.map(typed, this::losslessDouble);
+    }
+    if (type == TIMESTAMP) {
+      typed.forEach(new Slips(this)::checkAsTime);
     }
     boolean dates = all(typed, Labels::isDate);
     return Exprs.map(typed, value -> dates ? Labels.date(cast(value, type)) : cast(value, type));

@@ -179,6 +179,9 @@ public record Comparisons(Coercion coercion) {
       Expr text = parts.getFirst();
       return op == Op.EQ || op == Op.NE ? restated(text, firm, op) : fitted(text, firm, op);
     }
+    if (firm.type() == TIMESTAMP || value.type() == TIMESTAMP) {
+      new Slips(coercion).checkAsTime(firm.type() == TIMESTAMP ? value : firm);
+    }
     boolean constant = Exprs.isConstant(value);
     if (Labels.isText(firm) != Labels.isText(value) && !(constant && Labels.isText(value))) {
       throw textAgainst(Labels.isText(firm) ? value : firm);

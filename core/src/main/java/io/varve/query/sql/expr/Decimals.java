@@ -109,6 +109,11 @@ public record Decimals(boolean wide) {
     return isWide(number) ? Labels.bare(number) : Formulas.of(STRING, List.of(number));
   }
 
+  /** A value whose bits, if it has a fraction, do not depend on whether it was computed. */
+  public Expr inOneForm(Expr value) {
+    return wide && Labels.isDecimal(value) && scaleOf(value) > 0 ? widened(value) : value;
+  }
+
   /** The same decimal, wide. */
   public static Expr widened(Expr decimal) {
     return Labels.like(decimal, text(decimal));

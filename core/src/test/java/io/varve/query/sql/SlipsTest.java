@@ -1,0 +1,98 @@
+package io.varve.query.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Dates without quotes, times in other units and chained comparisons would match every row. */
+class SlipsTest {
+  private final SmallTables tables =
+      new SmallTables().with("t", "n long, till timestamp", "100 null; 200 null");
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "__time >= 2026-11-01",
+        "2026-11-1 <= __time",
+        "__time >= 2026 - 11 - 01",
+        "__time >= 11/01/2026",
+        "__time >= 2026/11/01",
+        "__time >= 01-11-2026",
+        "__time NOT BETWEEN 2026-11-01 AND 2026-12-01",
+        "CAST(__time AS DATE) NOT IN (2026-11-01, 2026-11-02)",
+        "till IS DISTINCT FROM 2026-11-01",
+        "__time >= CAST(2026-11-01 AS DATE)",
+        "__time >= COALESCE(till, 2026-11-01)",
+        "CURRENT_DATE > 2026-11-01"
+      })
+  void aDateWithoutQuotesIsRefused(String filter) {
+    assertRefusedEverywhere(filter, "A date needs quotes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "150 < n < 250",
+        "250 >= n >= 0",
+        "0 < n < n",
+        "n <> 100 <> 200",
+        "1767225600000 <= __time < 1767225700000"
+      })
+  void aChainOfComparisonsIsRefused(String filter) {
+    assertRefusedEverywhere(filter, "cannot be chained");
+  }
+
+  private void assertRefusedEverywhere(String filter, String why) {
+    assertThatThrownBy(() -> tables.write("DELETE FROM t WHERE " + filter))
+        .hasMessageContaining(why);
+    assertThatThrownBy(() -> tables.select("SELECT n FROM t WHERE " + filter))
+        .hasMessageContaining(why);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM t WHERE __time >= 20261101",
+        "DELETE FROM t WHERE __time >= 2026",
+        "DELETE FROM t WHERE __time >= 202611011200",
+        "DELETE FROM t WHERE __time < 20261101120000",
+        "DELETE FROM t WHERE __time >= 1793491200",
+        "DELETE FROM t WHERE __time >= 1793491200.5",
+        "DELETE FROM t WHERE __time < 1793491200000000",
+        "DELETE FROM t WHERE __time NOT IN (20261101)",
+        "DELETE FROM t WHERE __time >= CAST(20261101 AS DATE)",
+        "DELETE FROM t WHERE __time >= COALESCE(till, 20261101)",
+        "UPDATE t SET till = 20261101",
+        "REPLACE INTO t OVERWRITE ALL SELECT * FROM t WHERE __time < 20261101"
+      })
+  void aWriteRefusesANumberThatIsNoLikelyTime(String sql) {
+    assertThatThrownBy(() -> tables.write(sql)).hasMessageContaining("no likely time");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "__time >= 1000000000000",
+        "__time >= 1000000000000 - 3600000 - 1",
+        "__time >= 0",
+        "__time >= MILLIS_TO_TIMESTAMP(2014)",
+        "__time >= '2001-11-01'",
+        "n < 2026-11-01",
+        "(n > 0) = TRUE",
+        "(n > 0) = (n > 1)"
+      })
+  void whatIsMeantGoesOnWorking(String filter) {
+    assertThat(tables.write("DELETE FROM t WHERE n = 100 AND " + filter)).isEqualTo("200 null");
+  }
+
+  @Test
+  void aCachedPlanLetsNoDateThrough() {
+    assertThat(tables.select("SELECT COUNT(*) FROM t WHERE __time >= 1000000000000-11-01"))
+        .isEqualTo("2");
+    assertThatThrownBy(() -> tables.select("SELECT COUNT(*) FROM t WHERE __time >= 2026-11-01"))
+        .hasMessageContaining("A date needs quotes");
+  }
+}
