@@ -187,7 +187,8 @@ final class NettyRpcTest {
       var out = new DataOutputStream(socket.getOutputStream());
       byte[] greeting =
           ByteBufUtil.getBytes(
-              new Greeting(false, false, null, 0, Version.PROTOCOL, Version.PROTOCOL).encode());
+              new Greeting(false, false, null, 0, Version.OLDEST_PROTOCOL, Version.PROTOCOL)
+                  .encode());
       out.write(greeting);
       assertThat(socket.getInputStream().readNBytes(greeting.length)).isEqualTo(greeting);
       out.writeInt(Frames.MAX_BYTES + 1);

@@ -103,7 +103,8 @@ final class UnreadRepliesTest {
     Socket peer = new Socket(InetAddress.getLoopbackAddress(), server.port());
     byte[] greeting =
         ByteBufUtil.getBytes(
-            new Greeting(false, false, null, 0, Version.PROTOCOL, Version.PROTOCOL).encode());
+            new Greeting(false, false, null, 0, Version.OLDEST_PROTOCOL, Version.PROTOCOL)
+                .encode());
     peer.getOutputStream().write(greeting);
     assertThat(peer.getInputStream().readNBytes(greeting.length)).isEqualTo(greeting);
     ask(peer);

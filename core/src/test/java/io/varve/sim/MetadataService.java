@@ -176,10 +176,11 @@ final class MetadataService {
   }
 
   CompletableFuture<Boolean> report(Command.CutReport report) {
-    return read(_ -> {
-      cuts.report(report);
-      return true;
-    });
+    return read(_ -> true)
+        .thenCompose(_ -> {
+          cuts.report(report);
+          return cuts.whenTheLogMoves().thenApply(_ -> true);
+        });
   }
 
   CompletableFuture<Boolean> heartbeat(long session) {

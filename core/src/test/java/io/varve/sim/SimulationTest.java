@@ -141,7 +141,6 @@ final class SimulationTest {
   }
 
   @Test
-  @KnownBug(id = "N1030", failsWith = "too many queries waiting", needs = KnownBug.Needs.LUCK)
   void noQueryIsRefusedJustAfterTheOnlyStoreReturns() {
     new Simulation(new World(-1688849933463008L)).run();
   }
