@@ -1,5 +1,6 @@
 package io.varve.http;
 
+import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.varve.base.Digests;
@@ -87,6 +88,11 @@ public final class Tokens {
   /** Takes effect with the next request, on open connections too. */
   public void replaceWith(Tokens others) {
     grants = others.grants;
+  }
+
+  /** Whether a token of this name has a grant that passes a test. */
+  public boolean anyGrant(String name, Predicate<Grant> test) {
+    return grants.values().stream().filter(grant -> grant.name().equals(name)).anyMatch(test);
   }
 
   /** What the caller is granted, or a 401 or 403 if it falls short of {@code needed}. */

@@ -208,10 +208,9 @@ public final class DataFiles {
     Exported exported = kind.isRead() ? Exported.of(name) : null;
     // Else whoever may query could slip rows into another's backfill.
     if (exported != null
-        && exported.export().startsWith(BY_A_READER)
-        && !exported.folder().isEmpty()) {
+        && exported.export().startsWith(BY_A_READER)) {
       throw VarveException.badInput(
-          "%s was exported with a token that may not write. Move it away or, to read it, name its own folder"
+          "%s was exported with a token that may not write. Its rows may be invented, so move it away"
               .formatted(folder.uriOf(name)));
     }
   }

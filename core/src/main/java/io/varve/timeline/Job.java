@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.schema.Column;
 import io.varve.timeline.index.Order;
@@ -87,6 +88,12 @@ public record Job(
 
   public static Job queued(long id, JobSpec spec, long millis) {
     return new Job(id, spec, State.QUEUED, 0, 0, 0, 0, 0, 0, 0, 0, null, millis, 0, null, null, 0);
+  }
+
+  public static long countUnfinished(List<Job> jobs, @Nullable String askedBy) {
+    return jobs.stream()
+        .filter(job -> !job.finished() && Objects.equals(askedBy, job.spec.askedBy()))
+        .count();
   }
 
   public boolean finished() {

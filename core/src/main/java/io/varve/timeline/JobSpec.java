@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import io.varve.base.Since;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.varve.base.Interval;
 import java.util.List;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param footprint null unless it looks at one row at a time, and has yet to finish
  * @param replace the lock from outside that a backfill fills and commits, or 0
  * @param awaitsStreams whether its tables' streams must commit what Kafka holds before it locks
+ * @param readerRights for an export by a token that may not write, a digest of what that token could
+ *     read. Otherwise 0.
  */
 public record JobSpec(
     String table,
@@ -34,8 +37,12 @@ public record JobSpec(
     @Nullable List<String> sources,
     @Nullable Footprint footprint,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long replace,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaitsStreams) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaitsStreams,
+    @Since(5) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long readerRights) {
   public static final int MAX_STATEMENT_CHARS = 4_096;
+
+  /** The most unfinished jobs of a token that may not write. */
+  public static final int MAX_OF_A_READER = 2;
 
   /** The request of a unique table's undo that is to do without the files that are lost. */
   public static final String ACCEPT_LOSS = "acceptLoss";
@@ -123,7 +130,7 @@ public record JobSpec(
       long replace) {
     this(
         table, interval, sql, requestId, kind, mode, request, statement, askedBy, sources,
-        footprint, replace, false);
+        footprint, replace, false, 0);
   }
 
   /** A REPLACE or, without a request, a compaction. */
@@ -213,7 +220,17 @@ public record JobSpec(
   public JobSpec awaitingStreams(boolean awaits) {
     return new JobSpec(
         table, interval, sql, requestId, kind, mode, request, statement, askedBy, sources,
-        footprint, replace, awaits);
+        footprint, replace, awaits, readerRights);
+  }
+
+  public JobSpec byAReaderWith(long rights) {
+    return new JobSpec(
+        table, interval, sql, requestId, kind, mode, request, statement, askedBy, sources,
+        footprint, replace, awaitsStreams, rights);
+  }
+
+  public boolean byAReader() {
+    return readerRights != 0;
   }
 
   JobSpec withoutStatement() {
@@ -230,7 +247,8 @@ public record JobSpec(
         sources,
         footprint,
         replace,
-        awaitsStreams);
+        awaitsStreams,
+        readerRights);
   }
 
   JobSpec withoutRequest(@Nullable String record) {
@@ -247,6 +265,7 @@ public record JobSpec(
         sources,
         null,
         replace,
-        awaitsStreams);
+        awaitsStreams,
+        readerRights);
   }
 }

@@ -67,7 +67,8 @@ public final class WorkerNode implements RoleNode {
             JobScheduler.Peers.over(node.rpc()),
             seals.prober(),
             node.config().lake(),
-            new UnreadRecords(meta, node.rpc())::awaitAll);
+            new UnreadRecords(meta, node.rpc())::awaitAll,
+            resources.readerLane());
     node.rpcServer().serve(WorkerApi.PIECE, jobs::help);
     long quiet =
         node.config().setting("worker.rollupQuietSeconds", RollupScheduler.USUAL_QUIET.toSeconds());

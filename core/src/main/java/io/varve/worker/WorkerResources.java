@@ -1,5 +1,7 @@
 package io.varve.worker;
 
+import java.time.Duration;
+import io.varve.worker.job.ReaderLane;
 import io.varve.base.Pools;
 import io.varve.base.ThreadLoop;
 import io.varve.cluster.api.StoreApi;
@@ -37,6 +39,9 @@ final class WorkerResources {
   private final long pageBytes;
   private final int cores;
 
+  /** Tiers and jobs share one part of the heap, and take turns if there is no room for all. */
+  private final Semaphore room;
+
   WorkerResources(NodeContext node, MetaClient meta, long heap, long pageBytes, int cores) {
     this.node = node;
     this.meta = meta;
@@ -44,11 +49,10 @@ final class WorkerResources {
     this.cores = cores;
     int affordable = HeapShares.affordableThreads(heap, cores);
     shares = HeapShares.of(heap, cores, node.config().setting("worker.threads", affordable));
+    room = new Semaphore(shares.heavyThreads(), true);
   }
 
   WorkerContext context() {
-    // Tiers and jobs share one part of the heap, and jobs can't take all of it.
-    Semaphore room = new Semaphore(shares.heavyThreads(), true);
     int tiers = Math.min(shares.heavyThreads(), cores);
     int jobs = shares.heavyThreads() - 1;
     Path scratch = emptyFolder(node.config().dataDir().resolve("scratch"));
@@ -66,6 +70,11 @@ final class WorkerResources {
         new ScratchFolder(scratch, scratch.toFile()::getUsableSpace, pageBytes),
         shares.capacity(),
         WorkerMetrics.in(node.metrics()));
+  }
+
+  ReaderLane readerLane() {
+    long seconds = node.config().setting("worker.readerExportSeconds", ReaderLane.USUAL_TIME_LIMIT.toSeconds());
+    return new ReaderLane(newPool(Pools::patient, "reader-export", 1).within(room), Duration.ofSeconds(Math.clamp(seconds, 1, Integer.MAX_VALUE)));
   }
 
   void close() {

@@ -61,6 +61,7 @@ final class DataFilesTest {
     "_staging/b.csv, neither finished rows nor a known marker",
     "d=1/_FAILED, neither finished rows nor a known marker",
     "part-00000-varve-1f-7-2.zstd.parquet, did not finish",
+    "part-00000-varve-r1f-7-2.zstd.parquet, may not write",
     "x/part-00000-varve-r1f-7-2.zstd.parquet, may not write"
   })
   void aFolderWhoseFilesAreNotJustItsRowsIsRefused(String name, String why) {

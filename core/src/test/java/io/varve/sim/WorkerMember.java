@@ -1,5 +1,6 @@
 package io.varve.sim;
 
+import io.varve.worker.job.ReaderLane;
 import io.varve.cluster.api.StoreApi;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.timeline.Node;
@@ -49,7 +50,8 @@ final class WorkerMember extends Member {
             JobScheduler.Peers.over(host),
             seals.prober(),
             cluster.lake,
-            JobScheduler.Streams.NONE);
+            JobScheduler.Streams.NONE,
+ new ReaderLane(new WorkerPool(host.blockingPool(), 1), ReaderLane.USUAL_TIME_LIMIT));
     host.serve(WorkerApi.PIECE, jobs::help);
     Duration quiet =
         cluster.hastyRollups

@@ -1,5 +1,7 @@
 package io.varve.worker;
 
+import io.varve.timeline.catalog.CatalogImage;
+import io.varve.worker.job.ReaderLane;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -122,6 +124,7 @@ public final class Rig {
 
   public Duration readTime = Duration.ZERO;
   public Duration heavyStep = Duration.ofMillis(5);
+  public Duration readerStep = Duration.ofMillis(5);
   public boolean storesAnswer = true;
 
   /** Workers that do the pieces they are given, but whose answers never arrive. */
@@ -191,6 +194,15 @@ public final class Rig {
 
   public long storedBytes() {
     return entries().stream().mapToLong(entry -> entry.stored().file().length()).sum();
+  }
+
+  public CatalogImage image() {
+    return metadata.image();
+  }
+
+  /** It ends every worker's session. */
+  public void restore(CatalogImage backup) {
+    metadata.restore(backup);
   }
 
   public Timeline timeline() {
@@ -319,7 +331,8 @@ public final class Rig {
               Rig.this::askForHelp,
               new Prober(loop, new NoStores()),
               lake,
-              JobScheduler.Streams.NONE);
+              JobScheduler.Streams.NONE,
+ new ReaderLane(new WorkerPool(task -> loop.schedule(readerStep, task), 1), ReaderLane.USUAL_TIME_LIMIT));
       rollups = new RollupScheduler(context, heavy, Duration.ofSeconds(1));
     }
 

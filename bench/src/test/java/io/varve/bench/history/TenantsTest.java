@@ -91,7 +91,7 @@ class TenantsTest {
     cluster.varve(
         Stream.concat(
                 Stream.of(up.split(" ")),
-                Stream.of("--secrets=" + secrets, "--set=lake.locations=" + lake.toUri()))
+                Stream.of("--secrets=" + secrets, "--set=lake.locations=" + lake.toUri(), "--set=lake.readerLocations=" + lake.resolve("out").toUri()))
             .toArray(String[]::new));
     admin = cluster.client().withToken(ADMIN);
     clicks = new Clicks(admin, "clicks");
@@ -289,7 +289,7 @@ class TenantsTest {
           query
               .replace("{c}", "(SELECT k AS id, k AS advertiser, v AS person FROM names)")
               .replace("{n}", "names");
-      Path folder = lake.resolve("export-" + QUERIES.indexOf(query));
+      Path folder = lake.resolve("out/export-" + QUERIES.indexOf(query));
       String job = export(sql, folder).orThrow().json().get("job").asString();
 
       assertThat(as("acme").awaitJob(job, Duration.ofMinutes(2)).path("state").asString())
@@ -308,11 +308,50 @@ class TenantsTest {
                     .toList());
       }
     }
-    assertThat(export("SELECT * FROM hidden", lake.resolve("hidden")).status()).isEqualTo(400);
+    assertThat(export("SELECT * FROM hidden", lake.resolve("out/hidden")).status()).isEqualTo(400);
+  }
+
+  @Test
+  void aTenantsExportReachesNoBackfill() {
+    String sql = "SELECT __time, 777 AS k FROM names";
+    for (String place : List.of("day=1", "outside")) {
+      assertThat(export(sql, lake.resolve(place)).status()).isEqualTo(403);
+    }
+
+    Path own = lake.resolve("out/day=1");
+    admin.awaitJob(export(sql, own).orThrow().json().get("job").asString(), Duration.ofMinutes(2));
+    String backfill = "{\"uri\": \"%s\"}".formatted(own.toUri());
+    assertThat(admin.send("POST", "/v1/tables/hidden/backfills", backfill).body()).contains("may not write");
+  }
+
+  @Test
+  void aTenantsExportEndsWhenItCancelsItOrItsRightsChange() throws Exception {
+    String numbers = LongStream.range(0, 200).mapToObj(Long::toString).collect(joining(", "));
+    String endless =
+        Stream.of("a", "b", "c", "d", "e")
+            .map(name -> " CROSS JOIN UNNEST(ARRAY[k, %s]) AS t%s(%2$s)".formatted(numbers, name))
+            .collect(joining("", "SELECT SUM(a + b + c + d + e) AS s FROM names", ""));
+    writeTokens(Map.of("brief", "TRUE"));
+    await(() -> as("brief").sql("SELECT 1", Map.of()).status() == 200);
+    String cancelled = export("brief", endless, lake.resolve("out/1")).orThrow().json().get("job").asString();
+    String revoked = export("brief", endless, lake.resolve("out/2")).orThrow().json().get("job").asString();
+    await(() -> admin.get("/v1/jobs/" + cancelled).path("state").asString().equals("running"));
+
+    assertThat(as("bolt").send("DELETE", "/v1/jobs/" + cancelled, "").status()).isEqualTo(403);
+    assertThat(as("brief").send("DELETE", "/v1/jobs/" + cancelled, "").orThrow().body()).contains("cancelled");
+    writeTokens(Map.of());
+    assertThat(admin.awaitJob(revoked, Duration.ofMinutes(1)).toString()).contains("token was removed");
+
+    String next = export("SELECT k FROM names", lake.resolve("out/3")).orThrow().json().get("job").asString();
+    assertThat(admin.awaitJob(next, Duration.ofMinutes(1)).path("state").asString()).isEqualTo("succeeded");
   }
 
   private static VarveClient.Reply export(String sql, Path folder) {
-    return as("acme")
+    return export("acme", sql, folder);
+  }
+
+  private static VarveClient.Reply export(String tenant, String sql, Path folder) {
+    return as(tenant)
         .send(
             "POST",
             "/v1/exports",

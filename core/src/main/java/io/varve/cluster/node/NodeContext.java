@@ -1,5 +1,6 @@
 package io.varve.cluster.node;
 
+import io.varve.http.Tokens;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.varve.http.HttpRoutes;
 import io.varve.rpc.Rpc;
@@ -20,5 +21,6 @@ public record NodeContext(
     Rpc rpc,
     RpcServer rpcServer,
     HttpRoutes routes,
+    Tokens tokens,
     MeterRegistry metrics,
     Supplier<String> problem) {}

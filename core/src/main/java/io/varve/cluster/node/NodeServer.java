@@ -175,7 +175,7 @@ public final class NodeServer implements AutoCloseable {
                     objects,
                     rpc,
                     rpcServer,
-                    routes,
+                    routes, secrets.tokens(),
                     metrics,
                     problem)));
     routes.markComplete();

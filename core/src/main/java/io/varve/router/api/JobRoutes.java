@@ -28,11 +28,7 @@ record JobRoutes(CatalogLink catalog) {
     routes.add("POST", "/v1/tables/{table}/compact", Access.WRITE, this::compact);
     routes.add("GET", "/v1/jobs", Access.READ, this::list);
     routes.add("GET", "/v1/jobs/{id}", Access.TENANT, this::show);
-    routes.addWithoutBody(
-        "DELETE",
-        "/v1/jobs/{id}",
-        Access.WRITE,
-        request -> cancel(CatalogLink.idIn(request, "job")));
+    routes.addWithoutBody("DELETE", "/v1/jobs/{id}", Access.TENANT, this::cancel);
   }
 
   private CompletableFuture<HttpResponse> compact(HttpRequest request) {
@@ -82,18 +78,18 @@ record JobRoutes(CatalogLink catalog) {
     }
     return catalog
         .latest()
-        .thenApply(timeline ->
-            timeline.jobs().stream()
-                .filter(job ->
-                    job.spec().kind() == JobSpec.Kind.EXPORT
-                        && request.askedBy().equals(job.spec().askedBy())
-                        && Long.toString(job.id()).equals(request.path("id")))
-                .findFirst()
-                .map(job -> HttpResponse.json(JobView.of(job, nodesOf(timeline), null)))
-                .orElseThrow(() ->
-                    new VarveException(
-                        ErrorCode.FORBIDDEN,
-                        "A tenant's token can see no job but its own exports")));
+        .thenApply(timeline -> HttpResponse.json(JobView.of(ownExport(request, timeline), nodesOf(timeline), null)));
+  }
+
+  private static Job ownExport(HttpRequest request, Timeline timeline) {
+    return timeline.jobs().stream()
+        .filter(job ->
+            job.spec().kind() == JobSpec.Kind.EXPORT
+                && request.askedBy().equals(job.spec().askedBy())
+                && Long.toString(job.id()).equals(request.path("id")))
+        .findFirst()
+        .orElseThrow(() ->
+            new VarveException(ErrorCode.FORBIDDEN, "This token can do that with no job but its own exports"));
   }
 
   /** So that what a job waits for names no stream. */
@@ -135,8 +131,12 @@ record JobRoutes(CatalogLink catalog) {
         });
   }
 
-  private CompletableFuture<HttpResponse> cancel(long id) {
-    return catalog.write(new Command.CancelJob(id)).thenCompose(_ -> get(id));
+  private CompletableFuture<HttpResponse> cancel(HttpRequest request) {
+    CompletableFuture<Long> job =
+        request.access().includes(Access.WRITE)
+            ? completedFuture(CatalogLink.idIn(request, "job"))
+            : catalog.latest().thenApply(timeline -> ownExport(request, timeline).id());
+    return job.thenCompose(id -> catalog.write(new Command.CancelJob(id))).thenCompose(_ -> show(request));
   }
 
   private static Job find(Timeline timeline, long id) {

@@ -1,5 +1,6 @@
 package io.varve.router.sql;
 
+import io.varve.timeline.Job;
 import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
@@ -48,13 +49,11 @@ record ExportEndpoint(
     Session session,
     ObjectStore objects,
     Lake lake,
+    ReaderExports readers,
     TenantCores cores,
     MemoryPool memory) {
   private static final Set<String> CONTEXT_KEYS =
       Set.of("sqlTimeZone", "sqlCurrentTimestamp", "minCommit");
-
-  /** Those who may only query must not keep workers from corrections. */
-  private static final int MAX_EXPORTS_A_READER = 2;
 
   CompletableFuture<HttpResponse> submit(HttpRequest http) {
     SqlRequest body = http.json(SqlRequest.class);
@@ -92,8 +91,8 @@ record ExportEndpoint(
                                     tables.stream().map(TableView::name).toList(),
                                     requestId,
                                     contents,
-                                    http.askedBy())
-                                .meantFor(tables),
+                                    http)
+.meantFor(tables),
                         Thread::startVirtualThread)
                     .thenCompose(command -> metadata.submit(command, Outcome.Done.class))
                     .thenApply(Outcome.Done::commit))
@@ -125,12 +124,10 @@ record ExportEndpoint(
     return uri;
   }
 
+  /** This spares the planning. The leader counts again as it commits. */
   private static Timeline admitting(HttpRequest http, SqlRequest body, Timeline timeline) {
-    long own =
-        timeline.jobs().stream()
-            .filter(job -> !job.finished() && http.askedBy().equals(job.spec().askedBy()))
-            .count();
-    if (!mayWrite(http) && own >= MAX_EXPORTS_A_READER) {
+    long own = Job.countUnfinished(timeline.jobs(), http.askedBy());
+    if (!mayWrite(http) && own >= JobSpec.MAX_OF_A_READER) {
       throw new VarveException(
           ErrorCode.OVERLOADED,
           "This token has " + own + " unfinished exports: wait for one to end");
@@ -184,8 +181,11 @@ record ExportEndpoint(
       List<String> tables,
       @Nullable String requestId,
       long contents,
-      String askedBy) {
+      HttpRequest http) {
     LakeFolder folder = lake.open(request.uri());
+    if (!mayWrite(http)) {
+      readers.requireAllowed(folder);
+    }
     List<LakeFolder.Version> present = folder.list(1);
     if (!present.isEmpty()) {
       throw request.folderInUse(present.getFirst().name());
@@ -203,8 +203,9 @@ record ExportEndpoint(
                 objects, session.nextObjectKey(), Mappers.JSON.writeValueAsBytes(request)),
             Texts.abbreviate(
                 "To " + request.uri() + ": " + request.query().sql(), JobSpec.MAX_STATEMENT_CHARS),
-            askedBy,
+            http.askedBy(),
             tables);
-    return new Command.SubmitJob(ThreadLocalRandom.current().nextLong(), spec, contents, tables);
+    JobSpec marked = mayWrite(http) ? spec : readers.mark(spec, http.tenant());
+    return new Command.SubmitJob(ThreadLocalRandom.current().nextLong(), marked, contents, tables);
   }
 }

@@ -1,5 +1,6 @@
 package io.varve.router.sql;
 
+import io.varve.objects.Lake;
 import io.varve.base.Budget;
 import io.varve.base.Clock;
 import io.varve.base.Pools;
@@ -64,9 +65,11 @@ public final class SqlRoutes {
     routes.add("DELETE", "/druid/v2/sql/{id}", Access.TENANT, queries::cancel);
     routes.add("POST", "/v1/sql/task", Access.WRITE, tasks::submit);
     routes.add("POST", "/druid/v2/sql/task", Access.WRITE, tasks::submit);
-    var exports =
-        new ExportEndpoint(
-            metadata, feed, session, node.objects(), node.config().lake(), cores, memory);
+    Lake lake = node.config().lake();
+    String readerLocations = node.config().settings().getOrDefault(ReaderExports.SETTING, "");
+    var readers = new ReaderExports(lake, readerLocations, node.tokens(), node.identity().protocols(), metadata);
+    feed.subscribe(readers::onTimeline);
+    var exports = new ExportEndpoint(metadata, feed, session, node.objects(), lake, readers, cores, memory);
     routes.add("POST", "/v1/exports", Access.TENANT, exports::submit);
     JdbcEndpoint jdbc = new JdbcEndpoint(service, metrics, memory);
     for (JdbcDialect dialect : JdbcDialect.values()) {

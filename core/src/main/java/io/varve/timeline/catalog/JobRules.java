@@ -49,6 +49,12 @@ final class JobRules {
     } else if (spec.replace() != 0) {
       new LakeRules(state).admit(spec, locks);
     }
+    if (spec.byAReader()) {
+      Refusal.limit(
+          Job.countUnfinished(state.jobs, spec.askedBy()) + 1,
+          JobSpec.MAX_OF_A_READER,
+          "unfinished exports of this token");
+    }
     queue(spec);
     if (spec.locksHours()) {
       // A compaction changes no row, so it may leave some out.
@@ -119,7 +125,7 @@ final class JobRules {
 
   Outcome refuse(long id, String why) {
     Job job = job(id);
-    if (job.attempts() == 0) {
+    if (job.attempts() == 0 || job.spec().byAReader()) {
       fail(job, why);
     }
     return state.done();

@@ -1,5 +1,7 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.TableView;
+import java.time.Duration;
 import io.varve.base.Interval;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.Bucket;
@@ -101,6 +103,7 @@ final class ReplaceRules {
                   kind == JobSpec.Kind.LOAD ? Interval.ALL : target.interval(),
                   command.segments());
           output.forEach((start, segments) -> {
+            requireRetained(lock, start);
             long commit = command.early() ? undoCutAtGrant(lock, start) : target.cut();
             stage(
                 lock.id(),
@@ -120,6 +123,27 @@ final class ReplaceRules {
               ? book.withBalances(balance(lock, book, output))
               : book;
         });
+  }
+
+  /**
+   * Refuses rows that the next tick would drop. A bucket that still has rows may be corrected to its
+   * last moment, and a job is judged by the time of its request.
+   */
+  private void requireRetained(ReplaceLock lock, long start) {
+    TableView table = state.table(lock.table());
+    Duration retention = table.schema().retention();
+    if (retention == null || !state.rules.since(Rules.V5)) {
+      return;
+    }
+    Job job = state.jobs.find(lock.job());
+    long now = Math.min(state.retentionMillis(), job == null ? Long.MAX_VALUE : job.submittedMillis());
+    long horizon = table.schema().segmentGranularity().floor(now - retention.toMillis());
+    Bucket bucket = table.bucket(start);
+    if (start < horizon && (bucket == null || bucket.committed().isEmpty())) {
+      throw Refusal.invalid(
+          "The rows of %s are behind the retention of table %s, which drops all before %s. Leave them out, or lengthen the retention first"
+              .formatted(Instant.ofEpochMilli(start), table.name(), Instant.ofEpochMilli(horizon)));
+    }
   }
 
   private long undoCutAtGrant(ReplaceLock lock, long start) {

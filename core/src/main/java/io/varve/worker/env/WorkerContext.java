@@ -42,6 +42,10 @@ public record WorkerContext(
     CompletableFuture<?> warm(StoreApi.Warm segments);
   }
 
+  public WorkerContext withJobsOn(WorkerPool pool, Capacity within) {
+    return new WorkerContext(loop, random, metadata, session, objects, stores, prompt, tiers, pool, fetches, scratch, within, metrics);
+  }
+
   /** Submits a command again and again until its outcome is known. */
   public CompletableFuture<Outcome> settle(Command command) {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();

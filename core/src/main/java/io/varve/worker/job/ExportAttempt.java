@@ -1,5 +1,6 @@
 package io.varve.worker.job;
 
+import io.varve.timeline.catalog.CatalogImage;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.objects.LakeFolder;
 import io.varve.schema.Slots;
@@ -45,6 +46,14 @@ final class ExportAttempt implements Sharing.Steps<List<Entry>> {
     folder = query.folder();
   }
 
+  /**
+   * Whether a restore or a copy lies between a job's request and a commit. Another history then has
+   * the same job, and what is in its folder may be that one's.
+   */
+  static boolean wasRestored(Job job, long commit) {
+    return job.id() < CatalogImage.firstCommitOfIncarnationAt(commit);
+  }
+
   CompletableFuture<?> run(
       JobScheduler.Peers peers,
       List<Node> helpers,
@@ -76,8 +85,8 @@ final class ExportAttempt implements Sharing.Steps<List<Entry>> {
   }
 
   /**
-   * Once a marker may be there, the next attempt may take the export for finished, so nothing is
-   * taken back.
+   * Once a marker may be there, the next attempt may take the export for finished, so only {@link
+   * FailedExports} takes anything back.
    */
   private CompletableFuture<Void> publish(CompletableFuture<Void> written, LongPredicate hasEnded) {
     Executor pool = context.jobs().executor();
@@ -85,7 +94,7 @@ final class ExportAttempt implements Sharing.Steps<List<Entry>> {
         .thenRunAsync(() -> draftMarkers(hasEnded), pool)
         .thenCompose(_ -> context.settle(new Command.RenewReplace(work.lock()), Outcome.Done.class))
         .thenCompose(
-            _ -> context.jobs().forEach(List.copyOf(files), file -> folder.publish(file.draft())))
+            _ -> context.jobs().forEach(List.copyOf(files), file -> publish(file.draft())))
         .thenRunAsync(folder::discardDrafts, pool)
         .whenCompleteAsync(
             (_, failure) -> {
@@ -94,7 +103,12 @@ final class ExportAttempt implements Sharing.Steps<List<Entry>> {
               }
             },
             pool)
-        .thenRunAsync(() -> markers.forEach(folder::publish), pool);
+        .thenRunAsync(() -> markers.forEach(this::publish), pool);
+  }
+
+  private void publish(LakeFolder.Draft draft) {
+    work.checkLock();
+    folder.publish(draft);
   }
 
   private void draftMarkers(LongPredicate hasEnded) {

@@ -1,5 +1,8 @@
 package io.varve.worker.job;
 
+import org.jspecify.annotations.Nullable;
+import io.varve.worker.lake.ExportFolder;
+import java.util.Optional;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
@@ -58,6 +61,8 @@ final class JobAttempt {
 
   /** The first timeline that shows this attempt, and so the commit that it reads. */
   private final CompletableFuture<Timeline> claimed = new CompletableFuture<>();
+
+  private @Nullable ExportFolder exportFolder;
 
   JobAttempt(
       WorkerContext context,
@@ -127,24 +132,31 @@ final class JobAttempt {
                   files ->
                       new BackfillAttempt(context, job, work, staging, files).run(peers, helpers),
                   context.loop());
-      case EXPORT ->
-          work.export()
-              .thenCompose(query ->
-                  claimed.thenComposeAsync(
-                      timeline ->
-                          new ExportAttempt(
-                                  context,
-                                  Objects.requireNonNullElse(timeline.job(job.id()), job),
-                                  work,
-                                  staging,
-                                  query)
-                              .run(
-                                  peers,
-                                  helpers,
-                                  largeQueries,
-                                  other -> JobScheduler.hasEnded(timeline, other)),
-                      context.loop()));
+      case EXPORT -> export(helpers);
     };
+  }
+
+  private CompletableFuture<?> export(List<Node> helpers) {
+    if (ExportAttempt.wasRestored(job, lock)) {
+      return CompletableFuture.failedFuture(
+          new VarveException(
+              ErrorCode.CONFLICT,
+              "It was submitted before this cluster was restored or copied, and may have run since, so its folder was left alone. If that has no manifest, empty it and export again"));
+    }
+    return work.export()
+        .thenCompose(query -> claimed.thenComposeAsync(timeline -> export(query, timeline, helpers), context.loop()));
+  }
+
+  private CompletableFuture<?> export(ExportQuery query, Timeline timeline, List<Node> helpers) {
+    exportFolder = query.folder();
+    Job running = Objects.requireNonNullElse(timeline.job(job.id()), job);
+    return new ExportAttempt(context, running, work, staging, query)
+        .run(peers, helpers, largeQueries, other -> JobScheduler.hasEnded(timeline, other));
+  }
+
+  /** The one that this attempt may have written to. */
+  Optional<ExportFolder> exportFolder() {
+    return Optional.ofNullable(exportFolder);
   }
 
   /** An edit has added those of the segments that it rewrote. */

@@ -1,5 +1,6 @@
 package io.varve.worker.job;
 
+import java.util.stream.Stream;
 import io.varve.base.Texts;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.cluster.streams.UnreadRecords;
@@ -35,6 +36,9 @@ public final class JobScheduler {
   /** Several, so that a short job need not wait for a long one. They share the threads. */
   public static final int MAX_JOBS = 4;
 
+  /** Beside those, in the {@link ReaderLane}. */
+  public static final int MAX_OF_READERS = 1;
+
   private static final int MAX_CAUSE_CHARS = 800;
   private static final Duration RECLAIM_AFTER = Duration.ofSeconds(1);
 
@@ -63,6 +67,8 @@ public final class JobScheduler {
   private final Peers peers;
   private final Prober prober;
   private final Lake lake;
+  private final ReaderLane readers;
+  private final FailedExports failedExports;
   private final Map<Long, JobWork> helpByLock = new TreeMap<>();
   private final Set<Long> takenJobs = new HashSet<>();
   private final Map<Long, JobAttempt> attemptsByLock = new TreeMap<>();
@@ -70,12 +76,14 @@ public final class JobScheduler {
   private Timeline timeline = Timeline.EMPTY;
 
   public JobScheduler(
-      WorkerContext context, Peers peers, Prober prober, Lake lake, Streams streams) {
+      WorkerContext context, Peers peers, Prober prober, Lake lake, Streams streams, ReaderLane readers) {
     this.prober = prober;
     this.streams = streams;
     this.lake = lake;
     this.peers = peers;
     this.context = context;
+    this.readers = readers;
+    failedExports = new FailedExports(context);
   }
 
   public void onTimeline(Timeline next) {
@@ -86,6 +94,7 @@ public final class JobScheduler {
         Objects.requireNonNull(helpByLock.remove(lock)).cancel();
       }
     }
+    failedExports.onTimeline(next);
     claimWhatIsFree();
   }
 
@@ -118,7 +127,7 @@ public final class JobScheduler {
     }
     for (Job job : timeline.jobs()) {
       if (job.state() == Job.State.QUEUED
-          && takenJobs.size() < MAX_JOBS
+          && hasRoomFor(job)
           && timeline.claimable(job)
           && takenJobs.add(job.id())) {
         if (job.spec().awaitsStreams() && job.attempts() == 0) {
@@ -128,6 +137,17 @@ public final class JobScheduler {
         }
       }
     }
+  }
+
+  /** A cancelled job takes no place, though its attempt may still wait for its turn to end. */
+  private boolean hasRoomFor(Job wanted) {
+    boolean byAReader = wanted.spec().byAReader();
+    long taken =
+        takenJobs.stream()
+            .flatMap(id -> Stream.ofNullable(timeline.job(id)))
+            .filter(job -> !job.finished() && job.spec().byAReader() == byAReader)
+            .count();
+    return taken < (byAReader ? MAX_OF_READERS : MAX_JOBS);
   }
 
   /** The router has asked too, but a stream may have fallen behind while the job was queued. */
@@ -163,17 +183,33 @@ public final class JobScheduler {
   }
 
   private void run(Job job, long lock) {
-    JobWork work = new JobWork(context, lake, team(), job.spec(), lock);
-
-    JobAttempt attempt = new JobAttempt(context, peers, prober, work, largeQueries, job, lock);
+    boolean confined = job.spec().byAReader();
+    WorkerContext own = confined ? readers.confine(context) : context;
+    JobWork work = new JobWork(own, lake, team(), job.spec(), lock);
+    SerialQueue queue = confined ? new SerialQueue() : largeQueries;
+    JobAttempt attempt = new JobAttempt(own, peers, prober, work, queue, job, lock);
     attemptsByLock.put(lock, attempt);
     attempt.onTimeline(timeline);
     Runnable ended =
         () -> {
           attemptsByLock.remove(lock);
+          attempt.exportFolder().ifPresent(it -> failedExports.watch(job.id(), it, timeline));
           letGo(job);
         };
-    context.loop().await(attempt.run(team().others()), _ -> ended.run(), _ -> ended.run());
+    List<Node> helpers = confined ? List.of() : team().others();
+    context.loop().await(attempt.run(helpers), _ -> ended.run(), _ -> ended.run());
+    if (confined) {
+      context.loop().schedule(readers.timeLimit(), () -> endIfRunning(lock));
+    }
+  }
+
+  private void endIfRunning(long lock) {
+    if (attemptsByLock.containsKey(lock)) {
+      String why =
+          "An export by a token that may not write can run for %d s. Export less at a time"
+              .formatted(readers.timeLimit().toSeconds());
+      context.loop().await(context.settle(new Command.AbortReplace(lock, why, false)), _ -> {}, _ -> {});
+    }
   }
 
   /** The pause grows, so that an outage of half a minute cannot use up a job's attempts. */

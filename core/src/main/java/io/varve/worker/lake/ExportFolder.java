@@ -128,6 +128,29 @@ public final class ExportFolder {
     folder.drafts().stream().filter(draft -> isOwn(draft.name())).forEach(folder::discard);
   }
 
+  /**
+   * Takes back all that any attempt wrote, for a job that will have no other. The markers go first,
+   * while its files still show whose they are and keep other exports out.
+   */
+  public void takeBack() {
+    List<LakeFolder.Draft> drafts = folder.drafts();
+    List<String> names =
+        folder.list(Integer.MAX_VALUE).stream().map(LakeFolder.Version::name).toList();
+    List<String> own = names.stream().filter(this::isOfThisJob).toList();
+    if (!own.isEmpty()) {
+      drafts.stream().filter(draft -> isMarker(draft.name())).forEach(folder::discard);
+      folder.delete(DataFiles.MANIFEST);
+      folder.delete(SUCCESS);
+    }
+    drafts.stream().filter(draft -> isOfThisJob(draft.name())).forEach(folder::discard);
+    own.forEach(folder::delete);
+  }
+
+  private boolean isOfThisJob(String name) {
+    DataFiles.Exported file = DataFiles.Exported.of(name);
+    return file != null && file.folder().isEmpty() && file.export().equals(attempt.export());
+  }
+
   /** Takes back all that this attempt wrote. */
   public void abandon(List<LakeFolder.Draft> markers) {
     markers.forEach(folder::discard);

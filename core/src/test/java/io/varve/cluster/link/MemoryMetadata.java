@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * commands, so a test that needs leases or flush deadlines sends {@link Command.Tick}.
  */
 public final class MemoryMetadata implements Metadata, TimelineFeed {
-  private final Catalog catalog = new Catalog();
+  private volatile Catalog catalog = new Catalog();
   private final Loop loop;
   private final List<Consumer<Timeline>> listeners = new ArrayList<>();
   private final List<Waiter> waiters = new ArrayList<>();
@@ -59,6 +59,10 @@ public final class MemoryMetadata implements Metadata, TimelineFeed {
       due.forEach(waiter -> waiter.future().complete(applied.timeline()));
     });
     return applied.outcomes().getFirst();
+  }
+
+  public synchronized void restore(CatalogImage backup) {
+    catalog = new Catalog(backup.restored(catalog.timeline().commit(), List.of()));
   }
 
   public CatalogImage image() {

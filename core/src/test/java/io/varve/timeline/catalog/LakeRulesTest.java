@@ -124,6 +124,66 @@ final class LakeRulesTest {
     assertThat(world.catalog.image().thaw().pinned).isEmpty();
   }
 
+  @Test
+  void aReaderHasTwoUnfinishedExportsWhichEndWithItsRights() {
+    long first = world.done(exportBy("acme"));
+    claim(first);
+    world.done(exportBy("acme"));
+    world.refuses(exportBy("acme"), Reason.LIMIT);
+    world.done(exportBy("bolt"));
+    world.restart();
+
+    world.done(new Command.RefuseJob(first, "its token was removed"));
+
+    assertThat(world.follower.job(first).finished()).isTrue();
+    world.done(exportBy("acme"));
+  }
+
+  private Command exportBy(String reader) {
+    var spec =
+        new JobSpec(TABLE, Interval.NONE, "request", null, Kind.EXPORT, Mode.COMMIT, null, null, reader, List.of(TABLE));
+    return new Command.SubmitJob(world.request(), spec.byAReaderWith(1));
+  }
+
+  @Test
+  void noPartIsTakenBehindTheRetention() {
+    keepOneSecond();
+    long earlier = H - 2 * World.HOUR;
+    var replace = new JobSpec(TABLE, World.hours(-2, -1), "sql", null);
+    long attempt = claim(world.done(new Command.SubmitJob(world.request(), replace)));
+    long outside = world.lock(World.hours(-3, -2));
+
+    assertThat(world.refuses(part(attempt, earlier), Reason.INVALID)).contains("behind the retention");
+    world.refuses(part(outside, earlier - World.HOUR), Reason.INVALID);
+    world.stage(world.lock(World.hours(-1, 0)), 0, H - World.HOUR, ids(7, 8));
+  }
+
+  @Test
+  void butAnHourThatExpiresMeanwhileFailsNothing() {
+    keepOneSecond();
+    long oldest = H - World.HOUR;
+    long load = claim(submit(Kind.LOAD, Mode.COMMIT, 0));
+    long outside = world.lock(World.hours(-1, 0));
+    world.pass(Duration.ofSeconds(4));
+    world.stage(load, 0, oldest, ids(7, 8));
+    world.commit(load);
+
+    world.stage(outside, 0, oldest, ids(8, 9));
+    world.commit(outside);
+    world.pass(Duration.ofSeconds(2));
+
+    assertThat(world.rows()).isEqualTo(ids(0, 3));
+  }
+
+  private void keepOneSecond() {
+    var schema = World.schema(Duration.ofSeconds(1), World.SCHEMA.columns().get(1));
+    world.done(new Command.PutTable(world.request(), TABLE, schema));
+  }
+
+  private Command part(long lock, long bucket) {
+    return new Command.StagePart(lock, 0, List.of(world.upload(bucket, ids(7, 8))));
+  }
+
   private Command submission(Kind kind, Mode mode, long replace) {
     return new Command.SubmitJob(
         world.request(),

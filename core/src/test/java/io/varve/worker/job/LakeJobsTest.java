@@ -1,5 +1,11 @@
 package io.varve.worker.job;
 
+import io.varve.objects.LakeFolder;
+import io.varve.timeline.catalog.CatalogImage;
+import java.time.Duration;
+import io.varve.base.VarveException;
+import io.varve.base.ErrorCode;
+import org.junit.jupiter.params.provider.EnumSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -107,6 +113,90 @@ final class LakeJobsTest {
     assertThat(SampleRows.bag(RowBatch.concat(folder.parquet(SCHEMA)))).isEqualTo(before);
     assertThat(Mappers.JSON.readTree(folder.get(DataFiles.MANIFEST)).get("rows").asInt())
         .isEqualTo(before.size());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FORBIDDEN", "UNAVAILABLE"})
+  void anExportWhoseManifestIsRefusedLeavesNothing(ErrorCode code) {
+    fill();
+    rig.lake.before =
+        step -> {
+          if (step.startsWith("publish manifest")) {
+            throw new VarveException(code, "refused");
+          }
+        };
+
+    assertLeavesNothing(export("SELECT * FROM t", null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"draft part", "publish part", "publish _SUCCESS", "publish manifest"})
+  void norDoesOneThatIsCancelled(String step) {
+    fill();
+    long job = export("SELECT * FROM t", null);
+    once(step, () -> rig.done(new Command.CancelJob(job)));
+
+    assertLeavesNothing(job);
+  }
+
+  @Test
+  void norOneThatIsCancelledBetweenItsAttempts() {
+    fill();
+    long job = export("SELECT * FROM t", null);
+    once(
+        "publish manifest",
+        () -> {
+          rig.loop.schedule(Duration.ofMillis(1), () -> rig.done(new Command.CancelJob(job)));
+          throw new VarveException(ErrorCode.UNAVAILABLE, "not now");
+        });
+
+    assertLeavesNothing(job);
+  }
+
+  private void assertLeavesNothing(long job) {
+    assertThat(rig.await(job).state()).isEqualTo(Job.State.FAILED);
+    rig.loop.run(1_000);
+    assertThat(folder.list(10)).isEmpty();
+    assertThat(folder.drafts()).isEmpty();
+  }
+
+  @Test
+  void aRestoredClusterLeavesTheFolderOfAnEarlierExportAlone() {
+    fill();
+    long job = export("SELECT * FROM t", null);
+    CatalogImage backup = rig.image();
+    succeeds(job);
+    List<LakeFolder.Version> finished = folder.list(100);
+
+    rig.restore(backup);
+    rig.startWorker();
+
+    Job again = rig.await(job);
+    rig.loop.run(5_000);
+    assertThat(folder.list(100)).isEqualTo(finished);
+    assertThat(again.error()).contains("restored or copied");
+  }
+
+  @Test
+  void readersExportsHoldUpNoCorrectionAndHaveATimeLimit() {
+    fill();
+    rig.readerStep = Duration.ofHours(1);
+    List<Long> exports = IntStream.range(0, 12).mapToObj(n -> exportBy("reader " + n)).toList();
+    rig.loop.run(3_000);
+
+    succeeds(rig.submit(Interval.ALL, "REPLACE INTO t OVERWRITE ALL SELECT DISTINCT * FROM t"));
+
+    assertThat(exports).map(rig.timeline()::job).filteredOn(job -> job.state() == Job.State.RUNNING).hasSize(2);
+    rig.loop.run(ReaderLane.USUAL_TIME_LIMIT.toMillis());
+    assertThat(rig.timeline().job(exports.getFirst()).error()).contains("can run for 600 s");
+  }
+
+  private long exportBy(String reader) {
+    var query = new SqlQuery("SELECT DISTINCT * FROM t", List.of(), SqlQuery.DEFAULT_ZONE, 0);
+    String request = Mappers.JSON.writeValueAsString(new ExportRequest("r", reader, query, null));
+    var spec =
+        new JobSpec(Rig.TABLE, Interval.NONE, request, null, JobSpec.Kind.EXPORT, JobSpec.Mode.COMMIT, null, null, reader, List.of(Rig.TABLE));
+    return rig.done(new Command.SubmitJob(++requests, spec.byAReaderWith(1)));
   }
 
   @Test

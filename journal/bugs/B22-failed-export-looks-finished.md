@@ -1,0 +1,13 @@
+# B22: a failed export looked finished, and one cut reply failed an export
+
+**Found by** an independent tester, which was a model. S3 refused the manifest, and the failed job left its parts and `_SUCCESS`. An export that was cancelled while it published went on to the end. The cut reply is [C25](C25-cut-listing-kills-a-node.md).
+
+**Cause.** An attempt takes nothing back once a marker may be there, because the next attempt may take the folder for finished. Nobody cleaned up if there was no next attempt.
+
+**Fix.** An attempt checks its lock before it publishes each file. `FailedExports` remembers the folders that its worker has written to, and empties one when the timeline shows that its job has failed for good. It deletes the markers first, and keeps trying for an hour.
+
+**Not taken.** Cleaning up before the last attempt gives up. It may have lost its lock unawares, and would then delete files that its successor has just confirmed. It would also miss a job that is cancelled between two attempts.
+
+**Left.** If every worker that attempted the job dies before the job ends, the files stay. No other node has the job's request by then.
+
+**Tests.** `LakeJobsTest.anExportWhoseManifestIsRefusedLeavesNothing`, `norDoesOneThatIsCancelled` and `norOneThatIsCancelledBetweenItsAttempts`.
